@@ -119,6 +119,7 @@ ops! {
     0x409 Acquire => Vec<Token>,
     0x40a Renew => Vec<(Token, Span)>,
     0x40b Release => Vec<(Token, Span)>,
+    0x443 ReleaseLocal => Released,
     0x40c Use => Used,
     0x40d Revoke => (),
     0x40e Now => Timestamp,
@@ -632,6 +633,17 @@ pub struct Release {
     pub role: String,
     /// It is sent again long after its client was answered, at this time. So it spares a lease that has a later user.
     pub due_since: Option<Timestamp>,
+}
+
+/// A [`Release`] of those leases only that lie wholly in this tablet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseLocal(pub Release);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Released {
+    pub ended: Vec<(Token, Span)>,
+    /// Ranges that reach into other tablets. They are still live here.
+    pub spread: Vec<(Token, Span)>,
 }
 
 /// Makes `once.id` the lease's user, once the earlier user's admitted commits are decided and visible here.

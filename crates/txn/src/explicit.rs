@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
-use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, Renew, Revoke, Window};
+use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, ReleaseLocal, Renew, Revoke, Window};
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, Token, error};
 use tokio::time::{Instant, sleep};
 
@@ -46,7 +46,7 @@ pub(crate) const PART: usize = 1024;
 pub(crate) enum Errand {
     Nothing,
     Renew,
-    /// See [`Release::due_since`].
+    /// See [`Release::due_since`]. Where the answer matters, use [`Session::release_counting`].
     Release(Option<Timestamp>),
 }
 
@@ -176,14 +176,7 @@ impl Session {
         token: Token,
         errand: Errand,
     ) -> Result<Option<Span>> {
-        // With one identity for both requests, the first tablet recalls that it found the lease live.
-        let mut identity = None;
-        let mut ask = async |span: Span| match errand {
-            Errand::Release(due_since) => {
-                self.release_part(Route::acting(table), &[(span, token)], due_since, &mut identity).await
-            }
-            _ => self.ask_about(table, &[(span, token)], errand).await,
-        };
+        let ask = async |span: Span| self.ask_about(table, &[(span, token)], errand).await;
         match ask(named.clone()).await?.remove(&token) {
             Some(whole) if whole != named => Ok(Box::pin(ask(whole)).await?.remove(&token)),
             live => Ok(live),
@@ -207,15 +200,10 @@ impl Session {
                 self.gateway.host.meters.renewals.record(started.elapsed());
                 live
             }
-            Errand::Release(due_since) if leases.len() <= PART => {
-                self.release_part(Route::acting(table), leases, due_since, &mut None).await
-            }
             Errand::Release(due_since) => {
                 let (route, mut live) = (acting_on(table, leases.len()), FewMap::default());
                 let parts =
-                    Vec::from_iter(leases.chunks(PART).map(|part| async move {
-                        self.release_part(route, part, due_since, &mut None).await
-                    }));
+                    Vec::from_iter(leases.chunks(PART).map(|part| self.release_part(route, part, due_since)));
                 for part in Box::pin(try_join_all(parts)).await? {
                     live.extend(part.iter().map(|(token, span)| (*token, span.clone())));
                 }
@@ -224,24 +212,70 @@ impl Session {
         }
     }
 
+    /// Releases `leases`, and counts those that were live. Of several calls at once, just one counts each.
+    pub(crate) async fn release_counting(&self, table: TableId, leases: &[(Span, Token)]) -> Result<u64> {
+        let route = acting_on(table, leases.len());
+        if leases.len() <= PART {
+            return self.count_part(route, leases).await;
+        }
+        let parts = Vec::from_iter(leases.chunks(PART).map(|part| self.count_part(route, part)));
+        Ok(Box::pin(try_join_all(parts)).await?.into_iter().sum())
+    }
+
+    async fn count_part(&self, route: Route, leases: &[(Span, Token)]) -> Result<u64> {
+        let identity = self.begin_release(route, leases).await?;
+        let release = |leg: &Leg<_>| ReleaseLocal(self.release_request(&identity, leg, None));
+        let (mut ended, mut spread) = (FewMap::default(), Vec::new());
+        for (_, answer) in unless_dropped(self.gateway.each(route, leases, release).await)? {
+            ended.extend(answer.ended);
+            spread.extend(answer.spread.into_iter().map(|(token, span)| (span, token)));
+        }
+        // Tablets may have merged between two answers.
+        spread.retain(|(_, token)| !ended.contains_key(token));
+        spread.sort_unstable_by(|a, b| a.0.start().cmp(b.0.start()));
+        spread.dedup();
+        let counted =
+            if spread.is_empty() { 0 } else { Box::pin(self.release_spread(route, &spread)).await? };
+        Ok((ended.len() + counted) as u64)
+    }
+
+    /// For ranges that lie in several tablets. Two calls could each end one part first, and then find the other's
+    /// ended. So they look before they end anything, and the range's first tablet decides between them.
+    async fn release_spread(&self, route: Route, ranges: &[(Span, Token)]) -> Result<usize> {
+        let route = Route { may_have_run: true, ..route };
+        let are_live = |leg: &Leg<_>| AreLive(Renew { leases: references(leg), role: self.role.clone() });
+        let live = self.live_among(route, ranges, are_live).await?;
+        let whole = ranges.iter().filter(|(_, token)| live.contains_key(token));
+        let starts = Vec::from_iter(whole.map(|(span, token)| (Span::Key(span.start().clone()), *token)));
+        let counted = self.release_part(route, &starts, None).await?.len();
+        self.release_part(route, ranges, None).await?;
+        Ok(counted)
+    }
+
     async fn release_part(
         &self,
         route: Route,
         leases: &[(Span, Token)],
         due_since: Option<Timestamp>,
-        identity: &mut Option<Identity>,
     ) -> Result<FewMap<Token, Span>> {
+        let identity = self.begin_release(route, leases).await?;
+        self.live_among(route, leases, |leg| self.release_request(&identity, leg, due_since)).await
+    }
+
+    async fn begin_release(&self, route: Route, leases: &[(Span, Token)]) -> Result<Identity> {
         if self.gateway.has_unheard_tablets() {
             Box::pin(self.hear_owners(route.table.id, leases)).await?;
         }
-        let (identity, role) = (&*identity.get_or_insert_with(|| Identity::new(&self.gateway)), &self.role);
-        let release = |leg: &Leg<_>| Release {
-            once: identity.once,
-            leases: references(leg),
-            role: role.clone(),
-            due_since,
-        };
-        self.live_among(route, leases, release).await
+        Ok(Identity::new(&self.gateway))
+    }
+
+    fn release_request(
+        &self,
+        identity: &Identity,
+        leg: &Leg<(Span, Token)>,
+        due_since: Option<Timestamp>,
+    ) -> Release {
+        Release { once: identity.once, leases: references(leg), role: self.role.clone(), due_since }
     }
 
     async fn hear_owners(&self, table: TableId, leases: &[(Span, Token)]) -> Result<()> {
@@ -260,10 +294,7 @@ impl Session {
         leases: &[(Span, Token)],
         make: impl Fn(&Leg<(Span, Token)>) -> O,
     ) -> Result<FewMap<Token, Span>> {
-        let answers = match self.gateway.each(route, leases, make).await {
-            Err(dropped) if dropped.state == SqlState::STALE_PLAN => Vec::new(),
-            answers => answers?,
-        };
+        let answers = unless_dropped(self.gateway.each(route, leases, make).await)?;
         let (mut live, mut ended) = (FewMap::default(), Vec::new());
         for (leg, answer) in answers {
             let mut here = FewMap::default();
@@ -287,6 +318,14 @@ impl Session {
             }
         }
         Ok(live)
+    }
+}
+
+/// A table's leases end with it.
+fn unless_dropped<T>(answers: Result<Vec<T>>) -> Result<Vec<T>> {
+    match answers {
+        Err(dropped) if dropped.state == SqlState::STALE_PLAN => Ok(Vec::new()),
+        answers => answers,
     }
 }
 

@@ -69,11 +69,11 @@ impl Session {
         let own = attached.or(held).filter(|whole| whole.covers(&named)).cloned();
         let span = own.clone().unwrap_or(named);
         if !self.must_defer(table, token) {
-            let live = self.ask_about_one(table, span, token, Errand::Release(None)).await?;
+            let live = self.release_counting(table, &[(span, token)]).await?;
             if own.is_some() {
                 self.attached.forget(token);
             }
-            return Ok(live.is_some());
+            return Ok(live > 0);
         }
         let live = Box::pin(self.ask_about_one(table, span, token, Errand::Nothing)).await?;
         let Some(whole) = own.or(live.clone()) else { return Ok(false) };
@@ -100,7 +100,7 @@ impl Session {
                         u64::from(self.defer(token, Some((table, span))) && live.contains_key(&token));
                 }
             }
-            released += self.ask_about(table, &now, Errand::Release(None)).await?.len() as u64;
+            released += self.release_counting(table, &now).await?;
             now.into_iter().for_each(|(_, token)| self.attached.forget(token));
         }
         if self.statement.writes {

@@ -14,8 +14,8 @@ use crate::guests;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::ledger::{LEASE_BYTES, Lease, Outcome};
 use crate::protocol::{
-    Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke,
-    Use, Used, Wait, role_name,
+    Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, ReleaseLocal,
+    Released, Renew, Revoke, Use, Used, Wait, role_name,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -364,18 +364,26 @@ impl Serve for FindNamed {
     }
 }
 
-impl Serve for Release {
-    type Answer = Vec<(Token, Span)>;
-
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+impl Release {
+    fn end(&self, tablet: &mut Tablet, spares_spread: bool) -> Step<Released> {
         tablet.take_turn_for(self.leases.len())?;
         let mut live = tablet.own_leases(&self.leases, &self.role)?;
         live.retain(|(token, _)| self.due_since.is_none_or(|due| tablet.ledger.leases[token].user.0 < due));
         live.sort_unstable_by_key(|(token, _)| *token);
         live.dedup_by_key(|(token, _)| *token);
+        let here = Span::Range(tablet.range.clone());
+        let spread = live.extract_if(.., |(_, span)| spares_spread && !here.covers(span)).collect();
         live.iter().for_each(|(token, _)| tablet.end_lease(*token));
         tablet.log_leases(self.once, &mut live);
-        Ok((live, After::Saved))
+        Ok(Released { ended: live, spread })
+    }
+}
+
+impl Serve for Release {
+    type Answer = Vec<(Token, Span)>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        Ok((self.end(tablet, false)?.ended, After::Saved))
     }
 
     fn goes_beyond(&self, outcome: &Outcome, tablet: &Tablet) -> bool {
@@ -389,6 +397,26 @@ impl Serve for Release {
 
     fn recall(&self, outcome: Outcome) -> Option<Self::Answer> {
         if let Outcome::Leases(leases) = outcome { Some(leases) } else { None }
+    }
+}
+
+impl Serve for ReleaseLocal {
+    type Answer = Released;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Released, After)> {
+        Ok((self.0.end(tablet, true)?, After::Saved))
+    }
+
+    fn goes_beyond(&self, outcome: &Outcome, tablet: &Tablet) -> bool {
+        self.0.goes_beyond(outcome, tablet)
+    }
+
+    fn once(&self) -> Option<Once> {
+        self.0.once()
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Released> {
+        Some(Released { ended: self.0.recall(outcome)?, spread: Vec::new() })
     }
 }
 

@@ -70,6 +70,18 @@ async fn the_release_of_half_a_range_says_that_it_had_ended() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn just_one_of_two_releases_says_that_a_range_was_live() {
+    let c = two_tablets().await;
+    let (mut a, mut b) = (c.gateway.session("test"), c.gateway.session("test"));
+    let token =
+        a.acquire(SYSTEM, vec![between(10, 90)], &Terms { attach: false, ..terms() }).await.unwrap()[0];
+    let by = |id| LeaseName::Keyed(TABLE, key(id), token);
+    let (first, second) = tokio::join!(a.release(by(20)), b.release(by(60)));
+    assert_ne!(first.unwrap(), second.unwrap());
+    assert_eq!((leases_at(&c, 20).await, leases_at(&c, 60).await), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_renewal_does_not_keep_half_a_range_alive() {
     let c = two_tablets().await;
     let (mut holder, _) = holder_of_half(&c, &terms()).await;
