@@ -95,8 +95,10 @@ async fn fill(mut client: Client, url: &Url, dir: &Path, manifest: &Manifest) ->
             }
         }
     }
-    // A table's new owner gets its sequences too, so theirs are set last.
+    // A table's new owner gets its sequences too, so theirs are set later. What a grant means depends on the owner.
     let mut statements: Vec<_> = manifest.script.after_rows.iter().collect();
-    statements.sort_by_key(|statement| statement.starts_with("ALTER SEQUENCE "));
+    statements.sort_by_key(|statement| {
+        (!statement.starts_with("ALTER "), statement.starts_with("ALTER SEQUENCE "))
+    });
     transaction(&mut client, statements).await.map(|()| left_out)
 }
