@@ -82,8 +82,12 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
         );
         ensure!(old.id == id, "{} holds the data of node {}, not of node {id}", dir.display(), old.id);
     }
-    if old.as_ref() != Some(&identity) {
-        write_private(&dir.join(FILE), &toml::to_string(&identity)?)?;
+    if old.as_ref() != Some(&identity)
+        && let Err(error) = write_private(&dir.join(FILE), &toml::to_string(&identity)?)
+    {
+        // A node with a full disk must start, so that tables can be dropped. Its next start tries again.
+        ensure!(dir.join(FILE).exists(), error);
+        tracing::warn!("{error:#}; going on with the old file");
     }
     if was_removed(dir) {
         fs::remove_file(dir.join(REMOVED))?;
