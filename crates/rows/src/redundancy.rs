@@ -203,10 +203,14 @@ impl Redundancy {
             let mut moving: Vec<usize> =
                 (0..SHARDS).filter(|&position| must_move(segment.stores[position])).collect();
             if !moving.is_empty() {
-                let is_spare =
-                    |node: &&NodeId| state(**node) == NodeState::Up && !segment.stores.contains(node);
+                let spares = || map.nodes.values().filter(|node| !segment.stores.contains(&node.id));
+                let up = spares().filter(|node| node.state == NodeState::Up).take(SHARDS).count();
+                // A drained node is better than none, but only for a shard that is missing.
+                let drained =
+                    spares().filter(|node| node.state == NodeState::Draining && map.takes_shards(node));
+                let gone = moving.iter().filter(|position| missing.contains(position)).count();
                 moving.sort_by_key(|position| !missing.contains(position));
-                moving.truncate(map.nodes.keys().filter(is_spare).take(SHARDS).count());
+                moving.truncate(up + drained.take(gone.saturating_sub(up)).count());
             }
             // A live store that has lost a shard can take it again itself.
             let in_place =

@@ -56,11 +56,18 @@ fn choose(
     leader: NodeId,
     keep: impl Iterator<Item = NodeId>,
     shunned: &BTreeSet<NodeId>,
+    with_drained: bool,
 ) -> Option<BTreeSet<NodeId>> {
     let ring = Ring::new(map);
     let complete = |mut voters: Vec<NodeId>| {
         voters.truncate(VOTERS);
         ring.extend(&mut voters, VOTERS, |node, state| state == NodeState::Up && !shunned.contains(&node));
+        ring.extend(&mut voters, VOTERS, |node, state| {
+            with_drained
+                && state == NodeState::Draining
+                && map.takes_shards(&map.nodes[&node])
+                && !shunned.contains(&node)
+        });
         voters
     };
     let keep = keep.filter(|node| *node != leader && !shunned.contains(node));
@@ -104,8 +111,9 @@ impl Leader {
             });
             let keep: Vec<_> = keep.collect();
             // With nobody better, one that is stuck goes on being sent the log, and may recover.
-            let choices = [&unfit, &stuck, &BTreeSet::new()]
-                .map(|shunned| choose(&map, me, keep.iter().copied(), shunned));
+            // Drained nodes are the last resort.
+            let choices = [(&unfit, false), (&stuck, false), (&BTreeSet::new(), false), (&unfit, true)]
+                .map(|(shunned, with_drained)| choose(&map, me, keep.iter().copied(), shunned, with_drained));
             let Some(wanted) = choices.into_iter().flatten().next() else { continue };
             if self.note_full_disks(&(&wanted - &voters), &mut full).await {
                 continue;

@@ -105,6 +105,11 @@ async fn draining_nodes_fill_groups_when_others_die() {
         members.all(|member| ![5, 6].contains(&member.node.0))
     };
     cluster.until("fresh groups", on_live_stores).await;
+    let votes = |map: &ClusterMap| map.voters.iter().all(|node| map.state(*node).is_live());
+    cluster.until("five live voters", votes).await;
+    let voters = cluster.map().voters.clone();
+    sleep(ms(30_000)).await;
+    assert_eq!((voters.len(), &voters), (5, &cluster.map().voters));
 }
 
 /// One heir would have to recover every log through its one link.

@@ -232,6 +232,19 @@ async fn a_draining_store_is_emptied() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn drained_stores_take_the_shards_of_dead_ones() {
+    let (mut cluster, table) = loaded(7).await;
+    [7, 8].into_iter().for_each(|node| cluster.control.set_state(NodeId(node), NodeState::Draining));
+    cluster.settle(5).await;
+    [2, 3].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    cluster.settle(10).await;
+    assert_eq!(cluster.trouble(), None);
+    [4, 5].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    reopen(&cluster);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_is_being_removed_takes_shards_only_to_make_six() {
     let (mut cluster, mut table) = (Cluster::start(7, Config::tiny()).await, Table::new());
     cluster.control.set_plan(NodeId(8), NodePlan::Leave);
