@@ -210,6 +210,7 @@ pub struct Condition {
     /// Why its disk takes no writes, in words for an operator.
     pub disk_trouble: Option<String>,
     pub is_disk_full: bool,
+    pub has_stalled_reads: bool,
     /// The stores that it has sent shards to, which no manifest names yet.
     pub writing_to: BTreeSet<NodeId>,
 }

@@ -49,6 +49,7 @@ impl Node {
         plane.report_condition(move || Condition {
             disk_trouble: logs_disk.trouble(),
             is_disk_full: logs_disk.is_disk_full(),
+            has_stalled_reads: rows.upgrade().is_some_and(|rows| rows.has_stalled_reads()),
             writing_to: rows.upgrade().map(|rows| rows.writing_to()).unwrap_or_default(),
         });
         let tablets =

@@ -138,6 +138,10 @@ impl Storage {
         self.segments.stored_tables()
     }
 
+    pub fn has_stalled_reads(&self) -> bool {
+        self.segments.has_stalled_reads()
+    }
+
     /// The size of a full file, which is as much as a scan or a compaction takes from one run at a time.
     pub(crate) fn file_bytes(&self) -> u64 {
         (self.config.segment_bytes / lg_shard::coding::DATA) as u64

@@ -183,6 +183,11 @@ impl Segments {
         self.store.files.load().values().map(|file| file.table).collect()
     }
 
+    /// Whether this node's own disk has stopped answering reads of shards.
+    pub fn has_stalled_reads(&self) -> bool {
+        self.store.reads.is_stalled()
+    }
+
     /// Rises whenever a store reports damage to a segment of one of this node's tablets.
     pub fn damage_reports(&self) -> u64 {
         self.damage_reports.load(Relaxed)

@@ -246,7 +246,7 @@ impl Segments {
     ) -> Result<Bytes> {
         let (store, shard) = (segment.stores[position], segment.shard(position));
         if store == self.host.node && lane != Lane::Commit {
-            return self.store.read(shard, ranges);
+            return self.store.read_own(shard, ranges).await;
         }
         self.ask(store, lane, &Read { shard, ranges: ranges.to_vec() }).await?
     }

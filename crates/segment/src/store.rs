@@ -4,6 +4,7 @@
 //! a moment ago cannot remove one that a repair has written since.
 
 mod notes;
+mod reads;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -16,14 +17,16 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use imbl::OrdMap;
-use lg_mux::{Net, Receiver};
+use lg_mux::{Net, Receiver, Responder};
 use lg_shard::Disk;
 use lg_shard::coding::DATA;
 use lg_types::cluster::Control;
 use lg_types::{Error, Host, KeyRange, Result, TableId, error};
+use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
+use self::reads::{Reader, Reads};
 use crate::descriptor::Extent;
 use crate::format::{Index, QUICK_BYTES, Search};
 use crate::protocol::{HasRoom, Lookup, Probe, Put, Read, Released, Suspect};
@@ -35,7 +38,6 @@ const DIR: &str = "segments";
 const SYNC_BYTES: usize = 2 << 20;
 
 /// Each takes a blocking thread, for good if the disk hangs, and tablets need the other threads to open.
-const MAX_READS: usize = 64;
 const MAX_WRITES: usize = 16;
 /// By then its sender has given a shard up.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
@@ -52,7 +54,7 @@ pub(crate) struct Store {
     /// Indexes for lookups, of this store's files and of those that this node rebuilds.
     pub indexes: Cache<ShardRef, Arc<Index>>,
     suspects: mpsc::Sender<ShardRef>,
-    reads: Arc<Semaphore>,
+    pub reads: Reads,
     writes: Semaphore,
 }
 
@@ -82,7 +84,7 @@ impl Store {
         let (suspects, suspects_queue) = mpsc::channel(MAX_NOTICES);
         let (released, released_queue) = mpsc::channel(MAX_NOTICES);
         let indexes = crate::cache(config.index_cache_bytes, 4);
-        let (reads, writes) = (Arc::new(Semaphore::new(MAX_READS)), Semaphore::new(MAX_WRITES));
+        let (reads, writes) = (Reads::new(host.clone()), Semaphore::new(MAX_WRITES));
         let files = ArcSwap::default();
         let store = Arc::new(Store { host, disk, control, files, indexes, suspects, reads, writes });
         let (mut copies, mut damaged) = (BTreeMap::<_, Vec<_>>::new(), store.noted_damage().await);
@@ -138,12 +140,12 @@ impl Store {
         let store = self.clone();
         net.serve(move |_, read: Read, responder| match store.read_quickly(read.shard, &read.ranges) {
             Some(bytes) => responder.reply(&Ok(bytes)),
-            None => store.off_core(move |store| responder.reply(&store.read(read.shard, &read.ranges))),
+            None => store.off_core(responder, move |store| store.read(read.shard, &read.ranges)),
         });
         let store = self.clone();
         net.serve(move |_, lookup: Lookup, responder| match store.look_up_quickly(&lookup) {
             Some(found) => responder.reply(&found),
-            None => store.off_core(move |store| responder.reply(&store.look_up(&lookup))),
+            None => store.off_core(responder, move |store| store.look_up(&lookup)),
         });
         let store = self.clone();
         net.serve(move |_, Probe(boot, shards), responder| {
@@ -160,24 +162,32 @@ impl Store {
         net.serve(move |_, Suspect(shard), _| store.suspect(shard));
     }
 
-    fn off_core(self: &Arc<Self>, work: impl FnOnce(&Store) + Send + 'static) {
-        let (store, reads) = (self.clone(), self.reads.clone());
-        let start = move |turn| {
-            store.host.clone().spawn_blocking(move || {
-                work(&store);
-                drop(turn);
-            })
-        };
-        match reads.clone().try_acquire_owned() {
-            Ok(turn) => start(turn),
-            Err(_) => drop(tokio::spawn(async move { reads.acquire_owned().await.map(start) })),
+    fn off_core<T: Serialize + Send + 'static>(
+        self: &Arc<Self>,
+        responder: Responder<Result<T>>,
+        work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) {
+        let (this, store) = (self.clone(), self.clone());
+        tokio::spawn(async move {
+            let result = this.reads.run(Reader::Caller, move || work(&store)).await;
+            // Encoding copies it.
+            this.host.spawn_blocking(move || responder.reply(&result));
+        });
+    }
+
+    /// For this node's own bulk work, which must be off the core thread. It checks nothing.
+    pub async fn read_own(self: &Arc<Self>, shard: ShardRef, ranges: &[Range<u64>]) -> Result<Bytes> {
+        if let Some(bytes) = self.read_cached(shard, ranges) {
+            return Ok(bytes);
         }
+        let (store, ranges) = (self.clone(), ranges.to_vec());
+        self.reads.run(Reader::OwnScan, move || store.read(shard, &ranges)).await
     }
 
     /// One step of taking a shard.
     async fn in_turn<T>(&self, step: impl Future<Output = Result<T, std::io::Error>>) -> Result<T> {
         let turn = timeout(WRITE_PATIENCE, self.writes.acquire()).await;
-        let _turn = turn.map_err(|_| error!(IO_ERROR, "its disk has stalled"))?;
+        let _turn = turn.map_err(|_| stalled_disk())?;
         step.await.map_err(disk_error)
     }
 
@@ -260,15 +270,16 @@ impl Store {
     }
 
     /// Blocks, and checks nothing.
-    pub fn read(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Result<Bytes> {
+    fn read(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Result<Bytes> {
         let files = self.files.load();
         let file = files.get(&shard).ok_or_else(|| error!(IO_ERROR, "the shard is missing"))?;
-        let read = self.disk.read_ranges_blocking(&file.name, ranges);
+        let from_device = || self.reads.timed(|| self.disk.read_ranges_blocking(&file.name, ranges));
+        let read = self.disk.read_ranges_cached(&file.name, ranges).map_or_else(from_device, Ok);
         read.map(Bytes::from).map_err(disk_error).inspect_err(|_| self.suspect(shard))
     }
 
     /// Blocks.
-    pub fn read_checked(&self, shard: ShardRef, extents: &[Extent]) -> Result<Bytes> {
+    fn read_checked(&self, shard: ShardRef, extents: &[Extent]) -> Result<Bytes> {
         let bytes = self.read(shard, &Extent::ranges(extents))?;
         if !Extent::verify(extents, &bytes) {
             self.suspect(shard);
@@ -282,6 +293,10 @@ impl Store {
         if ranges.iter().map(|range| range.end - range.start).sum::<u64>() > QUICK_BYTES as u64 {
             return None;
         }
+        self.read_cached(shard, ranges)
+    }
+
+    fn read_cached(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Option<Bytes> {
         self.disk.read_ranges_cached(&self.files.load().get(&shard)?.name, ranges).map(Bytes::from)
     }
 
@@ -313,6 +328,10 @@ fn parse_name(name: &str) -> Option<(TableId, ShardRef)> {
 
 pub(crate) fn another_run() -> Error {
     error!(CANNOT_CONNECT_NOW, "the process that answers is not the one in the map")
+}
+
+fn stalled_disk() -> Error {
+    error!(IO_ERROR, "its disk has stalled")
 }
 
 pub(crate) fn checksum_error() -> Error {

@@ -106,9 +106,9 @@ impl Segments {
     pub(crate) async fn restore(&self, segment: &Segment, position: usize) -> Result<()> {
         let extent = *segment.bodies.get(position).ok_or_else(|| error!(IO_ERROR, "no such shard"))?;
         let _turn = self.restores[segment.id.0 as usize % self.restores.len()].lock().await;
-        let (body, fetched) = match self.store.read_checked(segment.shard(position), &[extent]) {
-            Ok(body) => (body, 0),
-            Err(_) => (self.read(segment.access(position, Lane::Background), &[extent]).await?, extent.len),
+        let (body, fetched) = match self.store.read_own(segment.shard(position), &[extent.range()]).await {
+            Ok(body) if Extent::verify(&[extent], &body) => (body, 0),
+            _ => (self.read(segment.access(position, Lane::Background), &[extent]).await?, extent.len),
         };
         self.put(segment, position, self.host.node, body, Lane::Background, false).await?;
         self.host.meters.segment_bytes_repaired.add(fetched.into());

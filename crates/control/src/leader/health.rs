@@ -115,8 +115,10 @@ fn assess(leader: NodeId, census: &Census) -> Health {
             format!("no word from the owner, node {owner}")
         } else if let Some(member) = lost_log {
             format!("log shards on node {}, which is away or has restarted", member.node)
-        } else if let Some(store) = stores.find(|store| !answered.contains_key(store)) {
+        } else if let Some(store) = stores.clone().find(|store| !answered.contains_key(store)) {
             format!("segment shards on node {store}, which is away")
+        } else if let Some(store) = stores.find(|store| answered[store].condition.has_stalled_reads) {
+            format!("segment shards on node {store}, whose disk answers no reads")
         } else {
             continue;
         };
