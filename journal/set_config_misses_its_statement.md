@@ -5,4 +5,4 @@
 - **Cause:** both were copied when the statement began.
 - **Fix:** the session computes by its present settings, and a query starts with them. An expression is computed anew after each call, so it remembers which settings held before its own.
 - **Test:** `test_set_config_governs_the_rest_of_its_statement` in `tests/clients/test_differential_sessions.py`.
-- **What is left:** a subquery in the same list runs first (`tests/faults/open/subquery_runs_before_set_config.py`). Under a sort, PostgreSQL computes the rest of the list before `set_config`; here it goes from left to right.
+- **Later:** [subqueries in the same list](subquery_runs_before_set_config.md), and [the casts of an `INSERT`](insert_ignores_its_set_config.md).

@@ -52,6 +52,8 @@ pub trait System: Send + Sync + 'static {
 pub enum Effect {
     /// It gives one answer for the same arguments throughout a statement.
     None,
+    /// It changes a setting, on which later expressions may depend.
+    Configures,
     Acts,
     /// It acts on an explicit lease.
     Leases,

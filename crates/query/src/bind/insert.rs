@@ -118,7 +118,9 @@ impl Binder<'_> {
                 let values = row.iter().map(value).collect::<Result<_>>()?;
                 whole.push(binder.whole_row(shape, values)?);
             }
-            Ok((binder.attach_subqueries(Plan::unit()), whole))
+            let mut plan = binder.attach_subqueries(Plan::unit());
+            binder.configure_before_subqueries(&mut plan, whole.iter_mut().flatten());
+            Ok((plan, whole))
         });
         self.ctes.truncate(outer_ctes);
         bound

@@ -3,6 +3,8 @@
 //! Formulas and rewrites copy expressions and plans freely. So whatever may give another answer each time
 //! is first computed once, and only its columns are copied.
 
+mod settings;
+
 use lg_value::Expr;
 
 use super::{Binder, Clause};

@@ -70,6 +70,7 @@ impl Call {
         use Call::*;
         match self {
             Setting | Role | Pid => Effect::None,
+            SetConfig => Effect::Configures,
             Acquire | TryAcquire | AcquireRange | TryAcquireRange | Renew | Release | Use | Revoke
             | RevokeRange => Effect::Leases,
             _ => Effect::Acts,
@@ -97,6 +98,11 @@ pub fn needs_transaction(expr: &Expr) -> bool {
     expr.any(
         &mut |part| matches!(part.kind, Kind::External(id) if signature::call_numbered(id).is_some_and(acts)),
     )
+}
+
+/// Whether `expr` calls `set_config`.
+pub fn configures(expr: &Expr) -> bool {
+    expr.any(&mut |part| matches!(part.kind, Kind::External(id) if effect_of_call(id) == Effect::Configures))
 }
 
 /// Whether `expr` depends on the latest draws, as `currval` and `lastval` do.

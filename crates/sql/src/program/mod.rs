@@ -378,7 +378,7 @@ impl Pipeline {
         all
     }
 
-    fn exprs(&self) -> Vec<&Expr> {
+    pub fn exprs(&self) -> Vec<&Expr> {
         let mut all = match &self.source {
             Source::Values(rows) => rows.iter().flatten().collect(),
             Source::Lookup(lookup) => lookup.filter.iter().collect(),

@@ -13,6 +13,7 @@ use lg_types::{HashMap, Key, KeyRange, Result, TableId};
 use lg_value::Row;
 
 use super::{Execution, Values, index};
+use crate::call;
 use crate::program::{Body, Lookup, Pipeline, Source};
 use crate::session::Session;
 
@@ -197,8 +198,14 @@ impl Session {
         execution: &Execution,
     ) -> Result<(Reads, &'a [Arc<Table>])> {
         let (mut reads, mut scanned) = (Reads::new(), &[][..]);
+        let mut configured = false;
         for &pipeline in pipelines {
             match &pipeline.source {
+                // Its keys may depend on a setting that is yet to change.
+                Source::Query(part) if configured && pipeline.needs_snapshot() => {
+                    scanned = &part.common.tables;
+                    reads.extend(scanned.iter().map(|table| (storage(table), KeyRange::default())));
+                }
                 Source::Query(part) if pipeline.needs_snapshot() => {
                     reads.extend(reads_of(&self.optimize(part, execution).await?));
                     scanned = &part.common.tables;
@@ -214,6 +221,7 @@ impl Session {
                 }
                 _ => {}
             }
+            configured |= pipeline.exprs().into_iter().any(call::configures);
         }
         Ok((reads, scanned))
     }

@@ -1,4 +1,4 @@
-"""A subquery uses the zone from before the set_config that precedes it in its list. The control has no subquery."""
+"""A subquery uses the zone of the set_config that precedes it in its list. The control has no subquery."""
 
 import asyncio
 import os

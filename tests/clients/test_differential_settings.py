@@ -1,0 +1,47 @@
+"""Which parts of its own statement `set_config` governs, here and in PostgreSQL."""
+
+import psycopg
+import pytest
+
+TOKYO = "set_config('timezone', 'Asia/Tokyo', true)"
+HOUR = "to_char(to_timestamp(n), 'HH24')"
+EAST = "set_config('timezone', 'Etc/GMT-2', true)"
+LATEST = f"(SELECT max({HOUR}) FROM cfg)"
+MARK = "set_config('app.n', '2', true)"
+MARKED = "(SELECT s FROM cfg WHERE n = current_setting('app.n')::int)"
+
+
+def rows(url, sql):
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("""DROP TABLE IF EXISTS cfg; CREATE TABLE cfg (n int PRIMARY KEY, s text, at timestamp);
+            INSERT INTO cfg VALUES (1, 'b'), (2, 'a'); SET app.n = '1'""")
+        return sorted(db.execute(sql).fetchall(), key=repr)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT {TOKYO} || (SELECT {HOUR} FROM cfg WHERE n = 2) FROM cfg WHERE n = 1",
+        f"SELECT {TOKYO}, (SELECT {HOUR} FROM cfg WHERE n = 2)",
+        f"SELECT n, {HOUR}, {TOKYO}, (SELECT {HOUR} FROM cfg o WHERE o.n = cfg.n), {HOUR} FROM cfg",
+        f"SELECT {LATEST}, {TOKYO}, (SELECT min({HOUR}) FROM cfg)",
+        f"SELECT {TOKYO}, ARRAY(SELECT {HOUR} FROM cfg), {EAST}, '02' IN (SELECT {HOUR} FROM cfg)",
+        f"SELECT {MARK}, {MARKED}",
+        f"SELECT {MARK}, (SELECT current_setting('app.n'))",
+        f"SELECT {MARK}, EXISTS {MARKED}, coalesce(NULL, {MARKED}), CASE WHEN n = 1 THEN {MARKED} END FROM cfg",
+        f"SELECT set_config('app.n', (SELECT max(n)::text FROM cfg), true), {MARKED}",
+        f"SELECT set_config('app.n', max(n)::text, true), {MARKED} FROM cfg",
+        f"SELECT CASE WHEN n > 5 THEN {TOKYO} END, {LATEST} FROM cfg",
+        f"SELECT {TOKYO}, {LATEST} FROM cfg WHERE n > 5",
+        "SELECT set_config('timezone', 'Etc/GMT-' || n, true), (SELECT to_timestamp(0) + interval '0')::text FROM cfg",
+        f"WITH w AS (SELECT {HOUR} h FROM cfg) SELECT {TOKYO}, (SELECT max(h) FROM w)",
+        f"WITH w AS MATERIALIZED (SELECT {HOUR} h FROM cfg) SELECT {TOKYO}, (SELECT max(h) FROM w)",
+        f"SELECT * FROM (SELECT {TOKYO}, {LATEST}) x, cfg",
+        f"SELECT {TOKYO}, x.h, {LATEST} FROM cfg, LATERAL (SELECT max(o.n) h FROM cfg o WHERE o.n <= cfg.n) x",
+        f"SELECT {TOKYO}, {LATEST} FROM cfg WHERE n IN (SELECT n FROM cfg)",
+        f"INSERT INTO cfg VALUES (3, {TOKYO} || {LATEST}) RETURNING s",
+        f"INSERT INTO cfg SELECT n + 2, {TOKYO} || {LATEST} FROM cfg RETURNING s",
+    ],
+)
+def test_a_subquery_sees_a_set_config_before_it(url, postgres_url, sql):
+    assert rows(url, sql) == rows(postgres_url, sql)
