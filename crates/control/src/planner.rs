@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lg_types::cluster::{ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, TabletInfo};
-use lg_types::{Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
+use lg_types::{BootId, Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
 
 use crate::delta::{Delta, Edit};
 use crate::placement::{MIN_NODES, Ring};
@@ -145,6 +145,22 @@ impl Planner {
         node.plan = self.map.nodes.get(&node.id).map_or(NodePlan::Stay, plan);
         node.state = serving_state(node.plan);
         self.edit(Edit::Node(Arc::new(node)));
+    }
+
+    /// Gives a node that never joined an entry, so that it can be removed like any other.
+    pub fn add_absent(&mut self, id: NodeId, peer_addr: String) {
+        let (boot, state, plan) = (BootId(0), NodeState::Down, NodePlan::Stay);
+        let (machine, sql_addr, http_addr) = Default::default();
+        self.edit(Edit::Node(Arc::new(NodeInfo {
+            id,
+            boot,
+            state,
+            machine,
+            peer_addr,
+            sql_addr,
+            http_addr,
+            plan,
+        })));
     }
 
     /// Changes a node that has not been removed.

@@ -199,7 +199,14 @@ impl Term {
                     self.planner.set_plan(node, NodePlan::Drain);
                 }
             }),
+            // A new cluster has yet to admit its nodes. The asker will try again.
+            Request::Remove { .. } if self.cold_start.is_some() && self.planner.map().nodes.is_empty() => {
+                return;
+            }
             Request::Remove { node, lost } => self.may_remove(node).map(|()| {
+                if let Some(address) = self.absent_voter(node) {
+                    self.planner.add_absent(node, address);
+                }
                 tracing::warn!(
                     "node {node} will be removed once nothing depends on it, as an operator asked"
                 );
@@ -227,7 +234,17 @@ impl Term {
         }
     }
 
+    /// The address of one of the first voters that has never joined.
+    fn absent_voter(&self, node: NodeId) -> Option<String> {
+        let is_absent =
+            !self.planner.map().nodes.contains_key(&node) && voters_of(&self.leader.raft).contains(&node);
+        self.leader.config.seeds.get(&node).filter(|_| is_absent).cloned()
+    }
+
     fn may_remove(&self, node: NodeId) -> Result<(), String> {
+        if self.absent_voter(node).is_some() {
+            return enough_stay_up(self.planner.map(), node);
+        }
         self.knows(node)?;
         match self.planner.map().state(node) {
             NodeState::Removed => Ok(()),
