@@ -6,6 +6,6 @@
 - **Fix.** Each keeper also compares versions every 2 s.
 - **Cost.** Four reads of one row a second, in an idle cluster too. A node that comes into the group gets its copy up to 2 s later.
 - **Tests.** `tests/faults/long/spare_catalog_misses_a_change_for_good.py`, and `tests/faults/fixed/spare_catalog_takes_an_unannounced_change.py`.
-- **The long script is unsteady.** It assumes that the unanswered `TRUNCATE` commits, and it may as well be rolled back. That became usual once changes
-  [ended all trust](old_definition_after_new_one.md) and were noted before their commit. The kill was moved from 0.15 to 0.4 s, and the setup still fails in about one run
-  of three, for a reason that is not known. It should try other tables until one commits. The quick script accepts a rollback, and so can pass without reaching its case.
+- **Reaching the case.** Both scripts once killed the gateway while the owner was paused. The owner then woke to its prepare and a broken connection at once,
+  and six commits of eight were rolled back, whole, as an unanswered one may be. Now the gateway is only paused until the owner has had time to vote: nine of nine
+  committed. If one is rolled back all the same, the scripts check that and try another table, and fail if none commits.

@@ -4,46 +4,46 @@ lost later, the table must have its new rows after `accept-loss`. In the control
 import asyncio
 import itertools
 import os
-import signal
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, cluster, verdict
 from loss import accept_loss
+from unanswered import die_in_commit, tablets
 
 CONTROL = os.environ.get("CONTROL") == "1"
 TABLES = [f"t{n}" for n in range(13)]
 
 
-async def tablets(c):
-    rows = await ask(c, 1, "SELECT table_name, owner, stores FROM leasegrid.tablets")
-    return {name: (int(owner), set(map(int, stores.strip("{}").split(",")))) for name, owner, stores in rows}
+async def truncate_unanswered(c):
+    """Returns the table, and who owned its old rows. One whose TRUNCATE is rolled back must be whole, and another is tried."""
+    for table in TABLES:
+        placed = await tablets(c)
+        (_, group), (owner, _) = placed["(catalog)"], placed[table]
+        if owner in group | {1}:
+            continue
+        gateway = max(set(c.members) - group - {1, owner})
+        if CONTROL:
+            is_as_meant = await ask(c, gateway, f"TRUNCATE {table}") == []
+            c.kill(gateway)
+        else:
+            is_as_meant = await die_in_commit(c, gateway, owner, f"TRUNCATE {table}")
+        c.start(gateway)
+        await asyncio.sleep(5)
+        assert await ask(c, 1, f"INSERT INTO {table} VALUES ('new')") == []
+        rows = await ask(c, 1, f"TABLE {table} ORDER BY k")
+        assert rows in ([["new"]], [["new"], ["old"]]), rows
+        if is_as_meant and rows == [["new"]]:
+            return table, owner
+        print(f"{table} missed the case: {is_as_meant=}, {rows=}")
+        assert not (problems := c.wait_healthy(60)), problems
+    raise AssertionError("no unanswered TRUNCATE took effect")
 
 
 async def main():
     with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 12) as c:
         for name in TABLES:
             assert await ask(c, 1, f"CREATE TABLE {name} (k text PRIMARY KEY); INSERT INTO {name} VALUES ('old')") == []
-        before = await tablets(c)
-        keeper, group = before["(catalog)"]
-        gateway = max(set(c.members) - group - {1})
-        table = next(name for name in TABLES if before[name][0] not in group | {1, gateway})
-        conn = await connect(c, gateway)
-        await conn.q(f"BEGIN; TRUNCATE {table}")
-        # A change first waits for each node that may trust its catalog, and the paused one must not be among them.
-        await asyncio.sleep(5)
-        # A short pause, so that the kill falls inside the commit.
-        c.signal(before[table][0], signal.SIGSTOP)
-        commit = asyncio.ensure_future(conn.q("COMMIT"))
-        await asyncio.sleep(0.4)
-        if not CONTROL:
-            c.kill(gateway)
-        c.signal(before[table][0], signal.SIGCONT)
-        print("COMMIT:", await asyncio.gather(commit, return_exceptions=True))
-        c.kill(gateway)
-        c.start(gateway)
-        await asyncio.sleep(5)
-        assert await ask(c, 1, f"INSERT INTO {table} VALUES ('new')") == []
-        assert await ask(c, 1, f"TABLE {table}") == [["new"]], "the TRUNCATE was meant to commit"
+        table, old_owner = await truncate_unanswered(c)
         await asyncio.sleep(10)
         assert not (problems := c.wait_healthy(60)), problems
 
@@ -52,7 +52,7 @@ async def main():
         choices = [{keeper, *others} for others in itertools.combinations(sorted(group - {keeper}), 4)]
 
         def spares(lost):
-            return (now[table][0] not in lost, before[table][0] not in lost)
+            return (now[table][0] not in lost, old_owner not in lost)
 
         lost = max((lost for lost in choices if len(lost & voters) < 3), key=spares)
         c.kill(*lost)
