@@ -7,7 +7,7 @@
 - **Fix:** one rule for all requests: the id is drawn only once each tablet that it is for has answered.
 - **Not faults:** an acquire of several keys or a range draws its ids once it holds them all. A keyless row's id can be drawn too early, but a tablet that has
   opened since refuses a statement that began below its clock, and the statement starts again with new ids. The script has both cases, which never failed.
-- **What is left:** a transaction's own id is drawn before it knows its tablets, though no outcome is stored under it. A keyless row's still rests on the
-  margin if an owner that was silent since the start comes back without reopening its tablet.
+- **What is left:** a transaction's own id is drawn before it knows its tablets, though no outcome is stored under it. For a keyless row's beside an owner that
+  does not reopen its tablet, see [keyless_ids_repeat_beside_a_silent_owner](keyless_ids_repeat_beside_a_silent_owner.md).
 - **Cost:** while some tablet has been closed since a node's first login, its `lease_use` takes one more round, or two for a range. So does its first release at each tablet.
 - **Test:** `tests/faults/long/ids_drawn_for_a_closed_tablet.py`, and `a_new_run_asks_a_tablet_before_it_releases_there`.

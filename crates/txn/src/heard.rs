@@ -56,12 +56,12 @@ impl Gateway {
     }
 
     /// Whether some tablet has yet to answer this run.
-    pub(crate) fn has_unheard_tablets(&self) -> bool {
+    pub fn has_unheard_tablets(&self) -> bool {
         self.heard.is_incomplete.load(Acquire)
     }
 
     /// Call before drawing an id for the tablets of `range`.
-    pub(crate) async fn hear_within(&self, table: TableId, range: &KeyRange) -> Result<()> {
+    pub async fn hear_within(&self, table: TableId, range: &KeyRange) -> Result<()> {
         let map = self.control.map();
         let starts = map.tablets_in(table, range).map(|tablet| (&tablet.range.start).max(&range.start));
         self.hear_from(table, Vec::from_iter(starts)).await

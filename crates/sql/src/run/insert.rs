@@ -2,8 +2,8 @@
 
 use lg_query::plan::{OnConflict, RowLock};
 use lg_txn::{Isolation, Locking};
-use lg_types::{HashMap, HashSet, Key, Result, error};
-use lg_value::{Env, Expr, Inputs, Kind, Row, Value};
+use lg_types::{HashMap, HashSet, Key, KeyRange, Result, error};
+use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 
 use super::eval::is_whole_row;
 use super::modify::Written;
@@ -40,6 +40,7 @@ impl Insert {
 
 impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
+        self.hear_before_row_ids(&insert.writing.stored).await?;
         let arguments = &execution.arguments;
         // `currval` must see its own row's value, and so no later row may have drawn one.
         let reads_sequence = insert.exprs().into_iter().any(call::reads_sequence);
@@ -77,6 +78,16 @@ impl Session {
                 return Ok(written.output("INSERT 0"));
             }
         }
+    }
+
+    /// Rows without a key take theirs from the clock, which must have passed those of this node's last run.
+    pub(super) async fn hear_before_row_ids(&mut self, stored: &Stored) -> Result<()> {
+        let gateway = &self.node.gateway;
+        if stored.table.primary_key.is_some() || !gateway.has_unheard_tablets() {
+            return Ok(());
+        }
+        let start = key::encode([&Value::Int(self.node.host.clock.now().0 as i64)]);
+        Box::pin(gateway.hear_within(stored.table.id, &KeyRange { start, end: None })).await
     }
 
     async fn insert_proposed(
@@ -151,6 +162,7 @@ impl Session {
         given: Vec<Values>,
         arguments: &Arguments,
     ) -> Result<()> {
+        self.hear_before_row_ids(&insert.writing.stored).await?;
         let whole = given.first().is_some_and(|row| is_whole_row(&insert.rows[0], row.len()));
         let mut given = given.into_iter();
         while given.len() > 0 {

@@ -140,9 +140,13 @@ impl Session {
             }
             (_, Body::Insert(insert)) if let Some(plan) = &insert.writing.at_owner => {
                 let mut values = stable_values(&insert.rows[0], arguments)?;
+                let complete = async {
+                    self.hear_before_row_ids(&insert.writing.stored).await?;
+                    self.complete(&mut values, &insert.rows[0], arguments.over(&[]), 1).await
+                };
                 tokio::select! {
                     biased;
-                    done = self.complete(&mut values, &insert.rows[0], arguments.over(&[]), 1) => done?,
+                    done = complete => done?,
                     cause = &mut interrupt => return Err(cause),
                 };
                 let (key, row) = (insert.writing.stored.layout.key_of(&values), Row::encode(&values));
