@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
 use lg_types::{NodeId, Result, Timestamp, error};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::session::Session;
 
 /// `accept-loss` allows for a leap of this much, and as much again, that no surviving node has heard of.
 const COVERED_LEAP: Duration = Duration::from_secs(120);
+/// So many others must know the time that a shorter leap starts from, or several could add up unheard.
+const ENOUGH_OTHERS: usize = 6;
 const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -46,14 +49,22 @@ impl Session {
             return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
         }
         if floor > clock.pace().unwrap_or_default().plus(COVERED_LEAP) {
-            let map = self.node.control.map();
-            let telling = join_all(map.nodes.keys().map(|&peer| tell(&self.node, peer, floor)));
-            let unheard = |_| error!(SYSTEM_ERROR, "some nodes have not heard of the clock's leap");
-            timeout(PATIENCE, telling).await.map_err(unheard)?;
+            spread(&self.node, floor, usize::MAX).await?;
+        } else if floor > clock.now() {
+            spread(&self.node, clock.now(), ENOUGH_OTHERS).await?;
         }
         clock.observe(floor);
         Ok(clock.now().0 as i64)
     }
+}
+
+/// Returns once `enough` of the other live nodes have passed `time`, or all of them.
+async fn spread(node: &Node, time: Timestamp, enough: usize) -> Result<()> {
+    let map = node.control.map();
+    let others = map.nodes.values().filter(|peer| peer.id != node.host.node && peer.state.is_live());
+    let telling = FuturesUnordered::from_iter(others.map(|peer| tell(node, peer.id, time)));
+    let unheard = |_| error!(SYSTEM_ERROR, "some nodes have not heard of the clock's leap");
+    timeout(PATIENCE, telling.take(enough).collect()).await.map_err(unheard)
 }
 
 /// One that is down passes the others' clocks as it joins.
