@@ -291,3 +291,5 @@ def test_a_restore_waits_for_a_lease_but_not_for_a_frozen_node(own_cluster, tmp_
             finally:
                 restore.kill()
                 os.kill(node, signal.SIGKILL)
+        # That node may have owned the new table, and then a commit would fail.
+        db.execute("ROLLBACK")
