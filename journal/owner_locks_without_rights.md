@@ -1,7 +1,8 @@
-# An owner locks its table without rights (open)
+# An owner locked its table without rights
 
 - **Found by** a model that tested the fix in [old_owner_keeps_restored_rights](old_owner_keeps_restored_rights.md).
-- **Shows:** `LOCK` succeeds after `REVOKE ALL` from the owner, which PostgreSQL 18 refuses.
-- **Cause:** an owner passes the check for `LOCK` whatever it has revoked.
-- **No fix was tried.**
-- **Test:** `tests/faults/open/owner_locks_without_rights.py`.
+- **Showed:** `LOCK` and `REINDEX` succeeded after `REVOKE ALL` from the owner. PostgreSQL 18 refuses both.
+- **Cause:** an owner passed the check whatever it had revoked.
+- **Fix:** to lock, it needs `UPDATE`, `DELETE`, `TRUNCATE` or PostgreSQL's `MAINTAIN`, and to reindex the last. No statement here can name that right, and only
+  `ALL` changes `USAGE` on a table. So `USAGE` stands for it, and catalogs and backups keep their form.
+- **Test:** `tests/faults/fixed/owner_locks_without_rights.py`.

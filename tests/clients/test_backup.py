@@ -21,6 +21,9 @@ CREATE INDEX ON transfers (payer);
 CREATE TABLE "Odd / name" (id int PRIMARY KEY, gone int, code char(3) UNIQUE);
 ALTER TABLE "Odd / name" DROP COLUMN gone;
 ALTER TABLE "Odd / name" SET (require_lease = true);
+CREATE TABLE labelled (s text COLLATE "C" CONSTRAINT needed NOT NULL CONSTRAINT twin CHECK (s <> ''));
+CREATE UNIQUE INDEX twin ON labelled (s);
+CREATE VIEW collated AS TABLE labelled;
 CREATE VIEW owing AS SELECT id FROM accounts WHERE balance < 0;
 CREATE VIEW debtors AS SELECT count(*) FROM owing;
 CREATE ROLE analyst LOGIN PASSWORD 'only reads';
@@ -87,6 +90,10 @@ def test_a_new_cluster_carries_on(source, own_cluster):
         assert db.execute("INSERT INTO accounts DEFAULT VALUES RETURNING id").fetchone() == (50_001,)
         [(highest,)] = db.execute("SELECT max(id) FROM transfers")
         assert db.execute("INSERT INTO transfers DEFAULT VALUES RETURNING id").fetchone()[0] > highest
+        with pytest.raises(psycopg.errors.DuplicateObject):
+            db.execute("ALTER TABLE labelled ADD CONSTRAINT needed CHECK (true)")
+        with pytest.raises(psycopg.errors.InvalidTableDefinition):
+            db.execute('CREATE OR REPLACE VIEW collated AS SELECT s COLLATE "POSIX" AS s FROM labelled')
     as_analyst = make_conninfo(own_cluster.urls[0], user="analyst", password="only reads")
     with psycopg.connect(as_analyst, autocommit=True) as db:
         assert db.execute("SELECT count(*) FROM accounts").fetchone() == (50_001,)

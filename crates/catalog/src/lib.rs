@@ -4,6 +4,7 @@
 //! immutable copies. There is one database and one schema, `public`.
 
 mod definition;
+mod labels;
 mod role;
 mod table;
 
@@ -15,6 +16,7 @@ use lg_value::Type;
 use serde::{Deserialize, Serialize};
 
 pub use definition::{Definition, Object, Part, Read, name_list, type_sql};
+pub use labels::{Collation, Labels};
 pub use role::{Access, PUBLIC, Privilege, Role};
 pub use table::{Check, Column, Identity, Index, IndexKind, PrimaryKey, Table};
 

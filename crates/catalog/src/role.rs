@@ -32,7 +32,7 @@ pub enum Privilege {
     Update,
     Delete,
     Truncate,
-    /// Of a sequence.
+    /// Of a sequence. On a table only `ALL` grants or revokes it, so there it stands for PostgreSQL's `MAINTAIN`.
     Usage,
 }
 
@@ -131,6 +131,17 @@ impl Catalog {
         let may = |name: &String| writes.iter().any(|&write| self.check_privilege(role, name, write).is_ok());
         let owns_one = self.tables.values().any(|table| self.is_member(role, &table.access.owner));
         self.may_create(role) || owns_one || self.tables.keys().any(may)
+    }
+
+    /// Others than the owner need `UPDATE`, as for any lease.
+    pub fn check_may_lock(&self, role: &str, table: &str) -> Result<()> {
+        let has = |privilege| self.check_privilege(role, table, privilege).is_ok();
+        if self.owns(role, table)
+            && [Privilege::Delete, Privilege::Truncate, Privilege::Usage].into_iter().any(has)
+        {
+            return Ok(());
+        }
+        self.check_privilege(role, table, Privilege::Update)
     }
 
     pub fn check_privilege(&self, role: &str, relation: &str, privilege: Privilege) -> Result<()> {

@@ -4,7 +4,7 @@ use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Definition, Object, Oid, ROW_ID};
+use crate::{Access, Catalog, Definition, Labels, Object, Oid, ROW_ID};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -23,6 +23,9 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub require_lease: bool,
     pub access: Access,
+    /// Stored after the rest, where older formats have nothing.
+    #[serde(skip)]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

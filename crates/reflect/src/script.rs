@@ -118,11 +118,18 @@ impl Script {
                 Some(format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {})", options(sequence)))
             });
             let not_null = if column.not_null { " NOT NULL" } else { "" };
+            let collation =
+                table.labels.collations.get(&position).map(|own| format!(" COLLATE \"{}\"", own.name()));
+            let name = table
+                .labels
+                .not_null_names
+                .get(&position)
+                .map(|name| format!(" CONSTRAINT {}", quoted(name)));
             format!(
                 "{} {}{}{not_null}",
                 quoted(&column.name),
                 column_type(&column.ty),
-                identity.unwrap_or_default()
+                [collation, identity, name].into_iter().flatten().collect::<String>()
             )
         });
         let own = keys(table);

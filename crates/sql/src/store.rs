@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use lg_catalog::{Catalog, Role, View};
+use lg_catalog::{Catalog, Role, Table, View};
 use lg_txn::{Gateway, Locking, Reading, Watched, Watchers};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
 use lg_value::{Column, Layout, Row, Type, Value, key};
@@ -320,14 +320,14 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let mut writes: Vec<_> = headers.into_iter().map(|(key, row)| (key, Some(row))).collect();
     if number_in(format.first().map(|(_, row)| row))? < Some(FORMAT) {
         // These were upgraded as they were read. Later writes replace them.
-        differences(Section::Tables, &BTreeMap::new(), &old.tables, |_| Value::Null, &mut writes)?;
-        differences(Section::Views, &BTreeMap::new(), &old.views, view_version, &mut writes)?;
+        differences(Section::Tables, &BTreeMap::new(), &old.tables, table_cells, &mut writes)?;
+        differences(Section::Views, &BTreeMap::new(), &old.views, view_cells, &mut writes)?;
     }
     let unchanged = writes.len();
-    differences(Section::Tables, &old.tables, &new.tables, |_| Value::Null, &mut writes)?;
-    differences(Section::Views, &old.views, &new.views, view_version, &mut writes)?;
-    differences(Section::Sequences, &old.sequences, &new.sequences, |_| Value::Null, &mut writes)?;
-    differences(Section::Roles, &old.roles, &new.roles, |_| Value::Null, &mut writes)?;
+    differences(Section::Tables, &old.tables, &new.tables, table_cells, &mut writes)?;
+    differences(Section::Views, &old.views, &new.views, view_cells, &mut writes)?;
+    differences(Section::Sequences, &old.sequences, &new.sequences, cells, &mut writes)?;
+    differences(Section::Roles, &old.roles, &new.roles, cells, &mut writes)?;
     let changed = writes[unchanged..].iter().map(|(key, _)| key.clone()).collect();
     let unused =
         old.sequences.values().filter(|old| new.sequences.values().all(|new| new.counter != old.counter));
@@ -352,15 +352,26 @@ pub fn definition_at(key: &Key) -> Option<(&'static str, String)> {
     kinds.into_iter().find(|(own, _)| *own as i64 == *section).map(|(_, kind)| (kind, name.clone()))
 }
 
-fn view_version(view: &View) -> Value {
-    Value::Int(view.version.into())
+/// A row's `definition` and `number`.
+type Cells = postcard::Result<(Vec<u8>, Value)>;
+
+fn cells<T: Serialize>(definition: &T) -> Cells {
+    Ok((postcard::to_stdvec(definition)?, Value::Null))
 }
 
-fn differences<T: Serialize>(
+fn table_cells(table: &Table) -> Cells {
+    cells(&(table, &table.labels))
+}
+
+fn view_cells(view: &View) -> Cells {
+    Ok((postcard::to_stdvec(view)?, Value::Int(view.version.into())))
+}
+
+fn differences<T>(
     section: Section,
     old: &BTreeMap<String, Arc<T>>,
     new: &BTreeMap<String, Arc<T>>,
-    number: fn(&T) -> Value,
+    cells: fn(&T) -> Cells,
     writes: &mut Vec<(Key, Option<Row>)>,
 ) -> Result<()> {
     let gone = old.keys().filter(|name| !new.contains_key(*name));
@@ -368,8 +379,8 @@ fn differences<T: Serialize>(
     for (name, definition) in
         new.iter().filter(|(name, new)| !old.get(*name).is_some_and(|old| Arc::ptr_eq(old, new)))
     {
-        let bytes = postcard::to_stdvec(definition).map_err(lg_types::Error::internal)?;
-        let (key, row) = row(section, name, Value::Bytes(bytes), number(definition));
+        let (bytes, number) = cells(definition).map_err(lg_types::Error::internal)?;
+        let (key, row) = row(section, name, Value::Bytes(bytes), number);
         writes.push((key, Some(row)));
     }
     Ok(())
@@ -383,9 +394,12 @@ fn empty() -> Catalog {
 }
 
 pub fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
-    fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
-        postcard::from_bytes(bytes)
+    fn take<'a, T: DeserializeOwned>(name: &str, bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+        postcard::take_from_bytes(bytes)
             .map_err(|_| error!(DATA_CORRUPTED, "the definition of \"{name}\" is damaged"))
+    }
+    fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+        Ok(take(name, bytes)?.0)
     }
     fn add<T: DeserializeOwned>(all: &mut BTreeMap<String, Arc<T>>, name: &str, bytes: &[u8]) -> Result<()> {
         all.insert(name.into(), Arc::new(parse(name, bytes)?));
@@ -414,7 +428,11 @@ pub fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
             (Some(2), [Value::Text(name), Value::Bytes(bytes), _]) if let Some(old) = &mut format_1 => {
                 add(&mut old.views, name, bytes)?
             }
-            (Some(1), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.tables, name, bytes)?,
+            (Some(1), [Value::Text(name), Value::Bytes(bytes), _]) => {
+                let (table, rest) = take(name, bytes)?;
+                let labels = if rest.is_empty() { Default::default() } else { parse(name, rest)? };
+                catalog.tables.insert(name.to_string(), Arc::new(Table { labels, ..table }));
+            }
             (Some(2), [Value::Text(name), Value::Bytes(bytes), version]) => {
                 let view = View { version: version.as_int().unwrap_or(0) as u32, ..parse(name, bytes)? };
                 catalog.views.insert(name.to_string(), Arc::new(view));
@@ -466,7 +484,7 @@ mod tests {
             Section::Roles,
             &BTreeMap::new(),
             &[("analyst".into(), role.clone())].into(),
-            |_| Value::Null,
+            cells,
             &mut writes,
         )
         .unwrap();

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod branch;
+mod collation;
 mod constants;
 mod first;
 mod from;
@@ -83,6 +84,8 @@ struct Binder<'a> {
     ctes: Vec<query::Cte>,
     /// Only while a view is defined.
     notes: Option<Notes>,
+    /// Only for [`Namespace::keeps_collations`].
+    marks_collations: bool,
 }
 
 /// A query's plan and result. Each output is a column of the plan, or else is still untyped.
@@ -186,6 +189,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             ctes: Vec::new(),
             notes: None,
+            marks_collations: false,
         }
     }
 
@@ -364,6 +368,11 @@ impl Scope for Binder<'_> {
         }
         if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
             return Ok(Some(key.clone()));
+        }
+        if let ast::Expr::Collate(operand, name) = expr
+            && self.marks_collations
+        {
+            return self.mark_collation(operand, name).map(Some);
         }
         if let Some(bound) = self.subquery(expr)? {
             return Ok(Some(bound));

@@ -21,8 +21,8 @@ pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     })
 }
 
-/// The columns that have their types from a table or a cast, so that any precision was not worked out from operands.
-pub(super) fn declared_columns(root: &Plan, shared: &[Rooted]) -> Ids {
+/// The values that each column takes, if they are plain to see. A column has a higher number than those that it is made from.
+pub(super) fn column_sources(root: &Plan, shared: &[Rooted]) -> BTreeMap<Id, Vec<Expr>> {
     let mut sources: BTreeMap<Id, Vec<Expr>> = BTreeMap::new();
     let mut define = |column: &Column, from: Vec<Expr>| drop(sources.insert(column.id, from));
     for op in shared.iter().map(|rooted| &rooted.plan).chain([root]).flat_map(Plan::ops) {
@@ -46,8 +46,12 @@ pub(super) fn declared_columns(root: &Plan, shared: &[Rooted]) -> Ids {
             _ => {}
         }
     }
-    // A column has a higher number than those that it is made from.
-    sources.into_iter().fold(Ids::default(), |mut declared, (id, from)| {
+    sources
+}
+
+/// The columns that have their types from a table or a cast, so that any precision was not worked out from operands.
+pub(super) fn declared_columns(root: &Plan, shared: &[Rooted]) -> Ids {
+    column_sources(root, shared).into_iter().fold(Ids::default(), |mut declared, (id, from)| {
         declared.extend(from.iter().all(|source| is_declared(source, &declared)).then_some(id));
         declared
     })

@@ -7,7 +7,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Value};
 
 use super::Editor;
-use super::column::{check_storable, hide_column};
+use super::column::{check_storable, hide_column, reset_collation};
 use super::constraint::Declared;
 use super::table::set_options;
 use crate::run::Arguments;
@@ -122,6 +122,9 @@ impl Editor<'_> {
                 self.alter_column(table, table.position(name)?, change).await?
             }
             Change::AddConstraint(constraint) => self.add_constraint(table, Declared::of(constraint)).await?,
+            Change::DropConstraint { name, .. } if let Some(position) = table.labels.not_null_named(name) => {
+                self.alter_column(table, position, &ColumnChange::DropNotNull).await?
+            }
             Change::DropConstraint { name, if_exists, .. } => {
                 self.drop_constraint(table, name, *if_exists).await?
             }
@@ -216,7 +219,10 @@ impl Editor<'_> {
                     "column \"{}\" is in a primary key", column.name
                 ));
             }
-            ColumnChange::DropNotNull => column.not_null = false,
+            ColumnChange::DropNotNull => {
+                column.not_null = false;
+                table.labels.not_null_names.remove(&position);
+            }
             ColumnChange::DropDefault => column.default = None,
             ColumnChange::SetDefault(value) => self.set_default(table, position, value)?,
         }
@@ -278,6 +284,7 @@ impl Editor<'_> {
         }
         let value = typer.assign(value, &column.name, &ty)?;
         (column.ty, column.missing) = (ty, Value::Null);
+        reset_collation(table, position);
         self.default_of(table, position)?;
         Ok(value)
     }

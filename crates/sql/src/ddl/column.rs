@@ -1,10 +1,11 @@
 //! Column definitions, for `CREATE TABLE` and `ADD COLUMN`.
 
-use lg_catalog::{Column, Definition, Identity, Object, ROW_ID, Table};
+use lg_catalog::{Collation, Column, Definition, Identity, Object, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
-use lg_types::{Error, HashSet, Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::{Expr, Type, Value};
 
+use super::constraint::check_unused;
 use super::{Editor, check_name, free_name};
 use crate::system::Vocabulary;
 
@@ -38,6 +39,8 @@ pub(super) fn hide_column(table: &mut Table, position: usize) {
         false => format!("........pg.dropped.{}........", position + 1),
     };
     *column = Column { hidden: true, ..blank(name, column.ty.clone()) };
+    table.labels.not_null_names.remove(&position);
+    table.labels.collations.remove(&position);
 }
 
 fn serial(ty: &ast::TypeName) -> Option<Type> {
@@ -49,16 +52,25 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
     }
 }
 
-/// Within one statement, since the name of a `NOT NULL` is not kept.
-pub(super) fn check_not_null_names(create: &ast::CreateTable) -> Result<()> {
-    let mut taken = HashSet::from_iter(create.constraints.iter().filter_map(|own| own.name.as_ref()));
-    match create.columns.iter().flat_map(|own| &own.not_null_name).find(|name| !taken.insert(name)) {
-        Some(name) => Err(error!(
-            DUPLICATE_OBJECT,
-            "constraint \"{name}\" for relation \"{}\" already exists", create.name.name
-        )),
-        None => Ok(()),
+/// Gives a column the collation of its type, if that has one.
+pub(super) fn reset_collation(table: &mut Table, position: usize) {
+    let (ty, collations) = (&table.columns[position].ty, &mut table.labels.collations);
+    match ty.element().unwrap_or(ty) {
+        Type::Name => collations.insert(position, Collation::C),
+        ty if ty.is_string() => collations.insert(position, Collation::Default),
+        _ => collations.remove(&position),
+    };
+}
+
+fn collate(table: &mut Table, position: usize, name: &ast::Name) -> Result<()> {
+    let collation = name.builtin().and_then(Collation::named);
+    let collation = collation.ok_or_else(|| Error::unsupported(format_args!("the collation \"{name}\"")))?;
+    let ty = &table.columns[position].ty;
+    if !ty.element().unwrap_or(ty).is_string() {
+        return Err(error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
     }
+    table.labels.collations.insert(position, collation);
+    Ok(())
 }
 
 impl Editor<'_> {
@@ -105,6 +117,14 @@ impl Editor<'_> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
         let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
         self.plain_column(table, column.name.clone(), ty)?;
+        // A backup names every collation that was known.
+        if !self.session.is_restoring()? {
+            reset_collation(table, position);
+        }
+        if let Some(name) = &column.not_null_name {
+            check_unused(table, name)?;
+            table.labels.not_null_names.insert(position, name.clone());
+        }
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;
         }
@@ -128,11 +148,7 @@ impl Editor<'_> {
             }
             ColumnOption::Default(default) => self.set_default(table, position, default)?,
             ColumnOption::Identity(identity) => self.make_identity(table, position, identity)?,
-            // Text is ordered by its bytes.
-            ColumnOption::Collate(name) if matches!(name.builtin(), Some("C" | "POSIX" | "default")) => {}
-            ColumnOption::Collate(name) => {
-                return Err(Error::unsupported(format_args!("the collation \"{name}\"")));
-            }
+            ColumnOption::Collate(name) => collate(table, position, name)?,
         }
         Ok(())
     }

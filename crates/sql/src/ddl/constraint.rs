@@ -1,6 +1,6 @@
 //! Primary keys, unique constraints, checks and indexes.
 
-use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Table};
+use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Privilege, Table};
 use lg_syntax::ast::{self, Define, TableChange};
 use lg_types::{Error, Result, TableId, error};
 
@@ -64,20 +64,31 @@ impl Declared {
 }
 
 impl Editor<'_> {
-    /// The declared name, or one made of the table's, `columns` and `suffix`.
+    /// The declared name, or one made of the table's, `columns` and `suffix`. Only a key's must differ from
+    /// those of other constraints.
     fn index_name(
         &mut self,
         table: &Table,
         declared: Option<String>,
         columns: &[String],
         suffix: &str,
+        is_key: bool,
     ) -> Result<String> {
         if let Some(name) = declared {
-            check_constraint_name(table, &name)?;
-            return self.name_is_free(&name, false).map(|_| name);
+            self.check_index_name(table, &name, is_key)?;
+            return Ok(name);
         }
         let parts: Vec<_> = [&table.name].into_iter().chain(columns).map(String::as_str).collect();
-        Ok(free_name(&parts, suffix, |name| self.catalog.has_relation(name)))
+        Ok(free_name(&parts, suffix, |name| {
+            self.catalog.has_relation(name) || is_key && check_unused(table, name).is_err()
+        }))
+    }
+
+    fn check_index_name(&mut self, table: &Table, name: &str, is_key: bool) -> Result<()> {
+        check_name(name)?;
+        self.name_is_free(name, false)?;
+        // Earlier versions let a key have the name of a check.
+        if is_key && !self.session.is_restoring()? { check_unused(table, name) } else { Ok(()) }
     }
 
     /// Changes only the definition.
@@ -91,7 +102,7 @@ impl Editor<'_> {
         let key = declared.positions(table)?;
         key.iter().for_each(|&column| table.columns[column].not_null = true);
         std::mem::replace(&mut table.key, key).into_iter().for_each(|row_id| hide_column(table, row_id));
-        let name = self.index_name(table, declared.name, &[], "pkey")?;
+        let name = self.index_name(table, declared.name, &[], "pkey", true)?;
         table.primary_key = Some(PrimaryKey { oid: self.new_oid(), name });
         Ok(())
     }
@@ -121,15 +132,11 @@ impl Editor<'_> {
         let (condition, columns) = self.resolver()?.check(written, table)?;
         let only = (columns.len() == 1).then(|| table.columns[columns[0]].name.as_str());
         let parts: Vec<_> = [table.name.as_str()].into_iter().chain(only).collect();
-        let name = name.unwrap_or_else(|| {
-            free_name(&parts, "check", |name| {
-                check_constraint_name(table, name).is_err() || has_key_named(table, name)
-            })
-        });
-        check_constraint_name(table, &name)?;
-        // Version 0.1.0 allowed this.
-        if has_key_named(table, &name) && !self.session.is_restoring()? {
-            return Err(duplicate_constraint(table, &name));
+        let name =
+            name.unwrap_or_else(|| free_name(&parts, "check", |name| check_unused(table, name).is_err()));
+        // Version 0.1.0 let a check have the name of a key.
+        if !has_key_named(table, &name) || !self.session.is_restoring()? {
+            check_unused(table, &name)?;
         }
         Ok(Check { oid: self.new_oid(), name, condition, columns })
     }
@@ -146,9 +153,9 @@ impl Editor<'_> {
     }
 
     fn define_index(&mut self, table: &Table, declared: Declared, kind: IndexKind) -> Result<Index> {
-        let (columns, suffix) =
-            (declared.positions(table)?, if kind == IndexKind::Constraint { "key" } else { "idx" });
-        let name = self.index_name(table, declared.name, &declared.columns, suffix)?;
+        let (columns, is_key) = (declared.positions(table)?, kind == IndexKind::Constraint);
+        let suffix = if is_key { "key" } else { "idx" };
+        let name = self.index_name(table, declared.name, &declared.columns, suffix, is_key)?;
         Ok(Index { oid: self.new_oid(), name, id: TableId(0), columns, kind })
     }
 
@@ -192,6 +199,7 @@ impl Editor<'_> {
     /// Builds every index anew. That also puts a table back in use after a loss.
     pub(super) async fn reindex(&mut self, name: &str) -> Result<()> {
         self.check_owner(name)?;
+        self.catalog.check_privilege(&self.session.role, name, Privilege::Usage)?;
         let mut table = self.lease_table_to_renew(name).await?;
         for position in 0..table.indexes.len() {
             self.retire_index(&table, position).await?;
@@ -234,24 +242,23 @@ impl Editor<'_> {
         }
     }
 
-    /// Renames a check, an index or the primary key.
     pub(super) fn rename_constraint(&mut self, table: &mut Table, old: &str, new: String) -> Result<()> {
-        check_constraint_name(table, &new)?;
-        if !table.checks.iter().any(|check| check.name == old) {
-            self.name_is_free(&new, false)?;
-        } else if has_key_named(table, &new) {
-            return Err(duplicate_constraint(table, &new));
+        if has_key_named(table, old) {
+            return self.rename_index_of(table, old, new);
         }
-        let missing = table.no_such_constraint(old);
-        let keys = table
-            .primary_key
-            .iter_mut()
-            .map(|key| &mut key.name)
-            .chain(table.indexes.iter_mut().map(|own| &mut own.name));
-        *keys
-            .chain(table.checks.iter_mut().map(|check| &mut check.name))
-            .find(|name| *name == old)
-            .ok_or(missing)? = new;
+        let (missing, is_unused) = (table.no_such_constraint(old), check_unused(table, &new));
+        let checks = table.checks.iter_mut().map(|check| &mut check.name);
+        let name = checks.chain(table.labels.not_null_names.values_mut()).find(|name| *name == old);
+        let name = name.ok_or(missing)?;
+        is_unused.map(|()| *name = new)
+    }
+
+    /// That may be the primary key.
+    fn rename_index_of(&mut self, table: &mut Table, old: &str, new: String) -> Result<()> {
+        self.check_index_name(table, &new, has_key_named(table, old))?;
+        let key = table.primary_key.iter_mut().map(|key| &mut key.name);
+        let name = key.chain(table.indexes.iter_mut().map(|own| &mut own.name)).find(|name| *name == old);
+        *name.ok_or_else(|| lg_catalog::no_such_relation(old))? = new;
         Ok(())
     }
 
@@ -260,21 +267,22 @@ impl Editor<'_> {
             self.catalog.table_with_index(old).ok_or_else(|| lg_catalog::no_such_relation(old))?.name.clone();
         self.check_owner(&name)?;
         let mut table = self.lease_table(&name).await?;
-        self.rename_constraint(&mut table, old, new.into())?;
+        self.rename_index_of(&mut table, old, new.into())?;
         self.put_table(&table);
         Ok(())
     }
 }
 
-fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
-    if table.checks.iter().any(|check| check.name == name) {
-        return Err(duplicate_constraint(table, name));
+/// No constraint of any kind has this name.
+pub(super) fn check_unused(table: &Table, name: &str) -> Result<()> {
+    let is_of_check = table.checks.iter().any(|check| check.name == name);
+    if is_of_check || has_key_named(table, name) || table.labels.not_null_named(name).is_some() {
+        return Err(error!(
+            DUPLICATE_OBJECT,
+            "constraint \"{name}\" for relation \"{}\" already exists", table.name
+        ));
     }
     check_name(name)
-}
-
-fn duplicate_constraint(table: &Table, name: &str) -> Error {
-    error!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name)
 }
 
 fn has_key_named(table: &Table, name: &str) -> bool {

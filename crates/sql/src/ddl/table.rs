@@ -5,7 +5,7 @@ use lg_syntax::ast;
 use lg_types::{Error, Result, TableId, error};
 
 use super::Editor;
-use super::column::{check_not_null_names, row_id_column};
+use super::column::row_id_column;
 use super::constraint::Declared;
 use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
@@ -61,12 +61,12 @@ impl Editor<'_> {
             checks,
             require_lease: false,
             access,
+            labels: Default::default(),
         };
         // Its sequences and keys must not take its name.
         self.catalog.tables.insert(table.name.clone(), table.clone().into());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
-        check_not_null_names(create)?;
         if let Some(query) = &create.query {
             return self.create_table_as(table, query, create.if_not_exists).await;
         }

@@ -38,7 +38,11 @@ impl Editor<'_> {
             old.version.wrapping_add(((&old.query, &old.columns) != (&query, &columns)).into())
         });
         let (oid, access) = match old {
-            Some(old) if self.keeps_columns(&old, &query, &columns) => (old.oid, old.access.clone()),
+            Some(old)
+                if self.keeps_columns(&old, &query, &columns) && self.keeps_collations(&old, &query) =>
+            {
+                (old.oid, old.access.clone())
+            }
             Some(_) => {
                 return Err(error!(
                     INVALID_TABLE_DEFINITION,
@@ -84,6 +88,13 @@ impl Editor<'_> {
             (Some((new_name, new)), _) => new_name == name && (new == ty || new.as_before() == *ty),
             (None, _) => false,
         })
+    }
+
+    fn keeps_collations(&self, old: &View, query: &Definition) -> bool {
+        match [&old.query, query].map(|query| lg_syntax::query(&query.sql(&self.catalog))) {
+            [Ok(old), Ok(new)] => Vocabulary::beside(&self.catalog).keeps_collations(&old, &new),
+            _ => true,
+        }
     }
 
     /// With whether each type was declared. Empty if the query cannot be bound, so that such a view can still be replaced.

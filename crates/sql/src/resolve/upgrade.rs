@@ -116,6 +116,7 @@ impl Table {
             indexes: self.indexes.clone(),
             checks: Vec::new(),
             require_lease: self.require_lease,
+            labels: Default::default(),
             access: self.access.clone(),
         }
     }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_catalog::Privilege;
 use lg_syntax::ast;
 use lg_txn::Wait;
 use lg_types::{Error, Mode, Result, error};
@@ -169,9 +168,7 @@ impl Session {
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.patience() };
         for name in tables {
             let stored = Stored::new(self.system().namespace().table_to_write(name)?);
-            if !self.catalog().owns(&self.role, &name.name) {
-                self.catalog().check_privilege(&self.role, &name.name, Privilege::Update)?;
-            }
+            self.catalog().check_may_lock(&self.role, &name.name)?;
             self.txn.lock_whole(stored.storage(), mode, wait).await?;
             self.txn.note_table_lock(stored.table.id);
             if bars_readers {

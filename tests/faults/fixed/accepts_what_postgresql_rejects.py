@@ -1,5 +1,5 @@
-"""A view may be replaced by one whose column has another collation, which PostgreSQL 18 rejects. The control changes the
-column's type, which both reject with the same code."""
+"""As in PostgreSQL 18, a view must not be replaced by one whose column has another collation. The control changes the
+column's type."""
 
 import asyncio
 import os

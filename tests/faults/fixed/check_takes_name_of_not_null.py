@@ -1,4 +1,4 @@
-"""A `CHECK` may take the name of an earlier `NOT NULL` constraint. The control has two checks of one name."""
+"""A `CHECK` must not take the name of an earlier `NOT NULL` constraint. The control has two checks of one name."""
 
 import os
 import sys
