@@ -5,6 +5,5 @@
 - **Cause:** the guarded join stood above the join, and the filter above both.
 - **Fix:** over a join, a scalar subquery that reads no row and only reads tables is tried once, and its value and error are joined as a table of one row.
 - **Cost:** it runs even if no row reaches its branch.
-- **Not fixed:** the filter still stays above an outer join, or if it has an `IN` or two such subqueries (`tests/faults/open/guarded_list_stays_above_join.py`).
-  Moving the guarded join down instead would send a whole table through the gateway, however few of its rows are joined.
+- **Since fixed:** [outer joins, `IN` and several such subqueries](guarded_list_stays_above_join.md).
 - **Test:** `tests/faults/fixed/guarded_filter_stays_above_join.py` and `tests/clients/test_differential_branches.py`.

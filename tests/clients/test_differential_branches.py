@@ -225,3 +225,83 @@ def test_defaults_within_subqueries(db, postgres_url):
         for statement in (form.format(x=x) for form in AROUND_DEFAULTS for x in DEFAULTS):
             assert outcome(db, statement) == outcome(postgres, statement), statement
         db.execute("DROP TABLE br_t, br_u")
+
+
+# Over this many rows a subquery is rehearsed. Only the rows of br_u past 1,490 make one fail.
+MANY_ROWS = """
+    DROP TABLE IF EXISTS br_t, br_u;
+    CREATE TABLE br_t (id int PRIMARY KEY, n int, v int);
+    CREATE TABLE br_u (id int PRIMARY KEY, t int, s text);
+    INSERT INTO br_t SELECT g, g % 4, nullif(g % 50, 0) FROM generate_series(1, 1200) g;
+    INSERT INTO br_u SELECT g, nullif(g / 2, 7), CASE WHEN g > 1490 THEN 'x' ELSE g::text END FROM generate_series(1, 1500) g;
+"""
+SOUND_LISTS = [
+    "t.id IN (SELECT t FROM br_u WHERE id + 1 > 900)",
+    "t.id NOT IN (SELECT t * 3 FROM br_u)",
+    "t.v NOT IN (SELECT t * 3 FROM br_u WHERE t > 0)",
+    "t.v NOT IN (SELECT t * 3 FROM br_u WHERE t + 1 < 0)",
+    "t.v + 1 IN (SELECT s::int FROM br_u WHERE id < 20)",
+    "t.id::text IN (SELECT lower(s) FROM br_u WHERE id % 3 = 0)",
+    "t.id IN (SELECT id / 3.0 FROM br_u)",
+    "t.id IN (SELECT max(id) - 1000 FROM br_u)",
+    "t.id IN (SELECT t + 1 FROM br_u GROUP BY t HAVING avg(id) > 700)",
+    "t.id IN (SELECT t + 1 FROM br_u ORDER BY -id LIMIT 90)",
+    "t.id IN (SELECT DISTINCT ON (t) id + 1 FROM br_u ORDER BY t, id)",
+    "t.id IN (SELECT id + 1 FROM br_u WHERE id < 9 UNION SELECT unnest(ARRAY[70, 71, NULL]))",
+    "t.id IN (SELECT a.id + b.id FROM br_u a JOIN br_u b ON b.id = a.t)",
+    "t.id IN (SELECT id FROM br_u WHERE t = 1 OR id IN (SELECT id * 5 FROM br_t))",
+    "(t.v, t.n) IN (SELECT t, id % 4 FROM br_u WHERE id < 40)",
+    "(t.v, t.n) NOT IN (SELECT t, id % 4 FROM br_u WHERE id < 40)",
+    "t.id > ALL (SELECT id * 90 FROM br_u WHERE id < 9)",
+    "EXISTS (SELECT FROM br_u u WHERE u.t = t.id AND u.id % 3 = 0)",
+    "NOT EXISTS (SELECT FROM br_u u WHERE u.t + 1 = t.v * 20)",
+    "EXISTS (SELECT FROM br_u WHERE id + 1 = 77)",
+    "t.v > (SELECT avg(u.id) FROM br_u u WHERE u.t = t.id)",
+    "t.v = (SELECT u.t + 1 FROM br_u u WHERE u.id = t.id)",
+    "t.id < (SELECT max(id) - 1400 FROM br_u)",
+]
+UNSOUND_LISTS = [
+    "t.id IN (SELECT s::int FROM br_u)",
+    "t.id NOT IN (SELECT id FROM br_u WHERE s::int > 5)",
+    "12 / t.n IN (SELECT id + 1 FROM br_u)",
+    "t.v = (SELECT u.id + 1 FROM br_u u WHERE u.t = t.id)",
+    "t.v < (SELECT sum(u.s::int) FROM br_u u WHERE u.t = t.id)",
+    "t.v < (SELECT max(s::int) FROM br_u)",
+]
+AROUND_LISTS = [
+    "SELECT t.id FROM br_t t WHERE t.n = 0 OR {x}",
+    "SELECT t.id, t.id > 0 OR {x}, CASE WHEN t.n > 0 AND t.id < 700 THEN {x} END FROM br_t t",
+    "SELECT count(*) FILTER (WHERE t.n = 0 OR {x} OR t.id IN (SELECT id * 7 FROM br_u)) FROM br_t t",
+    "SELECT t.id, w.id FROM br_u w JOIN br_t t ON w.t = t.id WHERE t.n = 0 OR {x}",
+    "SELECT t.id, w.id FROM br_t t LEFT JOIN br_u w ON w.t = t.id WHERE t.n = 0 OR {x}",
+    "SELECT t.id, w.id FROM br_u w LEFT JOIN br_t t ON w.id = t.id WHERE t.n = 0 OR ({x}) IS NOT FALSE",
+    "SELECT t.id, w.id FROM br_u w LEFT JOIN br_t t ON w.id = t.id AND (t.n = 0 OR {x})",
+    "SELECT t.id FROM (SELECT t.id, 2 AS n, 5 AS v FROM br_t t, br_u w WHERE w.id = t.id) t WHERE t.id = 1 OR {x}",
+    "WITH m AS MATERIALIZED (SELECT t.id FROM br_t t WHERE t.id > 0 OR {x}) SELECT count(*) FROM m",
+    "SELECT ARRAY(SELECT t.id FROM (SELECT * FROM br_t ORDER BY -id) t WHERE t.n = 0 OR {x})",
+    "UPDATE br_t t SET v = CASE WHEN t.n = 0 THEN 0 WHEN {x} THEN 1 END",
+    "DELETE FROM br_t t WHERE t.n = 0 OR {x}",
+    "DELETE FROM br_t t USING br_u w WHERE w.id = t.id AND (t.n = 0 OR NOT ({x}))",
+]
+
+
+@pytest.mark.parametrize("workers", ["DEFAULT", "3"])
+def test_lists_over_many_rows(db, postgres_url, workers):
+    with psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for connection in db, postgres:
+            connection.execute(MANY_ROWS)
+        db.execute(f"SET leasegrid.workers = {workers}")
+        statements = [form.format(x=x) for form in AROUND_LISTS for x in SOUND_LISTS + UNSOUND_LISTS]
+        differing = [own for own in statements if outcome(db, own) != outcome(postgres, own)]
+        assert not differing, "\n".join(differing)
+        db.execute("DROP TABLE br_t, br_u")
+
+
+def test_only_a_list_that_fails_stays_guarded(db):
+    def is_guarded(test):
+        plan = db.execute(f"EXPLAIN ANALYZE SELECT count(*) FROM br_t t WHERE t.id > 0 OR {test}").fetchall()
+        return "Guarded" in str(plan)
+
+    db.execute(MANY_ROWS + "INSERT INTO br_t SELECT g, 1, 1 FROM generate_series(2001, 12000) g")
+    assert [test for test in SOUND_LISTS + UNSOUND_LISTS if is_guarded(test)] == UNSOUND_LISTS
+    db.execute("DROP TABLE br_t, br_u")

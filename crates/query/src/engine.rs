@@ -146,12 +146,14 @@ impl Engine {
         let part = part.clone();
         outcome(self.scheduler.tasks(), async move {
             let (common, mut names) = (&part.common, part.common.names.clone());
+            let mut doubts = optimize::Doubts::default();
             let root = optimize::simplify(
                 part.root.clone(),
                 &request.params,
                 &common.tables,
                 &mut names,
                 &request.evaluator(),
+                Some(&mut doubts),
             );
             lg_memory::check()?;
             let mut reads = Vec::new();
@@ -165,7 +167,7 @@ impl Engine {
                     );
                 }
             }
-            Ok(Query { part, request, root, names, reads })
+            Ok(Query { part, request, root, doubts: doubts.raised, names, reads })
         })
         .await
     }
@@ -179,7 +181,7 @@ impl Engine {
                 Statement::new(engine.clone(), own, query.part, query.request, query.names, snapshot);
             let send_all = async {
                 let _listing = engine.list(&statement);
-                let (mut run, mut next) = statement.begin(query.root, false).await?;
+                let (mut run, mut next) = statement.begin(query.root, &query.doubts, false).await?;
                 while let Some(batch) = next {
                     for chunk in batch.chunks(CHUNK_ROWS, CHUNK_BYTES) {
                         let rows = chunk.to_rows(batch::types(&statement.part.root.columns))?;
@@ -214,7 +216,7 @@ impl Engine {
             );
             let _listing = engine.list(&statement);
             if analyze {
-                explain::analyze(&statement, query.root).await
+                explain::analyze(&statement, query.root, &query.doubts).await
             } else {
                 explain::explain(&statement, query.root, query.names).await
             }

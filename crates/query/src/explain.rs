@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use lg_types::Result;
 
+use crate::optimize::Doubt;
 use crate::plan::{Names, Op, Plan, Rooted, describe};
 use crate::site::{Roster, Site};
 use crate::statement::Statement;
@@ -15,9 +16,9 @@ pub async fn explain(statement: &Arc<Statement>, root: Rooted, names: Names) -> 
     Ok(lines(statement, &staged.root.plan, &staged.names, &staged.roster, None))
 }
 
-pub async fn analyze(statement: &Arc<Statement>, root: Rooted) -> Result<Vec<String>> {
+pub async fn analyze(statement: &Arc<Statement>, root: Rooted, doubts: &[Doubt]) -> Result<Vec<String>> {
     let started = Instant::now();
-    let (mut run, _) = statement.begin(root, true).await?;
+    let (mut run, _) = statement.begin(root, doubts, true).await?;
     let elapsed = started.elapsed();
     run.count().await?;
     let site = &run.site.0;

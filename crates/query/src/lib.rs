@@ -87,6 +87,7 @@ pub struct Query {
     part: Arc<Part>,
     request: Request,
     root: plan::Rooted,
+    doubts: Vec<optimize::Doubt>,
     names: plan::Names,
     reads: Vec<(Arc<Table>, KeyRange)>,
 }

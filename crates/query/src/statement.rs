@@ -1,6 +1,8 @@
 //! One execution of a query at its gateway: finds the data, sizes and plans the work, and tries again
 //! if a worker is lost before any row has left.
 
+mod rehearse;
+
 use std::sync::Arc;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -15,7 +17,7 @@ use lg_types::{Error, Result, SqlState};
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
 use crate::memory::{self, Budget};
-use crate::optimize::{self, Estimator, ScanFacts, Width, bounds};
+use crate::optimize::{self, Doubt, Doubts, Estimator, ScanFacts, Width, bounds};
 use crate::part::{HeldRows, Holds};
 use crate::placement::{self, Located};
 use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
@@ -85,15 +87,21 @@ impl Statement {
     }
 
     /// Runs a simplified plan as far as its first batch, or with `to_end`, until it has no more.
-    pub async fn begin(self: &Arc<Self>, root: Rooted, to_end: bool) -> Result<(Run, Option<Batch>)> {
+    pub async fn begin(
+        self: &Arc<Self>,
+        root: Rooted,
+        doubts: &[Doubt],
+        to_end: bool,
+    ) -> Result<(Run, Option<Batch>)> {
         let plans = self.part.common.with_shared(&root.plan);
         let repeatable = !plans.into_iter().any(|plan| plan.any_expr(expr::needs_gateway));
         let (mut started, mut attempts, mut losses) = (Instant::now(), 0, 0);
         loop {
             let mut has_run = false;
             let attempt = async {
-                let mut run =
-                    Run::launch(self, self.stage(root.clone(), self.names.clone()).await?, true).await?;
+                let unguarded = self.unguarded(&self.part.root, &root.plan, doubts).await?;
+                let (root, names) = unguarded.unwrap_or_else(|| (root.clone(), self.names()));
+                let mut run = Run::launch(self, self.stage(root, names).await?, true).await?;
                 has_run = true;
                 loop {
                     let batch = run.next().await?;
@@ -131,9 +139,22 @@ impl Statement {
 
     /// Runs part of the statement as a query of its own. It never queues, since its parent holds memory.
     pub fn nested(self: &Arc<Self>, root: Rooted) -> Batches {
+        self.run_nested(root, None)
+    }
+
+    /// As [`Statement::nested`], for one that will not run again, and so is worth a rehearsal.
+    fn nested_once(self: &Arc<Self>, root: Rooted) -> Batches {
+        self.run_nested(root.clone(), Some(root))
+    }
+
+    fn run_nested(self: &Arc<Self>, root: Rooted, rehearsed: Option<Rooted>) -> Batches {
         let statement = self.clone();
         Box::pin(try_stream! {
-            let (root, names) = statement.simplify(root)?;
+            let mut doubts = Doubts::default();
+            let (mut root, mut names) = statement.simplify(root, rehearsed.is_some().then_some(&mut doubts))?;
+            if let Some(bound) = rehearsed {
+                (root, names) = statement.unguarded(&bound, &root.plan, &doubts.raised).await?.unwrap_or((root, names));
+            }
             let mut run = Run::launch(&statement, statement.stage(root, names).await?, false).await?;
             while let Some(batch) = run.next().await? {
                 yield batch;
@@ -145,17 +166,23 @@ impl Statement {
         self.names.clone()
     }
 
-    fn simplify(&self, root: Rooted) -> Result<(Rooted, Names)> {
+    fn simplify(&self, root: Rooted, doubts: Option<&mut Doubts>) -> Result<(Rooted, Names)> {
         let (mut names, Request { params, .. }) = (self.names(), &self.request);
         names.skip_to(root.plan.next_id());
-        let root =
-            optimize::simplify(root, params, &self.part.common.tables, &mut names, &self.request.evaluator());
+        let root = optimize::simplify(
+            root,
+            params,
+            &self.part.common.tables,
+            &mut names,
+            &self.request.evaluator(),
+            doubts,
+        );
         lg_memory::check().map(|()| (root, names))
     }
 
     /// How many stored rows a nested query would scan itself.
     pub async fn rows_read(&self, root: Rooted) -> Result<u64> {
-        let (root, _) = self.simplify(root)?;
+        let (root, _) = self.simplify(root, None)?;
         let scans = root.plan.nodes().into_iter().filter_map(|node| match &node.op {
             Op::Scan(scan) => Some(self.locate(scan)),
             _ => None,
@@ -260,7 +287,7 @@ impl Statement {
                 Source::Shared(index) => {
                     let late = || self.request.results.shared_late.lock()[usize::MAX - index].clone();
                     let mut rows =
-                        self.nested(self.part.common.shared.get(*index).cloned().unwrap_or_else(late));
+                        self.nested_once(self.part.common.shared.get(*index).cloned().unwrap_or_else(late));
                     while let Some(batch) = rows.try_next().await? {
                         self.held_memory
                             .try_grow(batch.bytes())

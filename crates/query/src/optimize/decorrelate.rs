@@ -7,12 +7,11 @@ use lg_value::typing::Typer;
 use lg_value::{Comparison, Expr, Kind, Type};
 
 use super::Width;
-use crate::plan::{
-    Aggregate, Column, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, Source, expr, zero_counts,
-};
+use super::doubt::{Doubt, Doubts, may_fail};
+use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, SetCall, Source, expr, zero_counts};
 
-pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
-    beneath(Reader::Other, plan, names)
+pub fn decorrelate(plan: Plan, names: &mut Names, doubts: Option<&mut Doubts>) -> Plan {
+    beneath(Reader::Other, plan, names, doubts)
 }
 
 /// What reads a plan's rows, past any select list.
@@ -25,7 +24,7 @@ enum Reader {
     Other,
 }
 
-fn beneath(reader: Reader, mut plan: Plan, names: &mut Names) -> Plan {
+fn beneath(reader: Reader, mut plan: Plan, names: &mut Names, mut doubts: Option<&mut Doubts>) -> Plan {
     let reader = match &plan.op {
         op if op.stops_early() => Reader::Limit,
         Op::Aggregate(Aggregate { keys, calls, .. })
@@ -43,7 +42,7 @@ fn beneath(reader: Reader, mut plan: Plan, names: &mut Names) -> Plan {
     {
         hoist_defaults(inner, &mut plan.inputs[0]);
     }
-    let mut plan = plan.map_inputs(|input| beneath(reader, input, names));
+    let mut plan = plan.map_inputs(|input| beneath(reader, input, names, doubts.as_deref_mut()));
     let keeps_order = |left: &Plan| {
         reader != Reader::Total && is_ordered(left) || reader == Reader::Limit && is_union(left)
     };
@@ -52,12 +51,12 @@ fn beneath(reader: Reader, mut plan: Plan, names: &mut Names) -> Plan {
             let left = plan.inputs.remove(0);
             match keeps_order(&left) {
                 true => left.apply(JoinKind::Try(failure), *inner),
-                false => join_if_safe(left, failure, *inner, reader, names),
+                false => join_if_safe(left, failure, *inner, reader, names, doubts),
             }
         }
         Op::Apply { kind, inner } => {
             let is_held = matches!(inner.op, Op::Held(_));
-            let (left, inner) = (plan.inputs.remove(0), decorrelate(*inner, names));
+            let (left, inner) = (plan.inputs.remove(0), decorrelate(*inner, names, doubts));
             // Only a scalar subquery that runs once is applied as held rows.
             let is_one_row = inner.has_one_row() || is_held;
             let is_scalar = matches!(kind, JoinKind::Mark(_)) || kind == JoinKind::Inner && is_one_row;
@@ -138,13 +137,30 @@ fn has_not_failed(failure: &Column) -> Expr {
     expr::is_null(Typer::default().call("rethrow", vec![failure.expr()]).expect("it takes a text"))
 }
 
-/// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.
-fn join_if_safe(left: Plan, failure: Column, mut inner: Plan, reader: Reader, names: &mut Names) -> Plan {
+/// A subquery in a branch needs no guard if it cannot fail, or is known not to, and becomes plain joins.
+fn join_if_safe(
+    left: Plan,
+    failure: Column,
+    mut inner: Plan,
+    reader: Reader,
+    names: &mut Names,
+    mut doubts: Option<&mut Doubts>,
+) -> Plan {
     if let Op::Apply { kind, inner: subquery } = &inner.op
-        && !subquery.ops().into_iter().any(may_fail)
+        && let is_safe = !subquery.ops().into_iter().any(may_fail)
+        && (is_safe || doubts.is_some() && !subquery.any_expr(expr::is_volatile))
     {
-        let subquery = decorrelate((**subquery).clone(), names);
-        if trial(&left, kind, &subquery, names).ops().iter().all(|op| op.nested().is_none()) {
+        let cleared = doubts.as_deref_mut().filter(|doubts| doubts.cleared.contains(&failure.id));
+        let subquery = decorrelate((**subquery).clone(), names, cleared);
+        let joined = trial(&left, kind, &subquery, names);
+        let is_plain = match doubts.filter(|_| !is_safe) {
+            Some(doubts) => Doubt::about(failure.id, joined).is_some_and(|doubt| {
+                doubts.raised.push(doubt);
+                doubts.cleared.contains(&failure.id)
+            }),
+            None => joined.ops().iter().all(|op| op.nested().is_none()),
+        };
+        if is_plain {
             return join(left, kind.clone(), subquery, names)
                 .compute(vec![(failure, expr::null(Type::Text))]);
         }
@@ -170,30 +186,6 @@ fn only_reads_tables(op: &Op) -> bool {
         op,
         Op::Scan(_) | Op::Filter(_) | Op::Compute(_) | Op::Join(_) | Op::Aggregate(_) | Op::Sort { .. }
     ) || !may_fail(op)
-}
-
-/// Or never end.
-fn may_fail(op: &Op) -> bool {
-    let is_safe = match op {
-        Op::Scan(_) | Op::Values { .. } | Op::Filter(_) | Op::Compute(_) | Op::Join(_) => true,
-        Op::Sort { .. } | Op::Union { .. } => true,
-        Op::Held(held) => !matches!(held.source, Source::Shared(_)),
-        Op::Apply { kind, .. } => !matches!(kind, JoinKind::Try(_)),
-        Op::Limit { .. } => super::rows_read(op).is_some(),
-        Op::Aggregate(aggregate) => aggregate.calls.iter().all(|(column, call)| match call.reduce {
-            Reduce::Sum => matches!(column.ty, Type::Int8 | Type::Numeric(Some(_))),
-            reduce => matches!(reduce, Reduce::Count | Reduce::Min | Reduce::Max | Reduce::Any),
-        }),
-        _ => false,
-    };
-    let mut computes = |part: &Expr| match part.kind {
-        Kind::Cast(_) => !matches!(
-            (&part.args[0].ty, &part.ty),
-            (Type::Int2 | Type::Int4, Type::Int4 | Type::Int8) | (Type::Varchar(_), Type::Text)
-        ),
-        ref kind => matches!(kind, Kind::Arithmetic(_) | Kind::Call(_) | Kind::External(_) | Kind::NullIf),
-    };
-    !is_safe || op.exprs().into_iter().any(|expr| expr.any(&mut computes))
 }
 
 fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan {

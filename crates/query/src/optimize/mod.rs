@@ -6,8 +6,10 @@
 pub mod bounds;
 mod decorrelate;
 mod distribute;
+mod doubt;
 mod estimate;
 mod join_order;
+mod lower;
 mod predicate;
 mod prune;
 mod pushdown;
@@ -21,6 +23,7 @@ use lg_catalog::Table;
 use lg_value::{Expr, Inputs, Kind, Type, Value};
 
 pub use distribute::Width;
+pub use doubt::{Doubt, Doubts};
 pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
@@ -37,12 +40,16 @@ pub fn simplify(
     tables: &[Arc<Table>],
     names: &mut Names,
     eval: &Evaluator,
+    doubts: Option<&mut Doubts>,
 ) -> Rooted {
     let Rooted { mut plan, columns } = root;
     plan.each_expr(&mut |expr| expr.rewrite(&mut |expr| fold(expr, params, eval)));
     spare_dead_reductions(&mut plan);
     sink_subqueries(&mut plan);
-    plan = push(decorrelate::decorrelate(plan, names), Vec::new());
+    let cleared = doubts.as_ref().map(|doubts| doubts.cleared.clone()).unwrap_or_default();
+    plan = decorrelate::decorrelate(plan, names, doubts);
+    lower::lower_subqueries(&mut plan, &cleared);
+    plan = push(plan, Vec::new());
     drop_idle_raising(&mut plan);
     plan.each_node(&mut |node| {
         // Workers would begin on the input, and report its errors.
@@ -102,10 +109,10 @@ fn spare_dead_reductions(plan: &mut Plan) {
 
 /// A subquery that became a plain join has no error to raise. Looking for one would go row by row.
 fn drop_idle_raising(plan: &mut Plan) {
+    let is_null = |value: &Expr| expr::as_constant(value) == Some(&Value::Null);
     let mut nulls = Ids::default();
     for op in plan.ops() {
         if let Op::Compute(columns) = op {
-            let is_null = |value| expr::as_constant(value) == Some(&Value::Null);
             nulls.extend(columns.iter().filter(|(_, value)| is_null(value)).map(|(column, _)| column.id));
         }
     }
@@ -116,7 +123,7 @@ fn drop_idle_raising(plan: &mut Plan) {
             && raised.args[0]
                 .args
                 .iter()
-                .all(|own| expr::as_column(own).is_some_and(|id| nulls.contains(&id)))
+                .all(|own| is_null(own) || expr::as_column(own).is_some_and(|id| nulls.contains(&id)))
         {
             *part = part.args.remove(2);
         }
