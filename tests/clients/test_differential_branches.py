@@ -233,7 +233,8 @@ MANY_ROWS = """
     CREATE TABLE br_t (id int PRIMARY KEY, n int, v int);
     CREATE TABLE br_u (id int PRIMARY KEY, t int, s text);
     INSERT INTO br_t SELECT g, g % 4, nullif(g % 50, 0) FROM generate_series(1, 1200) g;
-    INSERT INTO br_u SELECT g, nullif(g / 2, 7), CASE WHEN g > 1490 THEN 'x' ELSE g::text END FROM generate_series(1, 1500) g;
+    INSERT INTO br_u SELECT g, nullif(g / 2, 7), CASE WHEN g > 1490 THEN 'x' ELSE g::text END
+        FROM generate_series(1, 1500) g;
 """
 SOUND_LISTS = [
     "t.id IN (SELECT t FROM br_u WHERE id + 1 > 900)",
@@ -279,6 +280,7 @@ AROUND_LISTS = [
     "SELECT t.id FROM (SELECT t.id, 2 AS n, 5 AS v FROM br_t t, br_u w WHERE w.id = t.id) t WHERE t.id = 1 OR {x}",
     "WITH m AS MATERIALIZED (SELECT t.id FROM br_t t WHERE t.id > 0 OR {x}) SELECT count(*) FROM m",
     "SELECT ARRAY(SELECT t.id FROM (SELECT * FROM br_t ORDER BY -id) t WHERE t.n = 0 OR {x})",
+    "SELECT id FROM br_u WHERE id NOT IN (SELECT id FROM (SELECT * FROM br_t ORDER BY -id) t WHERE t.n = 0 OR {x})",
     "UPDATE br_t t SET v = CASE WHEN t.n = 0 THEN 0 WHEN {x} THEN 1 END",
     "DELETE FROM br_t t WHERE t.n = 0 OR {x}",
     "DELETE FROM br_t t USING br_u w WHERE w.id = t.id AND (t.n = 0 OR NOT ({x}))",

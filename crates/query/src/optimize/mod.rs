@@ -32,7 +32,7 @@ pub use unnest::{over_cases, unnest};
 
 use crate::bind::drop_from_dead_branches;
 use crate::eval::Evaluator;
-use crate::plan::{Ids, Names, Op, Plan, Rooted, SetCall, expr};
+use crate::plan::{Ids, JoinKind, Names, Op, Plan, Rooted, SetCall, expr};
 
 pub fn simplify(
     root: Rooted,
@@ -114,6 +114,12 @@ fn drop_idle_raising(plan: &mut Plan) {
     for op in plan.ops() {
         if let Op::Compute(columns) = op {
             nulls.extend(columns.iter().filter(|(_, value)| is_null(value)).map(|(column, _)| column.id));
+        }
+    }
+    // `IN` has copies of its subquery with the same columns, and one may have stayed guarded.
+    for op in plan.ops() {
+        if let Op::Apply { kind: JoinKind::Try(failure), .. } = op {
+            nulls.remove(&failure.id);
         }
     }
     let mut drop_raising = |part: &mut Expr| {
