@@ -227,6 +227,27 @@ fn a_waiter_that_is_let_past_waits_only_for_holders() {
 }
 
 #[test]
+fn a_place_that_was_won_by_passing_is_kept_until_another_passes_it() {
+    let mut s = Story::default();
+    let keep_place = |s: &mut Story, n| {
+        assert!(s.lock(n, range(0, 9), Exclusive));
+        s.table.loosen(txn(n), &range(0, 9), Token(0));
+        assert_eq!(s.table.take_granted(), [], "nobody that it has passed comes back");
+    };
+    keep_place(&mut s, 1);
+    for n in [2, 3] {
+        assert!(!s.lock(n, range(0, 9), Exclusive));
+        s.table.let_pass(id(n), Token(s.tokens));
+        assert_eq!(s.table.take_granted(), [txn(n)]);
+        keep_place(&mut s, n);
+    }
+    assert!(!s.lock(4, row(1), Exclusive));
+    s.table.let_pass(id(4), Token(s.tokens));
+    assert_eq!(s.table.take_granted(), [txn(4)]);
+    assert_eq!(s.end(4), [txn(3)]);
+}
+
+#[test]
 fn a_reservation_holds_up_only_later_arrivals_and_is_no_lease() {
     let mut s = Story { tokens: 10, ..Story::default() };
     s.table.begin(txn(1), Token(1), Term::Until(Duration::MAX));

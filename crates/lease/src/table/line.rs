@@ -89,9 +89,20 @@ impl LockTable {
         {
             (self.claims[id].is_reserved, self.claims[id].token) = (true, None);
             (self.holdings[holding].has_reserved, self.line.has_reserved) = (true, true);
+            // It stays ahead of all who are here. But it may yet wait in another tablet, so others must be able to pass it.
+            if self.claims[id].place < PASSING {
+                self.move_held(id, Place(-i128::from(self.highest.0)));
+            }
             // Those with an earlier place no longer need to wait for it.
             self.advance(self.line.following(id).collect());
         }
+    }
+
+    fn move_held(&mut self, id: usize, to: Place) {
+        let Claim { span, mode, place, .. } = &mut self.claims[id];
+        self.held.remove(span, *mode, (std::mem::replace(place, to), id));
+        self.held.insert(span, *mode, (to, id));
+        self.note_change(id);
     }
 
     /// Whether a claim on `span` would come after someone who waits for all of `keys`, or has a place for that.
