@@ -340,11 +340,18 @@ impl LockTable {
         })
     }
 
+    /// The granted claims that conflict with one on `span`.
+    pub fn claims_against<'a>(&'a self, span: &'a Span, mode: Mode) -> impl Iterator<Item = ClaimView<'a>> {
+        self.held.conflicting(span, mode).map(|claim| self.view(&self.claims[claim]))
+    }
+
     pub fn claims(&self) -> impl Iterator<Item = ClaimView<'_>> {
-        self.claims.iter().map(|(_, claim)| {
-            let Holding { holder, term, .. } = self.holdings[claim.holding];
-            ClaimView { holder, term, span: &claim.span, mode: claim.mode, token: claim.token }
-        })
+        self.claims.iter().map(|(_, claim)| self.view(claim))
+    }
+
+    fn view<'a>(&self, claim: &'a Claim) -> ClaimView<'a> {
+        let Holding { holder, term, .. } = self.holdings[claim.holding];
+        ClaimView { holder, term, span: &claim.span, mode: claim.mode, token: claim.token }
     }
 
     pub fn held_by(&self, holder: Holder) -> usize {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_lease::{Grant, Holder, Term};
+use lg_lease::{ClaimView, Grant, Holder, Term};
 use lg_log::Fence;
 use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, SqlState, Timestamp, Token, TxnId, error};
 
@@ -206,6 +206,19 @@ impl Tablet {
             Fence { span, token }
         };
         cuts.windows(2).map(lease).collect()
+    }
+
+    /// The commit that keeps `want` from `span`, if only by what it took in [`Self::widen`]. No other range has
+    /// the commit's own time for its token.
+    pub(super) fn widened_over(&self, want: Want, span: &Span) -> Option<Holder> {
+        let is_widened = |claim: &ClaimView| match (claim.span, claim.term) {
+            (Span::Range(_), Term::Pinned { at, .. }) => claim.token == Some(Token(at.0)),
+            _ => false,
+        };
+        let mut rivals =
+            self.locks.claims_against(span, want.mode).filter(|claim| claim.holder != Holder::Txn(want.txn));
+        let first = rivals.next().filter(is_widened)?;
+        rivals.all(|claim| is_widened(&claim)).then_some(first.holder)
     }
 
     /// Logs a write, to become visible and free its writer's keys once it is saved.

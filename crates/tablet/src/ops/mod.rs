@@ -83,11 +83,15 @@ impl Tablet {
     }
 
     /// A prepared transaction's client may have been told that it has committed. So a request that does not queue
-    /// must not take its leases for a rival's, nor those that a large one has left behind at its end.
+    /// must not take its leases for a rival's, nor those that a large one has taken between its rows, or has left
+    /// behind at its end.
     fn await_decisions(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<()> {
         let (Wait::Skip | Wait::For(Duration::ZERO)) = want.wait else { return Ok(()) };
         if self.locks.is_freeing(span, want.mode) {
             return Err(Need::Turn.into());
+        } else if let Some(holder) = self.widened_over(want, span) {
+            progress.deadline = None;
+            return Err(Need::Holder(holder).into());
         }
         let (arrived, now) = (*progress.arrived.get_or_insert(want.fresh), self.uptime.instant());
         let may_be_over = |&(_, at, prepared): &_| prepared && at <= arrived;

@@ -85,6 +85,38 @@ async fn a_request_that_does_not_queue_waits_a_little_for_a_decision() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_does_not_queue_outwaits_a_large_commit_only_between_its_rows() {
+    for way in 0..3 {
+        let c = Cluster::start().await;
+        c.load(1..2, 0).await;
+        let (mut writer, table) = (c.gateway.session("test"), lg_txn::Table::system(TABLE));
+        let ids = (0..40_000).step_by(2);
+        let locking = lg_txn::Locking::without_rows(lg_types::Mode::Exclusive);
+        writer.lock(table, ids.clone().map(at).collect(), locking).await.unwrap();
+        ids.for_each(|id| writer.write(TABLE, key(id), Some(row(id, 1))).unwrap());
+        // An idle owner would have to save a ceiling before it could take the commit.
+        c.lock(TABLE, c.txn(), -1).await.unwrap();
+        c.stall_disks(true);
+        let (saved, is_granted, ()) = tokio::join!(
+            writer.commit(),
+            async {
+                sleep(SECOND / 10).await;
+                is_granted_unqueued(&c, c.txn(), way).await
+            },
+            async {
+                sleep(SECOND / 10).await;
+                let written = c.ask(TABLE, 2, Lock { wait: Wait::Skip, ..lock(c.txn(), 2) }).await;
+                assert_eq!(written.unwrap().skipped, [0]);
+                sleep(SECOND / 10).await;
+                c.stall_disks(false);
+            }
+        );
+        saved.unwrap();
+        assert!(is_granted, "way {way}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_does_not_queue_outwaits_a_silent_gateway() {
     for way in 0..3 {
         let c = Cluster::start().await;
