@@ -6,5 +6,5 @@
 - **Fix:** the write waits in line like any other, and says that it can do without. The search for deadlocks breaks a cycle at such
   a wait first, and the write then goes on. No search follows explicit leases, so a connection that has one asks the owners whom the holder
   waits for, and passes only if that chain ends at one of its own.
-- **Cost:** two such connections that each hold up the other's migration wait until a lease expires, as in any deadlock of explicit leases.
+- **Cost:** it missed [chains through other connections](copier_stalls_behind_chain_through_explicit_lease.md).
 - **Tests:** `tests/faults/fixed/busy_migration_lets_write_pass_its_lock.py` and `write_passes_lock_only_for_its_own_sake.py`.

@@ -1,9 +1,12 @@
-# A write waited for a table lock whose holder waited for it through another's explicit lease (open)
+# A write waited for a table lock whose holder waited for it through another's explicit lease
 
 - **Found by** a model that tested the fix in [busy_migration_lets_write_pass_its_lock](busy_migration_lets_write_pass_its_lock.md), which caused it.
 - **Showed:** a migration waited for an explicit lease, that lease's connection for a copier's row, and the copier for the migration's lock.
   All three stood until the lease expired.
 - **Cause:** nothing followed an explicit lease to the connection that has it, unless that was the writer's own.
-- **A fix was undone.** The owner named the lease's gateway, which said whether a connection with that token was waiting. That gave a
-  [wrong answer](write_passes_lock_for_former_user_of_lease.md), which is worse. Matching the lease's user as well as its token should do.
-- **Tests:** `tests/faults/open/copier_stalls_behind_chain_through_explicit_lease.py`, and `cycle_through_waiting_acquire_stands.py` for a chain through a waiting `lease_acquire`.
+- **Fix:** the owner names the lease's present user, whose gateway says whether the connection with that token and that user is waiting. A first fix matched
+  the token alone, and gave a [wrong answer](write_passes_lock_for_former_user_of_lease.md). A chain that ends at the writer is asked for again from its
+  far end. A wait for something that is stuck lasts, unless it times out or is cancelled, so waits that never held together do not count.
+- **Cost:** a write that holds leases and has read the locked table looks twice a second while it waits. A lease that is attached to no connection
+  as its present user is not followed, so a cycle through one still stands until it ends.
+- **Tests:** `tests/faults/fixed/copier_stalls_behind_chain_through_explicit_lease.py` and `write_follows_explicit_lease_to_its_waits.py`.

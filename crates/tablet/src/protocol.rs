@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use lg_lease::{Holder, WaitsFor};
+pub use lg_lease::WaitsFor;
 use lg_mux::{Lane, Room};
 use lg_rows::ScanPart;
 use lg_types::cluster::TabletInfo;
@@ -149,7 +149,7 @@ ops! {
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
-    0x439 Obstacles => Vec<Holder>,
+    0x439 Obstacles => Vec<Obstacle>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
 }
@@ -424,6 +424,13 @@ pub struct Blockers {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Obstacles {
     pub txns: Vec<TxnId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Obstacle {
+    Txn(TxnId),
+    /// With its present user.
+    Lease(Token, RequestId),
 }
 
 /// Which of `txns`, which are sorted, waits for which here.

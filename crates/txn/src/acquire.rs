@@ -288,9 +288,9 @@ impl<'a> Acquiring<'a> {
             copies.fetch_add(1, Relaxed);
             op(self.request(holder.id, vec![(span.clone(), None)], deadline.left()))
         };
-        let (gateway, number) = (&self.session.gateway, self.session.number);
+        let (gateway, asker) = (&self.session.gateway, self.session.asker());
         let answer =
-            holder.wait(number, deadline, pin!(gateway.ask(self.route(), span.start(), acquire))).await?;
+            holder.wait(asker, deadline, pin!(gateway.ask(self.route(), span.start(), acquire))).await?;
         // The answer may be that of an earlier copy, whose term began long ago.
         if let Ok((_, granted)) = &answer
             && copies.load(Relaxed) > 1
@@ -348,7 +348,7 @@ impl<'a> Acquiring<'a> {
         let locks =
             self.session.gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock);
         // The caller keeps the time, with an allowance for the size of the batch.
-        let locked = holder.wait(self.session.number, Deadline::start(Wait::Forever), pin!(locks)).await?;
+        let locked = holder.wait(self.session.asker(), Deadline::start(Wait::Forever), pin!(locks)).await?;
         if locked.is_err() {
             await_owners(holder.unlock_except(&[])).await;
         }

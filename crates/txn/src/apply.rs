@@ -9,6 +9,7 @@ use lg_tablet::protocol::{Applied, Apply, Count, Hold, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId};
 use lg_value::Change;
 
+use crate::attached::Asker;
 use crate::deadline::{Deadline, Overdue};
 use crate::holder::Holder;
 use crate::lock::write_under_shared_lease;
@@ -53,7 +54,7 @@ impl Session {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
-        let asking = Asking { session: self.number, under, wait, relies_since: self.statement.relies_since };
+        let asking = Asking { asker: self.asker(), under, wait, relies_since: self.statement.relies_since };
         let apply = pin!(self.gateway.apply(table, key, change, asking, cancel));
         let applied = self.attached.guard(token.as_slice(), apply).await?;
         if let Some(token) = token.filter(|_| change.plan.releases && applied.affected) {
@@ -72,7 +73,7 @@ impl Session {
 
 /// How a statement comes by its key.
 struct Asking {
-    session: u32,
+    asker: Asker,
     under: Option<Hold>,
     wait: Wait,
     relies_since: Option<Timestamp>,
@@ -90,7 +91,7 @@ impl Gateway {
         table: Table,
         key: &Key,
         change: &Change,
-        Asking { session, under, wait, relies_since }: Asking,
+        Asking { asker, under, wait, relies_since }: Asking,
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let identity = Identity::new(self);
@@ -109,7 +110,7 @@ impl Gateway {
         };
         let asked = pin!(self.ask(Route::saving(table), key, request));
         let mut answer = pin!(async {
-            let answer = holder.wait(session, deadline, asked).await;
+            let answer = holder.wait(asker, deadline, asked).await;
             answer.unwrap_or_else(|Overdue| Err(unknown("its owner did not answer within the time limit")))
         });
         let cause = tokio::select! {

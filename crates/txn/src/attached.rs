@@ -1,8 +1,11 @@
 //! The explicit leases that a connection acts under.
 
-use lg_tablet::protocol::Hold;
-use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
+use std::sync::Arc;
 
+use lg_tablet::protocol::{Hold, Obstacle};
+use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId};
+
+use crate::Session;
 use crate::few::FewMap;
 use crate::lost::{Heir, Lost};
 use crate::missed::Missed;
@@ -28,11 +31,40 @@ impl Lease {
     }
 }
 
+/// Where each lease begins, and its user. A wait shares it, and is over before it changes.
+type Starts = Arc<FewMap<Token, ((TableId, Key), RequestId)>>;
+
+/// The connection that asks for a lease.
+#[derive(Clone)]
+pub(crate) struct Asker {
+    pub session: u32,
+    /// An acquire waits under another name.
+    txn: Option<TxnId>,
+    starts: Starts,
+}
+
+impl Asker {
+    /// Whether it keeps `obstacle` for as long as it waits. A lease that has a later user is no longer its to end.
+    pub fn keeps(&self, obstacle: &Obstacle) -> bool {
+        match obstacle {
+            Obstacle::Txn(txn) => self.txn == Some(*txn),
+            Obstacle::Lease(token, user) => self.starts.get(token).is_some_and(|(_, own)| own == user),
+        }
+    }
+}
+
+impl Session {
+    pub(crate) fn asker(&self) -> Asker {
+        let txn = self.txn.holder.as_ref().map(|holder| holder.id);
+        Asker { session: self.number, txn, starts: self.attached.starts.clone() }
+    }
+}
+
 /// No two of them overlap. One that has ended stays, so that its keys keep failing.
 #[derive(Default)]
 pub(crate) struct Attached {
     by_start: FewMap<(TableId, Key), Lease>,
-    starts: FewMap<Token, (TableId, Key)>,
+    starts: Starts,
     /// How many of them are ranges.
     pub ranges: usize,
     /// A write under each of these may still be on its way. `true` once we have begun to shut it out.
@@ -48,7 +80,7 @@ impl Attached {
     }
 
     pub fn get(&self, token: Token) -> Option<&Lease> {
-        self.by_start.get(self.starts.get(&token)?)
+        self.by_start.get(&self.starts.get(&token)?.0)
     }
 
     /// Runs `write`, and leaves these leases unsettled if it is dropped or its outcome is unknown.
@@ -75,13 +107,13 @@ impl Attached {
         self.displace(lease.table, &lease.span);
         let start = (lease.table, lease.span.start().clone());
         self.ranges += usize::from(lease.is_range());
-        self.starts.insert(lease.token, start.clone());
+        Arc::make_mut(&mut self.starts).insert(lease.token, (start.clone(), lease.user));
         self.by_start.insert(start, lease);
     }
 
     fn remove(&mut self, token: Token) -> Option<Lease> {
         self.unsettled.remove(&token);
-        let lease = self.by_start.remove(&self.starts.remove(&token)?)?;
+        let lease = self.by_start.remove(&Arc::make_mut(&mut self.starts).remove(&token)?.0)?;
         self.ranges -= usize::from(lease.is_range());
         Some(lease)
     }

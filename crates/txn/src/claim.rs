@@ -164,7 +164,7 @@ impl Session {
             .collect();
             let spans = |claims: &Claims| claims.keys.iter().map(|(key, _)| Span::Key(key.clone())).collect();
             let spans: Vec<Vec<_>> = round.iter().map(spans).collect();
-            let (gateway, holder) = (&self.gateway, self.txn.holder(&self.gateway));
+            let (gateway, asker, holder) = (&self.gateway, self.asker(), self.txn.holder(&self.gateway));
             let deadline = Deadline::start(wait);
             let asks = round.iter().zip(&spans).map(|(claims, spans)| async move {
                 let max_rows = if claims.keys.iter().any(|(_, vacant)| *vacant) { u32::MAX } else { 0 };
@@ -190,7 +190,7 @@ impl Session {
                     _ => gateway.each(route, spans, lock).await,
                 }
             });
-            let grants = holder.wait(self.number, deadline, pin!(try_join_all(asks))).await??;
+            let grants = holder.wait(asker, deadline, pin!(try_join_all(asks))).await??;
             for (Claims { table, keys, .. }, grants) in round.into_iter().zip(grants) {
                 for (leg, grant) in grants {
                     in_time = in_time.and(self.check_not_overtaken(table.id, &grant));

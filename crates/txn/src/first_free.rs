@@ -42,7 +42,7 @@ impl Session {
         let table = self.as_saved(table)?;
         rows.iter().take(count).try_for_each(|(key, _)| self.txn.grow(key.len()))?;
         let passes_table_locks = self.passes_table_locks(table.id, Wait::Skip);
-        let holder = self.txn.holder(&self.gateway);
+        let (asker, holder) = (self.asker(), self.txn.holder(&self.gateway));
         let asked = self.gateway.ask(Route::reading(table), first, |tablet| {
             holder.visit(tablet);
             let here = rows.iter().take_while(|(key, _)| tablet.range.contains(key)).cloned().collect();
@@ -55,8 +55,7 @@ impl Session {
                 passes_table_locks,
             }
         });
-        let (_, (taken, grant)) =
-            holder.wait(self.number, Deadline::start(Wait::Skip), pin!(asked)).await??;
+        let (_, (taken, grant)) = holder.wait(asker, Deadline::start(Wait::Skip), pin!(asked)).await??;
         if taken.contains(&true) {
             let footprint = self.note_grant(table, &grant);
             for ((key, _), _) in rows.iter().zip(&taken).filter(|(_, is_taken)| **is_taken) {

@@ -10,12 +10,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::IsDecided;
-use lg_tablet::protocol::{KeepAlive, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
+use lg_tablet::protocol::{KeepAlive, Obstacle, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
+use crate::attached::Asker;
 use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
@@ -55,7 +56,7 @@ pub(crate) struct Holding {
 }
 
 pub(crate) struct Waiting {
-    session: u32,
+    asker: Asker,
     /// The gateway's tick wakes it then, so that a wait needs no timer of its own.
     overdue: Option<(Instant, Waker)>,
 }
@@ -67,6 +68,16 @@ impl Holders {
 
     pub fn find<T>(&self, txn: TxnId, mut with: impl FnMut(&mut Holding) -> T) -> Option<T> {
         self.0.all().find_map(|holders| holders.lock().get_mut(&txn).map(&mut with))
+    }
+
+    /// Those that are asking for a lease, for a connection that keeps one of `obstacles` meanwhile.
+    pub fn waiting_with(&self, obstacles: &[Obstacle]) -> Vec<TxnId> {
+        let keeps_any = |waiting: &Waiting| obstacles.iter().any(|obstacle| waiting.asker.keeps(obstacle));
+        let mut txns = Vec::new();
+        self.for_each(|txn, holding| {
+            txns.extend(holding.waiting.as_ref().is_some_and(keeps_any).then_some(txn))
+        });
+        txns
     }
 
     pub fn wake_overdue(&self) {
@@ -212,14 +223,14 @@ impl Holder {
     /// Runs requests that may queue for leases.
     pub async fn wait<T>(
         &self,
-        session: u32,
+        asker: Asker,
         deadline: Deadline,
         mut requests: Pin<&mut impl Future<Output = Result<T>>>,
     ) -> Result<Result<T>, Overdue> {
         let (overdue_at, mut is_new) = (deadline.overdue_at(), true);
         let note = |waker: &Waker| {
             let overdue = overdue_at.map(|at| (at, waker.clone()));
-            self.with(|holding| holding.waiting.replace(Waiting { session, overdue }))
+            self.with(|holding| holding.waiting.replace(Waiting { asker: asker.clone(), overdue }))
         };
         let mut queued = Queued { holder: self, answered: false, is_overdue: false };
         let answer = poll_fn(|context| {
@@ -324,8 +335,9 @@ impl Gateway {
     /// The numbers of the sessions that are asking for a lease.
     pub fn waiting_sessions(&self) -> HashSet<u32> {
         let mut sessions = HashSet::default();
-        self.holders
-            .for_each(|_, holding| sessions.extend(holding.waiting.as_ref().map(|waiting| waiting.session)));
+        self.holders.for_each(|_, holding| {
+            sessions.extend(holding.waiting.as_ref().map(|waiting| waiting.asker.session))
+        });
         sessions
     }
 

@@ -177,7 +177,7 @@ impl Session {
         if locking.descending {
             (route.reverse, route.max_items) = (true, 1);
         }
-        let holder = self.txn.holder(gateway);
+        let (asker, holder) = (self.asker(), self.txn.holder(gateway));
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
         let began = gateway.host.clock.now();
         let request = |leg: &Leg<Span>, max_spans: usize, deadline: Deadline| {
@@ -203,13 +203,13 @@ impl Session {
         if locking.any_order {
             let deadline = Deadline::start(wait);
             let mut all = Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX, deadline)));
-            grants = holder.wait(self.number, deadline, all.as_mut()).await??;
+            grants = holder.wait(asker, deadline, all.as_mut()).await??;
         } else {
             let (mut rest, mut left) = (Some(KeyRange::default()), locking.max_spans);
             while let Some(within) = rest.take_if(|_| left > 0) {
                 let deadline = Deadline::start(wait);
                 let step = pin!(gateway.step(route, spans, &within, move |leg| request(leg, left, deadline)));
-                let Some((leg, grant)) = holder.wait(self.number, deadline, step).await?? else { break };
+                let Some((leg, grant)) = holder.wait(asker.clone(), deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());
                 rest = leg.rest(&within, route.reverse).filter(|rest| !reaching(spans, rest).is_empty());
                 grants.push((leg, grant));

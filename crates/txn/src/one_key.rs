@@ -81,7 +81,7 @@ impl Session {
         let _place = self.admit_within(table, Some(key), &mut wait).await?;
         self.txn.grow(key.len())?;
         let passes_table_locks = self.passes_table_locks(table.id, wait);
-        let (holder, deadline) = (self.txn.holder(&self.gateway), Deadline::start(wait));
+        let (asker, holder, deadline) = (self.asker(), self.txn.holder(&self.gateway), Deadline::start(wait));
         let lock = |tablet: &_| {
             holder.visit(tablet);
             let spans = vec![span.clone()];
@@ -97,8 +97,7 @@ impl Session {
             }
         };
         let route = Route::reading(table);
-        let (_, grant) =
-            holder.wait(self.number, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
+        let (_, grant) = holder.wait(asker, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
         let in_time = self.check_not_overtaken(table.id, &grant);
         let footprint = self.note_grant(table, &grant);
         footprint.granted(table, span.clone(), mode, grant.token);

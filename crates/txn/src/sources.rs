@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{HashSet, Key, Mode, Result, Span, TableId, Token};
+use lg_types::{Key, Mode, Result, Span, TableId};
 use tokio::time::sleep;
 
+use crate::attached::Asker;
 use crate::route::Route;
 use crate::{Gateway, Session, Table};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// For a connection with no explicit lease. There may be many, and few are in anyone's way.
+const LOOK_AGAIN_RARELY: Duration = Duration::from_millis(500);
 
 impl Session {
     /// The transaction has leased all of `table`, and its lock is `ACCESS EXCLUSIVE`.
@@ -40,7 +43,9 @@ impl Session {
             if read.is_some_and(|read| read.0 <= bar.token.0) {
                 continue;
             }
-            let explicit = HashSet::from_iter(self.attached.iter().map(|lease| lease.token));
+            let (asker, has_explicit) = (self.asker(), self.attached.len() > 0);
+            let txn_counts = read.is_some() && self.holds_leases();
+            let every = if has_explicit { LOOK_AGAIN } else { LOOK_AGAIN_RARELY };
             let turns = self.turns(table, &first, Mode::Shared, wait);
             let turn = async {
                 match read {
@@ -52,8 +57,7 @@ impl Session {
             tokio::select! {
                 biased;
                 turn = turn => turn?,
-                // No search for deadlocks follows an explicit lease to its connection.
-                passed = gateway.await_held_up_by(table.id, &explicit), if !explicit.is_empty() => passed?,
+                passed = gateway.await_held_up_by(table.id, &asker, txn_counts, every), if has_explicit || txn_counts => passed?,
             }
         }
         Ok(())
@@ -66,12 +70,18 @@ impl Gateway {
         Ok(self.ask(route, &Key::default(), |_| AreReadersBarred).await?.1)
     }
 
-    /// Ends once whoever bars the readers of `table` waits for one of these explicit leases.
-    async fn await_held_up_by(&self, table: TableId, leases: &HashSet<Token>) -> Result<()> {
+    /// Ends once whoever bars the readers of `table` waits for `asker`, in a way that no search for deadlocks would find.
+    async fn await_held_up_by(
+        &self,
+        table: TableId,
+        asker: &Asker,
+        or_its_txn: bool,
+        every: Duration,
+    ) -> Result<()> {
         loop {
-            sleep(LOOK_AGAIN).await;
+            sleep(every).await;
             if let Some(bar) = self.bar_on(table).await?
-                && self.waits_for_any(bar.txn, leases).await
+                && self.is_held_up_by(bar.txn, asker, or_its_txn).await
             {
                 return Ok(());
             }

@@ -8,6 +8,7 @@ use std::pin::pin;
 use lg_tablet::protocol::{AwaitTurn, Lock, Locked as Grant, Wait};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp};
 
+use crate::attached::Asker;
 use crate::deadline::Deadline;
 use crate::explicit::NO_ROWS;
 use crate::holder::Holder;
@@ -17,7 +18,7 @@ use crate::{Gateway, Session, Table};
 pub(crate) struct Turns<'a, 's> {
     gateway: &'a Gateway,
     holder: &'a Holder,
-    session: u32,
+    asker: Asker,
     route: Route,
     spans: &'s [Span],
     mode: Mode,
@@ -36,8 +37,8 @@ impl Session {
     ) -> Turns<'_, 's> {
         Turns {
             gateway: &self.gateway,
+            asker: self.asker(),
             holder: self.txn.holder(&self.gateway),
-            session: self.number,
             route: Route::reading(table),
             spans,
             mode,
@@ -112,6 +113,6 @@ impl<'s> Turns<'_, 's> {
 
     /// Owners get their time to answer even when none is left to queue.
     async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
-        self.holder.wait(self.session, Deadline::start(self.deadline.left()), pin!(requests)).await?
+        self.holder.wait(self.asker.clone(), Deadline::start(self.deadline.left()), pin!(requests)).await?
     }
 }

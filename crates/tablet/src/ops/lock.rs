@@ -8,8 +8,8 @@ use super::table_lock::bar;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Obstacles, Reserve,
-    Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor, role_name,
+    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Obstacle, Obstacles,
+    Reserve, Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor, role_name,
 };
 use crate::tablet::Tablet;
 
@@ -154,10 +154,14 @@ impl Serve for Blockers {
 }
 
 impl Serve for Obstacles {
-    type Answer = Vec<Holder>;
+    type Answer = Vec<Obstacle>;
 
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<Holder>, After)> {
-        Ok((tablet.locks.obstacles(&self.txns), After::Confirmed))
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<Obstacle>, After)> {
+        let obstacle = |holder| match holder {
+            Holder::Txn(txn) => Some(Obstacle::Txn(txn)),
+            Holder::Lease(token) => Some(Obstacle::Lease(token, tablet.ledger.leases.get(&token)?.user)),
+        };
+        Ok((tablet.locks.obstacles(&self.txns).into_iter().filter_map(obstacle).collect(), After::Confirmed))
     }
 }
 

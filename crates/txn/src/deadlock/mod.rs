@@ -4,6 +4,7 @@
 //! one of those is waiting too. It gathers the waiting holders that it can reach, and only if it meets one twice
 //! does it ask exactly who waits for whom.
 
+mod chain;
 mod cycles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,8 +12,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
-use lg_tablet::protocol::{Blockers, Holder, Obstacles, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
-use lg_types::{HashMap, HashSet, KeyRange, NodeId, TableId, Token, TxnId};
+use lg_tablet::protocol::{Blockers, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
+use lg_types::{HashMap, KeyRange, NodeId, TableId, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Gateway, Table};
@@ -39,6 +40,7 @@ impl Call for WaitingAt {
 
 impl Gateway {
     pub(crate) fn serve_waits(self: &Arc<Self>) {
+        self.serve_chains();
         let gateway = self.clone();
         self.net.serve::<WaitingAt>(move |_, WaitingAt(txns), responder| {
             responder.reply(&gateway.waiting_at(txns))
@@ -75,23 +77,6 @@ impl Gateway {
         let ask = |(node, txns)| self.searches.wait(self.net.call(node, Lane::Commit, &WaitingAt(txns)));
         let answers = join_all(by_node.into_iter().map(ask)).await;
         answers.into_iter().filter_map(|answer| answer?.ok()).flatten().collect()
-    }
-
-    /// Whether owners say that `txn` waits for one of these explicit leases, also by way of other transactions.
-    pub(crate) async fn waits_for_any(&self, txn: TxnId, leases: &HashSet<Token>) -> bool {
-        let (mut met, mut new) = (BTreeSet::from([txn]), vec![txn]);
-        while !new.is_empty() {
-            let waiting = self.waiters_among(std::mem::take(&mut new)).await;
-            let asks = by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns }));
-            for holder in self.gather(asks).await {
-                match holder {
-                    Holder::Lease(token) if leases.contains(&token) => return true,
-                    Holder::Txn(txn) if met.insert(txn) => new.push(txn),
-                    _ => {}
-                }
-            }
-        }
-        false
     }
 
     async fn break_deadlocks(self: Arc<Self>, suspects: Vec<Waiter>) {

@@ -1,0 +1,102 @@
+//! Finds whether a transaction waits for a connection, by a chain that the search for deadlocks does not follow.
+//!
+//! That search knows nothing of connections. But one that waits keeps its explicit leases meanwhile, and one that
+//! waits in an acquire keeps its transaction.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use lg_mux::{Call, Lane};
+use lg_tablet::protocol::{Obstacle, Obstacles};
+use lg_types::{NodeId, TxnId};
+use serde::{Deserialize, Serialize};
+
+use super::by_keys;
+use crate::Gateway;
+use crate::attached::Asker;
+
+/// Asks a gateway under which names the connections wait that keep these.
+#[derive(Serialize, Deserialize)]
+struct WaitingWith(Vec<Obstacle>);
+
+impl Call for WaitingWith {
+    const METHOD: u16 = 0x504;
+    type Reply = Vec<TxnId>;
+}
+
+#[derive(Clone, Copy)]
+enum Hop {
+    /// From a transaction to what it waits for.
+    Wait,
+    /// From what a connection keeps to the name that it waits under.
+    Connection,
+}
+
+impl Gateway {
+    pub(super) fn serve_chains(self: &Arc<Self>) {
+        let gateway = self.clone();
+        self.net.serve::<WaitingWith>(move |_, WaitingWith(obstacles), responder| {
+            responder.reply(&gateway.holders.waiting_with(&obstacles))
+        });
+    }
+
+    /// Whether `txn` waits for an explicit lease of `asker`, which is itself waiting. With `or_its_txn`, a wait for its
+    /// transaction counts too, if that leads through another connection.
+    pub(crate) async fn is_held_up_by(&self, txn: TxnId, asker: &Asker, or_its_txn: bool) -> bool {
+        let first = Obstacle::Txn(txn);
+        let (mut met, mut new, mut kept) = (BTreeSet::from([first]), vec![first], Vec::new());
+        let (mut hops, mut stuck, mut counts_txn) = (Vec::new(), BTreeSet::new(), false);
+        while stuck.is_empty() {
+            let (hop, from) = if !new.is_empty() {
+                kept.extend(&new);
+                (Hop::Wait, take(&mut new))
+            } else if !kept.is_empty() {
+                counts_txn = or_its_txn;
+                (Hop::Connection, take(&mut kept))
+            } else {
+                return false;
+            };
+            new = Vec::from_iter(self.follow(hop, &from).await.into_iter().filter(|&next| met.insert(next)));
+            let counts = |next: &&Obstacle| counts_txn || matches!(next, Obstacle::Lease(..));
+            stuck.extend(new.iter().filter(counts).filter(|next| asker.keeps(next)));
+            hops.push((hop, from));
+        }
+        // Those waits were seen at different times, and an earlier one may have ended. But a wait for something that
+        // is stuck lasts, so they all hold together if they are seen again from the far end.
+        for (hop, from) in hops.into_iter().rev() {
+            let next = join_all(from.chunks(1).map(|one| self.follow(hop, one))).await;
+            let waiting = from.iter().zip(next).filter(|(_, next)| !next.is_disjoint(&stuck));
+            stuck.extend(Vec::from_iter(waiting.map(|(&one, _)| one)));
+        }
+        stuck.contains(&first)
+    }
+
+    /// Leaves out the nodes that are slow to answer.
+    async fn follow(&self, hop: Hop, from: &[Obstacle]) -> BTreeSet<Obstacle> {
+        match hop {
+            Hop::Wait => {
+                let txn = |one: &Obstacle| if let Obstacle::Txn(txn) = one { Some(*txn) } else { None };
+                let waiting = self.waiters_among(from.iter().filter_map(txn).collect()).await;
+                self.gather(by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns })))
+                    .await
+            }
+            Hop::Connection => {
+                let mut by_node = BTreeMap::<NodeId, Vec<Obstacle>>::new();
+                from.iter().for_each(|&one| by_node.entry(gateway_of(one)).or_default().push(one));
+                let ask =
+                    |(node, kept)| self.searches.wait(self.net.call(node, Lane::Commit, &WaitingWith(kept)));
+                let answers = join_all(by_node.into_iter().map(ask)).await;
+                answers.into_iter().filter_map(|answer| answer?.ok()).flatten().map(Obstacle::Txn).collect()
+            }
+        }
+    }
+}
+
+fn gateway_of(obstacle: Obstacle) -> NodeId {
+    match obstacle {
+        Obstacle::Txn(txn) => txn.0.issuer(),
+        Obstacle::Lease(_, user) => user.0.issuer(),
+    }
+}
