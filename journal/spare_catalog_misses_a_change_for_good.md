@@ -9,3 +9,4 @@
 - **Reaching the case.** Both scripts once killed the gateway while the owner was paused. The owner then woke to its prepare and a broken connection at once,
   and six commits of eight were rolled back, whole, as an unanswered one may be. Now the gateway is only paused until the owner has had time to vote: nine of nine
   committed. If one is rolled back all the same, the scripts check that and try another table, and fail if none commits.
+  With the comparison of versions taken out, each script failed in two runs of two.
