@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::footprint::normalize;
 use crate::release::Released;
-use crate::{Session, Snapshot, Table};
+use crate::{Reading, Session, Snapshot, Table};
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
 const GIVING_BACK: Duration = Duration::from_secs(1);
@@ -42,8 +42,12 @@ pub struct GrantCount {
 struct Asked {
     table: TableId,
     span: Span,
-    /// Once it is granted, unless it has a name that a later try can find it by.
+    /// Once it is granted.
     token: Option<Token>,
+    /// A later try can find it by its name.
+    is_named: bool,
+    /// The lease that was attached at its first key. An acquire by name may find that one again.
+    attached_before: Option<Token>,
     /// The connection had a lease on some of these keys before, which a grant makes it forget.
     was_fenced: bool,
     /// It was a try, and gave NULL.
@@ -76,6 +80,8 @@ impl Session {
             table,
             span: span.clone(),
             token: None,
+            is_named: false,
+            attached_before: attached.at(table, span.start()).map(|lease| lease.token),
             was_fenced: was_fenced(span),
             declined: false,
         };
@@ -83,10 +89,10 @@ impl Session {
         self.statement.has_released_all = false;
     }
 
-    /// The spans of the last [`Session::note_acquire`] were granted, with no name.
-    pub fn note_tokens(&mut self, tokens: &[Token]) {
+    /// The spans of the last [`Session::note_acquire`] were granted.
+    pub fn note_tokens(&mut self, tokens: &[Token], is_named: bool) {
         for (asked, &token) in self.statement.asked.iter_mut().rev().zip(tokens.iter().rev()) {
-            asked.token = Some(token);
+            (asked.token, asked.is_named) = (Some(token), is_named);
         }
     }
 
@@ -112,6 +118,20 @@ impl Session {
             self.check_unchanged(*table, spans, snapshot).await?;
         }
         Ok(())
+    }
+
+    pub fn is_attached(&self, token: Token) -> bool {
+        self.attached.get(token).is_some()
+    }
+
+    /// When the keys of these leases were last written, as far as they are attached.
+    pub async fn last_write_under(&self, table: TableId, tokens: &[Token]) -> Result<Timestamp> {
+        let leases = tokens.iter().filter_map(|&token| self.attached.get(token));
+        let spans = normalize(leases.map(|lease| lease.span.clone()).collect());
+        let outsider = self.gateway.session(&self.role);
+        let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
+        while scan.next(usize::MAX).await?.is_some() {}
+        Ok(scan.newest)
     }
 
     pub fn count_grants(&self) -> GrantCount {
@@ -174,8 +194,9 @@ impl Session {
         }
     }
 
-    /// The client takes itself to have acquired nothing, so what it was granted is given back. But it may have sent
-    /// more statements that count on those leases. So their keys are refused until [`Session::client_has_heard`].
+    /// The client takes itself to have acquired nothing, so what it was granted is detached, and given back unless it has a name.
+    /// But it may have sent more statements that count on those leases. So their keys are refused until
+    /// [`Session::client_has_heard`].
     pub async fn statement_failed(&mut self) {
         let Statement { asked, acquires_by_row, unfinished, released, .. } =
             std::mem::take(&mut self.statement);
@@ -185,11 +206,14 @@ impl Session {
         for (table, spans) in keys_of(asked.iter()) {
             self.attached.lost.add_missed(table, spans);
         }
-        for Asked { table, span, token, was_fenced, .. } in asked {
-            let Some(token) = token else { continue };
+        for Asked { table, span, token, is_named, attached_before, was_fenced, .. } in asked {
+            let Some(token) = token.filter(|_| token != attached_before) else { continue };
             self.attached.forget(token);
             if was_fenced {
                 self.attached.lost.add(table, span.clone(), token);
+            }
+            if is_named {
+                continue;
             }
             // Only this statement can have acted under it, and a savepoint may let the transaction go on.
             if let Some(footprint) = self.txn.tables.get_mut(&table) {

@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 from cluster import cli
 from lib import ask, cluster, verdict
@@ -51,13 +52,15 @@ async def main():
         else:
             open(f"{c.root}/hung", "w").close()
         assert await ask(c, via, "CREATE TABLE other AS SELECT 1") == []
-        limit = 30
+        limit, began = 30, time.monotonic()
         got = await asyncio.gather(
             ask(c, via, "SELECT count(DISTINCT v) FROM t", limit),
             asyncio.to_thread(lambda: cli("backup", f"{c.root}/backup", "--url", c.url(via), timeout=limit)[0]),
         )
         if os.environ.get("CONTROL") != "1":
-            got.append("whose disk answers no reads" in str(c.status(via)["problems"]))
+            # Now and then the kernel's read-ahead brings every page, so that no read waits for the disk.
+            has_waited = time.monotonic() - began >= 5
+            got.append(not has_waited or "whose disk answers no reads" in str(c.status(via)["problems"]))
             os.remove(f"{c.root}/hung")
             assert not (problems := c.wait_healthy(60)), problems
         expected = [[["200000"]], 0, True][: len(got)]

@@ -228,13 +228,12 @@ impl Session {
         let key = self.granted.is_followed.then(|| spans[0].start().clone());
         let tokens =
             self.txn.acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row)).await?;
-        if terms.name.is_none() {
-            self.txn.note_tokens(&tokens);
-        }
+        self.txn.note_tokens(&tokens, terms.name.is_some());
         if let Some((key, row)) = key.zip(row) {
             self.granted.keep(table, key, row);
         }
         self.progress.acted = true;
+        self.compare_with_portals(table.id, &tokens).await?;
         Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
     }
 
@@ -286,7 +285,8 @@ impl Session {
                         "lease_use() lasts for one transaction: use it after BEGIN"
                     ));
                 }
-                self.txn.use_lease(table, key, token).await.map(|()| Value::Bool(true))
+                self.txn.use_lease(table, key, token).await?;
+                self.compare_with_portals(table, &[token]).await.map(|()| Value::Bool(true))
             }
             _ => Err(Error::internal("lease_use() names no lease")),
         }

@@ -205,6 +205,7 @@ impl Connection {
         limit: Option<u64>,
         mut encode: impl FnMut(&mut Vec<u8>, &[Value]),
     ) -> Result<u64> {
+        self.session.check_basis(output)?;
         let mut sent = 0;
         while Some(sent) != limit {
             let Some(row) = output.rows.pop_front() else {

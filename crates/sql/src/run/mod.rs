@@ -34,7 +34,7 @@ pub use stream::{ALL, Stream};
 pub use write::{Edit, MAX_OWED, check_key_size};
 
 use crate::program::Program;
-use crate::session::Session;
+use crate::session::{Basis, Session};
 
 pub type Values = Vec<Value>;
 
@@ -70,6 +70,7 @@ pub struct Output {
     pub rows: VecDeque<Values>,
     /// Where further rows come from.
     pub more: Option<Box<Stream>>,
+    pub basis: Basis,
 }
 
 /// The number that follows a command's name in its tag.
@@ -82,11 +83,11 @@ pub enum Count {
 
 impl Output {
     pub fn done(command: &'static str) -> Output {
-        Output { command, count: Count::None, rows: VecDeque::new(), more: None }
+        Output::rows(command, Count::None, Vec::new())
     }
 
     pub fn rows(command: &'static str, count: Count, rows: Vec<Values>) -> Output {
-        Output { command, count, rows: rows.into(), more: None }
+        Output { command, count, rows: rows.into(), more: None, basis: Basis::default() }
     }
 
     pub fn may_have_rows(&self) -> bool {

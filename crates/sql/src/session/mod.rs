@@ -5,6 +5,7 @@ mod bookmark;
 mod granted;
 mod leased;
 mod meanings;
+mod outdated;
 mod portal;
 mod prepared;
 mod rights;
@@ -20,6 +21,7 @@ use lg_wire::Severity;
 
 pub use leased::needs_lease;
 pub use meanings::Meanings;
+pub use outdated::Basis;
 pub use portal::{Portal, Portals, Promise, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
 
@@ -465,6 +467,8 @@ impl Session {
         if reads_views {
             self.progress.later = Later::Nothing;
         }
+        let is_paged = arguments.wanted.is_some() || matches!(purpose, Purpose::Declare { .. });
+        let began = is_paged.then(|| self.node.host.clock.now());
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(program, analyze, arguments))).await
@@ -481,7 +485,12 @@ impl Session {
             _ => watch.over(std::pin::pin!(self.run(program, arguments))).await,
         };
         self.meanings = None;
-        let output = output?;
+        let mut output = output?;
+        if let Some(began) = began
+            && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
+        {
+            output.basis = watch.over(Box::pin(self.basis_of(program, began))).await?;
+        }
         if reads_views && program.bodies().any(meanings::may_meet_later_rows) {
             watch.over(Box::pin(self.confirm_views(meanings.as_deref()))).await?;
         }

@@ -118,6 +118,13 @@ impl Portals {
         self.close_unnamed();
     }
 
+    pub(super) fn outputs(&mut self) -> impl Iterator<Item = &mut Output> {
+        self.named.values_mut().chain(&mut self.unnamed).filter_map(|portal| match &mut portal.state {
+            State::Running(output) => Some(output),
+            State::Bound(_) => None,
+        })
+    }
+
     pub fn any_to_hold(&self) -> bool {
         self.named.values().any(|portal| portal.must_settle(true))
     }
