@@ -308,3 +308,56 @@ def test_which_lists_stay_guarded(db):
     db.execute(MANY_ROWS + "INSERT INTO br_t SELECT g, 1, 1 FROM generate_series(2001, 12000) g")
     assert [test for test in JOINED_LISTS + GUARDED_LISTS if is_guarded(test)] == GUARDED_LISTS
     db.execute("DROP TABLE br_t, br_u")
+
+
+SPLIT = [
+    "NOT (t.n = 1 OR NOT w.id = {x})",
+    "NOT (t.n = 1 OR w.id > 50 OR NOT w.id = {x})",
+    "NOT NOT (t.n <> 1 AND w.id = {x})",
+    "NOT (t.n = 1 OR NOT w.id < {x})",
+    "(t.n, w.id) = (2, {x})",
+    "w.id BETWEEN t.n AND {x}",
+]
+AROUND_SPLIT = [
+    "SELECT t.id, w.id FROM br_t t LEFT JOIN br_u w ON {on}",
+    "SELECT t.id, w.id FROM br_u w RIGHT JOIN br_t t ON {on}",
+    "SELECT t.id, w.id FROM br_t t JOIN br_u w ON {on}",
+    "SELECT t.id, EXISTS (SELECT FROM br_u w WHERE {on}) FROM br_t t",
+    "DELETE FROM br_t t WHERE NOT EXISTS (SELECT FROM br_u w WHERE {on})",
+]
+
+
+def test_conditions_that_are_taken_apart(db, postgres_url):
+    values = ["(SELECT 10 / (u.id + 1) FROM br_u u WHERE u.id = t.n)", "(SELECT max(id) - 55 FROM br_u)"]
+    with psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for connection in db, postgres:
+            connection.execute(TABLES.format(rows=28))
+        db.execute("SET leasegrid.workers = 3")
+        statements = [form.format(on=on.format(x=x)) for form in AROUND_SPLIT for on in SPLIT for x in values]
+        differing = [own for own in statements if outcome(db, own) != outcome(postgres, own)]
+        assert not differing, "\n".join(differing)
+        db.execute("DROP TABLE br_t, br_u")
+
+
+DRAW = "(SELECT id, s FROM br_u ORDER BY random() LIMIT 30) d"
+# Each gives 30. Drawn for each row, it would do so about one time in ten.
+DRAWN_ONCE = [
+    f"SELECT count(*) FROM br_t t WHERE EXISTS (SELECT FROM {DRAW} WHERE d.id = t.id)",
+    f"SELECT count(*) FROM br_t t WHERE NOT EXISTS (SELECT d.s FROM {DRAW} WHERE d.id = t.id LIMIT 1)",
+    f"SELECT count(*) FROM br_t t WHERE t.id < 0 OR EXISTS (SELECT FROM {DRAW} WHERE d.id + 0 = t.id)",
+    f"SELECT count(*) FROM br_t t WHERE EXISTS (SELECT FROM br_u u JOIN {DRAW} USING (id) WHERE u.id = t.id)",
+    f"SELECT count(*) FROM br_t t WHERE t.id IN (SELECT id FROM {DRAW} WHERE d.id = t.id)",
+    f"SELECT count(l.s) FROM br_t t, LATERAL (SELECT * FROM {DRAW} WHERE d.id = t.id) l",
+]
+DRAWN_AGAIN = [
+    "SELECT count(DISTINCT l.r) FROM br_t t, LATERAL (SELECT r FROM (SELECT random() r) x WHERE t.id = t.id) l",
+    "SELECT count(DISTINCT (SELECT r FROM (SELECT 1 k, random() r) x WHERE k = sign(t.id))) FROM br_t t",
+]
+
+
+def test_a_sample_that_is_joined_is_drawn_once(db):
+    db.execute(TABLES.format(rows=60))
+    for queries, count in (DRAWN_ONCE, 30), (DRAWN_AGAIN, 60):
+        for query in queries:
+            assert [db.execute(query).fetchone()[0] for _ in range(4)] == [count] * 4, query
+    db.execute("DROP TABLE br_t, br_u")

@@ -71,3 +71,20 @@ pub fn keep_to_one_side(asked: &mut [Op], mut sides: [Ids; 2]) {
         sides[side].extend(steps::adds(std::slice::from_ref(step)));
     }
 }
+
+/// The optimiser takes conjuncts apart, and may make one a join's key. That is computed even for rows that an earlier
+/// one rejects, so the subqueries that were `asked` for it must answer for those too.
+pub fn unguard_if_split(condition: &Expr, asked: &mut [Op]) {
+    let is_split = match condition.kind {
+        Kind::Not => matches!(condition.args[0].kind, Kind::Or | Kind::Not),
+        ref kind => *kind == Kind::And,
+    };
+    for step in asked.iter_mut().filter(|_| is_split) {
+        if let Op::Apply { kind: JoinKind::Try(_), inner } = step
+            && let Op::Filter(guard) = &inner.inputs[0].op
+        {
+            let after_failures = guard.iter().filter(|part| part.kind != Kind::Attempt);
+            inner.inputs[0] = Plan::unit().filter(after_failures.cloned().collect());
+        }
+    }
+}

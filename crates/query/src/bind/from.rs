@@ -188,7 +188,11 @@ impl Binder<'_> {
             }
             ast::Source::Subquery { query, lateral } => {
                 let visible = if *lateral { self.level().fields.clone() } else { Vec::new() };
-                Item::new(None, self.seeing(visible, |binder| binder.settled_query(query))?)
+                let (headings, mut rooted) = self.seeing(visible, |binder| binder.settled_query(query))?;
+                if *lateral {
+                    self.draw_once(&mut rooted.plan, &rooted.columns);
+                }
+                Item::new(None, (headings, rooted))
             }
             // The view of this name has the function's rows.
             ast::Source::Function { call, ordinality: false }

@@ -5,8 +5,8 @@ use lg_syntax::ast::{self, Candidates, Yield};
 use lg_types::{Error, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type, Value};
 
-use super::{Binder, Clause, Yields};
-use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
+use super::{Binder, Clause, Yields, branch};
+use crate::plan::{Call, Column, Ids, JoinKind, Op, Plan, Reduce, Rooted, expr};
 
 impl Binder<'_> {
     /// The conjuncts of a clause that passes a row only if it is true.
@@ -25,8 +25,11 @@ impl Binder<'_> {
                         conditions.push(first.unwrap_or_else(|| binder.exists(rows.plan.filter(vec![test]))));
                     }
                     other => {
+                        let first = binder.steps().len();
                         let bound = lg_bind::bind(binder, other)?;
-                        conditions.push(binder.typer.condition(bound, clause.name())?);
+                        let condition = binder.typer.condition(bound, clause.name())?;
+                        branch::unguard_if_split(&condition, &mut binder.steps()[first..]);
+                        conditions.push(condition);
                     }
                 }
             }
@@ -39,6 +42,7 @@ impl Binder<'_> {
             ast::Expr::Subquery(Yield::Value, query) => self.scalar(query)?,
             ast::Expr::Subquery(Yield::Exists, query) => {
                 let mut plan = self.query(query)?.plan;
+                self.draw_once(if plan.op.stops_early() { &mut plan.inputs[0] } else { &mut plan }, &[]);
                 if let Some(found) = self.first_exists(&plan) {
                     return Ok(Some(found));
                 } else if plan.outer_ids().is_empty() {
@@ -84,6 +88,34 @@ impl Binder<'_> {
             }
             _ => return Ok(None),
         }))
+    }
+
+    /// A subquery that only matches its rows with the outer row by an equality is a join, so a volatile item of its
+    /// `FROM` runs once. Any other draws again for each row, as in PostgreSQL.
+    pub(super) fn draw_once(&mut self, plan: &mut Plan, result: &[Column]) {
+        if plan.any_expr(Expr::is_volatile) {
+            let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
+            read.extend(result.iter().map(|column| column.id));
+            self.draw_once_within(plan, &plan.outer_ids(), &read, false);
+        }
+    }
+
+    fn draw_once_within(&mut self, plan: &mut Plan, outer: &Ids, read: &Ids, is_matched: bool) {
+        let (op, own) = (&plan.op, plan.ids());
+        let only_joins =
+            matches!(op, Op::Filter(_) | Op::Compute(_) | Op::Sort { .. } | Op::Join(_) | Op::Apply { .. })
+                && !op.exprs().into_iter().any(Expr::is_volatile)
+                && !op.nested().is_some_and(|inner| inner.any_expr(Expr::is_volatile));
+        if only_joins {
+            let matches = |test| expr::equated(test, &own, outer).is_some();
+            let is_matched = is_matched
+                || matches!(op, Op::Filter(tests) if tests.iter().flat_map(Expr::conjuncts).any(matches));
+            plan.inputs.iter_mut().for_each(|input| self.draw_once_within(input, outer, read, is_matched));
+        } else if is_matched {
+            let columns =
+                Vec::from_iter(plan.columns().into_iter().filter(|column| read.contains(&column.id)));
+            *plan = self.run_once(std::mem::replace(plan, Plan::unit()), &columns);
+        }
     }
 
     fn ask(&mut self, kind: JoinKind, plan: Plan) {
@@ -157,6 +189,7 @@ impl Binder<'_> {
             return Err(error!(DATATYPE_MISMATCH, "row comparison operator must not return a set"));
         }
         let (_, mut rows) = self.settled_query(query)?;
+        self.draw_once(&mut rows.plan, &rows.columns);
         rows.plan = self.run_once(rows.plan, &rows.columns);
         if values.len() != rows.columns.len() {
             let amount = if values.len() < rows.columns.len() { "many" } else { "few" };
