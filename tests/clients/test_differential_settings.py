@@ -6,6 +6,7 @@ import pytest
 TOKYO = "set_config('timezone', 'Asia/Tokyo', true)"
 HOUR = "to_char(to_timestamp(n), 'HH24')"
 EAST = "set_config('timezone', 'Etc/GMT-2', true)"
+BY_ROW = "set_config('timezone', 'Etc/GMT-' || n, true)"
 LATEST = f"(SELECT max({HOUR}) FROM cfg)"
 MARK = "set_config('app.n', '2', true)"
 MARKED = "(SELECT s FROM cfg WHERE n = current_setting('app.n')::int)"
@@ -33,7 +34,7 @@ def rows(url, sql):
         f"SELECT set_config('app.n', max(n)::text, true), {MARKED} FROM cfg",
         f"SELECT CASE WHEN n > 5 THEN {TOKYO} END, {LATEST} FROM cfg",
         f"SELECT {TOKYO}, {LATEST} FROM cfg WHERE n > 5",
-        "SELECT set_config('timezone', 'Etc/GMT-' || n, true), (SELECT to_timestamp(0) + interval '0')::text FROM cfg",
+        f"SELECT {BY_ROW}, (SELECT to_timestamp(0) + interval '0')::text FROM cfg",
         f"WITH w AS (SELECT {HOUR} h FROM cfg) SELECT {TOKYO}, (SELECT max(h) FROM w)",
         f"WITH w AS MATERIALIZED (SELECT {HOUR} h FROM cfg) SELECT {TOKYO}, (SELECT max(h) FROM w)",
         f"SELECT * FROM (SELECT {TOKYO}, {LATEST}) x, cfg",
@@ -44,4 +45,23 @@ def rows(url, sql):
     ],
 )
 def test_a_subquery_sees_a_set_config_before_it(url, postgres_url, sql):
+    assert rows(url, sql) == rows(postgres_url, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"INSERT INTO cfg VALUES (3, {TOKYO}, to_timestamp(0)), (4, {TOKYO}, to_timestamp(0)) RETURNING at",
+        f"INSERT INTO cfg VALUES (3, {TOKYO}, to_timestamp(0)) RETURNING at",
+        f"INSERT INTO cfg VALUES (3, '', to_timestamp(0)), (4, {TOKYO}, NULL), (5, '', to_timestamp(0)) RETURNING at",
+        f"INSERT INTO cfg SELECT n + 2, {BY_ROW}, to_timestamp(0) FROM cfg RETURNING at",
+        f"INSERT INTO cfg SELECT n + 2, {BY_ROW}, timestamptz '2020-01-01 0:0+0' FROM cfg RETURNING at",
+        f"WITH z AS MATERIALIZED (SELECT {TOKYO} t) INSERT INTO cfg SELECT 3, t, to_timestamp(0) FROM z RETURNING at",
+        f"INSERT INTO cfg VALUES (3, '', to_timestamp(0)), (4, '', to_timestamp(0)) RETURNING at, {TOKYO}",
+        f"INSERT INTO cfg VALUES (1, {TOKYO}, to_timestamp(0)) "
+        "ON CONFLICT (n) DO UPDATE SET at = excluded.at RETURNING at",
+        "INSERT INTO cfg VALUES (3, set_config('datestyle', 'ISO, DMY', true), '13/02/2020'::text::date) RETURNING at",
+    ],
+)
+def test_an_insert_casts_by_its_set_config(url, postgres_url, sql):
     assert rows(url, sql) == rows(postgres_url, sql)

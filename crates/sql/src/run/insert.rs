@@ -42,10 +42,11 @@ impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         self.hear_before_row_ids(&insert.writing.stored).await?;
         let arguments = &execution.arguments;
-        // `currval` must see its own row's value, and so no later row may have drawn one.
-        let reads_sequence = insert.exprs().into_iter().any(call::reads_sequence);
+        // `currval` must see its own row's value, and so no later row may have drawn one. So it is with settings.
+        let goes_by_rows =
+            insert.exprs().into_iter().any(|expr| call::reads_sequence(expr) || call::configures(expr));
         let rewrites_source = insert.may_rewrite_locked_rows();
-        let at_once = if reads_sequence || rewrites_source { 1 } else { ALL };
+        let at_once = if goes_by_rows || rewrites_source { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {
             true => Output::rows("SELECT", Count::Returned, vec![Vec::new()]),
             false => Box::pin(self.select(&insert.source, execution, Some(at_once))).await?,
@@ -117,7 +118,17 @@ impl Session {
         let count = given.len() * templates.len();
         self.venue.heavy_if_rows(count).await;
         let mut rows = Vec::with_capacity(count);
+        // Constants cannot come first where `set_config` may govern them.
+        let is_configured = self.by_present_settings(&arguments.context) != arguments.context
+            || templates.iter().flatten().any(call::configures);
         for given in given {
+            if is_configured {
+                for template in templates {
+                    let row = self.evaluate_all(template, arguments.over(given), count - rows.len()).await;
+                    rows.push(row.map_err(|error| self.stale_if_replaced(error))?);
+                }
+                continue;
+            }
             let first = rows.len();
             for template in templates {
                 rows.push(stable_values(template, arguments)?);

@@ -1,4 +1,4 @@
-"""An `INSERT` of several rows casts by the time zone from before its own `set_config`. The control sets it beforehand."""
+"""An `INSERT` of several rows casts by the time zone of its own `set_config`. The control sets it beforehand."""
 
 import asyncio
 import os
