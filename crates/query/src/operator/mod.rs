@@ -149,9 +149,10 @@ impl Worker {
         let (site, number, schema) =
             (self.site.clone(), plan.number, batch::schema(batch::types(&plan.output)));
         let (mut input, mut turn, mut resting) = (input.fuse(), Turn::new(), false);
+        let looks_ahead = !may_start_a_side(plan);
         let poll = move |cx: &mut std::task::Context| {
             let (mut ready, mut rows, mut bytes) = (Vec::new(), 0, 0);
-            while rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32 {
+            while ready.is_empty() || looks_ahead && rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32 {
                 let next = if ready.is_empty() && std::mem::take(&mut resting) {
                     cx.waker().wake_by_ref();
                     Poll::Pending
@@ -181,6 +182,15 @@ impl Worker {
             }))
         };
         stream::poll_fn(poll).boxed()
+    }
+}
+
+/// Asking it for more rows may start the next side of a union, which a limit above would have spared, errors and all.
+fn may_start_a_side(plan: &Plan) -> bool {
+    match plan.op {
+        Op::Union { .. } => !plan.spread,
+        Op::Exchange(_) | Op::Aggregate(_) | Op::Sort { .. } | Op::Window(_) => false,
+        _ => plan.inputs.iter().any(may_start_a_side),
     }
 }
 

@@ -1,5 +1,5 @@
-"""When a side's last row meets the LIMIT, the next side of UNION ALL starts all the same, and fails a statement that
-is still at work. The control's side cannot fail."""
+"""When a side's last row meets the LIMIT, the next side of UNION ALL does not start, and so cannot fail a statement
+that is still at work. The control's side cannot fail."""
 
 import asyncio
 import os
