@@ -57,7 +57,19 @@ impl Unnester<'_> {
         match &mut plan.op {
             Op::Filter(_) | Op::Compute(_) | Op::Expand { .. } | Op::Apply { .. } => {}
             Op::Sort { keys, keep: None } => keys.insert(0, SortKey::ascending(number)),
-            Op::Window(window) => window.partition.push(number),
+            Op::Window(window) => {
+                // A frame has one width for all rows.
+                let is_each_cases = |edge: &Edge| match edge {
+                    Edge::Unbounded => false,
+                    Edge::Rows(offset) | Edge::Groups(offset) | Edge::Range { offset, .. } => {
+                        expr::reads(&offset.amount, &ids)
+                    }
+                };
+                if window.calls.iter().flat_map(|(_, call)| &call.frame).any(is_each_cases) {
+                    return None;
+                }
+                window.partition.push(number)
+            }
             Op::Values { columns, rows } if rows.len() == 1 => {
                 return Some(self.table(case).compute(columns.drain(..).zip(rows.remove(0)).collect()));
             }
