@@ -6,7 +6,7 @@ use lg_value::{Comparison, Expr, Type};
 
 use super::select::{Output, Source, check_equality, ordinal};
 use super::{Binder, Clause, Level, Notes, find_unqualified, steps};
-use crate::plan::{Call, Column, Ids, JoinKind, Names, Op, Plan, expr, zero_counts};
+use crate::plan::{Call, Column, Ids, JoinKind, Names, Op, Plan, Reduce, expr, zero_counts};
 
 /// Each set takes a copy of every row.
 const MAX_GROUPING_SETS: usize = 64;
@@ -157,7 +157,7 @@ impl Binder<'_> {
                 let masks = groupings.into_iter().map(|(column, args)| (column, missing_bits(&args, set)));
                 input.aggregate(keys, calls).compute(masks.collect())
             }
-            _ => self.group_by_sets(input, &sets, keys, calls, groupings),
+            _ => self.group_by_sets(input, &sets, keys, calls, groupings)?,
         })
     }
 
@@ -170,7 +170,7 @@ impl Binder<'_> {
         mut keys: Vec<(Column, Expr)>,
         mut calls: Vec<(Column, Call)>,
         groupings: Vec<(Column, Vec<Expr>)>,
-    ) -> Plan {
+    ) -> Result<Plan> {
         let [copy, number] = [(); 2].map(|()| self.names.column("grouping_set", Type::Int8));
         let each = |value: &dyn Fn(&Vec<Expr>) -> Expr| sets.iter().map(value).collect::<Vec<_>>();
         let flag = |value: bool| Expr::constant(value, Type::Bool);
@@ -180,12 +180,19 @@ impl Binder<'_> {
         if sets.iter().any(|set| keys.iter().all(|(_, key)| set.contains(key))) {
             input = self.group_finest(input, &mut keys, &mut calls);
         }
+        let whole_keys = keys.clone();
         for ((_, key), members) in
             keys.iter_mut().zip(members).filter(|(_, members)| members.contains(&flag(false)))
         {
             let kept = self.names.column("in_set", Type::Bool);
             *key = expr::only_if(kept.expr(), key.clone());
             before.push((kept, members));
+        }
+        // A percentile's fraction is its group's, so it too sees NULL for the keys that the set lacks.
+        for (_, call) in calls.iter_mut().filter(|(_, call)| matches!(call.reduce, Reduce::Percentile { .. }))
+        {
+            regroup(&mut call.args[1], &whole_keys, &Ids::default(), &self.names)?;
+            expr::inline(&mut call.args[1], &keys);
         }
         keys.push((copy.clone(), copy.expr()));
         let counts = zero_counts(&mut calls, &mut self.names);
@@ -199,7 +206,7 @@ impl Binder<'_> {
         );
         let same_set = expr::compare(Comparison::Eq, copy.expr(), number.expr());
         let wanted = expr::any(vec![total.expr(), expr::not(expr::is_null(copy.expr()))]);
-        groups.join(JoinKind::Right, table(after), vec![same_set]).filter(vec![wanted]).compute(counts)
+        Ok(groups.join(JoinKind::Right, table(after), vec![same_set]).filter(vec![wanted]).compute(counts))
     }
 
     /// If the calls can be merged, groups by all keys first, so that only those groups are copied for each set.
