@@ -146,7 +146,8 @@ impl Binder<'_> {
             }
             E::In(operand, list) => {
                 let (left, items) = (self.bind(operand)?, self.all(list)?);
-                self.typer().in_list(left, items)
+                let foreign = self.scope.foreign_columns(&items);
+                self.typer().in_list(left, items, &foreign)
             }
             E::Between { operand, low, high } => self.between(operand, low, high),
             E::Quantified { left, symbol, all, right: Candidates::Array(array) } => {

@@ -31,6 +31,11 @@ pub trait Scope {
         true
     }
 
+    /// The columns in `exprs` that owe nothing to this query's rows: an outer query's, or an uncorrelated subquery's.
+    fn foreign_columns(&mut self, _exprs: &[Expr]) -> Vec<usize> {
+        Vec::new()
+    }
+
     /// The type that a cast names.
     fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
         data_type(written)

@@ -476,10 +476,12 @@ impl Typer {
         Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, self.compared(op, operands)?))
     }
 
-    /// `left IN (items)`
-    pub fn in_list(&mut self, left: Expr, items: Vec<Expr>) -> Result<Expr> {
+    /// `left IN (items)`. The `foreign` columns count as constants.
+    pub fn in_list(&mut self, left: Expr, items: Vec<Expr>, foreign: &[usize]) -> Result<Expr> {
         // An item that reads a column has no say in the type of the others, unless that makes no difference.
-        let reads_column = |item: &Expr| item.any(&mut |part| matches!(part.kind, Kind::Column(_)));
+        let reads_column = |item: &Expr| {
+            item.any(&mut |part| matches!(part.kind, Kind::Column(id) if !foreign.contains(&id)))
+        };
         let is_alike = |item: &Expr| item.ty == Type::Unknown || are_read_alike(&left.ty, &item.ty);
         if items.len() == 1 || items.iter().all(is_alike) || !items.iter().any(reads_column) {
             return self.in_one_list(left, items);

@@ -357,6 +357,14 @@ impl Scope for Binder<'_> {
         self.over_one_row.is_some() || self.stored.contains(&column)
     }
 
+    fn foreign_columns(&mut self, exprs: &[Expr]) -> Vec<usize> {
+        let read = expr::ids(exprs);
+        if read.is_empty() || self.over_one_row.is_some() {
+            return Vec::new();
+        }
+        read.intersection(&self.foreign_ids()).copied().collect()
+    }
+
     fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
         data_type(written, self.catalog)
     }

@@ -9,7 +9,7 @@ use lg_value::Expr;
 
 use super::{Binder, Clause};
 use crate::Effect;
-use crate::plan::{Column, Ids, Op, Plan, Rooted, Source, expr};
+use crate::plan::{Column, Ids, JoinKind, Op, Plan, Rooted, Source, expr};
 
 impl Binder<'_> {
     /// The steps that the current clause adds to.
@@ -21,6 +21,29 @@ impl Binder<'_> {
     /// Puts on `plan` the steps that have been asked for since the last call.
     pub(super) fn attach_subqueries(&mut self, plan: Plan) -> Plan {
         self.level().steps.drain(..).fold(plan, Plan::then)
+    }
+
+    /// The columns of outer queries, and those that this level has made without reading its own rows.
+    pub(super) fn foreign_ids(&self) -> Ids {
+        let Some((level, outer)) = self.levels.split_last() else { return Ids::default() };
+        let mut foreign = expr::ids(outer.iter().flat_map(|own| &own.fields).map(|field| &field.expr));
+        for (column, call) in &level.aggregates {
+            let inputs = call.args.iter().chain(&call.filter).chain(call.order.iter().map(|key| &key.expr));
+            if expr::ids(inputs).is_empty() {
+                foreign.insert(column.id);
+            }
+        }
+        for step in level.early_steps.iter().chain(&level.steps) {
+            // A guard is no part of what was written.
+            let written = match step {
+                Op::Apply { kind: JoinKind::Try(_), inner } => &inner.op,
+                step => step,
+            };
+            if reads(std::slice::from_ref(written)).is_subset(&foreign) {
+                foreign.extend(adds(std::slice::from_ref(step)));
+            }
+        }
+        foreign
     }
 
     /// Computing it again for the same row may give another answer, or have another effect.
