@@ -47,6 +47,8 @@ pub struct Turn {
     /// It only keeps a place for a request that is still at another tablet. That becomes a claim like any other when
     /// the request comes, and until then gives way to any that is ahead of it, even after its turn has come.
     pub reserves: bool,
+    /// It waits for holders alone, as after [`LockTable::let_pass`].
+    pub passes: bool,
 }
 
 /// A claim that is held.

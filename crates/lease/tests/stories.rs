@@ -51,7 +51,7 @@ impl Story {
             &span,
             mode,
             Token(self.tokens),
-            Turn { arrived: Timestamp(arrived), queues: true, reserves: false },
+            Turn { arrived: Timestamp(arrived), queues: true, reserves: false, passes: false },
         )
     }
 
@@ -248,10 +248,31 @@ fn a_place_that_was_won_by_passing_is_kept_until_another_passes_it() {
 }
 
 #[test]
+fn a_request_that_passes_gets_a_free_row_wherever_a_wider_one_waits() {
+    for way in 0..4 {
+        let mut s = Story::default();
+        assert!(s.lock(1, row(1), Exclusive) && s.lock(2, row(2), Exclusive));
+        assert!(!s.lock(2, range(0, 9), Exclusive), "it goes first, as it has a row there");
+        if way & 1 > 0 {
+            s.table.let_pass(id(2), Token(s.tokens));
+        }
+        if way & 2 > 0 {
+            assert!(s.end(1) == [txn(2)] && s.lock(2, range(0, 9), Exclusive));
+            s.table.loosen(txn(2), &range(0, 9), Token(0));
+        }
+        let (token, arrived) = (Token(s.tokens + 1), Timestamp(s.tokens + 1));
+        s.table.begin(txn(3), token, Term::Until(Duration::MAX));
+        let turn = Turn { arrived, queues: false, reserves: false, passes: true };
+        let granted = [2, 3].map(|n| s.table.lock(txn(3), &row(n), Exclusive, token, turn));
+        assert_eq!(granted, [false, true], "way {way}");
+    }
+}
+
+#[test]
 fn a_reservation_holds_up_only_later_arrivals_and_is_no_lease() {
     let mut s = Story { tokens: 10, ..Story::default() };
     s.table.begin(txn(1), Token(1), Term::Until(Duration::MAX));
-    let turn = Turn { arrived: Timestamp(5), queues: true, reserves: true };
+    let turn = Turn { arrived: Timestamp(5), queues: true, reserves: true, passes: false };
     s.table.lock(txn(1), &range(0, 9), Exclusive, Token(10), turn);
     assert!(s.token(1, 3).is_none() && !s.lock(2, row(3), Exclusive));
     assert_eq!(s.waits(2), [vec![], vec![1]]);
@@ -372,7 +393,7 @@ fn a_token_that_falls_stops_the_node() {
         &row(3),
         Exclusive,
         Token(1),
-        Turn { arrived: Timestamp(1), queues: true, reserves: false },
+        Turn { arrived: Timestamp(1), queues: true, reserves: false, passes: false },
     );
 }
 

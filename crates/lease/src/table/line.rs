@@ -41,6 +41,10 @@ impl Line {
 }
 
 impl Place {
+    pub(super) fn passing(since: Token) -> Place {
+        Place(Place::FRONT.0 + i128::from(since.0))
+    }
+
     /// A claim here waits for the waiters ahead of the result.
     pub(super) fn horizon(self) -> Place {
         if self < PASSING { Place::FRONT } else { self }

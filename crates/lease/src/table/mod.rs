@@ -150,9 +150,10 @@ impl LockTable {
             }
             return false;
         }
-        let (mut place, is_other) = (Place(turn.arrived.0.into()), |other| other != holding);
+        let mut place = if turn.passes { Place::passing(token) } else { Place(turn.arrived.0.into()) };
+        let is_other = |other| other != holding;
         let mut blocker = self.in_the_way(span, mode, place, is_other);
-        if blocker.is_some() && self.goes_first(holding, span) {
+        if blocker.is_some() && !turn.passes && self.goes_first(holding, span) {
             place = Place(-i128::from(token.0));
             blocker = self.in_the_way(span, mode, place, is_other);
         }

@@ -104,7 +104,7 @@ impl LockTable {
     pub fn let_pass(&mut self, txn: TxnId, wait: Token) {
         let Some(id) = self.named_wait(txn, wait) else { return };
         self.leave_line(id, self.claims[id].waiting.expect("it waits"));
-        let place = Place(Place::FRONT.0 + i128::from(wait.0));
+        let place = Place::passing(wait);
         self.claims[id].place = place;
         self.enter_line(id);
         self.advance(Loose::from_iter([(place, id)]));

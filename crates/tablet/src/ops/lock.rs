@@ -81,7 +81,7 @@ impl Serve for Reserve {
             // No token comes of this, so it need not wait for a ceiling.
             let fresh = tablet.host.clock.now();
             tablet.enter(self.txn, progress, fresh)?;
-            let turn = Turn { arrived: self.began, queues: true, reserves: true };
+            let turn = Turn { arrived: self.began, queues: true, reserves: true, passes: false };
             tablet.locks.lock(Holder::Txn(self.txn), &Span::Range(range), self.mode, Token(fresh.0), turn);
         }
         Ok(((), After::Nothing))

@@ -120,13 +120,9 @@ impl Tablet {
             Wait::Skip => false,
         };
         let here = *progress.arrived.get_or_insert(want.fresh);
-        let arrived =
-            if progress.passes_table_locks && self.locks.is_behind_all_of(span, want.mode, &self.range) {
-                Timestamp::MIN
-            } else {
-                progress.first_sent.map_or(here, |sent| want.fresh.minus(now - sent).min(here))
-            };
-        let turn = Turn { arrived, queues: queue, reserves: false };
+        let arrived = progress.first_sent.map_or(here, |sent| want.fresh.minus(now - sent).min(here));
+        let passes = progress.passes_table_locks && self.locks.is_behind_all_of(span, want.mode, &self.range);
+        let turn = Turn { arrived, queues: queue, reserves: false, passes };
         if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), turn) {
             return Ok(true);
         }
