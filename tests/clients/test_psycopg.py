@@ -97,3 +97,14 @@ def test_a_holder_that_lost_its_lease_cannot_write(db, cluster):
             db.execute("UPDATE psycopg_leased SET n = 100 WHERE id = %s", (42,))
         assert refused.value.sqlstate == "55L01" and token > stale
         assert successor.execute("UPDATE psycopg_leased SET n = n + 1 WHERE id = 42 RETURNING n").fetchone() == (1,)
+
+
+def test_an_md5_hash_is_not_taken_for_a_password(db, url):
+    hashed = db.pgconn.encrypt_password(b"secret", b"hashed", b"md5").decode()
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute(f"CREATE USER hashed PASSWORD '{hashed}'")
+    db.execute(f"CREATE USER hashed PASSWORD '{hashed}0'")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute(f"ALTER USER hashed PASSWORD '{hashed}'")
+    psycopg.connect(url, user="hashed", password=f"{hashed}0").close()
+    db.execute("DROP USER hashed")

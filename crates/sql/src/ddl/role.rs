@@ -24,6 +24,12 @@ fn no_such_role(name: &str) -> Error {
     if name == NONE { reserved(name) } else { error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist") }
 }
 
+/// PostgreSQL takes this form for a hash, from which no SCRAM verifier can be made.
+fn is_md5_hash(password: &str) -> bool {
+    let is_hex = |digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f');
+    password.strip_prefix("md5").is_some_and(|hash| hash.len() == 32 && hash.bytes().all(is_hex))
+}
+
 impl Editor<'_> {
     fn check_superuser(&self, action: &str) -> Result<()> {
         match self.catalog.is_superuser(&self.session.role) {
@@ -79,6 +85,10 @@ impl Editor<'_> {
                         LIMIT_EXCEEDED,
                         "a password can be at most {MAX_PASSWORD_BYTES} bytes"
                     ));
+                }
+                RoleOption::Password(Some(password)) if is_md5_hash(password) => {
+                    return Err(error!(FEATURE_NOT_SUPPORTED, "an MD5-hashed password is not supported")
+                        .with_detail("Give the password itself, or its SCRAM-SHA-256 verifier."));
                 }
                 RoleOption::Password(password) => {
                     self.role(name)?.verifier =
