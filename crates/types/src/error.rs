@@ -137,11 +137,21 @@ pub struct Error {
     /// The character of the client's text that is at fault, from 1. Only the client's own node can know it.
     #[serde(skip)]
     pub position: Option<NonZeroU32>,
+    /// Owners store errors without it, so the client's own node adds it to theirs.
+    #[serde(skip)]
+    pub broken: Option<Box<Broken>>,
+}
+
+/// Which constraint a row broke, for drivers. A `NOT NULL` goes by its column.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Broken {
+    pub table: String,
+    pub name: String,
 }
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Error {
-        Error { state, message: message.into(), detail: None, position: None }
+        Error { state, message: message.into(), detail: None, position: None, broken: None }
     }
 
     pub fn unsupported(feature: impl fmt::Display) -> Error {
@@ -155,6 +165,10 @@ impl Error {
 
     pub fn with_detail(self, detail: impl Into<String>) -> Error {
         Error { detail: Some(detail.into()), ..self }
+    }
+
+    pub fn breaking(self, table: &str, name: &str) -> Error {
+        Error { broken: Some(Box::new(Broken { table: table.into(), name: name.into() })), ..self }
     }
 
     /// Blames the first character of some text.

@@ -14,7 +14,7 @@ pub mod release;
 mod say;
 
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
-pub use error::{Error, Result, SqlState};
+pub use error::{Broken, Error, Result, SqlState};
 pub use host::Host;
 pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span};

@@ -2,7 +2,7 @@
 //!
 //! Everything that can fail, `RETURNING` included, is computed before anything is saved.
 
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
 
 use crate::cost::too_costly;
@@ -86,18 +86,26 @@ pub enum Write {
 impl Constraint {
     /// Tests the row that `row` supplies.
     pub fn check(&self, table: &str, row: &dyn Env) -> Result<()> {
+        let is_broken = match self {
+            Constraint::NotNull { column, .. } => row.column(*column)?.is_null(),
+            Constraint::Check { condition, .. } => condition.eval(row)? == Value::Bool(false),
+        };
+        if is_broken { Err(self.violation(table)) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn violation(&self, table: &str) -> Error {
         match self {
-            Constraint::NotNull { column, name } if row.column(*column)?.is_null() => Err(error!(
+            Constraint::NotNull { name, .. } => error!(
                 NOT_NULL_VIOLATION,
                 "null value in column \"{name}\" of relation \"{table}\" violates not-null constraint"
-            )),
-            Constraint::Check { name, condition } if condition.eval(row)? == Value::Bool(false) => {
-                Err(error!(
-                    CHECK_VIOLATION,
-                    "new row for relation \"{table}\" violates check constraint \"{name}\""
-                ))
-            }
-            _ => Ok(()),
+            )
+            .breaking(table, name),
+            Constraint::Check { name, .. } => error!(
+                CHECK_VIOLATION,
+                "new row for relation \"{table}\" violates check constraint \"{name}\""
+            )
+            .breaking(table, name),
         }
     }
 }
@@ -180,6 +188,20 @@ impl Outcome {
 }
 
 impl ChangePlan {
+    /// Adds to an owner's error which constraint it is about, if any.
+    pub fn name_broken(&self, error: Error) -> Error {
+        if let (Action::Insert(Conflict::Fail { constraint, .. }), SqlState::UNIQUE_VIOLATION) =
+            (&self.action, error.state)
+        {
+            return error.breaking(&self.table, constraint);
+        }
+        let mut violations = self.constraints.iter().map(|constraint| constraint.violation(&self.table));
+        Error {
+            broken: violations.find(|own| own.message == error.message).and_then(|own| own.broken),
+            ..error
+        }
+    }
+
     /// What the statement does to a row that exists.
     pub fn run_on(&self, old: &Encoded) -> Result<Outcome> {
         match &self.action {

@@ -192,8 +192,11 @@ impl Writer {
         let position = error.position.map(|position| position.to_string());
         let optional = [(b'D', &error.detail), (b'P', &position), (b'R', &routine)];
         let optional = optional.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
+        let kind = if state == SqlState::NOT_NULL_VIOLATION { b'c' } else { b'n' };
+        let names =
+            error.broken.iter().flat_map(|own| [(b's', "public"), (b't', &own.table), (kind, &own.name)]);
         framed(self.buffer(), tag, |out| {
-            for (code, text) in fields.into_iter().chain(optional) {
+            for (code, text) in fields.into_iter().chain(optional).chain(names) {
                 out.push(code);
                 put_text(out, text);
             }

@@ -70,6 +70,7 @@ impl Drop for Fill {
 
 /// How to report two rows with one key.
 pub struct Unique {
+    pub table: String,
     pub constraint: String,
     pub names: String,
     /// In a stored row.
@@ -234,6 +235,7 @@ impl Fill {
         let text = |&column: &usize| values[column].to_text(&self.layout.columns[column].ty, &unique.context);
         let values: Vec<_> = unique.columns.iter().map(text).collect();
         lg_value::duplicate_key(&unique.constraint, &unique.names, &values.join(", "))
+            .breaking(&unique.table, &unique.constraint)
     }
 }
 

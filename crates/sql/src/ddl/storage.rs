@@ -184,8 +184,13 @@ impl Editor<'_> {
             Some(index) => (&*index.name, table.names(&index.columns), (0..index.columns.len()).collect()),
             None => (table.key_name(), table.names(&table.key), table.key.clone()),
         };
-        let unique =
-            Unique { constraint: constraint.into(), names, columns, context: self.session.context() };
+        let unique = Unique {
+            table: table.name.to_string(),
+            constraint: constraint.into(),
+            names,
+            columns,
+            context: self.session.context(),
+        };
         let (storage, node) = (self.create_storage().await?, self.session.node.clone());
         Fill::start(node, storage, layout_of(table, of), of.is_none_or(Index::is_unique).then_some(unique))
             .await

@@ -174,7 +174,7 @@ impl Session {
             }
             Err(error) if error.state == SqlState::TOO_COSTLY => {}
             applied => {
-                let applied = applied?;
+                let applied = applied.map_err(|error| plan.name_broken(error))?;
                 return Ok(written(command, returns, applied.affected.then_some(applied.returned)));
             }
         }
@@ -185,7 +185,8 @@ impl Session {
             }
             // The row to insert is not computed again, as that may have drawn from a sequence.
             let row = self.txn.lock_key(stored.storage(), &key, self.locking(RowLock::TO_WRITE)).await?;
-            let outcome = change.run(&stored.layout, row.as_ref())?;
+            let outcome =
+                change.run(&stored.layout, row.as_ref()).map_err(|error| plan.name_broken(error))?;
             Ok(written(command, returns, self.keep(stored, key, outcome)?))
         });
         let output = tokio::select! {

@@ -108,7 +108,9 @@ impl Writing {
             }
             None => (table.key_name(), &table.key),
         };
-        Ok(lg_value::duplicate_key(constraint, &table.names(columns), &self.show(columns, &row, arguments)))
+        let values = self.show(columns, &row, arguments);
+        Ok(lg_value::duplicate_key(constraint, &table.names(columns), &values)
+            .breaking(&table.name, constraint))
     }
 }
 
