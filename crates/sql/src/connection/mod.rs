@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use lg_syntax::ast::Define;
 use lg_threads::crowd::{self, Stage};
 use lg_threads::prefetch::Lines;
 use lg_types::{Error, Result, SqlState, error};
@@ -462,6 +463,20 @@ impl Connection {
         }
     }
 
+    /// These refuse to run in a block, and nothing that follows them in a pipeline may undo them.
+    fn commits_at_once(&self, statement: &Statement) -> bool {
+        let kind = match &statement.kind {
+            Kind::Utility(Command::Execute { name, .. }) => {
+                self.session.statements.get(name).map(|named| &named.kind)
+            }
+            kind => Some(kind),
+        };
+        match kind {
+            Some(Kind::Utility(Command::Define(define))) => matches!(**define, Define::Concurrently(_)),
+            kind => matches!(kind, Some(Kind::Utility(Command::DiscardAll))),
+        }
+    }
+
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let statement = self.session.named_statement(name).await?;
         self.writer.parameter_description(statement.params.iter().map(Type::oid));
@@ -499,11 +514,10 @@ impl Connection {
                     portal.state = State::Running(Output::rows("FETCH", Count::Returned, Vec::new()));
                     self.resume(&mut portal, Some(limit), last).await?;
                 } else {
+                    let last = last || self.commits_at_once(&bound.statement);
                     let output = self.run(bound, &portal.formats, limit, last).await?;
-                    // PostgreSQL commits `DISCARD ALL` at once.
                     let transaction = &mut self.session.transaction;
-                    transaction.is_pipelined |=
-                        transaction.started && !matches!(output.command, "" | "DISCARD ALL");
+                    transaction.is_pipelined |= transaction.started && !output.command.is_empty();
                     portal.columns = bound.statement.columns.clone().or(portal.columns);
                     portal.state = State::Running(output);
                 }

@@ -91,7 +91,7 @@ struct Editor<'a> {
 impl Session {
     pub async fn define(&mut self, written: &Define) -> Result<Output> {
         let (statement, concurrently) = match written {
-            Define::Concurrently(_) if !self.transaction.is_idle() => {
+            Define::Concurrently(_) if !self.is_outside_block() => {
                 return Err(error!(ACTIVE_TRANSACTION, "CONCURRENTLY cannot run inside a transaction block"));
             }
             Define::Concurrently(plain) => (&**plain, true),
