@@ -10,7 +10,6 @@
   Dead branches lose their aggregates again once the parameters are known.
 - **Cost:** such a subquery brings its outer rows to the gateway, unless nothing in it can fail. Over 300,000 rows that took 1 to 5 s at opt-level 1,
   and a plain join 0.3 s. Under `SERIALIZABLE` the engine counts it as reading its whole tables. Its error loses the detail line.
-- **What is left:** a locking subquery runs before any row is read, so it leases even if no row then reaches it. Running it on demand would need the engine to
-  call back into the session, or to start again after rows were sent or written. `tests/faults/open/subquery_locks_before_its_branch.py` shows it.
+- **What is left:** [a locking subquery may lease though no row reaches it](subquery_locks_before_its_branch.md).
 - **Test:** `tests/clients/test_differential_branches.py`, `unreached_subqueries.slt`, `guards.slt`, and in `tests/faults/fixed`
   `subquery_fails_before_its_branch.py`, `volatile_case_does_not_guard_subquery.py` and `subquery_is_tried_for_no_rows.py`.

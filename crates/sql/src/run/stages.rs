@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
-use lg_query::{Effect, Results, Yields};
+use lg_query::{Effect, Part, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, table_was_locked};
-use lg_types::{Error, Result, Timestamp};
-use lg_value::Value;
+use lg_types::{Error, Result, SqlState, Timestamp};
+use lg_value::{Expr, Value};
 
 use super::lock::row_may_have_moved;
 use super::query::Seen;
-use super::{ALL, Arguments, Output};
+use super::{ALL, Arguments, Count, Output};
 use crate::call;
-use crate::program::{Body, Program, Shown, Stage, StageResult};
+use crate::program::{Body, Pipeline, Program, Shown, Source, Stage, StageResult};
 use crate::session::Session;
+
+/// Of a result that is held back until it is known that no row needs a stage.
+const MAX_TRIED_ROWS: usize = 1000;
 
 /// One run of a program.
 #[derive(Clone)]
@@ -115,12 +118,42 @@ impl Session {
         self.check_shown(before, execution).await.map(|()| written)
     }
 
+    /// The result of a read whose stages all stand in branches, if no row reaches one. Then it has leased nothing.
+    async fn without_stages(&mut self, program: &Program, arguments: &Arguments) -> Result<Option<Output>> {
+        let failure = |stage: &Stage| match stage.result {
+            StageResult::Param { number, catches: true, .. } => Some(number + 1),
+            _ => None,
+        };
+        let failures: Option<Vec<usize>> = program.stages.iter().map(failure).collect();
+        let (Body::Select(pipeline), Some(failures)) = (&program.body, failures) else { return Ok(None) };
+        // A serializable read would share the rows that a stage may then want for itself.
+        if failures.is_empty()
+            || !can_run_twice(pipeline)
+            || self.transaction.isolation() == Isolation::Serializable
+        {
+            return Ok(None);
+        }
+        let mut trial = self.execution(arguments);
+        let reached = lg_value::catch(Error::new(SqlState(*b"22000"), "a subquery has yet to run"))?;
+        failures.into_iter().for_each(|number| trial.arguments.params[number] = reached.clone());
+        match Box::pin(self.first_rows(pipeline, &trial, MAX_TRIED_ROWS + 1)).await {
+            Ok(rows) => {
+                Ok((rows.len() <= MAX_TRIED_ROWS).then(|| Output::rows("SELECT", Count::Returned, rows)))
+            }
+            Err(error) if error.state == SqlState::LIMIT_EXCEEDED => Ok(None),
+            Err(error) => lg_value::catch(error).map(|_| None),
+        }
+    }
+
     async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
         let (bodies, mut written) = (Vec::from_iter(program.bodies()), None);
         let params = execution.arguments.params.len() + program.added_params;
         // The keys that a body may read are worked out before the parameters that stages add are known.
         let unstaged = execution.clone();
         execution.arguments.params.resize(params, Value::Null);
+        if let Some(output) = self.without_stages(program, &execution.arguments).await? {
+            return Ok(output);
+        }
         for (place, Stage { body, result }) in program.stages.iter().enumerate() {
             if execution.seen.is_none() {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
@@ -180,6 +213,16 @@ impl Session {
         }
         Ok(output)
     }
+}
+
+/// A run that is thrown away leaves no trace, and does not change the odds of a random result.
+fn can_run_twice(pipeline: &Pipeline) -> bool {
+    let draws = |part: &Part| {
+        part.common.with_shared(&part.root.plan).iter().any(|plan| plan.any_expr(Expr::is_volatile))
+    };
+    !pipeline.has_effects()
+        && !pipeline.exprs().into_iter().any(Expr::is_volatile)
+        && !matches!(&pipeline.source, Source::Query(part) if draws(part))
 }
 
 /// The error of a stage that may stand in a branch waits until a row reaches it.

@@ -1,4 +1,4 @@
-"""A locking subquery takes its leases, and waits for them, though no row reaches its branch. The control's condition
+"""In a write, a locking subquery takes its leases though no row reaches its branch. The control's condition
 reads no row."""
 
 import asyncio
@@ -15,8 +15,9 @@ async def main():
         assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)") == []
         holder = await connect(c, 1)
         await holder.q("BEGIN; SELECT FROM t FOR UPDATE")
-        got = await ask(c, 1, f"SELECT CASE WHEN {WHEN} THEN (SELECT id FROM t FOR UPDATE NOWAIT) END FROM t")
-        return verdict("NULL, as in PostgreSQL 18", got, got == [[None]])
+        value = f"CASE WHEN {WHEN} THEN (SELECT id FROM t FOR UPDATE NOWAIT) END"
+        got = await ask(c, 1, f"INSERT INTO t SELECT coalesce({value}, 2) FROM t RETURNING id")
+        return verdict("2, as in PostgreSQL 18", got, got == [["2"]])
 
 
 sys.exit(asyncio.run(main()))

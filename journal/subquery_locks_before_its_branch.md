@@ -1,0 +1,12 @@
+# A subquery took its leases though no row reached its branch
+
+- **Found by** a model that fixed [subquery_fails_before_its_branch](subquery_fails_before_its_branch.md).
+- **Showed:** `55P03` from `SELECT CASE WHEN id < 0 THEN (SELECT .. FOR UPDATE NOWAIT) END FROM t`, or a wait, or leases that nothing needed.
+- **Cause:** a locking subquery is a stage, which runs before its query has read a row.
+- **Fix, for reads** (`sql/src/run/stages.rs`): the query first runs with an error in place of each such subquery. If no row meets one, that is the result.
+  Otherwise the run is thrown away, and the stages run as before.
+- **Cost:** a read that does reach such a subquery runs twice as far as that row.
+- **Not fixed:** a statement that writes, locks, acts or is volatile, a `SERIALIZABLE` read, and a result of over 1,000 rows, since none of these can be run and thrown away.
+  One that reaches any of its locking subqueries runs all. Running each on demand would take leases in the middle of a body, after rows have been sent or written,
+  and the checks that keep a statement from seeing half a transaction rely on the stages' order. `tests/faults/open/write_locks_before_its_branch.py` shows it.
+- **Test:** `tests/faults/fixed/subquery_locks_before_its_branch.py`.
