@@ -361,3 +361,31 @@ def test_a_sample_that_is_joined_is_drawn_once(db):
         for query in queries:
             assert [db.execute(query).fetchone()[0] for _ in range(4)] == [count] * 4, query
     db.execute("DROP TABLE br_t, br_u")
+
+
+OWN_VALUES = [
+    "(VALUES (t.id), (-t.id), (t.v), (t.id)) x (k)",
+    "(VALUES (t.id + 9, 'b'), (2, NULL), (t.v, 'a')) x (k, s)",
+    "(VALUES (t.id, t.n * 1.50), (7, 2), (t.n, NULL)) x (k, r)",
+    "(VALUES (t.id + 1, ARRAY[t.n]), (t.id, NULL)) x (k, a)",
+]
+OVER_VALUES = [
+    "ARRAY(SELECT x::text FROM {rows} WHERE k IN (SELECT id + 0 FROM br_u) ORDER BY k, 1)",
+    "ARRAY(SELECT x::text FROM {rows} WHERE k < 0 OR k IN (SELECT id + 0 FROM br_u))",
+    "ARRAY(SELECT k || (SELECT s FROM br_u WHERE id = k) FROM {rows})",
+    "(SELECT string_agg(k::text, ',') FROM {rows} WHERE k NOT IN (SELECT id * 2 FROM br_u))",
+    "(SELECT k FROM {rows} WHERE k < 0 OR EXISTS (SELECT FROM br_u u WHERE u.t = k) LIMIT 1)",
+    "(SELECT k FROM {rows} JOIN br_u u ON u.t = k ORDER BY k DESC LIMIT 1 OFFSET 1)",
+    "(SELECT count(u.id) FROM {rows} LEFT JOIN br_u u ON u.t = k)",
+    "CASE WHEN t.n > 0 THEN (SELECT max(k / t.n) FROM {rows} WHERE k IN (SELECT t FROM br_u)) END",
+]
+
+
+def test_values_made_from_the_outer_row(db, postgres_url):
+    queries = [f"SELECT t.id, {x.format(rows=rows)} FROM br_t t" for x in OVER_VALUES for rows in OWN_VALUES]
+    with psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for connection in db, postgres:
+            connection.execute(TABLES.format(rows=90))
+        differing = [own for own in queries if outcome(db, own) != outcome(postgres, own)]
+        assert not differing, "\n".join(differing)
+        db.execute("DROP TABLE br_t, br_u")

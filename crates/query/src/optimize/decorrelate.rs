@@ -206,16 +206,7 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
             let joined = if below.is_unit() { left } else { join(left, kind, below, names) };
             return joined.then(inner.op);
         }
-        (JoinKind::Inner, Op::Values { columns, rows })
-            if columns.iter().all(|column| column.ty.element().is_none()) =>
-        {
-            let items = |(index, column): (usize, &Column)| {
-                let items = rows.iter().map(|row| row[index].clone()).collect();
-                (column.clone(), SetCall::Unnest(Expr::new(Kind::List, column.ty.clone().array(), items)))
-            };
-            return left
-                .then(Op::Expand { calls: columns.iter().enumerate().map(items).collect(), ordinal: None });
-        }
+        (JoinKind::Inner, op) if let Some(lists) = as_lists(op) => return left.then(lists),
         (JoinKind::Left, Op::Filter(_) | Op::Compute(_)) if !volatile => {
             if let Some(computed) = defer_columns(&mut inner, &outer, names) {
                 return join(left, kind, inner, names).compute(computed);
@@ -256,6 +247,17 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
             _ => left.apply(kind, inner),
         },
     }
+}
+
+/// What gives a `VALUES`' rows beside each row that it is put on.
+pub fn as_lists(op: &Op) -> Option<Op> {
+    let Op::Values { columns, rows } = op else { return None };
+    let items = |(index, column): (usize, &Column)| {
+        let items = rows.iter().map(|row| row[index].clone()).collect();
+        (column.clone(), SetCall::Unnest(Expr::new(Kind::List, column.ty.clone().array(), items)))
+    };
+    (columns.iter().all(|column| column.ty.element().is_none()))
+        .then(|| Op::Expand { calls: columns.iter().enumerate().map(items).collect(), ordinal: None })
 }
 
 /// Takes from the top of a left join's subquery the columns that it computes from `outer`, and defines them for

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use lg_value::{Comparison, Expr, Type};
 
-use super::decorrelate::pull_up;
+use super::decorrelate::{as_lists, pull_up};
 use super::predicate::split;
 use crate::batch::Batch;
 use crate::plan::{
@@ -33,10 +33,19 @@ pub fn unnest(plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -
 }
 
 /// As [`unnest`]. But an `Apply` of a unit stays one, of the cases, and so becomes the joins that it would anywhere.
-pub fn over_cases(plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -> Option<Plan> {
+pub fn over_cases(mut plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -> Option<Plan> {
     if plan.any_expr(expr::is_volatile) {
         return None;
     }
+    let ids = ids_of(columns);
+    plan.each_node(&mut |node| {
+        if matches!(&node.op, Op::Values { rows, .. } if rows.len() > 1)
+            && !node.outer_ids().is_disjoint(&ids)
+            && let Some(lists) = as_lists(&node.op)
+        {
+            *node = Plan::unit().then(lists);
+        }
+    });
     Unnester { cases: Arc::new(vec![cases]), names }.lower(plan, columns)
 }
 

@@ -1,4 +1,4 @@
-"""A list made from VALUES scans its subquery's table for each outer row, and takes minutes. The control uses unnest."""
+"""A list made from VALUES must not scan its subquery's table for each outer row. The control uses unnest."""
 
 import asyncio
 import os
