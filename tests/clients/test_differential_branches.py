@@ -364,14 +364,14 @@ def test_a_sample_that_is_joined_is_drawn_once(db):
 
 
 OWN_VALUES = [
-    "(VALUES (t.id), (-t.id), (t.v), (t.id)) x (k)",
-    "(VALUES (t.id + 9, 'b'), (2, NULL), (t.v, 'a')) x (k, s)",
-    "(VALUES (t.id, t.n * 1.50), (7, 2), (t.n, NULL)) x (k, r)",
-    "(VALUES (t.id + 1, ARRAY[t.n]), (t.id, NULL)) x (k, a)",
+    "(VALUES (t.id, t.n), (-t.id, 1), (t.v, 2), (t.id, 3)) x (k, w)",
+    "(VALUES (t.id + 9, 'b'), (2, NULL), (t.v, 'a')) x (k, w)",
+    "(VALUES (t.id, t.n * 1.50), (7, 2), (t.n, NULL)) x (k, w)",
+    "(VALUES (t.id + 1, ARRAY[t.n]), (t.id, NULL)) x (k, w)",
 ]
 OVER_VALUES = [
-    "ARRAY(SELECT x::text FROM {rows} WHERE k IN (SELECT id + 0 FROM br_u) ORDER BY k, 1)",
-    "ARRAY(SELECT x::text FROM {rows} WHERE k < 0 OR k IN (SELECT id + 0 FROM br_u))",
+    "ARRAY(SELECT concat(k, w) FROM {rows} WHERE k IN (SELECT id + 0 FROM br_u) ORDER BY k, 1)",
+    "ARRAY(SELECT concat(k, w) FROM {rows} WHERE k < 0 OR k IN (SELECT id + 0 FROM br_u))",
     "ARRAY(SELECT k || (SELECT s FROM br_u WHERE id = k) FROM {rows})",
     "(SELECT string_agg(k::text, ',') FROM {rows} WHERE k NOT IN (SELECT id * 2 FROM br_u))",
     "(SELECT k FROM {rows} WHERE k < 0 OR EXISTS (SELECT FROM br_u u WHERE u.t = k) LIMIT 1)",
