@@ -70,7 +70,7 @@ impl Footprint {
     }
 
     pub fn granted(&mut self, table: Table, span: Span, mode: Mode, token: Token) {
-        self.version = table.version.or(self.version);
+        self.version = table.version.filter(|&version| version != Layout::UNSAVED).or(self.version);
         match span {
             Span::Key(key) => {
                 let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });

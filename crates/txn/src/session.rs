@@ -212,7 +212,7 @@ impl Session {
     /// `table` as its owners know it: a layout that this transaction has yet to save is not theirs.
     pub fn as_saved(&self, table: Table) -> Result<Table> {
         match (self.txn.tables.get(&table.id), table.version) {
-            (Some(Footprint { layout: Some(_), .. }), _) => Ok(Table::system(table.id)),
+            (Some(Footprint { layout: Some(_), .. }), Some(_)) => Ok(Table::new(table.id, Layout::UNSAVED)),
             (Some(Footprint { version: Some(held), .. }), Some(planned)) if *held != planned => {
                 Err(error!(STALE_PLAN, "the table's definition changed"))
             }

@@ -29,6 +29,8 @@ impl Layout {
     pub const FILLING: u32 = 0;
     /// The version of a tablet that has given up lost rows, until its table's indexes are rebuilt.
     pub const FORFEITED: u32 = u32::MAX;
+    /// Never stored. A request under a layout that its transaction has yet to save fits any but [`Layout::FORFEITED`].
+    pub const UNSAVED: u32 = u32::MAX - 1;
 
     /// A value for every column, including those added since `row` was written.
     pub fn decode(&self, row: &Row) -> Result<Vec<Value>> {

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use lg_lease::{Holder, Term, Turn};
 use lg_types::{Error, Mode, Span, Timestamp, Token, TxnId, error};
+use lg_value::Layout;
 
 use crate::doubts::DECISION_PATIENCE;
 use crate::guests;
@@ -37,7 +38,8 @@ const FEW_HELD: usize = 256;
 
 impl Tablet {
     pub fn check_layout(&self, version: Option<u32>) -> Step<()> {
-        if version.is_none() || version == self.ledger.layout.as_ref().map(|layout| layout.version) {
+        let fits_any = version.is_none() || version == Some(Layout::UNSAVED) && !self.is_forfeited();
+        if fits_any || version == self.ledger.layout.as_ref().map(|layout| layout.version) {
             return Ok(());
         }
         // The sender may know of a change that has committed, but is not yet decided here.

@@ -108,6 +108,17 @@ async fn a_new_layout_cannot_commit_over_rows_that_were_given_up_under_its_lease
 }
 
 #[tokio::test(start_paused = true)]
+async fn rows_that_were_given_up_are_not_missed_in_silence_under_an_unsaved_layout() {
+    let (c, loss) = with_lost_segments().await;
+    let (mut load, whole) = (c.gateway.session("test"), vec![Span::Range(KeyRange::default())]);
+    load.lock(Table::system(TABLE), whole, Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    load.set_layout(TABLE, layout(2));
+    c.control.wish(c.owner(), Wish::Forfeit(loss, c.now()));
+    sleep(3 * SECOND).await;
+    assert_eq!(state(load.get(Table::new(TABLE, 2), key(1)).await), SqlState::SYSTEM_ERROR);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prepared_layout_does_not_hide_that_rows_were_given_up() {
     let (c, loss) = with_lost_segments().await;
     let (txn, once, span) = (c.txn(), c.once(), Span::Range(KeyRange::default()));
