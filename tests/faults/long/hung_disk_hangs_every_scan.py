@@ -5,63 +5,46 @@ import asyncio
 import glob
 import os
 import signal
-import subprocess
 import sys
 import time
 
 from cluster import cli
+from hung_disk import prepare_to_hang
 from lib import ask, cluster, verdict
 
-SHIM = r"""
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-/* The device answers nothing while the file $HUNG exists. */
-static void hang(void) { while (!access(getenv("HUNG"), F_OK)) usleep(100000); }
-ssize_t pread64(int fd, void *b, size_t n, off64_t at) { hang(); return syscall(SYS_pread64, fd, b, n, at); }
-ssize_t pwrite64(int fd, const void *b, size_t n, off64_t at) { hang(); return syscall(SYS_pwrite64, fd, b, n, at); }
-int fsync(int fd) { hang(); return syscall(SYS_fsync, fd); }
-int fdatasync(int fd) { hang(); return syscall(SYS_fdatasync, fd); }
-"""
+CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
     with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1 --segment-kib 1024") as c:
-        subprocess.run(
-            ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", f"{c.root}/hang.so"], input=SHIM.encode(), check=True
-        )
         assert await ask(c, 1, "CREATE TABLE t AS SELECT g, md5(g::text) v FROM generate_series(1, 200000) g") == []
         files = {i: glob.glob(f"{c.dir(i)}/segments/*.parquet") for i in c.members}
         # A voter whose disk hangs may fall silent, and then nobody asks it.
         others = [node["id"] for node in c.status(1)["nodes"] if not node["voter"]]
         sick = max(others, key=lambda i: sum(map(os.path.getsize, files[i])))
-        via = sick % 8 + 1
-        c.kill(sick)
-        os.environ.update(LD_PRELOAD=f"{c.root}/hang.so", HUNG=f"{c.root}/hung")
-        c.start(sick)
-        del os.environ["LD_PRELOAD"]
-        await asyncio.sleep(2)
-        assert not (problems := c.wait_healthy(60)), problems
-        # Nothing of the table is in the page cache, as after a scrub of a large store.
-        for name in files[sick]:
-            with open(name) as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        if os.environ.get("CONTROL") == "1":
+        hung, via = prepare_to_hang(c, sick), sick % 8 + 1
+        if CONTROL:
             c.signal(sick, signal.SIGSTOP)
         else:
-            open(f"{c.root}/hung", "w").close()
+            hung.touch()
         assert await ask(c, via, "CREATE TABLE other AS SELECT 1") == []
-        limit, began = 30, time.monotonic()
-        got = await asyncio.gather(
-            ask(c, via, "SELECT count(DISTINCT v) FROM t", limit),
-            asyncio.to_thread(lambda: cli("backup", f"{c.root}/backup", "--url", c.url(via), timeout=limit)[0]),
-        )
-        if os.environ.get("CONTROL") != "1":
-            # Now and then the kernel's read-ahead brings every page, so that no read waits for the disk.
-            has_waited = time.monotonic() - began >= 5
-            got.append(not has_waited or "whose disk answers no reads" in str(c.status(via)["problems"]))
-            os.remove(f"{c.root}/hung")
+        # Now and then the kernel's read-ahead brings every page, so that no read waits for the disk.
+        for attempt in range(10):
+            # Nothing of the table is in the page cache, as after a scrub of a large store.
+            for name in files[sick]:
+                with open(name) as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            backup, began = ["backup", f"{c.root}/backup-{attempt}", "--url", c.url(via)], time.monotonic()
+            rows, (code, _) = await asyncio.gather(
+                ask(c, via, "SELECT count(DISTINCT v) FROM t", 30), asyncio.to_thread(cli, *backup, timeout=30)
+            )
+            got = [rows, code]
+            if CONTROL or time.monotonic() - began >= 5 or got != [[["200000"]], 0]:
+                break
+            print("no read waited for the disk")
+        if not CONTROL:
+            got.append("whose disk answers no reads" in str(c.status(via)["problems"]))
+            hung.unlink()
             assert not (problems := c.wait_healthy(60)), problems
         expected = [[["200000"]], 0, True][: len(got)]
         return verdict(expected, got, got == expected)
