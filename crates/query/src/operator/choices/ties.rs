@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_catalog::Table;
 use lg_value::{Expr, Type};
 
-use crate::plan::{Column, Edge, Ids, JoinKind, Op, Plan, Reduce, SortKey, WindowCall, WindowFunction};
+use crate::plan::{Column, Edge, Ids, JoinKind, Op, Plan, Reduce, SortKey, WindowCall, WindowFunction, expr};
 
 /// Extends the operator's order by a key of its rows, where that only picks one of its right answers.
 pub(super) fn break_by_key(node: &mut Plan, tables: &[Arc<Table>]) {
@@ -59,7 +59,7 @@ pub(super) fn matter(node: &Plan, lone: &Ids, tables: &[Arc<Table>]) -> bool {
     }
 }
 
-/// What the order lacks of a key of `rows`, if they have one.
+/// What the order lacks of a key of `rows`, if they have one. The order that windows gave them goes before that.
 fn missing(
     rows: &Plan,
     partition: &[Expr],
@@ -67,13 +67,26 @@ fn missing(
     tables: &[Arc<Table>],
 ) -> Option<Vec<SortKey>> {
     let is_new = |part: &Expr| !partition.contains(part) && order.iter().all(|key| key.expr != *part);
-    let rest = Vec::from_iter(key_of(rows, tables)?.iter().map(Column::expr).filter(is_new));
-    rest.iter().all(|part| part.ty.is_ordered()).then(|| rest.into_iter().map(SortKey::ascending).collect())
+    let mut given = Vec::new();
+    let key = Vec::from_iter(key_of(rows, tables, &mut given)?.iter().map(Column::expr).filter(is_new));
+    let mut rest: Vec<SortKey> = Vec::new();
+    if !key.is_empty() {
+        for part in given.into_iter().chain(key.into_iter().map(SortKey::ascending)) {
+            if is_new(&part.expr) && rest.iter().all(|own| own.expr != part.expr) {
+                rest.push(part);
+            }
+        }
+    }
+    rest.iter().all(|part| part.expr.ty.is_ordered() && !expr::is_volatile(&part.expr)).then_some(rest)
 }
 
-/// Columns in which any two rows differ. There are none for sorted or listed rows, whose order people count on.
-fn key_of(plan: &Plan, tables: &[Arc<Table>]) -> Option<Vec<Column>> {
-    let of_input = |side: usize| key_of(&plan.inputs[side], tables);
+/// Columns in which any two rows differ. There are none for sorted or listed rows, whose order people count on. They count on a
+/// window's too, which is added to `given`.
+fn key_of(plan: &Plan, tables: &[Arc<Table>], given: &mut Vec<SortKey>) -> Option<Vec<Column>> {
+    if let Op::Window(window) = &plan.op {
+        given.extend(window.partition.iter().cloned().map(SortKey::ascending).chain(window.order.clone()));
+    }
+    let mut of_input = |side: usize| key_of(&plan.inputs[side], tables, given);
     match &plan.op {
         Op::Scan(scan) => {
             let column = |position| scan.columns.iter().find(|(_, own)| own == position);
