@@ -175,7 +175,8 @@ impl Unnester<'_> {
             is_own_list = true;
             order.push(place);
         }
-        if is_sorted(&input) || is_listed(&input) && !is_own_list {
+        let is_sorted_anew = !order.is_empty() && joins_table_to_shared(&input);
+        if is_sorted(&input) || is_listed(&input) && !is_own_list && !is_sorted_anew {
             return None;
         }
         let rows = match self.best(&input, case, &mut order, read) {
@@ -281,11 +282,24 @@ fn scans(plan: &Plan) -> bool {
 
 /// Some of its rows come from a list or a series. People count on their order, and a series may be all but endless.
 fn is_listed(plan: &Plan) -> bool {
-    let lists = |node: &&Plan| match node.op {
+    plan.nodes().into_iter().any(is_list)
+}
+
+fn is_list(node: &Plan) -> bool {
+    match node.op {
         Op::Values { .. } => !node.is_unit(),
         ref op => matches!(op, Op::Series { .. } | Op::Expand { .. } | Op::Union { .. } | Op::Held(_)),
-    };
-    plan.nodes().iter().any(lists)
+    }
+}
+
+/// Its only lists are results that the statement holds. They have an end, and lose their order in the join to a table.
+fn joins_table_to_shared(plan: &Plan) -> bool {
+    let is_shared = |node: &Plan| matches!(node.op, Op::Held(Held { source: Source::Shared(_), .. }));
+    match plan.op {
+        Op::Filter(_) | Op::Compute(_) => joins_table_to_shared(&plan.inputs[0]),
+        Op::Join(_) => scans(plan) && plan.nodes().into_iter().all(|node| !is_list(node) || is_shared(node)),
+        _ => false,
+    }
 }
 
 /// Its rows are the items of an outer row's array. No join comes into it, so they stay in order.
