@@ -84,6 +84,18 @@ impl Binder<'_> {
     }
 }
 
+/// Stands for a value of type `name` that may be a constant, whose type would be lost when a cast of it is folded.
+pub(super) fn mark_name(expr: &ast::Expr) -> Option<Expr> {
+    let is_name = match expr {
+        ast::Expr::Cast(_, ty) => ty.name.name == "name",
+        ast::Expr::Call(call) => {
+            matches!(call.name.name.as_str(), "current_database" | "current_catalog" | "current_schema")
+        }
+        _ => false,
+    };
+    is_name.then(|| Expr::new(Kind::External(COLLATE), Type::Name, Vec::new()))
+}
+
 fn merged<'a>(all: impl IntoIterator<Item = &'a Expr>, columns: &BTreeMap<Id, Derived>) -> Derived {
     all.into_iter().map(|expr| derive(expr, columns)).fold(Derived::Unsaid, Derived::merge)
 }

@@ -382,6 +382,11 @@ impl Scope for Binder<'_> {
         {
             return self.mark_collation(operand, name).map(Some);
         }
+        if self.marks_collations
+            && let Some(mark) = collation::mark_name(expr)
+        {
+            return Ok(Some(mark));
+        }
         if let Some(bound) = self.subquery(expr)? {
             return Ok(Some(bound));
         }

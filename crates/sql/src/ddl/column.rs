@@ -6,7 +6,7 @@ use lg_types::{Error, Result, error};
 use lg_value::{Expr, Type, Value};
 
 use super::constraint::check_unused;
-use super::{Editor, check_name, free_name};
+use super::{Editor, MAX_NAME_BYTES, check_name, free_name};
 use crate::system::Vocabulary;
 
 /// PostgreSQL's limit. Dropped columns count.
@@ -122,8 +122,10 @@ impl Editor<'_> {
             reset_collation(table, position);
         }
         if let Some(name) = &column.not_null_name {
+            // Cut short as in PostgreSQL, since earlier releases took a name of any length here.
+            let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
             check_unused(table, name)?;
-            table.labels.not_null_names.insert(position, name.clone());
+            table.labels.not_null_names.insert(position, name.into());
         }
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;
