@@ -145,7 +145,7 @@ impl Segments {
             return found;
         }
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
-        let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
+        let direct = || async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let access = segment.access(file, Lane::Commit);
         let rebuild = || async {
             let index = match self.store.indexes.get(&lookup.shard) {

@@ -11,17 +11,19 @@ use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{self, DATA, SHARDS};
 use lg_types::{Error, NodeId, Result, error};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::descriptor::Extent;
 use crate::protocol::{Read, Suspect};
-use crate::store::checksum_error;
+use crate::store::{checksum_error, stalled_disk};
 use crate::{Segment, Segments, ShardRef};
 
 /// Bulk reads queue behind shuffles, and a rebuild moves four times their bytes. So they hedge when
 /// the map says that the store is down, and on time alone only very late.
 const BULK_HEDGE: Duration = Duration::from_secs(60);
 const MAP_POLL: Duration = Duration::from_millis(250);
+const STALL_PAUSE: Duration = Duration::from_millis(500);
 pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 /// A store that answers other lookups is only busy, and a rebuild moves a hundred times a row's bytes. So it
 /// gets this many times as long.
@@ -59,7 +61,7 @@ impl Segments {
     /// On a bulk lane this blocks and computes, so it must be polled off the core thread.
     pub(crate) async fn read(&self, access: Access<'_>, extents: &[Extent]) -> Result<Bytes> {
         let Access { segment, position, .. } = access;
-        let direct = async {
+        let direct = || async {
             let bytes = self.read_raw(access, &Extent::ranges(extents)).await?;
             if !Extent::verify(extents, &bytes) {
                 self.net.notify(segment.stores[position], Lane::Commit, &Suspect(segment.shard(position)));
@@ -71,22 +73,36 @@ impl Segments {
     }
 
     /// Asks the shard's store, and starts `rebuild` too if that store is down, fails or is slow.
-    pub(crate) async fn hedge<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn hedge<T, D: Future<Output = Result<T>>, F: Future<Output = Result<T>>>(
         &self,
         access @ Access { segment, position, lane }: Access<'_>,
-        direct: impl Future<Output = Result<T>>,
+        direct: impl Fn() -> D,
         rebuild: impl FnOnce() -> F,
     ) -> Result<T> {
         let is_long = || segment.files.get(position).is_some_and(|file| file.long_row_bytes().is_some());
         // Boxed, so that the common case does not carry its size.
         let rebuild = || Box::pin(rebuild());
+        // A disk that has stalled is only late, since there may be no way round it.
+        let stalled = Notify::new();
+        let direct = async {
+            loop {
+                match direct().await {
+                    Err(error) if error == stalled_disk() => stalled.notify_one(),
+                    result => return result,
+                }
+                sleep(STALL_PAUSE).await;
+            }
+        };
         let attempts = async {
             if !self.is_live(segment.stores[position]) {
                 return or_else(rebuild().await, direct).await;
             }
             let (mut direct, asked) = (pin!(direct), Instant::now());
             let late = async {
-                self.until_late(&segment.stores[position..=position], lane).await;
+                tokio::select! { biased;
+                    () = self.until_late(&segment.stores[position..=position], lane) => {}
+                    () = stalled.notified() => {}
+                }
                 if lane == Lane::Commit && is_long() {
                     sleep(LONG_ROW_PATIENCE).await;
                 }
@@ -163,12 +179,15 @@ impl Segments {
         let mut others: Vec<usize> = (0..SHARDS).filter(|&other| other != position).collect();
         others.sort_by_key(|&other| !self.is_live(segment.stores[other]));
         let ranges = &ranges;
-        let ask = |other| async move {
+        let ask = |other, is_again| async move {
+            if is_again {
+                sleep(STALL_PAUSE).await;
+            }
             (other, self.read_padded(Access { position: other, ..access }, ranges).await)
         };
         let mut fifth = others.pop();
         let stores: Vec<NodeId> = others.iter().map(|&other| segment.stores[other]).collect();
-        let mut asked: FuturesUnordered<_> = others.into_iter().map(ask).collect();
+        let mut asked: FuturesUnordered<_> = others.into_iter().map(|other| ask(other, false)).collect();
         let mut have: [Option<Bytes>; SHARDS] = Default::default();
         let mut causes = Vec::new();
         loop {
@@ -184,6 +203,7 @@ impl Segments {
                         None => continue,
                     }
                 }
+                Some((other, Err(error))) if error == stalled_disk() => asked.push(ask(other, true)),
                 Some((other, Err(error))) => {
                     causes.push(format!("node {}: {}", segment.stores[other], error.message))
                 }
@@ -193,7 +213,7 @@ impl Segments {
                 }
                 None => {}
             }
-            asked.extend(fifth.take().map(ask));
+            asked.extend(fifth.take().map(|other| ask(other, false)));
         }
     }
 

@@ -330,7 +330,7 @@ pub(crate) fn another_run() -> Error {
     error!(CANNOT_CONNECT_NOW, "the process that answers is not the one in the map")
 }
 
-fn stalled_disk() -> Error {
+pub(crate) fn stalled_disk() -> Error {
     error!(IO_ERROR, "its disk has stalled")
 }
 
