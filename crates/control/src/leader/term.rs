@@ -204,7 +204,7 @@ impl Term {
                 return;
             }
             Request::Remove { node, lost } => self.may_remove(node).map(|()| {
-                if let Some(address) = self.absent_voter(node) {
+                if let Some(address) = self.absent_founder(node) {
                     self.planner.add_absent(node, address);
                 }
                 tracing::warn!(
@@ -234,15 +234,14 @@ impl Term {
         }
     }
 
-    /// The address of one of the first voters that has never joined.
-    fn absent_voter(&self, node: NodeId) -> Option<String> {
-        let is_absent =
-            !self.planner.map().nodes.contains_key(&node) && voters_of(&self.leader.raft).contains(&node);
+    /// The address of one of the configured peers that has never joined. As a voter, it may have been replaced already.
+    fn absent_founder(&self, node: NodeId) -> Option<String> {
+        let is_absent = !self.planner.map().nodes.contains_key(&node);
         self.leader.config.seeds.get(&node).filter(|_| is_absent).cloned()
     }
 
     fn may_remove(&self, node: NodeId) -> Result<(), String> {
-        if self.absent_voter(node).is_some() {
+        if self.absent_founder(node).is_some() {
             return enough_stay_up(self.planner.map(), node);
         }
         self.knows(node)?;
