@@ -13,7 +13,7 @@ use lg_shard::Disk;
 use lg_types::cluster::{
     ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, TabletInfo, TabletReport, Wish,
 };
-use lg_types::{BootId, Host, NodeId, TableId, TabletId, list};
+use lg_types::{BootId, Host, NodeId, TableId, TabletId, Timestamp, list};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -339,6 +339,10 @@ impl Plane {
 
 #[async_trait::async_trait]
 impl Control for Plane {
+    fn has_saved_time(&self, time: Timestamp) -> bool {
+        self.feed.time.has_saved(time)
+    }
+
     fn watch(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.feed.watch()
     }

@@ -126,6 +126,10 @@ impl Timekeeper {
         tokio::join!(biased; self.keep_pace(&feed), self.keep_saved());
     }
 
+    pub fn has_saved(&self, time: Timestamp) -> bool {
+        *self.saved.lock() >= Some(time)
+    }
+
     fn has_time(&self) -> bool {
         self.host.clock.pace().is_some()
     }
@@ -166,7 +170,7 @@ impl Timekeeper {
     async fn keep_saved(&self) {
         loop {
             let now = self.host.clock.now();
-            if *self.saved.lock() < Some(now.plus(SAVED_LEAD / 2)) {
+            if !self.has_saved(now.plus(SAVED_LEAD / 2)) {
                 // A disk that is full or has failed is reported by the journals.
                 let _ = self.save(now.plus(SAVED_LEAD)).await;
             }

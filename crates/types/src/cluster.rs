@@ -273,6 +273,11 @@ pub trait Control: Send + Sync + 'static {
 
     /// Why control may not be answering, in words for an operator.
     async fn diagnose(&self) -> String;
+
+    /// Whether a start of all nodes would go on from `time` or later, if it has this node's disk.
+    fn has_saved_time(&self, _time: Timestamp) -> bool {
+        true
+    }
 }
 
 impl NodeState {

@@ -19,6 +19,8 @@ const COVERED_LEAP: Duration = Duration::from_secs(120);
 /// So many others must know the time that a shorter leap starts from, or several could add up unheard.
 const ENOUGH_OTHERS: usize = 6;
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A leap must outlast a power cut. But a node whose disk is full or hangs does not hold it up.
+const SAVE_PATIENCE: Duration = Duration::from_millis(1500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -30,11 +32,18 @@ impl lg_mux::Call for Leap {
 }
 
 pub fn serve(node: &Arc<Node>) {
-    let host = node.host.clone();
+    let (host, control) = (node.host.clone(), Arc::downgrade(&node.control));
     node.net.serve(move |_, Leap(floor), responder| {
-        if host.clock.hear(floor).is_ok() {
+        let Some(control) = host.clock.hear(floor).ok().and_then(|()| control.upgrade()) else { return };
+        tokio::spawn(async move {
+            let saved = async {
+                while !control.has_saved_time(floor) {
+                    sleep(RETRY_AFTER).await;
+                }
+            };
+            let _ = timeout(SAVE_PATIENCE, saved).await;
             responder.reply(&());
-        }
+        });
     });
 }
 
