@@ -5,4 +5,5 @@
 - **Cause:** a request under a layout that its transaction has yet to save named no version, and so fitted a tablet that had given up rows.
 - **Fix:** it names `Layout::UNSAVED`, which fits any layout but that one. Such reads fail with `58000`.
 - **Cost:** after `REINDEX` of a table that lost rows, the same transaction cannot read it until it commits.
+- **Left:** `accept-loss` cannot finish that storage until the transaction ends.
 - **Test:** `tests/faults/long/transaction_reads_load_given_up.py`, and `rows_that_were_given_up_are_not_missed_in_silence_under_an_unsaved_layout`.

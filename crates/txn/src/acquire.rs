@@ -117,7 +117,9 @@ impl Session {
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
         for (index, (span, token)) in sorted.iter().cloned().zip(tokens).enumerate() {
             // The client counts on it again.
-            self.txn.releases.remove(&token);
+            self.statement
+                .unreleased
+                .extend(self.txn.releases.remove(&token).map(|release| (token, release)));
             if terms.attach {
                 let own = parts.get(index / PART).copied().unwrap_or(sole);
                 let user = users.get(&token).copied().unwrap_or(Some(own));

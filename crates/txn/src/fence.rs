@@ -94,6 +94,7 @@ impl Session {
         if self.attached.overlapping(table, &lease.span).any(shares) {
             self.txn.beside.push(lease);
         } else {
+            self.statement.former.extend(self.attached.get(token).cloned());
             self.txn.borrowed.extend(borrowed.then_some(token));
             self.attached.insert(lease);
         }

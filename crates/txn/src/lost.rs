@@ -74,6 +74,12 @@ impl Lost {
         self.0.iter().find(meets).map_or(Ok(()), |loss| Err(lost(&Vec::from_iter(loss.tokens.clone()))))
     }
 
+    /// A lease with which keys of `span` were lost.
+    pub fn token_within(&self, table: TableId, span: &Span) -> Option<Token> {
+        let meets = |loss: &&Loss| loss.table == table && !reaching(&loss.spans, &span.to_range()).is_empty();
+        self.0.iter().filter(meets).find_map(|loss| loss.tokens.first().copied())
+    }
+
     pub fn release(&mut self, token: Token) {
         self.0.retain_mut(|loss| !loss.tokens.remove(&token) || !loss.tokens.is_empty());
     }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_types::{KeyRange, Result, Span, TableId, Timestamp, Token};
+use lg_types::{KeyRange, RequestId, Result, Span, TableId, Timestamp, Token};
 use lg_value::Row;
 use smallvec::SmallVec;
 use tokio::time::timeout;
 
+use crate::attached::Lease;
 use crate::footprint::normalize;
-use crate::release::Released;
+use crate::release::{Deferred, Released};
 use crate::{Reading, Session, Snapshot, Table};
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
@@ -26,6 +27,10 @@ pub(crate) struct Statement {
     asked: SmallVec<[Asked; 1]>,
     /// The leases that it has taken over from their earlier users.
     pub taken_over: Vec<(TableId, Span)>,
+    /// The attached leases that it has given another user, as they were.
+    pub former: Vec<Lease>,
+    /// The deferred releases of leases that it has acquired again.
+    pub unreleased: Vec<(Token, Deferred)>,
     /// It may have more to acquire than it has asked for so far.
     acquires_by_row: bool,
     /// How many acquires are written in it, and in what was sent to run after it. Known only once it has failed.
@@ -46,10 +51,12 @@ struct Asked {
     token: Option<Token>,
     /// A later try can find it by its name.
     is_named: bool,
-    /// The lease that was attached at its first key. An acquire by name may find that one again.
-    attached_before: Option<Token>,
-    /// The connection had a lease on some of these keys before, which a grant makes it forget.
-    was_fenced: bool,
+    /// The lease that was attached at its first key, and its user. An acquire by name may find that one again.
+    attached_before: Option<(Token, RequestId)>,
+    /// A lease that the connection had on some of these keys before, which a grant makes it forget.
+    fence: Option<Token>,
+    /// The transaction had acted under the granted lease before.
+    was_held: bool,
     /// It was a try, and gave NULL.
     declined: bool,
 }
@@ -72,17 +79,18 @@ impl Session {
     /// The running statement is about to acquire `spans`.
     pub fn note_acquire(&mut self, table: TableId, spans: &[Span]) {
         let attached = &self.attached;
-        let was_fenced = |span: &Span| {
-            attached.overlapping(table, span).next().is_some()
-                || attached.lost.check(table, std::slice::from_ref(span)).is_err()
+        let fence = |span: &Span| {
+            let own = attached.overlapping(table, span).next().map(|lease| lease.token);
+            own.or_else(|| attached.lost.token_within(table, span))
         };
         let asked = |span: &Span| Asked {
             table,
             span: span.clone(),
             token: None,
             is_named: false,
-            attached_before: attached.at(table, span.start()).map(|lease| lease.token),
-            was_fenced: was_fenced(span),
+            attached_before: attached.at(table, span.start()).map(|lease| (lease.token, lease.user)),
+            fence: fence(span),
+            was_held: false,
             declined: false,
         };
         self.statement.asked.extend(spans.iter().map(asked));
@@ -93,6 +101,13 @@ impl Session {
     pub fn note_tokens(&mut self, tokens: &[Token], is_named: bool) {
         for (asked, &token) in self.statement.asked.iter_mut().rev().zip(tokens.iter().rev()) {
             (asked.token, asked.is_named) = (Some(token), is_named);
+            asked.was_held = self.txn.hold(asked.table, token).is_some();
+            if let (Some((before, user)), Some(lease)) = (asked.attached_before, self.attached.get(token))
+                && before == token
+                && user != lease.user
+            {
+                self.statement.former.push(Lease { user, ..lease.clone() });
+            }
         }
     }
 
@@ -120,14 +135,30 @@ impl Session {
         Ok(())
     }
 
-    pub fn is_attached(&self, token: Token) -> bool {
-        self.attached.get(token).is_some()
+    /// Whether the lease is attached, and no release of it is waiting for the transaction's end.
+    pub fn keeps(&self, token: Token) -> bool {
+        self.attached.get(token).is_some() && !self.txn.releases.contains_key(&token)
     }
 
-    /// When the keys of these leases were last written, as far as they are attached.
-    pub async fn last_write_under(&self, table: TableId, tokens: &[Token]) -> Result<Timestamp> {
+    pub fn attached_within(&self, table: TableId, range: &KeyRange) -> Vec<Token> {
+        self.attached.overlapping(table, &Span::Range(range.clone())).map(|lease| lease.token).collect()
+    }
+
+    /// When the keys among `reads` of these attached leases were last written. Like any read, it shuts out their earlier users.
+    pub async fn last_write_under(
+        &mut self,
+        table: TableId,
+        tokens: &[Token],
+        reads: &[(Table, KeyRange)],
+    ) -> Result<Timestamp> {
+        let ranges = || reads.iter().filter(|(read, _)| read.id == table).map(|(_, range)| range);
         let leases = tokens.iter().filter_map(|&token| self.attached.get(token));
-        let spans = normalize(leases.map(|lease| lease.span.clone()).collect());
+        let spans =
+            normalize(leases.flat_map(|lease| ranges().filter_map(|range| lease.span.clip(range))).collect());
+        if spans.is_empty() {
+            return Ok(Timestamp::default());
+        }
+        self.settle(table).await?;
         let outsider = self.gateway.session(&self.role);
         let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
         while scan.next(usize::MAX).await?.is_some() {}
@@ -198,7 +229,7 @@ impl Session {
     /// But it may have sent more statements that count on those leases. So their keys are refused until
     /// [`Session::client_has_heard`].
     pub async fn statement_failed(&mut self) {
-        let Statement { asked, acquires_by_row, unfinished, released, .. } =
+        let Statement { asked, acquires_by_row, unfinished, released, former, unreleased, .. } =
             std::mem::take(&mut self.statement);
         let (missed, mut granted) = (&mut self.attached.missed, Vec::new());
         missed.any_key |= acquires_by_row || unfinished > usize::from(!asked.is_empty());
@@ -206,21 +237,24 @@ impl Session {
         for (table, spans) in keys_of(asked.iter()) {
             self.attached.lost.add_missed(table, spans);
         }
-        for Asked { table, span, token, is_named, attached_before, was_fenced, .. } in asked {
-            let Some(token) = token.filter(|_| token != attached_before) else { continue };
-            self.attached.forget(token);
-            if was_fenced {
-                self.attached.lost.add(table, span.clone(), token);
-            }
-            if is_named {
+        for Asked { table, span, token, is_named, attached_before, fence, was_held, .. } in asked {
+            let Some(token) = token.filter(|_| token != attached_before.map(|(before, _)| before)) else {
                 continue;
+            };
+            self.attached.forget(token);
+            if let Some(earlier) = fence {
+                // A named lease stays live, so it must not count as ended.
+                self.attached.lost.add(table, span.clone(), if is_named { earlier } else { token });
             }
-            // Only this statement can have acted under it, and a savepoint may let the transaction go on.
-            if let Some(footprint) = self.txn.tables.get_mut(&table) {
+            // A savepoint may let the transaction go on.
+            if let Some(footprint) = self.txn.tables.get_mut(&table).filter(|_| !was_held) {
                 footprint.explicit.remove(&token);
             }
-            granted.push((table, span, token));
+            granted.extend((!is_named).then_some((table, span, token)));
         }
+        // It goes on as the earlier user that it was, whose writes are refused.
+        former.into_iter().rev().for_each(|lease| self.attached.insert(lease));
+        self.txn.releases.extend(unreleased);
         self.take_back(released);
         if !granted.is_empty() {
             let apart = self.gateway.session(&self.role);

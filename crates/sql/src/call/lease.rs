@@ -218,13 +218,13 @@ impl Session {
             ));
         }
         self.confirm_rights().await?;
-        let table = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
+        let leased = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
         let mut spans = Vec::with_capacity(requests.len());
         for request in requests {
-            spans.push(request.span(&table)?);
+            spans.push(request.span(&leased)?);
         }
-        self.txn.note_acquire(table.id, &spans);
-        let (table, terms, mut row) = (lg_txn::Table::new(table.id, table.version), first.terms()?, None);
+        self.txn.note_acquire(leased.id, &spans);
+        let (table, terms, mut row) = (lg_txn::Table::new(leased.id, leased.version), first.terms()?, None);
         let key = self.granted.is_followed.then(|| spans[0].start().clone());
         let tokens =
             self.txn.acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row)).await?;
@@ -233,7 +233,7 @@ impl Session {
             self.granted.keep(table, key, row);
         }
         self.progress.acted = true;
-        self.compare_with_portals(table.id, &tokens).await?;
+        self.tell_portals(&leased, &tokens);
         Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
     }
 
@@ -257,12 +257,13 @@ impl Session {
     }
 
     async fn act_on_named(&mut self, request: &Request) -> Result<Value> {
+        let mut leased = None;
         let name = match &request.args[..] {
             [] => None,
             [own] => Some(LeaseName::Token(token(own)?)),
             [table, .., own] => {
-                let table = self.leased_table(table, None).await?;
-                Some(LeaseName::Keyed(table.id, request.key(&table, 1)?.0, token(own)?))
+                let table = leased.insert(self.leased_table(table, None).await?);
+                Some(LeaseName::Keyed(table.id, request.key(table, 1)?.0, token(own)?))
             }
         };
         self.progress.acted = true;
@@ -286,7 +287,8 @@ impl Session {
                     ));
                 }
                 self.txn.use_lease(table, key, token).await?;
-                self.compare_with_portals(table, &[token]).await.map(|()| Value::Bool(true))
+                leased.iter().for_each(|table| self.tell_portals(table, &[token]));
+                Ok(Value::Bool(true))
             }
             _ => Err(Error::internal("lease_use() names no lease")),
         }

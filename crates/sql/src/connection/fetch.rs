@@ -53,12 +53,12 @@ impl Connection {
         let (State::Running(output), Some(columns)) = (&mut cursor.state, cursor.columns.clone()) else {
             return Err(no_rows(name));
         };
-        self.session.check_basis(output)?;
+        self.check_basis(output).await?;
         // All that is left need not be read yet, since the cursor has no more use for it.
-        let more = output.more.take_if(|_| count.is_none());
+        let (more, basis) = (output.more.take_if(|_| count.is_none()), output.basis.clone());
         let rows = self.read_rows(output, count.map_or(ALL, |count| count as usize)).await?;
         self.session.portals.put_back(name, cursor);
-        Ok((Output { more, ..Output::rows("FETCH", Count::Returned, rows) }, columns))
+        Ok((Output { more, basis, ..Output::rows("FETCH", Count::Returned, rows) }, columns))
     }
 
     /// Says whether the cursor has made it. One that locks or calls must do so now, and one that is younger than the
@@ -133,13 +133,16 @@ impl Connection {
             return self.send(source, columns, Some(promise.rows), |_, _| {}).await.map(drop);
         };
         let rows = self.read_rows(source, promise.rows as usize).await?;
-        heir.state = State::Running(Output::rows("FETCH", Count::Returned, rows));
+        heir.state = State::Running(Output {
+            basis: source.basis.clone(),
+            ..Output::rows("FETCH", Count::Returned, rows)
+        });
         self.session.portals.put_back(&name, heir);
         Ok(())
     }
 
     async fn read_rows(&mut self, output: &mut Output, count: usize) -> Result<Vec<Values>> {
-        self.session.check_basis(output)?;
+        self.check_basis(output).await?;
         let (mut rows, mut held) = (Vec::new(), Held::default());
         while rows.len() < count && output.may_have_rows() {
             match output.rows.pop_front() {

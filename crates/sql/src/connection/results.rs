@@ -90,14 +90,14 @@ impl Connection {
             Kind::Utility(Command::Execute { name, arguments }) => {
                 let mut named =
                     watch!(self).over(Box::pin(self.session.bind_execute(name, arguments))).await?;
-                bound.statement = named.statement.clone();
+                (bound.statement, named.arguments.is_left_open) = (named.statement.clone(), limit.is_some());
                 self.execute_apart(&mut named, last).await?
             }
             Kind::Planned(planning) if let Purpose::Declare { name, binary, hold } = &planning.purpose => {
                 if !hold && self.session.is_outside_block() {
                     self.session.check_in_block("DECLARE CURSOR")?;
                 }
-                bound.arguments.wanted = (!hold).then_some(0);
+                (bound.arguments.wanted, bound.arguments.is_left_open) = ((!hold).then_some(0), *hold);
                 let state = State::Running(self.execute_apart(bound, false).await?);
                 self.session.portals.open(
                     name,
@@ -205,7 +205,7 @@ impl Connection {
         limit: Option<u64>,
         mut encode: impl FnMut(&mut Vec<u8>, &[Value]),
     ) -> Result<u64> {
-        self.session.check_basis(output)?;
+        self.check_basis(output).await?;
         let mut sent = 0;
         while Some(sent) != limit {
             let Some(row) = output.rows.pop_front() else {
@@ -224,6 +224,13 @@ impl Connection {
             }
         }
         Ok(sent)
+    }
+
+    pub(super) async fn check_basis(&mut self, output: &mut Output) -> Result<()> {
+        if output.basis.is_some() {
+            watch!(self).over(Box::pin(self.session.check_basis(output))).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn refill(&mut self, output: &mut Output, wanted: usize) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Runs programs inside a session's transaction.
 
 mod ahead;
+mod basis;
 mod claim;
 mod eval;
 mod explain;
@@ -27,6 +28,7 @@ use std::collections::VecDeque;
 use lg_types::{Result, error};
 use lg_value::{Context, Inputs, Value};
 
+pub use basis::Basis;
 pub use eval::count_calls;
 pub use hints::Hints;
 use stages::Execution;
@@ -34,7 +36,7 @@ pub use stream::{ALL, Stream};
 pub use write::{Edit, MAX_OWED, check_key_size};
 
 use crate::program::Program;
-use crate::session::{Basis, Session};
+use crate::session::Session;
 
 pub type Values = Vec<Value>;
 
@@ -51,11 +53,13 @@ pub struct Arguments {
     pub context: Context,
     /// How many rows the client has asked for so far, if it may stop before the end.
     pub wanted: Option<usize>,
+    /// It runs to its end, but the client may take its rows later.
+    pub is_left_open: bool,
 }
 
 impl Arguments {
     pub fn new(params: Values, context: Context) -> Arguments {
-        Arguments { params, context, wanted: None }
+        Arguments { params, context, wanted: None, is_left_open: false }
     }
 
     pub fn over<'a>(&'a self, row: &'a [Value]) -> Inputs<'a> {
@@ -70,7 +74,7 @@ pub struct Output {
     pub rows: VecDeque<Values>,
     /// Where further rows come from.
     pub more: Option<Box<Stream>>,
-    pub basis: Basis,
+    pub basis: Option<Box<Basis>>,
 }
 
 /// The number that follows a command's name in its tag.
@@ -87,7 +91,7 @@ impl Output {
     }
 
     pub fn rows(command: &'static str, count: Count, rows: Vec<Values>) -> Output {
-        Output { command, count, rows: rows.into(), more: None, basis: Basis::default() }
+        Output { command, count, rows: rows.into(), more: None, basis: None }
     }
 
     pub fn may_have_rows(&self) -> bool {
@@ -131,7 +135,12 @@ impl Held {
 impl Session {
     pub async fn run(&mut self, program: &Program, arguments: &Arguments) -> Result<Output> {
         match &program.point {
-            Some(point) if arguments.wanted != Some(0) => self.run_point(point, arguments).await,
+            Some(point)
+                if arguments.wanted != Some(0)
+                    && !(arguments.is_left_open && self.needs_basis(program, arguments)) =>
+            {
+                self.run_point(point, arguments).await
+            }
             _ => Box::pin(self.run_in_batches(program, arguments)).await,
         }
     }

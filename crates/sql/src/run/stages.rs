@@ -71,6 +71,12 @@ impl Session {
                 Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
             }
             let mut execution = self.execution(arguments);
+            let mut basis = None;
+            if self.needs_basis(program, arguments) {
+                let pipelines = Vec::from_iter(program.bodies().map(Body::source));
+                let seen = Box::pin(self.view_for(&pipelines, &execution)).await?;
+                (basis, execution.seen) = (Some(self.basis_of(program, &seen)), Some(seen));
+            }
             self.rely_from(execution.began);
             let mut result = if program.stages.is_empty() && program.shown.is_empty() {
                 self.run_body(&program.body, &execution).await
@@ -88,7 +94,7 @@ impl Session {
                     self.return_to(&bookmark);
                     self.sequences.draw_afresh();
                 }
-                result => return result,
+                result => return result.map(|output| Output { basis, ..output }),
             }
         }
     }

@@ -5,7 +5,6 @@ mod bookmark;
 mod granted;
 mod leased;
 mod meanings;
-mod outdated;
 mod portal;
 mod prepared;
 mod rights;
@@ -21,7 +20,6 @@ use lg_wire::Severity;
 
 pub use leased::needs_lease;
 pub use meanings::Meanings;
-pub use outdated::Basis;
 pub use portal::{Portal, Portals, Promise, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
 
@@ -447,6 +445,9 @@ impl Session {
             program.write_command.filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }));
         if let Some(command) = writes {
             self.check_writable(command)?;
+            if self.portals.held_bases().next().is_some() {
+                watch.over(Box::pin(self.compare_held_cursors())).await?;
+            }
             if self.portals.would_see_writes() {
                 watch.over(Box::pin(self.settle_portals(false))).await?;
             }
@@ -467,8 +468,6 @@ impl Session {
         if reads_views {
             self.progress.later = Later::Nothing;
         }
-        let is_paged = arguments.wanted.is_some() || matches!(purpose, Purpose::Declare { .. });
-        let began = is_paged.then(|| self.node.host.clock.now());
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(program, analyze, arguments))).await
@@ -485,12 +484,7 @@ impl Session {
             _ => watch.over(std::pin::pin!(self.run(program, arguments))).await,
         };
         self.meanings = None;
-        let mut output = output?;
-        if let Some(began) = began
-            && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
-        {
-            output.basis = watch.over(Box::pin(self.basis_of(program, began))).await?;
-        }
+        let output = output?;
         if reads_views && program.bodies().any(meanings::may_meet_later_rows) {
             watch.over(Box::pin(self.confirm_views(meanings.as_deref()))).await?;
         }

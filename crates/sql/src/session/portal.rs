@@ -8,7 +8,7 @@ use lg_wire::Formats;
 
 use super::{MAX_NAMED, Session};
 use crate::heading::Heading;
-use crate::run::Output;
+use crate::run::{Basis, Output};
 use crate::statement::Bound;
 
 pub struct Portal {
@@ -118,11 +118,12 @@ impl Portals {
         self.close_unnamed();
     }
 
-    pub(super) fn outputs(&mut self) -> impl Iterator<Item = &mut Output> {
-        self.named.values_mut().chain(&mut self.unnamed).filter_map(|portal| match &mut portal.state {
-            State::Running(output) => Some(output),
-            State::Bound(_) => None,
-        })
+    pub fn bases(&mut self) -> impl Iterator<Item = &mut Basis> {
+        self.named.values_mut().chain(&mut self.unnamed).filter_map(Portal::basis)
+    }
+
+    pub fn held_bases(&mut self) -> impl Iterator<Item = &mut Basis> {
+        self.named.values_mut().filter(|portal| portal.hold).filter_map(Portal::basis)
     }
 
     pub fn any_to_hold(&self) -> bool {
@@ -139,6 +140,13 @@ fn missing(name: &str) -> lg_types::Error {
 }
 
 impl Portal {
+    fn basis(&mut self) -> Option<&mut Basis> {
+        match &mut self.state {
+            State::Running(output) if output.may_have_rows() => output.basis.as_deref_mut(),
+            _ => None,
+        }
+    }
+
     fn must_settle(&self, committing: bool) -> bool {
         let State::Running(Output { more: Some(stream), .. }) = &self.state else { return false };
         if committing { self.hold } else { stream.sees_later_writes() }
