@@ -251,8 +251,10 @@ JOINED_LISTS = [
     "t.id IN (SELECT id + 1 FROM br_u WHERE id < 9 UNION SELECT unnest(ARRAY[70, 71, NULL]))",
     "t.id IN (SELECT a.id + b.id FROM br_u a JOIN br_u b ON b.id = a.t)",
     "t.id IN (SELECT id FROM br_u WHERE t = 1 OR id IN (SELECT id * 5 FROM br_t))",
-    "(t.v, t.n) IN (SELECT t, id % 4 FROM br_u WHERE id < 40)",
-    "(t.v, t.n) NOT IN (SELECT t, id % 4 FROM br_u WHERE id < 40)",
+    "(t.v, t.n) IN (SELECT t, id % 4 FROM br_u WHERE id < 20)",
+    "(t.v, t.n) NOT IN (SELECT t, id % 4 FROM br_u WHERE id < 20)",
+    "EXISTS (SELECT FROM br_u u WHERE u.t = t.id AND u.id <> t.v AND u.id % 3 = 0)",
+    "EXISTS (SELECT FROM br_u u WHERE u.id = t.v AND u.t <> t.n AND u.id % 3 = 0)",
     "t.id > ALL (SELECT id * 90 FROM br_u WHERE id < 9)",
     "EXISTS (SELECT FROM br_u u WHERE u.t = t.id AND u.id % 3 = 0)",
     "NOT EXISTS (SELECT FROM br_u u WHERE u.t + 1 = t.v * 20)",
@@ -261,7 +263,7 @@ JOINED_LISTS = [
     "t.v = (SELECT u.id + 1 FROM br_u u WHERE u.t = t.id)",
     "t.id < (SELECT max(id) - 1400 FROM br_u)",
 ]
-# Each fails on some row, but for the average, which is computed only after its join.
+# The first fail on some row, but for the average, which is computed only after its join.
 GUARDED_LISTS = [
     "t.id IN (SELECT s::int FROM br_u)",
     "t.id NOT IN (SELECT id FROM br_u WHERE s::int > 5)",
@@ -269,6 +271,11 @@ GUARDED_LISTS = [
     "t.v > (SELECT avg(u.id) FROM br_u u WHERE u.t = t.id)",
     "t.v < (SELECT sum(u.s::int) FROM br_u u WHERE u.t = t.id)",
     "t.v < (SELECT max(s::int) FROM br_u)",
+    # These could pair many rows with many.
+    "(t.v, t.n) IN (SELECT t, id % 4 FROM br_u WHERE id < 40)",
+    "(t.v, t.n) NOT IN (SELECT t, id % 4 FROM br_u WHERE id < 40)",
+    "EXISTS (SELECT FROM br_u u WHERE u.t = t.v AND u.id > t.id AND u.id % 3 = 0)",
+    "t.id IN (SELECT a.id + b.id FROM br_u a JOIN br_u b ON b.t = a.t)",
 ]
 AROUND_LISTS = [
     "SELECT t.id FROM br_t t WHERE t.n = 0 OR {x}",

@@ -1,6 +1,7 @@
 //! One execution of a query at its gateway: finds the data, sizes and plans the work, and tries again
 //! if a worker is lost before any row has left.
 
+mod growth;
 mod rehearse;
 
 use std::sync::Arc;
@@ -43,6 +44,10 @@ pub struct Statement {
     snapshot: Arc<dyn Snapshot>,
     names: Names,
     stays_home: AtomicBool,
+    /// A rehearsal has made plain joins of a subquery.
+    has_unguarded: AtomicBool,
+    /// Those ran out of memory.
+    stays_guarded: AtomicBool,
     /// The rows that the session gave. Other parts give other rows under the same numbers.
     given: Holds,
     held_memory: datafusion_execution::memory_pool::MemoryReservation,
@@ -77,6 +82,8 @@ impl Statement {
             snapshot,
             names,
             stays_home: false.into(),
+            has_unguarded: false.into(),
+            stays_guarded: false.into(),
             given,
             held_memory,
         })
@@ -132,6 +139,12 @@ impl Statement {
                     tracing::info!(%error, "running a query again");
                     tokio::time::sleep(Duration::from_millis(25 << attempts)).await;
                 }
+                // Plain joins hold all of a subquery's rows, of which the guarded ones may need few.
+                Err(error)
+                    if error.state == SqlState::OUT_OF_MEMORY
+                        && repeatable
+                        && self.has_unguarded.load(Relaxed)
+                        && !self.stays_guarded.swap(true, Relaxed) => {}
                 outcome => return outcome,
             }
         }

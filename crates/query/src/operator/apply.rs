@@ -203,7 +203,7 @@ impl Apply {
 }
 
 /// Another way to the same answer may not meet it.
-pub fn is_avoidable(error: &Error) -> bool {
+fn is_avoidable(error: &Error) -> bool {
     error.state == SqlState::OUT_OF_MEMORY || lg_value::catch(error.clone()).is_ok()
 }
 

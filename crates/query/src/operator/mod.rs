@@ -33,7 +33,6 @@ use lg_value::{Expr, Value};
 use pace::paced;
 pub use scan::ScanWork;
 
-pub use self::apply::is_avoidable;
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::plan::{Column, Op, Plan, Route, expr};
 use crate::site::Site;

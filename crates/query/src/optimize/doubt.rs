@@ -2,7 +2,7 @@
 
 use lg_value::{Expr, Kind, Type};
 
-use crate::plan::{Id, Ids, JoinKind, Op, Plan, Reduce, Source, expr};
+use crate::plan::{Id, Ids, Join, JoinKind, Op, Plan, Reduce, Source, expr};
 
 /// What one planning of a query is told, and what it asks.
 #[derive(Default)]
@@ -20,12 +20,14 @@ pub struct Doubt {
     pub sides: Vec<(Plan, Vec<Expr>)>,
     /// What is computed from the outer row.
     pub outer: Vec<Expr>,
+    /// Each join, and its right input.
+    pub joins: Vec<(Join, Plan)>,
 }
 
 impl Doubt {
     /// `joined` has the joins, on a stand-in for the outer rows. `None` if it could fail on a pair of rows.
     pub(super) fn about(failure: Id, mut joined: Plan) -> Option<Doubt> {
-        let (mut sides, mut outer) = (Vec::new(), Vec::new());
+        let (mut sides, mut outer, mut joins) = (Vec::new(), Vec::new(), Vec::new());
         while !joined.inputs.is_empty() {
             let mut computed = Vec::new();
             joined.op.exprs().into_iter().for_each(|own| computations(own, &mut computed));
@@ -33,6 +35,7 @@ impl Doubt {
                 Op::Compute(_) => {}
                 Op::Join(join) => {
                     let mut side = joined.inputs.remove(1);
+                    joins.push((join.clone(), side.clone()));
                     let (own, tested) = (side.ids(), expr::ids(&join.on));
                     let is_own =
                         |part: &mut Expr| expr::reads(part, &own) && expr::ids([&*part]).is_subset(&own);
@@ -58,7 +61,7 @@ impl Doubt {
         }
         let ids = joined.ids();
         let is_outer = |part: &Expr| expr::reads(part, &ids) && expr::ids([part]).is_subset(&ids);
-        outer.iter().all(is_outer).then_some(Doubt { failure, sides, outer })
+        outer.iter().all(is_outer).then_some(Doubt { failure, sides, outer, joins })
     }
 }
 
@@ -105,7 +108,8 @@ pub(super) fn may_fail(op: &Op) -> bool {
     !is_safe || op.exprs().into_iter().any(|expr| expr.any(&mut computes))
 }
 
-fn computes(part: &Expr) -> bool {
+/// This part, whatever its arguments are, may fail.
+pub(super) fn computes(part: &Expr) -> bool {
     match part.kind {
         Kind::Cast(_) => !matches!(
             (&part.args[0].ty, &part.ty),

@@ -2,7 +2,8 @@
 
 use lg_value::{Expr, Kind, Value};
 
-use crate::plan::{Ids, expr};
+use super::doubt::computes;
+use crate::plan::{Ids, Op, Plan, expr};
 
 /// Repeats are looked for only among this many conditions, or a long list would take quadratic time.
 const MAX_COMPARED: usize = 100;
@@ -52,10 +53,16 @@ fn branches(condition: &Expr) -> Vec<Vec<Expr>> {
 }
 
 /// What alternatives over both sides of a join demand of the side that has the columns `own`.
-pub fn weakened(condition: &Expr, own: &Ids) -> Option<Expr> {
+/// `answers` are the columns in which the join may give a subquery's answer.
+pub fn weakened(condition: &Expr, own: &Ids, answers: &Ids) -> Option<Expr> {
     let narrow = |mut branch: Vec<Expr>| {
-        // A subquery in a branch may be read only after all that stands before it.
-        branch.retain(|part| !part.any(&mut expr::is_raising));
+        let mut follows_subquery = false;
+        branch.retain(|part| {
+            // A subquery in a branch may be read only after all that stands before it, and shields what follows it.
+            let is_subquery = part.any(&mut expr::is_raising) || expr::reads(part, answers);
+            follows_subquery |= is_subquery;
+            !(is_subquery || follows_subquery && part.any(&mut computes))
+        });
         branch.retain(|part| expr::reads(part, own) && expr::ids([part]).is_subset(own));
         (!branch.is_empty()).then(|| expr::all(branch))
     };
@@ -65,8 +72,11 @@ pub fn weakened(condition: &Expr, own: &Ids) -> Option<Expr> {
 }
 
 /// Tests against constants that follow for `to`'s columns from such tests of columns that they equal.
-pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &Ids) -> Vec<Expr> {
-    let pairs = equalities.iter().filter_map(|condition| expr::equated(condition, from, to));
+pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &Plan) -> Vec<Expr> {
+    let own = to.ids();
+    let pairs = equalities.iter().filter_map(|condition| expr::equated(condition, from, &own));
+    // The test would sink beneath joins, and compute the column for rows that they drop.
+    let pairs = pairs.filter(|[_, target]| !is_computed(&expr::ids([*target]), to));
     let mut implied = Vec::new();
     for [source, target] in pairs.filter(|pair| pair.iter().all(|side| expr::as_column(side).is_some())) {
         let tested =
@@ -78,6 +88,21 @@ pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &I
         }
     }
     implied
+}
+
+/// What `plan` makes one of these columns of may fail.
+fn is_computed(ids: &Ids, plan: &Plan) -> bool {
+    let definitions = match &plan.op {
+        Op::Compute(columns) => Vec::from_iter(columns.iter().map(|(column, value)| (column, value))),
+        Op::Aggregate(aggregate) => aggregate.keys.iter().map(|(column, value)| (column, value)).collect(),
+        Op::Union { columns, sources } => sources.iter().flat_map(|own| columns.iter().zip(own)).collect(),
+        _ => Vec::new(),
+    };
+    let values =
+        Vec::from_iter(definitions.iter().filter(|(column, _)| ids.contains(&column.id)).map(|own| own.1));
+    let read = ids | &expr::ids(values.iter().copied());
+    values.iter().any(|value| value.any(&mut computes))
+        || plan.inputs.iter().any(|input| is_computed(&read, input))
 }
 
 /// The condition cannot pass a row in which all these columns are NULL.

@@ -117,15 +117,22 @@ fn push_into_join(mut plan: Plan, mut above: Vec<Expr>) -> Plan {
         on.append(&mut above);
     }
 
+    let answers = match &kind {
+        JoinKind::Mark(mark) => Ids::from_iter([mark.id]),
+        _ if kind == JoinKind::Left || inputs[1].has_one_row() => ids[1].clone(),
+        _ => Ids::default(),
+    };
     let mut below = [Vec::new(), Vec::new()];
     let (keeps, shows) = (kind.keeps(), kind.shows());
     for (side, other) in [(0, 1), (1, 0)] {
+        let answers = &answers - &ids[side];
         let mut lower = |conditions: &mut Vec<Expr>| {
             let is_own = |condition: &mut Expr| {
                 expr::ids([&*condition]).is_subset(&ids[side]) && !expr::is_volatile(condition)
             };
             below[side].extend(conditions.extract_if(.., is_own));
-            below[side].extend(conditions.iter().filter_map(|condition| weakened(condition, &ids[side])));
+            below[side]
+                .extend(conditions.iter().filter_map(|condition| weakened(condition, &ids[side], &answers)));
         };
         if shows[side] && !keeps[other] {
             lower(&mut above);
@@ -138,7 +145,7 @@ fn push_into_join(mut plan: Plan, mut above: Vec<Expr>) -> Plan {
     for (side, other) in [(0, 1), (1, 0)] {
         if !keeps[side] {
             let known = [known_of(&inputs[other]), below[other].clone()].concat();
-            below[side].extend(carried_over(&known, &on, &ids[other], &ids[side]));
+            below[side].extend(carried_over(&known, &on, &ids[other], &inputs[side]));
         }
         inputs[side] = push(std::mem::replace(&mut inputs[side], Plan::unit()), below[side].clone());
     }

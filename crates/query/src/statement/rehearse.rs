@@ -2,19 +2,21 @@
 //! beforehand on the same snapshot. If nothing fails, the query is planned again with plain joins.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
-use lg_types::Result;
+use lg_types::{Error, Result};
 use lg_value::{Expr, Type};
 
 use super::Statement;
-use crate::operator::is_avoidable;
+use super::growth::{may_multiply, may_pair_many};
+use crate::batch;
 use crate::optimize::{Doubt, Doubts};
-use crate::plan::{Call, Ids, JoinKind, Names, Op, Plan, Reduce, Rooted, SetCall, expr};
+use crate::plan::{Call, Ids, JoinKind, Names, Op, Plan, Reduce, Rooted, expr};
 
 /// Fewer rows pass through the gateway in the time that a rehearsal takes to start.
 const MIN_OUTER_ROWS: u64 = 1000;
-/// No row may reach the subquery, so a rehearsal reads at most this many rows for each outer one.
+/// No row may reach the subquery, so a rehearsal reads, and a plain join tests, at most this many for each outer one.
 const MAX_ROWS_EACH: u64 = 20;
 
 impl Statement {
@@ -25,6 +27,9 @@ impl Statement {
         guarded: &Plan,
         doubts: &[Doubt],
     ) -> Result<Option<(Rooted, Names)>> {
+        if self.stays_guarded.load(Relaxed) {
+            return Ok(None);
+        }
         let (mut judged, mut cleared) = (Ids::default(), Ids::default());
         let (mut doubts, mut latest) = (doubts.to_vec(), None::<(Rooted, Names)>);
         // A subquery that has become a join brings those within it to light.
@@ -40,6 +45,7 @@ impl Statement {
                 }
             }
             if open == standing {
+                self.has_unguarded.fetch_or(latest.is_some(), Relaxed);
                 return Ok(latest);
             }
             cleared.extend(open.difference(&standing));
@@ -52,7 +58,7 @@ impl Statement {
 
     async fn clears(self: &Arc<Self>, doubt: &Doubt, outers: Vec<&Plan>) -> Result<bool> {
         let (mut parts, mut outer_rows) = (doubt.sides.clone(), 0);
-        for outer in outers {
+        for &outer in &outers {
             outer_rows =
                 self.rows_of(outer.nodes().into_iter().map(|node| &node.op).collect()).await?.max(outer_rows);
             for value in &doubt.outer {
@@ -63,20 +69,50 @@ impl Statement {
         if outer_rows < MIN_OUTER_ROWS {
             return Ok(false);
         }
-        for (plan, values) in parts {
-            let query = self.counting(plan, values);
-            let (Rooted { plan, .. }, _) = self.simplify(query.clone(), None)?;
-            if may_multiply(&plan) || self.rows_of(plan.ops()).await? / MAX_ROWS_EACH > outer_rows {
+        // The plain joins also answer for the rows that the guard would have spared, so each row must cost little.
+        for (join, side) in &doubt.joins {
+            if outers.iter().any(|outer| may_pair_many(join, [outer, side], &self.part.common.tables))
+                && self
+                    .rehearse(side.clone(), Vec::new(), outer_rows)
+                    .await?
+                    .is_none_or(|rows| rows > MAX_ROWS_EACH)
+            {
                 return Ok(false);
             }
-            if let Err(error) = self.nested_once(query).try_collect::<Vec<_>>().await {
-                return if is_avoidable(&error) { Ok(false) } else { Err(error) };
+        }
+        for (plan, values) in parts {
+            if self.rehearse(plan, values, outer_rows).await?.is_none() {
+                return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// A query that computes `values` for all of `plan`'s rows, and gives only one.
+    /// Computes `values` for `plan`'s rows, and tells how many it has. `None` if that fails or may cost too much.
+    async fn rehearse(
+        self: &Arc<Self>,
+        plan: Plan,
+        values: Vec<Expr>,
+        outer_rows: u64,
+    ) -> Result<Option<u64>> {
+        let query = self.counting(plan, values);
+        let (Rooted { plan, columns }, _) = self.simplify(query.clone(), None)?;
+        if may_multiply(&plan, &self.part.common.tables)
+            || self.rows_of(plan.ops()).await? / MAX_ROWS_EACH > outer_rows
+        {
+            return Ok(None);
+        }
+        match self.nested_once(query).try_next().await {
+            Ok(Some(counts)) => {
+                let counts = counts.to_rows(batch::types(&columns))?.concat();
+                Ok(counts.last().and_then(|rows| rows.as_int()?.try_into().ok()))
+            }
+            Err(error) if is_interruption(&error) => Err(error),
+            _ => Ok(None),
+        }
+    }
+
+    /// A query that computes `values` for all of `plan`'s rows, and gives only one, which ends with their number.
     fn counting(&self, plan: Plan, values: Vec<Expr>) -> Rooted {
         let mut names = self.names();
         names.skip_to(plan.next_id());
@@ -101,6 +137,11 @@ impl Statement {
     }
 }
 
+/// It comes from the cluster or the client, and not from anything that the subquery computes.
+fn is_interruption(error: &Error) -> bool {
+    matches!(&error.state.as_str()[..2], "08" | "40" | "57" | "58" | "72")
+}
+
 /// What each copy of the subquery is joined to. `None` if one lies within another, where each run has other rows.
 fn outer_plans<'a>(doubt: &Doubt, plan: &'a Plan) -> Option<Vec<&'a Plan>> {
     let is_own =
@@ -120,16 +161,4 @@ fn source_of<'a>(value: &Expr, plan: &'a Plan) -> Option<&'a Plan> {
         (Op::Join(join), Some(side)) if join.kind.keeps()[1 - side] => None,
         _ => source_of(value, &plan.inputs[side?]),
     }
-}
-
-/// It has a join of every pair or a series of unknown length, so what it reads says nothing of how long it runs.
-fn may_multiply(plan: &Plan) -> bool {
-    plan.nodes().into_iter().any(|node| match (&node.op, &node.inputs[..]) {
-        (Op::Join(join), [left, right]) => {
-            let is_key = |test| expr::equated(test, &left.ids(), &right.ids()).is_some();
-            !(left.has_one_row() || right.has_one_row() || join.on.iter().any(is_key))
-        }
-        (Op::Expand { calls, .. }, _) => calls.iter().any(|(_, call)| matches!(call, SetCall::Series(_))),
-        (op, _) => op.nested().is_some_and(may_multiply),
-    })
 }
