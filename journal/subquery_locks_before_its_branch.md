@@ -9,4 +9,4 @@
 - **Not fixed:** a statement that writes, locks, acts or is volatile, a `SERIALIZABLE` read, and a result of over 1,000 rows, since none of these can be run and thrown away.
   One that reaches any of its locking subqueries runs all. Running each on demand would take leases in the middle of a body, after rows have been sent or written,
   and the checks that keep a statement from seeing half a transaction rely on the stages' order. `tests/faults/open/write_locks_before_its_branch.py` shows it.
-- **Test:** `tests/faults/fixed/subquery_locks_before_its_branch.py`.
+- **Test:** `tests/faults/fixed/subquery_locks_before_its_branch.py` and `unreached_subquery_locks_outer_table.py` beside it.
