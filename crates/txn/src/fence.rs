@@ -85,6 +85,10 @@ impl Session {
         if let Some(hold) = self.txn.hold(table, token).filter(|hold| hold.span.contains(&key)) {
             return self.check_holds(table, std::slice::from_ref(hold)).await;
         }
+        let former = match self.attached.get(token) {
+            Some(own) if !Box::pin(self.is_usable(own)).await? => Some(own.clone()),
+            _ => None,
+        };
         let (user, Used { span, mode }) = self.become_user(table, Span::Key(key), token).await?;
         self.statement.taken_over.push((table, span.clone()));
         let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
@@ -94,7 +98,7 @@ impl Session {
         if self.attached.overlapping(table, &lease.span).any(shares) {
             self.txn.beside.push(lease);
         } else {
-            self.statement.former.extend(self.attached.get(token).cloned());
+            self.statement.former.extend(former);
             self.txn.borrowed.extend(borrowed.then_some(token));
             self.attached.insert(lease);
         }

@@ -55,7 +55,7 @@ pub use gateway::Gateway;
 pub use lg_tablet::protocol::{Applied, Count, Wait, Watched, Watchers, table_was_locked};
 pub use lock::{Locked, Locking};
 pub use lost::Heir;
-pub use read::{Reading, Scan};
+pub use read::{Extent, Reading, Scan};
 pub use route::Table;
 pub use session::{Isolation, MAX_TRANSACTION_BYTES, Savepoint, Session};
 pub use snapshot::Snapshot;

@@ -46,6 +46,14 @@ pub struct Scan {
     is_unleased: bool,
 }
 
+/// Keys that have been read, with all their writes up to some time.
+#[derive(Clone)]
+pub struct Extent {
+    pub table: TableId,
+    pub keys: KeyRange,
+    pub until: Timestamp,
+}
+
 impl Spanned for Hold {
     fn span(&self) -> &Span {
         &self.span
@@ -373,6 +381,19 @@ impl Scan {
             rows.extend(page);
         }
         Ok(rows)
+    }
+
+    /// The keys that it has passed, unless it has a snapshot. It lacks the writes that were still being saved, which
+    /// may be older than the read itself, but are later than all that it shows.
+    pub fn read_without_snapshot(&self) -> impl Iterator<Item = Extent> {
+        let passed = match (&self.rest, self.route.reverse) {
+            _ if self.snapshot.is_some() => None,
+            (None, _) => Some(KeyRange::default()),
+            (Some(rest), false) => Some(KeyRange { end: Some(rest.start.clone()), ..KeyRange::default() }),
+            (Some(rest), true) => rest.end.clone().map(|start| KeyRange { start, end: None }),
+        };
+        let spans = self.spans.iter().filter_map(move |span| span.clip(passed.as_ref()?));
+        spans.map(|span| Extent { table: self.route.table.id, keys: span.to_range(), until: self.newest })
     }
 
     /// It has nothing more to ask for.

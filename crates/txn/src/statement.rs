@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use crate::attached::Lease;
 use crate::footprint::normalize;
 use crate::release::{Deferred, Released};
-use crate::{Reading, Session, Snapshot, Table};
+use crate::{Extent, Reading, Session, Snapshot, Table};
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
 const GIVING_BACK: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ pub(crate) struct Statement {
     asked: SmallVec<[Asked; 1]>,
     /// The leases that it has taken over from their earlier users.
     pub taken_over: Vec<(TableId, Span)>,
-    /// The attached leases that it has given another user, as they were.
+    /// The attached leases that it has taken back from another user, as they were.
     pub former: Vec<Lease>,
     /// The deferred releases of leases that it has acquired again.
     pub unreleased: Vec<(Token, Deferred)>,
@@ -135,34 +135,51 @@ impl Session {
         Ok(())
     }
 
+    pub fn is_attached(&self, token: Token) -> bool {
+        self.attached.get(token).is_some()
+    }
+
     /// Whether the lease is attached, and no release of it is waiting for the transaction's end.
     pub fn keeps(&self, token: Token) -> bool {
-        self.attached.get(token).is_some() && !self.txn.releases.contains_key(&token)
+        self.is_attached(token) && !self.txn.releases.contains_key(&token)
     }
 
     pub fn attached_within(&self, table: TableId, range: &KeyRange) -> Vec<Token> {
         self.attached.overlapping(table, &Span::Range(range.clone())).map(|lease| lease.token).collect()
     }
 
-    /// When the keys among `reads` of these attached leases were last written. Like any read, it shuts out their earlier users.
-    pub async fn last_write_under(
+    pub fn statement_writes(&self) -> bool {
+        self.statement.writes
+    }
+
+    /// Whether keys of these attached leases have a write that one of `extents` lacks. Like any read, it shuts out
+    /// their earlier users.
+    pub async fn hides_write_under(
         &mut self,
         table: TableId,
         tokens: &[Token],
-        reads: &[(Table, KeyRange)],
-    ) -> Result<Timestamp> {
-        let ranges = || reads.iter().filter(|(read, _)| read.id == table).map(|(_, range)| range);
-        let leases = tokens.iter().filter_map(|&token| self.attached.get(token));
-        let spans =
-            normalize(leases.flat_map(|lease| ranges().filter_map(|range| lease.span.clip(range))).collect());
-        if spans.is_empty() {
-            return Ok(Timestamp::default());
+        extents: &[Extent],
+    ) -> Result<bool> {
+        let mut by_time = BTreeMap::<_, Vec<_>>::new();
+        for lease in tokens.iter().filter_map(|&token| self.attached.get(token)) {
+            for extent in extents.iter().filter(|extent| extent.table == table) {
+                lease
+                    .span
+                    .clip(&extent.keys)
+                    .into_iter()
+                    .for_each(|span| by_time.entry(extent.until).or_default().push(span));
+            }
         }
-        self.settle(table).await?;
-        let outsider = self.gateway.session(&self.role);
-        let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
-        while scan.next(usize::MAX).await?.is_some() {}
-        Ok(scan.newest)
+        for (until, spans) in by_time {
+            self.settle(table).await?;
+            let outsider = self.gateway.session(&self.role);
+            let mut scan = outsider.start_scan(Table::system(table), normalize(spans), Reading::default())?;
+            while scan.next(usize::MAX).await?.is_some() {}
+            if scan.newest > until {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn count_grants(&self) -> GrantCount {

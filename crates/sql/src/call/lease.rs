@@ -233,7 +233,7 @@ impl Session {
             self.granted.keep(table, key, row);
         }
         self.progress.acted = true;
-        self.tell_portals(&leased, &tokens);
+        self.tell_portals(&leased, &tokens).await?;
         Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
     }
 
@@ -287,7 +287,9 @@ impl Session {
                     ));
                 }
                 self.txn.use_lease(table, key, token).await?;
-                leased.iter().for_each(|table| self.tell_portals(table, &[token]));
+                if let Some(table) = leased {
+                    self.tell_portals(&table, &[token]).await?;
+                }
                 Ok(Value::Bool(true))
             }
             _ => Err(Error::internal("lease_use() names no lease")),

@@ -85,6 +85,7 @@ impl Connection {
             Kind::Utility(Command::CopyFrom { table, columns, options }) => {
                 // A Sync that comes before the data ends nothing.
                 last &= describes;
+                watch!(self).over(Box::pin(self.session.compare_held_cursors())).await?;
                 Box::pin(self.copy_in(table, columns, options)).await?
             }
             Kind::Utility(Command::Execute { name, arguments }) => {

@@ -4,62 +4,90 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lg_catalog::{Oid, Table};
-use lg_txn::Isolation;
-use lg_types::{HashSet, KeyRange, Result, TableId, Timestamp, Token, error};
+use lg_txn::{Extent, Isolation};
+use lg_types::{HashSet, KeyRange, Result, TableId, Token, error};
 
-use super::query::Seen;
-use super::{Arguments, Output};
-use crate::program::Program;
+use super::{Arguments, Execution, Output};
+use crate::program::{Body, Program};
 use crate::session::Session;
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
 #[derive(Clone)]
 pub struct Basis {
-    tables: Vec<Oid>,
-    reads: Vec<(lg_txn::Table, KeyRange)>,
-    at: Timestamp,
+    /// With the storage that each had.
+    tables: BTreeMap<Oid, TableId>,
+    shown: Vec<Extent>,
     /// The leases that have been granted or taken over since, by the storage that they are in.
     to_compare: BTreeMap<TableId, Vec<Token>>,
     /// Each lease is compared once, since later writes under it are its holder's.
     compared: HashSet<Token>,
-    /// Leases on keys that were written after `at`.
+    /// Leases on keys that have writes which it does not show.
     outdated_for: Vec<Token>,
 }
 
 impl Session {
-    /// Whether it may leave rows for later that nothing else keeps up to date, as its own leases would.
-    pub(super) fn needs_basis(&self, program: &Program, arguments: &Arguments) -> bool {
+    /// Whether its client may take its rows after other statements.
+    pub(super) fn may_leave_rows(&self, program: &Program, arguments: &Arguments) -> bool {
         (arguments.wanted.is_some() || arguments.is_left_open)
             && !self.progress.alone
-            && self.transaction.isolation() != Isolation::Serializable
-            && program.body.source().lock().is_none()
-            && program.can_open_unread()
+            && matches!(program.body, Body::Select(_))
+            && !program.sources.is_empty()
     }
 
-    pub(super) fn basis_of(&self, program: &Program, seen: &Seen) -> Box<Basis> {
+    /// For a program that has run. A snapshot shows all that was written before it began, and `lookups` had none.
+    pub(super) async fn basis_of(
+        &mut self,
+        program: &Program,
+        execution: &Execution,
+        lookups: Vec<Extent>,
+    ) -> Result<Box<Basis>> {
+        let isolation = self.transaction.isolation();
+        let until = match isolation {
+            Isolation::RepeatableRead => self.txn.transaction_snapshot().await?.at(),
+            _ => execution.began,
+        };
+        let pipelines = Vec::from_iter(program.bodies().map(Body::source));
+        let reads = match self.reads_of_all(&pipelines, execution).await {
+            Ok((reads, _)) if isolation != Isolation::Serializable => reads,
+            _ => program.sources.iter().map(|&table| (table, KeyRange::default())).collect(),
+        };
+        // A lock reads its rows again.
+        let targets = program.body.source().lock().into_iter().flat_map(|lock| &lock.targets);
+        let locked = Vec::from_iter(targets.map(|target| target.stored.table.id));
+        let mut shown = lookups;
+        shown.extend(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
+        shown.retain(|shown| !locked.contains(&shown.table));
         let is_read = |table: &&Arc<Table>| program.sources.iter().any(|source| source.id == table.id);
-        let attached = seen.reads.iter().flat_map(|(table, range)| self.txn.attached_within(table.id, range));
-        Box::new(Basis {
-            tables: self.catalog().tables.values().filter(is_read).map(|table| table.oid).collect(),
-            reads: seen.reads.clone(),
-            at: seen.snapshot.at(),
-            to_compare: BTreeMap::new(),
+        let attached = shown.iter().flat_map(|shown| self.txn.attached_within(shown.table, &shown.keys));
+        Ok(Box::new(Basis {
+            tables: self
+                .catalog()
+                .tables
+                .values()
+                .filter(is_read)
+                .map(|table| (table.oid, table.id))
+                .collect(),
             compared: attached.collect(),
+            shown,
+            to_compare: BTreeMap::new(),
             outdated_for: Vec::new(),
-        })
+        }))
     }
 
     /// Call once leases in `table` have been granted or taken over.
-    pub fn tell_portals(&mut self, table: &Table, tokens: &[Token]) {
-        for basis in self.portals.bases().filter(|basis| basis.tables.contains(&table.oid)) {
+    pub async fn tell_portals(&mut self, table: &Table, tokens: &[Token]) -> Result<()> {
+        for basis in self.portals.bases() {
             let new = tokens.iter().filter(|token| !basis.compared.contains(token));
-            if basis.reads.iter().any(|(read, _)| read.id == table.id) {
-                basis.to_compare.entry(table.id).or_default().extend(new);
-            } else {
+            match basis.tables.get(&table.oid) {
+                Some(&storage) if storage == table.id => {
+                    basis.to_compare.entry(storage).or_default().extend(new)
+                }
                 // The table has been copied or emptied.
-                basis.outdated_for.extend(new);
+                Some(_) => basis.outdated_for.extend(new),
+                None => {}
             }
         }
+        if self.txn.statement_writes() { self.compare_held_cursors().await } else { Ok(()) }
     }
 
     /// Call before a write, which a cursor that outlives its commit would take for another's.
@@ -75,8 +103,7 @@ impl Session {
         let has_rows = output.may_have_rows();
         let Some(basis) = output.basis.as_mut().filter(|_| has_rows) else { return Ok(()) };
         basis.compare(&mut self.txn).await?;
-        basis.outdated_for.retain(|&token| self.txn.keeps(token));
-        basis.outdated_for.first().map_or(Ok(()), |token| {
+        basis.outdated_for.iter().find(|&&token| self.txn.keeps(token)).map_or(Ok(()), |token| {
             Err(error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access: keys of the lease with token {token} were written after this cursor was opened"
@@ -88,9 +115,13 @@ impl Session {
 impl Basis {
     async fn compare(&mut self, txn: &mut lg_txn::Session) -> Result<()> {
         while let Some(mut next) = self.to_compare.first_entry() {
-            next.get_mut().retain(|&token| txn.keeps(token));
-            if txn.last_write_under(*next.key(), next.get(), &self.reads).await? > self.at {
-                self.outdated_for.extend(next.get());
+            // One that comes back is told of again. But a release may be rolled back without a word.
+            next.get_mut().retain(|&token| txn.is_attached(token));
+            let (kept, released): (Vec<_>, Vec<_>) = next.get().iter().partition(|&&token| txn.keeps(token));
+            for tokens in [kept, released] {
+                if txn.hides_write_under(*next.key(), &tokens, &self.shown).await? {
+                    self.outdated_for.extend(tokens);
+                }
             }
             self.compared.extend(next.remove());
         }

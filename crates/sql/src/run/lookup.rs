@@ -61,7 +61,9 @@ impl Session {
             limit: (wanted < ALL && filter.is_none()).then_some(wanted),
             snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
         };
-        Ok(Cursor::of_pages(Pages::Table(self.txn.scan(stored.storage(), spans, reading).await?)))
+        let scan = self.txn.scan(stored.storage(), spans, reading).await?;
+        self.lookups.iter_mut().for_each(|lookups| lookups.extend(scan.read_without_snapshot()));
+        Ok(Cursor::of_pages(Pages::Table(scan)))
     }
 
     /// Leases the lookup's keys and ranges, whose grants bring their latest rows.

@@ -137,7 +137,7 @@ impl Session {
         match &program.point {
             Some(point)
                 if arguments.wanted != Some(0)
-                    && !(arguments.is_left_open && self.needs_basis(program, arguments)) =>
+                    && !(arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
                 self.run_point(point, arguments).await
             }

@@ -29,7 +29,7 @@ pub(super) struct Seen {
 
 pub(super) type Writes = Vec<(Key, Option<Row>)>;
 
-type Reads = Vec<(lg_txn::Table, KeyRange)>;
+pub(super) type Reads = Vec<(lg_txn::Table, KeyRange)>;
 
 #[async_trait::async_trait]
 impl lg_query::Snapshot for Seen {
@@ -192,7 +192,7 @@ impl Session {
     }
 
     /// With the tables that their queries may scan.
-    async fn reads_of_all<'a>(
+    pub(super) async fn reads_of_all<'a>(
         &mut self,
         pipelines: &[&'a Pipeline],
         execution: &Execution,

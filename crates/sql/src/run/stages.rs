@@ -71,12 +71,8 @@ impl Session {
                 Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
             }
             let mut execution = self.execution(arguments);
-            let mut basis = None;
-            if self.needs_basis(program, arguments) {
-                let pipelines = Vec::from_iter(program.bodies().map(Body::source));
-                let seen = Box::pin(self.view_for(&pipelines, &execution)).await?;
-                (basis, execution.seen) = (Some(self.basis_of(program, &seen)), Some(seen));
-            }
+            let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
+            self.lookups = unstaged.is_some().then(Vec::new);
             self.rely_from(execution.began);
             let mut result = if program.stages.is_empty() && program.shown.is_empty() {
                 self.run_body(&program.body, &execution).await
@@ -87,6 +83,11 @@ impl Session {
                 result = self.meet_table_locks(&program.body).await.and(result);
             }
             self.txn.rely_since(None);
+            if let (Some(lookups), Some(unstaged), Ok(output)) = (self.lookups.take(), unstaged, &mut result)
+                && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
+            {
+                output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
+            }
             match result {
                 Err(error) if self.progress.acted || self.progress.wrote => return Err(error),
                 Err(error) if error == row_may_have_moved() => self.return_to(&bookmark),
@@ -94,7 +95,7 @@ impl Session {
                     self.return_to(&bookmark);
                     self.sequences.draw_afresh();
                 }
-                result => return result.map(|output| Output { basis, ..output }),
+                result => return result,
             }
         }
     }

@@ -51,6 +51,8 @@ pub struct Session {
     pub progress: Progress,
     /// Those of the statement that is on its way to its first rows.
     pub meanings: Option<Arc<Meanings>>,
+    /// What the running statement has read without a snapshot, if its client may take its rows later.
+    pub lookups: Option<Vec<lg_txn::Extent>>,
     /// The running statement is one of several in a message, which PostgreSQL puts in a block.
     pub in_script: bool,
     pub settings: Arc<Settings>,
@@ -120,6 +122,7 @@ impl Session {
             transaction: Transaction::default(),
             progress: Progress::default(),
             meanings: None,
+            lookups: None,
             in_script: false,
             initial: settings.clone(),
             settings,
