@@ -1,7 +1,6 @@
 //! One client's conversation: the simple protocol, and Parse, Bind, Describe, Execute and Sync.
 
 mod acquires;
-mod batch_order;
 mod copy;
 mod fetch;
 mod pipeline;
@@ -24,7 +23,6 @@ use lg_value::Type;
 use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
 use tokio::time::{Instant, Sleep};
 
-pub use self::batch_order::BatchOrder;
 pub use self::untold::Untold;
 use crate::activity::{self, Activity, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;

@@ -13,7 +13,7 @@ use lg_types::{HashMap, Result, SqlState};
 use lg_value::Type;
 use lg_wire::{Formats, Step};
 
-use super::{BatchOrder, Connection, results, watch};
+use super::{Connection, results, watch};
 use crate::activity::is_fatal;
 use crate::run::{Arguments, MAX_OWED, Output};
 use crate::session::{Later, Progress, State};
@@ -124,9 +124,6 @@ impl Connection {
         was_blank: bool,
     ) -> Result<Vec<Output>> {
         let mut leased = 1;
-        let by_key = matches!(&writes[0].bound.statement.kind,
-            Kind::Planned(planning) if planning.program.writes_one_key().is_some());
-        self.session.transaction.batch = BatchOrder::new(was_blank, by_key);
         let (mut outputs, limit) =
             (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
         for next in 1..=writes.len() {
@@ -149,7 +146,8 @@ impl Connection {
             self.session.commit_before_rows().await?;
             self.deadline.commit();
         } else {
-            watch!(self).over(self.session.take_owed_by_batch()).await?;
+            let patience = self.session.patience();
+            watch!(self).over(self.session.txn.take_owed(patience)).await?;
         }
         Ok(outputs)
     }

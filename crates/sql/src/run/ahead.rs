@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lg_query::plan::RowLock;
 use lg_txn::{Isolation, Locking, Wait};
-use lg_types::{Error, Key, Result, SqlState, error};
+use lg_types::{Key, Result, SqlState, error};
 
 use super::Arguments;
 use super::insert::stable_values;
@@ -71,22 +71,11 @@ impl Session {
         }
         let patient = self.locking(RowLock::TO_WRITE);
         let locking = if rises { patient } else { Locking { wait: Wait::For(Duration::ZERO), ..patient } };
-        let leased = self.lease_keys(stored.storage(), keys.iter().flatten(), locking).await;
-        (if rises { leased } else { leased.map_err(as_contended) }).map(|_| keys.len())
-    }
-
-    /// Takes what a batch still owes. If that is out of order, it fails with `CONTENDED` unless all is free.
-    pub async fn take_owed_by_batch(&mut self) -> Result<()> {
-        match self.transaction.batch.is_broken {
-            true => self.txn.take_owed(Wait::For(Duration::ZERO)).await.map_err(as_contended),
-            false => self.txn.take_owed(self.patience()).await,
+        match self.lease_keys(stored.storage(), keys.iter().flatten(), locking).await {
+            Err(taken) if !rises && taken.state == SqlState::LOCK_NOT_AVAILABLE => {
+                Err(error!(CONTENDED, "a row of the batch is taken"))
+            }
+            leased => leased.map(|_| keys.len()),
         }
-    }
-}
-
-fn as_contended(error: Error) -> Error {
-    match error.state {
-        SqlState::LOCK_NOT_AVAILABLE => error!(CONTENDED, "a row of the batch is taken"),
-        _ => error,
     }
 }

@@ -258,8 +258,6 @@ impl Session {
         if alone && later == Later::All && self.transaction.rows_written + count > MAX_OWED {
             self.progress.later = Later::Nothing;
             self.txn.take_owed(patience).await?;
-        } else if !alone && later == Later::All && self.transaction.batch.must_take_before(&claims) {
-            Box::pin(self.txn.take_owed(patience)).await?;
         }
         let owe = |claims: &Claims| match self.progress.later {
             Later::Nothing => false,

@@ -8,7 +8,6 @@ use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
 use super::{Meanings, Session};
-use crate::connection::BatchOrder;
 use crate::ddl::{Draft, Fill};
 use crate::run::Output;
 use crate::settings::{Isolation, Settings};
@@ -46,8 +45,6 @@ pub struct Transaction {
     pub id: Option<i64>,
     /// Roughly, the work that its commit will be.
     pub rows_written: usize,
-    /// Of the batch of writes that is running.
-    pub batch: BatchOrder,
     pub draft: Option<Draft>,
     /// Its own role with the password that it has set, if that is all it may change. The commit saves it.
     pub new_password: Option<Arc<Role>>,
