@@ -5,4 +5,5 @@
 - **Cause:** the bound was carried over to the list's column, and sank beneath that join with the cast.
 - **Fix** (`query/src/optimize/predicate.rs`): no test is carried over to a column whose computation may fail.
 - **Cost:** such a side of any join is no longer narrowed by the other side's constants.
+- **Narrowed** in [computed_join_key_loses_its_filter](computed_join_key_loses_its_filter.md).
 - **Test:** `tests/faults/fixed/outer_bound_makes_rehearsed_list_fail.py`.

@@ -90,7 +90,7 @@ pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &P
     implied
 }
 
-/// What `plan` makes one of these columns of may fail.
+/// What `plan` makes one of these columns of may fail, and stands above a join.
 fn is_computed(ids: &Ids, plan: &Plan) -> bool {
     let definitions = match &plan.op {
         Op::Compute(columns) => Vec::from_iter(columns.iter().map(|(column, value)| (column, value))),
@@ -101,7 +101,8 @@ fn is_computed(ids: &Ids, plan: &Plan) -> bool {
     let values =
         Vec::from_iter(definitions.iter().filter(|(column, _)| ids.contains(&column.id)).map(|own| own.1));
     let read = ids | &expr::ids(values.iter().copied());
-    values.iter().any(|value| value.any(&mut computes))
+    let joins = || plan.ops().into_iter().any(|op| matches!(op, Op::Join(_) | Op::Apply { .. }));
+    values.iter().any(|value| value.any(&mut computes)) && joins()
         || plan.inputs.iter().any(|input| is_computed(&read, input))
 }
 
