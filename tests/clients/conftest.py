@@ -30,9 +30,10 @@ def run(*command, stderr=subprocess.PIPE, **options):
 
 
 def free_ports():
-    """The first of twenty, below those that the system gives to outgoing connections."""
+    """The first of twenty. Each worker has its own, below those that nodes talk on."""
+    own = 10_000 + 1000 * (int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]) % 5)
     while True:
-        first = random.randrange(20_000, 30_000, 20)
+        first = random.randrange(own, own + 1000, 20)
         try:
             with ExitStack() as sockets:
                 for port in range(first, first + 20):

@@ -3,7 +3,7 @@
 // Each test module uses its own few of these.
 #![allow(dead_code)]
 
-use std::net::TcpListener;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
@@ -217,8 +217,9 @@ pub fn free_ports() -> u16 {
             + (std::process::id() as u16).wrapping_mul(37).wrapping_add(TAKEN.fetch_add(1, Relaxed)) % 250
                 * RUN
     };
+    // A listener would outlive this check in any child that another test is just starting.
     let is_free =
-        |first: &u16| (*first..first + RUN).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        |first: &u16| (*first..first + RUN).all(|port| TcpStream::connect(("127.0.0.1", port)).is_err());
     std::iter::repeat_with(next).take(250).find(is_free).expect("some ports are free")
 }
 
