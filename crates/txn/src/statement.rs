@@ -148,6 +148,11 @@ impl Session {
         self.attached.overlapping(table, &Span::Range(range.clone())).map(|lease| lease.token).collect()
     }
 
+    /// Whether the running statement has taken this attached lease back from another user.
+    pub fn has_taken_back(&self, token: Token) -> bool {
+        self.statement.former.iter().any(|lease| lease.token == token)
+    }
+
     pub fn statement_writes(&self) -> bool {
         self.statement.writes
     }

@@ -8,7 +8,7 @@ use lg_txn::{Extent, Isolation};
 use lg_types::{HashSet, KeyRange, Result, TableId, Token, error};
 
 use super::{Arguments, Execution, Output};
-use crate::program::{Body, Program};
+use crate::program::{Body, Program, Source};
 use crate::session::Session;
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
@@ -19,7 +19,7 @@ pub struct Basis {
     shown: Vec<Extent>,
     /// The leases that have been granted or taken over since, by the storage that they are in.
     to_compare: BTreeMap<TableId, Vec<Token>>,
-    /// Each lease is compared once, since later writes under it are its holder's.
+    /// Later writes under these leases are their holder's own, unless it has to take one back.
     compared: HashSet<Token>,
     /// Leases on keys that have writes which it does not show.
     outdated_for: Vec<Token>,
@@ -28,7 +28,9 @@ pub struct Basis {
 impl Session {
     /// Whether its client may take its rows after other statements.
     pub(super) fn may_leave_rows(&self, program: &Program, arguments: &Arguments) -> bool {
-        (arguments.wanted.is_some() || arguments.is_left_open)
+        // Until its commit, a SERIALIZABLE reader's own leases keep writers out.
+        (arguments.wanted.is_some() && self.transaction.isolation() != Isolation::Serializable
+            || arguments.is_left_open)
             && !self.progress.alone
             && matches!(program.body, Body::Select(_))
             && !program.sources.is_empty()
@@ -51,9 +53,13 @@ impl Session {
             Ok((reads, _)) if isolation != Isolation::Serializable => reads,
             _ => program.sources.iter().map(|&table| (table, KeyRange::default())).collect(),
         };
-        // A lock reads its rows again.
+        // A lock reads its rows again, but not those of another alias or of a subquery.
+        let is_read_once = |locked: &TableId| {
+            program.stages.is_empty() && matches!(program.body.source().source, Source::Lookup(_))
+                || reads.iter().filter(|(table, _)| table.id == *locked).count() <= 1
+        };
         let targets = program.body.source().lock().into_iter().flat_map(|lock| &lock.targets);
-        let locked = Vec::from_iter(targets.map(|target| target.stored.table.id));
+        let locked = Vec::from_iter(targets.map(|target| target.stored.table.id).filter(is_read_once));
         let mut shown = lookups;
         shown.extend(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
         shown.retain(|shown| !locked.contains(&shown.table));
@@ -77,7 +83,9 @@ impl Session {
     /// Call once leases in `table` have been granted or taken over.
     pub async fn tell_portals(&mut self, table: &Table, tokens: &[Token]) -> Result<()> {
         for basis in self.portals.bases() {
-            let new = tokens.iter().filter(|token| !basis.compared.contains(token));
+            let new = tokens
+                .iter()
+                .filter(|&&token| !basis.compared.contains(&token) || self.txn.has_taken_back(token));
             match basis.tables.get(&table.oid) {
                 Some(&storage) if storage == table.id => {
                     basis.to_compare.entry(storage).or_default().extend(new)
