@@ -90,9 +90,8 @@ impl Binder<'_> {
         }))
     }
 
-    /// A subquery that only matches its rows with the outer row by an equality is a join, so an item of its `FROM`
-    /// that picks rows at random runs once. Any other draws again for each row, as in PostgreSQL. An item that only has a
-    /// volatile column is left alone, so that filters still reach it.
+    /// A subquery that only matches its rows with the outer row by an equality is a join, so a volatile item of its
+    /// `FROM` runs once. Any other draws again for each row, as in PostgreSQL.
     pub(super) fn draw_once(&mut self, plan: &mut Plan, result: &[Column]) {
         if plan.any_expr(Expr::is_volatile) {
             let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
@@ -105,7 +104,7 @@ impl Binder<'_> {
         let (op, own) = (&plan.op, plan.ids());
         let only_joins =
             matches!(op, Op::Filter(_) | Op::Compute(_) | Op::Sort { .. } | Op::Join(_) | Op::Apply { .. })
-                && (matches!(op, Op::Compute(_)) || !op.exprs().into_iter().any(Expr::is_volatile))
+                && !op.exprs().into_iter().any(Expr::is_volatile)
                 && !op.nested().is_some_and(|inner| inner.any_expr(Expr::is_volatile));
         if only_joins {
             let matches = |test| expr::equated(test, &own, outer).is_some();

@@ -28,9 +28,7 @@ pub struct Basis {
 impl Session {
     /// Whether its client may take its rows after other statements.
     pub(super) fn may_leave_rows(&self, program: &Program, arguments: &Arguments) -> bool {
-        // Until its commit, a SERIALIZABLE reader's own leases keep writers out.
-        (arguments.wanted.is_some() && self.transaction.isolation() != Isolation::Serializable
-            || arguments.is_left_open)
+        (arguments.wanted.is_some() || arguments.is_left_open)
             && !self.progress.alone
             && matches!(program.body, Body::Select(_))
             && !program.sources.is_empty()
