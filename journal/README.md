@@ -7,7 +7,7 @@ failed, and why we chose as we did. Unlike `docs/`, it keeps old figures and wro
 A caution on the 32-core machine that several entries name: it was shared with builds, and a stray `taskset` confined
 some of that work to 12 of its cores for most of an afternoon. Where an entry gives a load average, trust only its ratios.
 
-Each bug that was shown from outside has a file under its own name, such as [lease_use_again](lease_use_again.md): who found it, its
+Each bug that was shown from outside has a file under its own name in [bugs/](bugs), such as [lease_use_again](bugs/lease_use_again.md): who found it, its
 cause, its fix and its test.
 
 ## The main job's speed

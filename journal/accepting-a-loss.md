@@ -60,4 +60,4 @@ vouched for them. And a one-second sleep had hidden reports that were older than
 then lost no row: its other data shards are empty, and count as known. Repair now uses that too. The catalog was lost in two of five trials.
 
 An owner that outlives three of its stores has the whole tablet in memory, and at first gave that up to read the log. See
-[survivor_throws_its_tablet_away](survivor_throws_its_tablet_away.md).
+[survivor_throws_its_tablet_away](bugs/survivor_throws_its_tablet_away.md).

@@ -56,7 +56,7 @@ Format 1 is resolved in memory whenever it is read, and saved by the next change
 to be writable before anyone could log in. The result must be the same on every node, so it uses no clock and no session.
 
 Two things were never stored, and had to be guessed. The zone of a bare time is taken as UTC, the default. Leaving it to each session
-would have changed nothing on the day, and kept the fault. (We [later did so](upgrade_changes_definitions.md).) `'now'` goes on reading the clock, because its moment is unknown and programs
+would have changed nothing on the day, and kept the fault. (We [later did so](bugs/upgrade_changes_definitions.md).) `'now'` goes on reading the clock, because its moment is unknown and programs
 have seen it move.
 
 We had 0.1.0 make 1,033 views, mostly from PostgreSQL's tests, and upgraded. Nine no longer bind: 0.1.0 had accepted what PostgreSQL

@@ -100,4 +100,4 @@ list is valid and means one second. And its backups put `DEFAULT now() AT TIME Z
 
 A lenient mode in the parser was the obvious way, and would have stayed in every rule for good. `legacy.rs` instead edits the text at the
 position of the mistake, and keeps the edit that lets the parser read furthest. It runs only on catalogs and backups of 0.1.0. At first it did not
-keep a misreading such as `~ a - 1`: see [upgrade_changes_definitions.md](upgrade_changes_definitions.md).
+keep a misreading such as `~ a - 1`: see [upgrade_changes_definitions.md](bugs/upgrade_changes_definitions.md).

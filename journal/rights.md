@@ -21,7 +21,7 @@ These were argued, not measured.
 
 A node trusts its copy for 3 s from when a check began. One in use checks each second, so its statements never wait, and it rides out a
 takeover of the catalog's tablet, which takes under a second. The commit waits only if a node fails to answer: on eight local nodes, on a busy machine,
-a `REVOKE` took 46 ms with all up, and 3.41 s with one killed. That wait has since moved before the commit: see [old_definition_after_new_one](old_definition_after_new_one.md).
+a `REVOKE` took 46 ms with all up, and 3.41 s with one killed. That wait has since moved before the commit: see [old_definition_after_new_one](bugs/old_definition_after_new_one.md).
 
 ## What it costs
 

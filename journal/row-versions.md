@@ -7,7 +7,7 @@ These were argued, not built both ways.
 Segments could carry a timestamp for each row, and keep replaced versions until compaction. Every scan would
 then pay to filter them. Snapshots last seconds, so instead a segment has one version for each key, and a tablet
 keeps its flushed memtables and replaced segment lists until the oldest snapshot has passed. The price: a
-takeover, or more than 1 GiB of memtables on a node, fails older snapshots with `72000`, unless they are [kept](backup_loses_its_snapshot.md).
+takeover, or more than 1 GiB of memtables on a node, fails older snapshots with `72000`, unless they are [kept](bugs/backup_loses_its_snapshot.md).
 
 A scan's parts name the owner's memtables rather than carry their rows, so that plans stay small and unflushed
 rows go straight to the worker instead of through the gateway.

@@ -6,6 +6,6 @@
 
 **Cause.** The simple protocol lifted literals out as parameters before the grammar was known. A parameter has one type, where a literal is read anew at each use.
 
-**Fix.** Lifting is deleted: every statement is bound from its own text. No list of exceptions could be shown complete. A simple statement with new literals is now parsed and planned each time, which [point-statements](point-statements.md) put at 26 µs. Statements with parameters, as in the main job, are not affected.
+**Fix.** Lifting is deleted: every statement is bound from its own text. No list of exceptions could be shown complete. A simple statement with new literals is now parsed and planned each time, which [point-statements](../point-statements.md) put at 26 µs. Statements with parameters, as in the main job, are not affected.
 
 **Test.** `tests/sql/literals.slt`.

@@ -1,6 +1,6 @@
 # An owner that outlived three stores threw its tablet away
 
-- **Found by** trials of [accept-loss](accepting-a-loss.md), in two of five of which the catalog was lost.
+- **Found by** trials of [accept-loss](../accepting-a-loss.md), in two of five of which the catalog was lost.
 - **Showed.** Three stores were wiped while a tablet's owner ran on. The tablet closed, and `accept-loss` could only empty it, segments and all.
 - **Cause.** Every epoch starts from the stores' shards, also on the node that wrote them.
 - **Fix.** A log keeps its saved records until they are trimmed, and after it is dropped, until the map has a newer one. A recovery that the

@@ -1,6 +1,6 @@
 # A tablet that could not open blocked every removal
 
-- **Found by** the author of [removal.md](removal.md), as a price of its proof.
+- **Found by** the author of [removal.md](../removal.md), as a price of its proof.
 - **Showed.** `remove` and `drain` never ended while a tablet had lost its log, even for a node that joined later.
 - **Cause.** Nobody knows such a tablet's manifest, so it might name any node.
 - **Fix.** The map records when each node first joined, and since when each closed tablet has been closed. A first fix kept that in the

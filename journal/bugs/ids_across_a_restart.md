@@ -1,6 +1,6 @@
 # A new run could draw its last run's ids
 
-**Found by** reading: [cluster-time.md](cluster-time.md) names the margin. A test on a paused clock then showed it.
+**Found by** reading: [cluster-time.md](../cluster-time.md) names the margin. A test on a paused clock then showed it.
 
 **How it showed.** A run that had heard a clock leap drew ids up to 4 s ahead of the pace. The next run began 3 s ahead, unless the one peer that it asked
 had heard them. An id that it drew again would be taken for the earlier request, transaction or keyless row.
