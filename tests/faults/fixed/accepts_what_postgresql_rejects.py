@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 MADE = """CREATE TABLE t (id int PRIMARY KEY, s text); CREATE VIEW v AS SELECT s FROM t"""
@@ -20,7 +21,7 @@ CASES = [  # the statement, one beside it for the control, and PostgreSQL's answ
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         conn = await connect(c, 1)
         await conn.q(MADE)
         got, expected = [], []

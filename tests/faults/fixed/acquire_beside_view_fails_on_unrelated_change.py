@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 SOURCE = "stock" if os.environ.get("CONTROL") == "1" else "shown"
 READ = f"""WITH held AS (SELECT lease_acquire('stock', 1, wait => '20s') AS token)
@@ -13,7 +14,7 @@ READ = f"""WITH held AS (SELECT lease_acquire('stock', 1, wait => '20s') AS toke
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 5)")
         await conn.q("CREATE VIEW shown AS SELECT id, n FROM stock")

@@ -4,13 +4,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 COLUMN = "other" if os.environ.get("CONTROL") == "1" else "n"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
         assert await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)") == []
         assert await ask(c, 1, f"ALTER TABLE t ADD COLUMN IF NOT EXISTS {COLUMN} int") == []
         got = [await ask(c, 2, sql) for sql in ("SELECT k FROM t", "INSERT INTO t VALUES (2, 2)")]

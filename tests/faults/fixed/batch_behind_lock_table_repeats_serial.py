@@ -7,8 +7,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -30,7 +31,7 @@ async def execute_many(conn, sql, times):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         a, b = await connect(c, 1), await connect(c, 2)
         got = []
         for t, batch, end in ("t1", 1 if CONTROL else 2, "COMMIT"), ("t2", 1, "COMMIT" if CONTROL else "ROLLBACK"):

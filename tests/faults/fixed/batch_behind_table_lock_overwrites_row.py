@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError, _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 KEPT = ("23505", [["5", "old"]])
@@ -33,7 +34,7 @@ async def send(conn, groups):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         other, ours, got = await connect(c, 1), await connect(c, 2), {}
         for table, (column, lock, keys, _) in CASES.items():
             await ours.q(f"CREATE TABLE {table} (id int PRIMARY KEY, {column})")

@@ -8,8 +8,9 @@ import os
 import re
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -39,7 +40,7 @@ async def until_ready(conn):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
         first, second, third = (1, 2, 3) if CONTROL else (3, 2, 1)

@@ -9,13 +9,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         a, b = await connect(c, 1), await connect(c, 2)
         await a.q(
             "CREATE SEQUENCE low; CREATE SEQUENCE high START 1000001; CREATE TABLE t (id int PRIMARY KEY, k text)"

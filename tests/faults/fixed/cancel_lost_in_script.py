@@ -7,8 +7,9 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 # CONTROL: the same work, in one statement.
 SCRIPT = (
@@ -19,7 +20,7 @@ SCRIPT = (
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16") as c:
         admin = await connect(c, 2)
         await admin.q("CREATE TABLE jobs (id int PRIMARY KEY, runs int); INSERT INTO jobs VALUES (1, 0)")
         outcomes = []

@@ -8,8 +8,9 @@ import random
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 TERMS = "ttl => '1 hour', attach => false"
@@ -22,7 +23,7 @@ EXPLICIT = "SELECT count(*) FROM leasegrid.leases WHERE expires_in_ms > 60000"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32") as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32") as c:
         client, other = await connect(c, 1), await connect(c, 2)
         await client.q("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 600)")
         limit, cancelled, end = 10, 0, time.monotonic() + 25

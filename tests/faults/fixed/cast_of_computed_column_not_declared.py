@@ -6,13 +6,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         a = await connect(c, 1)
         await a.q("CREATE TABLE t (price numeric(10,2), qty int); INSERT INTO t VALUES (1.50, 2)")
         await a.q(

@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """
 CREATE TABLE fields (id int PRIMARY KEY, kind text);
@@ -26,7 +27,7 @@ EXPECTED = [[["1497"]], [["1497"]], [["1497"]]]
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         assert await ask(c, 1, MADE, 120) == []
         queries = CONTROLS if os.environ.get("CONTROL") == "1" else QUERIES
         got = [await ask(c, 1, sql, 15) for sql in queries]

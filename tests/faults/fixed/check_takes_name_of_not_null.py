@@ -4,7 +4,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -18,7 +19,7 @@ def outcome(conn, sql):
 
 
 with (
-    cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c,
+    shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c,
     psycopg.connect(c.url(1), autocommit=True) as conn,
 ):
     rule = "CHECK (n < 9)" if CONTROL else "NOT NULL"

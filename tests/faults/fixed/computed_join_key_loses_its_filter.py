@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 MADE = """CREATE TABLE e (id int PRIMARY KEY, name text, v text); CREATE TABLE f (id int PRIMARY KEY, name text);
@@ -21,7 +22,7 @@ EXPECTED = [[["2500", "2550"]]] * 2
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = [await ask(c, 1, read, 8) for read in READS]
         return verdict(EXPECTED, got, got == EXPECTED)

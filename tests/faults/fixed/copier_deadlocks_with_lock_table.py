@@ -6,13 +6,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 SECOND = "VALUES (2, 0)" if os.environ.get("CONTROL") == "1" else "SELECT * FROM source WHERE k = 2"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         db, watcher = await connect(c, 1), await connect(c, 3)
         await db.q("CREATE TABLE source (k int PRIMARY KEY, v int); CREATE TABLE target (k int PRIMARY KEY, v int)")
         await db.q("INSERT INTO source VALUES (1, 0), (2, 0)")

@@ -8,8 +8,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 READ = ("worker", "SELECT count(*) FROM source")
@@ -29,7 +30,7 @@ REST = [
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         conns, failed = {"worker": await connect(c, 1), "migration": await connect(c, 2)}, []
 
         async def run(before, case, who, sql):

@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 TAKE = "BEGIN; SELECT FROM jobs FOR UPDATE" if CONTROL else "SELECT lease_acquire('jobs', 1, ttl => '10s')"
@@ -15,7 +16,7 @@ FREE = "SELECT 1; COMMIT" if CONTROL else "SELECT lease_release()"
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         migration, copier, holder = [await connect(c, node) for node in (1, 2, 3)]
         for table in "source", "target", "jobs":
             await migration.q(f"CREATE TABLE {table} (id int PRIMARY KEY, n int); INSERT INTO {table} VALUES (1, 1)")

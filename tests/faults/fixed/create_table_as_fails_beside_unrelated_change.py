@@ -6,8 +6,9 @@ import collections
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 SOURCE = "prices" if os.environ.get("CONTROL") == "1" else "shown"
 
@@ -20,7 +21,7 @@ async def change(conn):
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, outcomes = await connect(c, 1), collections.Counter()
         await conn.q("CREATE TABLE prices (id int PRIMARY KEY); CREATE VIEW shown AS SELECT id FROM prices")
         changes = asyncio.create_task(change(await connect(c, 2)))

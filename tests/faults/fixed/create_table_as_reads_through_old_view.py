@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 COPY = ["CREATE TABLE report AS SELECT price FROM shown"]
 if os.environ.get("CONTROL") == "1":
@@ -25,7 +26,7 @@ async def report(conn, saved):
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, saved = await connect(c, 1), collections.Counter()
         await conn.q("CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 0)")
         await conn.q(CHANGE.format(100))

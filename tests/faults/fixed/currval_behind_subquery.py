@@ -5,11 +5,12 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, "CREATE TABLE t (id serial, v int); CREATE TABLE o (k int, x int)") == []
         x = "NULL" if os.environ.get("CONTROL") else "(SELECT x FROM o WHERE k = v)"
         got = await ask(c, 1, f"INSERT INTO t (v) VALUES (1), (2) RETURNING coalesce({x}, currval('t_id_seq'))")

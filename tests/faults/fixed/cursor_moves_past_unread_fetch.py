@@ -4,8 +4,9 @@ goes on after them, whatever happens to the FETCH."""
 import asyncio
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _frame
+from shared import shared_cluster
 
 ROWS = 30000
 REST = list(range(3, 20001))
@@ -55,7 +56,7 @@ async def wrong_cases(conn):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         wrong = await wrong_cases(await connect(c, 1))
         return verdict("the rows of PostgreSQL 18", wrong, not wrong)
 

@@ -7,8 +7,9 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 WAIT = "UPDATE jobs SET v = 'holder' WHERE k = 2" if CONTROL else "SELECT lease_acquire('jobs', 2, wait => '8s')"
@@ -25,7 +26,7 @@ async def hold(conn):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
         copier, migration, holder = [await connect(c, node) for node in (2, 3, 4)]
         for table in "source", "jobs", "target":
             await copier.q(f"CREATE TABLE {table} (k int PRIMARY KEY, v text)")

@@ -5,14 +5,15 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 # More than the node reads ahead, and more than the sockets between the two hold.
 AHEAD = [1, 1] if os.environ.get("CONTROL") == "1" else [100, 20_000]
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
         await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 4), 0")
         rival = await connect(c, 1)
         await rival.q("BEGIN; UPDATE t SET v = 1 WHERE id = 1")

@@ -5,13 +5,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
         await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
         steps, nested = 10 if CONTROL else 11, "row(" * 20 + "r" + ")" * 20
         chain = "".join(f", c{i + 1} AS (SELECT {nested} r FROM c{i})" for i in range(steps))

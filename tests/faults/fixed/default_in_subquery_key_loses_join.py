@@ -6,7 +6,8 @@ import os
 import sys
 import time
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE TABLE plans (id int PRIMARY KEY, price int);
 CREATE TABLE users (id int PRIMARY KEY, plan int);
@@ -17,7 +18,7 @@ ASKED = f"SELECT sum((SELECT price FROM plans p WHERE p.id = coalesce(u.plan, {D
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         assert await ask(c, 1, MADE, 120) == []
         began = time.monotonic()
         got = await ask(c, 1, ASKED, 15)

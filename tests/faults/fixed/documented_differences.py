@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 CASES = [  # the query, one beside it for the control, and PostgreSQL's answer to both
@@ -26,7 +27,7 @@ CASES = [  # the query, one beside it for the control, and PostgreSQL's answer t
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         conn = await connect(c, 1)
         got, expected = [], []
         for query, control, right in CASES:

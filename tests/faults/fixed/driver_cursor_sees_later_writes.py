@@ -8,14 +8,15 @@ import os
 import sys
 
 import asyncpg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
     bad = 0
-    with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
         db = await asyncpg.connect(c.url(1))
         await db.execute("CREATE TABLE orders (id int PRIMARY KEY, status text)")
         for isolation in ("read_committed", "repeatable_read", "serializable"):

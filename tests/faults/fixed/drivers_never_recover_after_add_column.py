@@ -9,13 +9,14 @@ import os
 import sys
 
 import asyncpg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 QUERY = "SELECT * FROM orders WHERE id = $1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
         admin = await asyncpg.connect(c.url(2))
         await admin.execute("CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 100)")
         pool = await asyncpg.create_pool(c.url(1), min_size=4, max_size=4)

@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -37,7 +38,7 @@ async def play(c, key, is_pipelined):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
         await conn.q("CREATE TABLE claims (id int PRIMARY KEY, token bigint); INSERT INTO claims VALUES (1), (2)")

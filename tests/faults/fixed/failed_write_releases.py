@@ -7,8 +7,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 RELEASE = "" if CONTROL else " RETURNING lease_release()"
@@ -23,7 +24,7 @@ async def code(conn, sql):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32") as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32") as c:
         holder, rival, other = [await connect(c, n) for n in (1, 2, 3)]
         await holder.q("CREATE TABLE shipments (id int PRIMARY KEY, berth int UNIQUE, boxes int CHECK (boxes >= 0))")
         await holder.q("INSERT INTO shipments VALUES (1, 1, 10), (2, 2, 10), (3, 3, 10), (9, 9, 10)")

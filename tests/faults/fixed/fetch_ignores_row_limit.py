@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -28,7 +29,7 @@ async def until_ready(conn):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("BEGIN; DECLARE k CURSOR FOR SELECT generate_series(1, 9)")
         conn.w.write(run("SELECT generate_series(1, 5)" if CONTROL else "FETCH 5 FROM k", rows=2) + _frame(b"S", b""))

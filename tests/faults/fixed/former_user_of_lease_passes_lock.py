@@ -4,11 +4,12 @@
 import asyncio
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
         copier, migration, worker = [await connect(c, node) for node in (2, 3, 4)]
         for table in "source", "jobs", "target":
             await copier.q(f"CREATE TABLE {table} (k int PRIMARY KEY, v text)")

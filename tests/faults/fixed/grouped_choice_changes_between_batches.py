@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 ORDER = "ORDER BY id" if os.environ.get("CONTROL") == "1" else ""
 PICKED = f"SELECT kind, (array_agg(id {ORDER}))[1] FROM items GROUP BY kind"
@@ -14,7 +15,7 @@ DELETE = f"DELETE FROM items WHERE id IN (SELECT id FROM ranked WHERE (kind, id)
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE items (id int PRIMARY KEY, kind int NOT NULL, rank int, note text)")
         await conn.q("""INSERT INTO items SELECT i, i % 1000, i * 7919::bigint % 300007, md5(i::text)

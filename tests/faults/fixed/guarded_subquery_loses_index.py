@@ -6,7 +6,8 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 LAST = "(SELECT v::int FROM settings WHERE k = 'last')"
 TESTS = [f"id BETWEEN 5 AND {LAST}", f"id = 7 OR id = {LAST}"]
@@ -15,7 +16,7 @@ if os.environ.get("CONTROL") == "1":
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         conn, scans = await connect(c, 1), []
         await conn.q("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE settings (k text PRIMARY KEY, v text)")
         await conn.q("INSERT INTO settings VALUES ('last', '15'); INSERT INTO t SELECT generate_series(1, 500000)")

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 DEFAULT = "n" if os.environ.get("CONTROL") == "1" else "v::int"
 MADE = """CREATE TABLE plans (id int PRIMARY KEY); CREATE TABLE users (id int PRIMARY KEY, plan int);
@@ -17,7 +18,7 @@ ASKED = f"""SELECT count(*) FROM users u
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         assert await ask(c, 1, MADE, 60) == []
         got = await ask(c, 1, ASKED, 15)
         return verdict([["20000"]], got, got == [["20000"]])

@@ -8,13 +8,14 @@ import os
 import sys
 
 import psycopg
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 32", 6) as c:
         await ask(
             c,
             1,

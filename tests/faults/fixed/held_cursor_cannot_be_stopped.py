@@ -7,14 +7,15 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 # A report with some early rows and a long tail.
 QUERY = "SELECT id FROM orders UNION ALL SELECT count(*) FROM generate_series(1, 100000000000) i WHERE i % 7 = 9"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16") as c:
         admin, db = await connect(c, 2), await connect(c, 1)
         await admin.q(
             "CREATE TABLE orders (id int PRIMARY KEY, v int); INSERT INTO orders SELECT i, 0 FROM generate_series(1, 3000) i"

@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """
 CREATE TABLE t (id int PRIMARY KEY, c char(3), v varchar(4), r real, n numeric);
@@ -21,7 +22,7 @@ EXPECTED = [[["f", "t"]]] * 4
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = [await ask(c, 1, own) for own in (CONTROLS if os.environ.get("CONTROL") == "1" else QUERIES)]
         return verdict(f"{EXPECTED}, as in PostgreSQL 18", got, got == EXPECTED)

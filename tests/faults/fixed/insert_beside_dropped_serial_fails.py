@@ -8,14 +8,15 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
         column = "n int DEFAULT 1" if CONTROL else "n serial"
         admin, errors, keys = await connect(c, 1), collections.Counter(), itertools.count()
         await admin.q(f"CREATE TABLE t (id int PRIMARY KEY, {column})")

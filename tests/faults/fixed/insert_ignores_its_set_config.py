@@ -4,13 +4,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY, zone text, at timestamp)") == []
         row = "set_config('timezone', 'Asia/Tokyo', true), to_timestamp(0)"
         before = "SET timezone = 'Asia/Tokyo';" if CONTROL else ""

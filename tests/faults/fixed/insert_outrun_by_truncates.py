@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 SLOW_INSERT = "INSERT INTO t (v) SELECT count(*) FROM s a, s b WHERE a.v + b.v > 7"
 
@@ -17,7 +18,7 @@ async def truncate(conn):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE s (v int PRIMARY KEY); INSERT INTO s SELECT generate_series(1, 4000)")
         await conn.q("CREATE TABLE t (n serial PRIMARY KEY, v int)")

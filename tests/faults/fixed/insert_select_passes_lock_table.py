@@ -5,13 +5,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 LOCKING = "FOR SHARE" if os.environ.get("CONTROL") == "1" else ""
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         holder, copier = await connect(c, 1), await connect(c, 2)
         await holder.q("CREATE TABLE source (id int PRIMARY KEY, v text); CREATE TABLE target (v text)")
         await holder.q("INSERT INTO source VALUES (1, 'old')")

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 LOCK = "LOCK TABLE source;" if os.environ.get("CONTROL") == "1" else ""
 CHANGES = [
@@ -16,7 +17,7 @@ CHANGES = [
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         holder, writer, got = await connect(c, 1), await connect(c, 2), []
         await holder.q("CREATE TABLE source (k int PRIMARY KEY, v text); CREATE TABLE target (v text)")
         for change in CHANGES:

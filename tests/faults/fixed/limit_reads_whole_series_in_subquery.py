@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 LAST = 100 if os.environ.get("CONTROL") == "1" else 2_000_000_000
 FREE = f"""SELECT (SELECT n FROM generate_series(s.id, {LAST}) n WHERE NOT EXISTS (SELECT FROM used WHERE id = n) LIMIT 1)
@@ -12,7 +13,7 @@ FREE = f"""SELECT (SELECT n FROM generate_series(s.id, {LAST}) n WHERE NOT EXIST
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE used (id int PRIMARY KEY); INSERT INTO used SELECT generate_series(1, 20)")
         got = await ask(c, 1, FREE, 10)

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 FIRST = "AND t.id <= {} ORDER BY t.id" if os.environ.get("CONTROL") == "1" else "ORDER BY t.id LIMIT 40"
 # Each row takes the old value of the row before it, plus one.
@@ -17,7 +18,7 @@ COPY = f"""INSERT INTO t SELECT id + 1, g, currval('s') FROM t JOIN u USING (g) 
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q(
             "CREATE TABLE t (id int PRIMARY KEY, g int, x bigint); CREATE TABLE u (g int PRIMARY KEY, ok bool)"

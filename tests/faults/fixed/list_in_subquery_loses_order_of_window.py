@@ -4,7 +4,8 @@ The answers are PostgreSQL 18's."""
 import asyncio
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1);
     CREATE TABLE players (id int PRIMARY KEY, team int, points int);
@@ -26,7 +27,7 @@ CASES = {
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE, 120) == []
         got = [await ask(c, 1, f"SELECT ({sql})::text FROM teams", 120) for sql in CASES]
         expected = [[[answer]] for answer in CASES.values()]

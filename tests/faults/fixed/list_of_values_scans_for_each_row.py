@@ -4,14 +4,15 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 ITEMS = "unnest(ARRAY[id, -id])" if os.environ.get("CONTROL") == "1" else "(VALUES (id), (-id))"
 QUERY = f"SELECT sum(cardinality(ARRAY(SELECT x FROM {ITEMS} v (x) WHERE x IN (SELECT id + 0 FROM t)))) FROM t"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         made = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 60000)"
         assert await ask(c, 1, made) == []
         got = [await ask(c, 1, QUERY) for _ in range(1)]

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 READ = "SELECT amount / (SELECT unit FROM config) AS price FROM prices WHERE id = 1 FOR UPDATE"
 COPY = [f"CREATE TABLE report AS {READ}"]
@@ -15,7 +16,7 @@ CHANGE = "CREATE OR REPLACE VIEW config AS SELECT {0} AS unit; UPDATE prices SET
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, worker = await connect(c, 1), await connect(c, 2)
         await conn.q("CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 0)")
         await conn.q(CHANGE.format(100))

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict, watched
+from lib import connect, verdict, watched
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -36,7 +37,7 @@ async def run(c):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         return (await watched(c, run(c), 2048))[0]
 
 

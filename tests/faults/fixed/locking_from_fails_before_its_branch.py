@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 LOCK = "" if os.environ.get("CONTROL") == "1" else "FOR UPDATE"
 ASKED = [
@@ -17,7 +18,7 @@ ASKED = [
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t VALUES (1, 'x')") == []
         got = [await ask(c, 1, sql) for sql in ASKED]
         return verdict("NULL each time, as in PostgreSQL 18", got, got == [[[None]]] * len(ASKED))

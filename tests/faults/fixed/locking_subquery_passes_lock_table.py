@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -19,7 +20,7 @@ async def until_waiting(conn, task):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         holder, client, watcher, got = await connect(c, 1), await connect(c, 2), await connect(c, 3), []
         await holder.q("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (id int PRIMARY KEY)")
         for sql in (

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 DIVISOR = "id" if os.environ.get("CONTROL") == "1" else "id - id"
 QUERY = f"""SET leasegrid.workers = 4; SELECT count(DISTINCT md5((id + g)::text))
@@ -13,7 +14,7 @@ QUERY = f"""SET leasegrid.workers = 4; SELECT count(DISTINCT md5((id + g)::text)
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         made = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 60000)"
         assert await ask(c, 1, made) == []
         got = [await ask(c, 1, QUERY) for _ in range(20)]

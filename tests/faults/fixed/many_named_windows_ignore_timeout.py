@@ -4,14 +4,15 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
         windows = ", ".join(f"w{i} AS (ORDER BY id + {i})" for i in range(1000 if CONTROL else 100_000))
         conn = await connect(c, 1)
         await conn.q("SET statement_timeout = '1s'")

@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """
 CREATE TABLE t (id int PRIMARY KEY, k int);
@@ -17,7 +18,7 @@ EXPECTED = [[["8000"]]]
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = [await ask(c, 1, own) for own in (CONTROLS if os.environ.get("CONTROL") == "1" else QUERIES)]
         return verdict(f"{EXPECTED}, as in PostgreSQL 18", got, got == EXPECTED)

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 TESTS = ["u.owner = t.id", "u.n > (SELECT avg(n) FROM u)"]
 WHERE = " OR ".join(reversed(TESTS) if os.environ.get("CONTROL") == "1" else TESTS)
@@ -14,7 +15,7 @@ MADE = """CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KE
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = await ask(c, 1, f"SELECT sum((SELECT u.id FROM u WHERE {WHERE} ORDER BY u.id LIMIT 1)) FROM t", 10)
         return verdict([["59999"]], got, got == [["59999"]])

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 CHOICE = "SELECT DISTINCT ON (kind) id FROM items"
@@ -22,7 +23,7 @@ DELETE = f"""WITH kept AS MATERIALIZED ({KINDS})
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE items (id int PRIMARY KEY, kind int, rank int, note text)")
         await conn.q("""INSERT INTO items SELECT i, i % 1000, i * 7919::bigint % 300007, md5(i::text)

@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """
 CREATE TABLE orders (id int PRIMARY KEY, region int);
@@ -25,7 +26,7 @@ EXPECTED = [[["1200"]], [["1800"]]]
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = [await ask(c, 1, f"SELECT count(*) FROM orders WHERE region NOT IN ({own})") for own in LISTS]
         return verdict(f"{EXPECTED}, as in PostgreSQL 18", got, got == EXPECTED)

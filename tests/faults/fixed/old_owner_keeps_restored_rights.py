@@ -6,8 +6,9 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
 from psycopg.conninfo import make_conninfo
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -20,7 +21,7 @@ def outcome(db, sql):
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         admin = psycopg.connect(c.url(1), autocommit=True)
         admin.execute("CREATE USER ann PASSWORD 'secret'; CREATE USER bob; CREATE TABLE log (id int PRIMARY KEY)")
         admin.execute("ALTER TABLE log OWNER TO ann")

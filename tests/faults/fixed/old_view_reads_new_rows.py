@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 PRICE = "amount / unit FROM prices" if os.environ.get("CONTROL") == "1" else "price FROM shown"
 CHANGE = """CREATE OR REPLACE VIEW shown AS SELECT id, amount / {0} AS price FROM prices;
@@ -20,7 +21,7 @@ async def repeat(conn, sql, seen):
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, seen = await connect(c, 1), collections.Counter()
         await conn.q(
             "CREATE TABLE prices (id int PRIMARY KEY, amount int, unit int); INSERT INTO prices VALUES (1, 0, 0)"

@@ -4,7 +4,8 @@ Without any it may not `REINDEX` either."""
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 STEPS = [
     ("ALTER TABLE t OWNER TO ann", "LOCK TABLE"),
@@ -25,7 +26,7 @@ def outcome(url, sql):
 
 
 with (
-    cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c,
+    shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c,
     psycopg.connect(c.url(1), autocommit=True) as admin,
 ):
     admin.execute("CREATE USER ann PASSWORD 'pw'; CREATE TABLE t (k int PRIMARY KEY)")

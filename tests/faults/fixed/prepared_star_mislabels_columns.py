@@ -8,7 +8,8 @@ import os
 import sys
 
 import asyncpg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 MIGRATIONS = {
     "a column is dropped and another added": "ALTER TABLE orders DROP COLUMN net, ADD COLUMN discount int DEFAULT 5",
@@ -22,7 +23,7 @@ QUERY = "SELECT * FROM orders WHERE id = $1"
 
 async def main():
     bad = 0
-    with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
         admin = await asyncpg.connect(c.url(2))
         for name, migration in MIGRATIONS.items():
             await admin.execute(

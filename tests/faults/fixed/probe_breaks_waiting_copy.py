@@ -6,14 +6,15 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
 from pg import _frame
+from shared import shared_cluster
 
 WAIT = 0.5 if os.environ.get("CONTROL") == "1" else 5
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16 --threads 1", 6) as c:
         await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (0, '')")
         rival, loader = await connect(c, 1), await connect(c, 2)
         await rival.q("BEGIN; INSERT INTO t VALUES (5, '')")

@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 SWAP = """ALTER TABLE live RENAME TO x; ALTER TABLE spare RENAME TO live; ALTER TABLE x RENAME TO spare;
     UPDATE current SET edition = 1 - edition"""
@@ -20,7 +21,7 @@ async def read(conn, counts):
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, counts = await connect(c, 1), collections.Counter()
         for table, edition in ("current", 0), ("live", 0), ("spare", 1):
             await conn.q(

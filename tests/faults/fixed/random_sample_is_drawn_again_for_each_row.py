@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """
 CREATE TABLE tickets (id int PRIMARY KEY, won bool);
@@ -16,7 +17,7 @@ DRAWN = "id IN (SELECT id FROM draw)" if CONTROL else "EXISTS (SELECT FROM draw 
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         answers = [await ask(c, 1, f"UPDATE tickets SET won = true WHERE {DRAWN} RETURNING id") for _ in range(6)]
         got = [len(rows) if isinstance(rows, list) else rows for rows in answers]

@@ -5,14 +5,15 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 EMPTY = "DELETE FROM stock" if os.environ.get("CONTROL") == "1" else "TRUNCATE stock"
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         other, holder = await connect(c, 1), await connect(c, 2)
         await other.q("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY, n int)")
         await other.q("INSERT INTO stock VALUES (1, 10)")

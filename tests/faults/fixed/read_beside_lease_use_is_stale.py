@@ -7,8 +7,9 @@ import os
 import random
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 TAKE = "SELECT n, lease_use('t', {k}, {token}) FROM t WHERE k = {k}"
 if os.environ.get("CONTROL") == "1":
@@ -27,7 +28,7 @@ async def add_until_refused(db, k):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         first, second, lost = await connect(c, 1), await connect(c, 2), []
         await first.q("CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 100), 0")
         for k in range(1, 101):

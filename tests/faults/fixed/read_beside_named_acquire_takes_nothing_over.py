@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 ACQUIRE = "lease_acquire('t', {k}, ttl => '1 min', request_id => 'job {k}')"
 TAKE = f"SELECT n, {ACQUIRE} FROM t WHERE k = {{k}}"
@@ -25,7 +26,7 @@ async def add(db, seen):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         tries = [await connect(c, 1), await connect(c, 2)]
         await tries[0].q("CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")
         seen = [int((await db.q(TAKE.format(k=1)))[-1][0]) for db in tries]

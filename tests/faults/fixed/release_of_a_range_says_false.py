@@ -4,13 +4,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 TAKE = "lease_acquire('t', 5" if os.environ.get("CONTROL") == "1" else "lease_acquire_range('t', 1, 10"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (k int PRIMARY KEY)")
         token = await conn.one(f"SELECT {TAKE}, ttl => '60s', attach => false)")

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 # Each query has one column, with the relation and number that PostgreSQL 18 gives it.
 COMPUTED = {"SELECT id + 1 FROM t": (None, 0), "SELECT id FROM t UNION ALL SELECT id FROM t": (None, 0)}
@@ -32,7 +33,7 @@ async def origin(conn, sql):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (id serial PRIMARY KEY, gone int, name text); ALTER TABLE t DROP gone")
         await conn.q("CREATE VIEW v AS SELECT 1 AS one, id FROM t")

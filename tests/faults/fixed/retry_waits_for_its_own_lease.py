@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL")
 
@@ -20,7 +21,7 @@ async def code(conn, sql):
 
 
 async def main():
-    with cluster("--memory-mib 400") as c:
+    with shared_cluster("--memory-mib 400") as c:
         rival, first, retry = [await connect(c, n) for n in (1, 2, 3)]
         await rival.q("CREATE TABLE t (id int PRIMARY KEY)")
         forms = "lease_acquire_range('t', 1, 5, {})", "lease_acquire('t', i, {}) FROM generate_series(1, 2) i"

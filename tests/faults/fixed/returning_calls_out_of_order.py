@@ -6,13 +6,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         conn, got = await connect(c, 1), []
         await conn.q("CREATE TABLE t (v int); CREATE TABLE o (k int PRIMARY KEY, x int); CREATE SEQUENCE s")
         await conn.q("INSERT INTO o VALUES (1, 500), (2, NULL)")

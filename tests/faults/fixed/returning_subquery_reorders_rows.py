@@ -5,13 +5,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q(
             "CREATE TABLE lines (id int PRIMARY KEY, item int); INSERT INTO lines SELECT i, i FROM generate_series(1, 2000) i"

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 LEVEL = "REPEATABLE READ" if os.environ.get("CONTROL") == "1" else "SERIALIZABLE"
 CASES = {
@@ -16,7 +17,7 @@ CASES = {
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, changed = await connect(c, 1), {}
         await conn.q("CREATE TABLE users (id int PRIMARY KEY, age int); INSERT INTO users VALUES (1, 17)")
         await conn.q("CREATE VIEW allowed AS SELECT id FROM users WHERE age >= 18; CREATE TABLE log (n int)")

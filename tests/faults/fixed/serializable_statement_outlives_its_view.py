@@ -6,15 +6,16 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 VIEW = "CREATE OR REPLACE VIEW shown AS SELECT amount * {} AS price FROM prices"
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         migration, worker, wrong = await connect(c, 1), await connect(c, 2), []
         for conn in migration, worker:
             await conn.q("SET default_transaction_isolation = serializable")

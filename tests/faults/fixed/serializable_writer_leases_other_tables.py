@@ -7,13 +7,14 @@ import os
 import sys
 
 import psycopg
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         admin = await connect(c, 1)
         await admin.q("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")
         await admin.q("CREATE TABLE notes (id int PRIMARY KEY); CREATE USER clerk PASSWORD 'pw'")

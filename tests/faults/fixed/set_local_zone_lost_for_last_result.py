@@ -6,13 +6,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 SCRIPT = "SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT at, at::text FROM orders WHERE id = 1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
         await ask(
             c,
             1,

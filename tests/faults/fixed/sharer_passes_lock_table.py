@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -20,7 +21,7 @@ async def waiting(c, work):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         a, b = await connect(c, 1), await connect(c, 2)
         await a.q("CREATE TABLE t (id serial PRIMARY KEY, v int); INSERT INTO t (v) VALUES (1)")
         await b.q(f"BEGIN; SELECT FROM t WHERE id = 1 {'' if CONTROL else 'FOR SHARE'}")

@@ -3,7 +3,8 @@
 import asyncio
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 # `currval` makes it lease one row at a time, so the others wait in its first page while it sleeps.
 CLAIM = """SELECT id, currval('s'), pg_sleep(CASE id WHEN 1 THEN 12 ELSE 0 END)
@@ -11,7 +12,7 @@ CLAIM = """SELECT id, currval('s'), pg_sleep(CASE id WHEN 1 THEN 12 ELSE 0 END)
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 1", 6) as c:
         worker, holder, mover = [await connect(c, node) for node in (1, 2, 3)]
         await mover.q("CREATE SEQUENCE s; CREATE TABLE jobs (id int PRIMARY KEY, place int, body text)")
         await mover.q("CREATE INDEX ON jobs (place)")

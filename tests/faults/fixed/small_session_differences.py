@@ -4,8 +4,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -22,7 +23,7 @@ async def pipeline(conn, statements):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (id int PRIMARY KEY, a bigint, b bigint); INSERT INTO t VALUES (1), (2)")
         await conn.q("CREATE TABLE e (at timestamptz); CREATE SEQUENCE s; SELECT nextval('s')")

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -20,7 +21,7 @@ async def answer(conn, sql):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
         cases = [  # the query, one beside it for the control, and PostgreSQL's answer to both

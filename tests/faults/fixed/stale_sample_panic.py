@@ -9,8 +9,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 JOIN = "SELECT count(*) FROM t a JOIN t b ON a.id = b.k WHERE "
@@ -27,7 +28,7 @@ CASES = [(JOIN + "strpos(a.x, 'b') = 2", [["39960"]])] * 2
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 16") as c:
         conn, bad = await connect(c, 1), 0
         for sql in SETUP:
             await conn.q(sql)

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 NEVER = "1 < 0" if os.environ.get("CONTROL") == "1" else "id < 0"
 LOCK = "(SELECT id FROM held FOR UPDATE NOWAIT)"
@@ -20,7 +21,7 @@ READS = [
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         reader, holder, got = await connect(c, 1), await connect(c, 2), []
 

@@ -5,13 +5,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 NAME = "integer" if os.environ.get("CONTROL") == "1" else "int"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         got = await ask(c, 1, f"SELECT pg_typeof(1::int8) IN ('{NAME}', 'bigint')")
         return verdict([["t"]], got, got == [["t"]])
 

@@ -7,7 +7,8 @@ import os
 import struct
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 
 async def base_names(db, known, sql):
@@ -28,7 +29,7 @@ async def base_names(db, known, sql):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db, known = await connect(c, 1), {}
         await db.q("BEGIN; CREATE TABLE draft (id int PRIMARY KEY, stock int, price int)")
         await base_names(db, known, "SELECT * FROM draft")

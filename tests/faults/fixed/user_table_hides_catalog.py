@@ -4,11 +4,12 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 8", 6) as c:
         name = "other" if os.environ.get("CONTROL") == "1" else "pg_class"
         assert await ask(c, 1, f"CREATE TABLE public.{name} (n int)") == []
         got = await ask(c, 1, "SELECT count(*) > 0 FROM pg_class")

@@ -8,7 +8,8 @@ import os
 import sys
 import time
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 FROM = "FROM one" if os.environ.get("CONTROL") == "1" else ""
 CHANGE = f"CREATE OR REPLACE VIEW config AS SELECT {{0}} AS unit {FROM}; UPDATE prices SET amount = 5 * {{0}}"
@@ -23,7 +24,7 @@ async def read(conn, seen):
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, seen = await connect(c, 1), collections.Counter()
         await conn.q("CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 0)")
         await conn.q("CREATE TABLE one AS SELECT 1 AS n;" + CHANGE.format(100))

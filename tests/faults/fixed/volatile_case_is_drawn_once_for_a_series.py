@@ -5,14 +5,15 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 OWNER = "7" if os.environ.get("CONTROL") == "1" else "(SELECT max(id) FROM users)"
 FILL = f"INSERT INTO t SELECT generate_series(1, 200), CASE WHEN random() < 0.5 THEN {OWNER} ELSE 0 END"
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1") as c:
+    with shared_cluster("--memory-mib 256 --threads 1") as c:
         await ask(c, 1, "CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY, owner int)")
         await ask(c, 1, "INSERT INTO users VALUES (7)")
         assert await ask(c, 1, FILL) == []

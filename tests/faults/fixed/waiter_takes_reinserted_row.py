@@ -7,14 +7,15 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 CLEAN_UP = "DELETE FROM orders WHERE NOT EXISTS (SELECT FROM lines WHERE lines.id = orders.id)"
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         a, b = await connect(c, 1), await connect(c, 2)
         await a.q("CREATE TABLE orders (id int PRIMARY KEY, note text); CREATE TABLE lines (id int, item text)")
         await a.q("INSERT INTO orders VALUES (1, 'old')")

@@ -6,14 +6,15 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 LOCK = "LOCK prices;" if os.environ.get("CONTROL") == "1" else ""
 FEE = "CREATE OR REPLACE VIEW fee AS SELECT id, whole * {} AS amount FROM fees"
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 500)")
         await conn.q("CREATE TABLE fees (id int PRIMARY KEY, whole int); INSERT INTO fees VALUES (1, 1)")

@@ -8,7 +8,8 @@ import sys
 import threading
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 STATEMENTS = [
     "UPDATE orders SET total = total + 1 WHERE id = %s RETURNING *",
@@ -16,7 +17,7 @@ STATEMENTS = [
     "SELECT * FROM orders WHERE id = %s FOR UPDATE",
 ]
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
     admin = psycopg.connect(c.url(2), autocommit=True)
     # CONTROL: the parameters are merged by the client, so the statement goes as a simple query.
     db = psycopg.connect(

@@ -5,13 +5,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 VIEW = "CREATE OR REPLACE VIEW shown AS SELECT id, amount / {} AS price FROM prices"
 
 
 async def main():
-    with cluster("--memory-mib 256 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 500)")
         await conn.q("CREATE TABLE bills (price int);" + VIEW.format(100))

@@ -5,7 +5,8 @@ waits for a stranger, the copy must wait and get the new row."""
 import asyncio
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 # What the holder does before it releases its lease, and what the copier must copy.
 WAITS = {
@@ -22,7 +23,7 @@ async def in_turn(conn, *statements):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         stranger, copier, migration, holder = [await connect(c, node) for node in (1, 2, 3, 4)]
         await stranger.q(
             "CREATE TABLE source (k int PRIMARY KEY, v text); CREATE TABLE jobs (k int PRIMARY KEY, v text)"

@@ -6,13 +6,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 WORKER = 5 if os.environ.get("CONTROL") == "1" else 4
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
         copier, migration, former, worker = [await connect(c, node) for node in (2, 3, 4, WORKER)]
         for table in "source", "jobs", "target":
             await copier.q(f"CREATE TABLE {table} (k int PRIMARY KEY, v text)")

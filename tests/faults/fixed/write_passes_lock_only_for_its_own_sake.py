@@ -5,7 +5,8 @@ the worker, directly or by way of another transaction, the copy must go on with 
 import asyncio
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 LEASES = {
     "transaction": "UPDATE jobs SET v = 'worker' WHERE k = 1; SELECT count(*) FROM source",
@@ -16,7 +17,7 @@ WAITS = {"a stranger": (None, 2, "new"), "the worker": (None, 1, "old"), "the wo
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         db, worker, migration, third = [await connect(c, node) for node in (1, 2, 3, 4)]
         await db.q("CREATE TABLE source (k int PRIMARY KEY, v text); CREATE TABLE jobs (k int PRIMARY KEY, v text)")
         await db.q("CREATE TABLE target (v text); INSERT INTO jobs VALUES (1, ''), (2, '')")

@@ -6,7 +6,8 @@ import itertools
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 SOURCE = "items" if os.environ.get("CONTROL") == "1" else "shown"
 VIEW = "CREATE OR REPLACE VIEW shown AS SELECT id FROM items"
@@ -19,7 +20,7 @@ async def refresh(conn, endings, stop):
 
 
 async def main():
-    with cluster("--memory-mib 512 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 512 --threads 1", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE items AS SELECT id FROM generate_series(1, 100000) id")
         await conn.q("CREATE TABLE report (id int);" + VIEW)

@@ -6,14 +6,15 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         a, b, got = await connect(c, 1), await connect(c, 2), []
         await a.q("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, x text); INSERT INTO t VALUES (0, 0)")
         call = "'x'" if CONTROL else "pg_current_xact_id()::text"

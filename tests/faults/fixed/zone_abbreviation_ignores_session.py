@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -21,7 +22,7 @@ async def answer(conn, sql):
 
 
 async def main():
-    with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
+    with shared_cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (id int PRIMARY KEY, at timestamptz)")
         for n, (zone, name) in enumerate([("Asia/Shanghai", "CST"), ("Asia/Manila", "PST")]):
