@@ -667,6 +667,8 @@ pub struct Used {
     /// The lease's whole span as it was acquired, which may reach into other tablets.
     pub span: Span,
     pub mode: Mode,
+    /// The user before this one. Only the request's first copy is told.
+    pub replaced: Option<RequestId>,
 }
 
 /// The live explicit leases that overlap `span`, with their whole spans.

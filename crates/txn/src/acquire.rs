@@ -123,8 +123,9 @@ impl Session {
             if terms.attach {
                 let own = parts.get(index / PART).copied().unwrap_or(sole);
                 let user = users.get(&token).copied().unwrap_or(Some(own));
-                let lease =
-                    Lease { table: table.id, span, mode: terms.mode, token, user: own, borrowed: false };
+                let sole_after = Lease::sole_after(self.attached.get(token), user.unwrap_or(own));
+                let (table, mode) = (table.id, terms.mode);
+                let lease = Lease { table, span, mode, token, user: own, sole_after, borrowed: false };
                 if user == Some(own) { self.attached.insert(lease) } else { self.attach_found(lease, user) }
             } else if self.attached.get(token).is_none() {
                 self.attached.displace(table.id, &span);

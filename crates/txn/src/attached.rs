@@ -17,6 +17,8 @@ pub(crate) struct Lease {
     pub mode: Mode,
     pub token: Token,
     pub user: RequestId,
+    /// Every user after this one has been this connection. Later users have higher ids.
+    pub sole_after: RequestId,
     /// Borrowed by `lease_use`, for one transaction.
     pub borrowed: bool,
 }
@@ -24,6 +26,11 @@ pub(crate) struct Lease {
 impl Lease {
     pub fn is_range(&self) -> bool {
         matches!(self.span, Span::Range(_))
+    }
+
+    /// What `sole_after` becomes when the connection follows `user`, having had the lease as `own`, if at all.
+    pub fn sole_after(own: Option<&Lease>, user: RequestId) -> RequestId {
+        own.filter(|own| own.user == user).map_or(user, |own| own.sole_after)
     }
 
     pub fn hold(&self) -> Hold {

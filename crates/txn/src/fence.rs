@@ -89,10 +89,11 @@ impl Session {
             Some(own) if !Box::pin(self.is_usable(own)).await? => Some(own.clone()),
             _ => None,
         };
-        let (user, Used { span, mode }) = self.become_user(table, Span::Key(key), token).await?;
+        let (user, Used { span, mode, replaced }) = self.become_user(table, Span::Key(key), token).await?;
         self.statement.taken_over.push((table, span.clone()));
         let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
-        let lease = Lease { table, span, mode, token, user, borrowed };
+        let sole_after = Lease::sole_after(self.attached.get(token), replaced.unwrap_or(user));
+        let lease = Lease { table, span, mode, token, user, sole_after, borrowed };
         self.acted_under(Table::system(table), &[lease.hold()]);
         let shares = |own: &Lease| own.token != token && (own.mode, mode) == (Mode::Shared, Mode::Shared);
         if self.attached.overlapping(table, &lease.span).any(shares) {

@@ -148,9 +148,14 @@ impl Session {
         self.attached.overlapping(table, &Span::Range(range.clone())).map(|lease| lease.token).collect()
     }
 
-    /// Whether the running statement has taken this attached lease back from another user.
-    pub fn has_taken_back(&self, token: Token) -> bool {
-        self.statement.former.iter().any(|lease| lease.token == token)
+    /// The user as which the connection acts under an attached lease.
+    pub fn user_of(&self, token: Token) -> Option<RequestId> {
+        self.attached.get(token).map(|lease| lease.user)
+    }
+
+    /// Whether this attached lease may have been used by another connection since `user`.
+    pub fn was_lent_since(&self, token: Token, user: RequestId) -> bool {
+        self.attached.get(token).is_some_and(|lease| lease.sole_after > user)
     }
 
     pub fn statement_writes(&self) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lg_catalog::{Oid, Table};
 use lg_txn::{Extent, Isolation};
-use lg_types::{HashSet, KeyRange, Result, TableId, Token, error};
+use lg_types::{HashMap, KeyRange, RequestId, Result, TableId, Token, error};
 
 use super::{Arguments, Execution, Output};
 use crate::program::{Body, Program, Source};
@@ -19,8 +19,8 @@ pub struct Basis {
     shown: Vec<Extent>,
     /// The leases that have been granted or taken over since, by the storage that they are in.
     to_compare: BTreeMap<TableId, Vec<Token>>,
-    /// Later writes under these leases are their holder's own, unless it has to take one back.
-    compared: HashSet<Token>,
+    /// With the user that the connection last was. Later writes under them are its own, unless another user comes between.
+    compared: HashMap<Token, RequestId>,
     /// Leases on keys that have writes which it does not show.
     outdated_for: Vec<Token>,
 }
@@ -71,7 +71,7 @@ impl Session {
                 .filter(is_read)
                 .map(|table| (table.oid, table.id))
                 .collect(),
-            compared: attached.collect(),
+            compared: users(&self.txn, attached).collect(),
             shown,
             to_compare: BTreeMap::new(),
             outdated_for: Vec::new(),
@@ -81,9 +81,13 @@ impl Session {
     /// Call once leases in `table` have been granted or taken over.
     pub async fn tell_portals(&mut self, table: &Table, tokens: &[Token]) -> Result<()> {
         for basis in self.portals.bases() {
-            let new = tokens
-                .iter()
-                .filter(|&&token| !basis.compared.contains(&token) || self.txn.has_taken_back(token));
+            let mut new = Vec::new();
+            for &token in tokens {
+                match basis.compared.remove(&token).filter(|&last| !self.txn.was_lent_since(token, last)) {
+                    Some(last) => _ = basis.compared.insert(token, self.txn.user_of(token).unwrap_or(last)),
+                    None => new.push(token),
+                }
+            }
             match basis.tables.get(&table.oid) {
                 Some(&storage) if storage == table.id => {
                     basis.to_compare.entry(storage).or_default().extend(new)
@@ -129,8 +133,15 @@ impl Basis {
                     self.outdated_for.extend(tokens);
                 }
             }
-            self.compared.extend(next.remove());
+            self.compared.extend(users(txn, next.remove()));
         }
         Ok(())
     }
+}
+
+fn users(
+    txn: &lg_txn::Session,
+    tokens: impl IntoIterator<Item = Token>,
+) -> impl Iterator<Item = (Token, RequestId)> {
+    tokens.into_iter().filter_map(|token| Some((token, txn.user_of(token)?)))
 }

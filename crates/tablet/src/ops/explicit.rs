@@ -441,7 +441,7 @@ impl Serve for Use {
         }
         tablet.log(Entry::Use(token, self.once.id));
         tablet.log(Entry::Outcome(self.once.id, Outcome::Used(span.clone(), mode)));
-        Ok((Used { span, mode }, After::Saved))
+        Ok((Used { span, mode, replaced: Some(user) }, After::Saved))
     }
 
     fn once(&self) -> Option<Once> {
@@ -449,7 +449,7 @@ impl Serve for Use {
     }
 
     fn recall(&self, outcome: Outcome) -> Option<Used> {
-        if let Outcome::Used(span, mode) = outcome { Some(Used { span, mode }) } else { None }
+        if let Outcome::Used(span, mode) = outcome { Some(Used { span, mode, replaced: None }) } else { None }
     }
 }
 
