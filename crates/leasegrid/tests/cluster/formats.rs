@@ -10,6 +10,7 @@ use crate::queries::lines;
 
 pub const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-1.tar.gz");
 pub const VERSION_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-2.tar.gz");
+pub const VERSION_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-3.tar.gz");
 
 fn recorded(archive: &Cluster, name: &str) -> String {
     fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()
@@ -29,8 +30,26 @@ async fn a_cluster_of_version_2_opens_whole() {
     check_cluster(VERSION_2).await;
 }
 
-async fn check_cluster(archive: &str) {
-    let cluster = Cluster::start_from(archive, 6);
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_3_opens_whole() {
+    let cluster = check_cluster(VERSION_3).await;
+    let client = cluster.connect(1).await;
+    let status = format!("SELECT pg_xact_status('{}')", recorded(&cluster, "xact.txt"));
+    assert_eq!(lines(&client, &status).await.unwrap(), ["committed"]);
+    let mut states = Vec::new();
+    for table in recorded(&cluster, "spokes.txt").lines() {
+        states.push(states_in(&client, table).await);
+    }
+    assert!(states.len() > 16 && states.iter().all(|both| *both == [&states[0][0], "new"]), "{states:?}");
+    check_additions_of_version_3(&cluster).await;
+}
+
+async fn states_in(client: &Client, table: &str) -> Vec<String> {
+    lines(client, &format!("SELECT state FROM {table} ORDER BY id FOR UPDATE")).await.unwrap()
+}
+
+async fn check_cluster(archive: &str) -> Cluster {
+    let (cluster, is_before_3) = (Cluster::start_from(archive, 6), [VERSION_1, VERSION_2].contains(&archive));
     let client = cluster.connect(1).await;
 
     let lease = recorded(&cluster, "lease.txt");
@@ -40,16 +59,19 @@ async fn check_cluster(archive: &str) {
     }
 
     // Row 1 was prepared at the first two tables. Row 2 was prepared at the first, but not at the third.
-    let states = [["new", "old"], ["new", "old"], ["old", "old"]];
-    for (table, states) in recorded(&cluster, "sides.txt").split(' ').zip(states) {
-        let locking = format!("SELECT state FROM {table} ORDER BY id FOR UPDATE");
-        assert_eq!(lines(&client, &locking).await.unwrap(), states, "{table}");
+    let sides = recorded(&cluster, "sides.txt");
+    let outcome = &states_in(&client, sides.split(' ').next().unwrap()).await[0];
+    // Since version 3, recovery may drop a record that only five stores have, as nobody was told of it.
+    assert!(outcome == "new" || outcome == "old" && !is_before_3, "{outcome}");
+    for (table, states) in sides.split(' ').zip([[outcome, "old"], [outcome, "old"], ["old", "old"]]) {
+        assert_eq!(states_in(&client, table).await, states, "{table}");
     }
 
-    // Such a catalog says that 150 comes next, but not that the step to it was 5.
+    // Before version 3, a catalog said that 150 comes next, but not that the step to it was 5.
+    let least = if is_before_3 { 150 } else { 146 };
     let smaller_step =
-        "BEGIN; ALTER SEQUENCE tickets INCREMENT 1; SELECT nextval('tickets') >= 150; ROLLBACK";
-    assert_eq!(lines(&client, smaller_step).await.unwrap(), ["t"]);
+        format!("BEGIN; ALTER SEQUENCE tickets INCREMENT 1; SELECT nextval('tickets') >= {least}; ROLLBACK");
+    assert_eq!(lines(&client, &smaller_step).await.unwrap(), ["t"]);
 
     check_contents(&cluster, &cluster).await;
 
@@ -58,6 +80,7 @@ async fn check_cluster(archive: &str) {
     cluster.up();
     let client = cluster.connect(3).await;
     assert_eq!(lines(&client, "SELECT count(*) FROM large").await.unwrap(), ["4"]);
+    cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,10 +93,45 @@ async fn a_backup_of_version_2_restores_whole() {
     check_backup(VERSION_2).await;
 }
 
-async fn check_backup(archive: &str) {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_version_3_restores_whole() {
+    check_additions_of_version_3(&check_backup(VERSION_3).await).await;
+}
+
+async fn check_backup(archive: &str) -> Cluster {
     let (archive, cluster) = (Cluster::start_from(archive, 6), Cluster::start_with(6, &[]));
     cluster.succeed("restore", &[archive.dir().join("backup").to_str().unwrap()]);
     check_contents(&cluster, &archive).await;
+    cluster
+}
+
+async fn check_additions_of_version_3(cluster: &Cluster) {
+    let client = cluster.connect(1).await;
+    for (query, answer) in [
+        ("SELECT count(*), sum(id) FROM bulk", "1500|1125750"),
+        ("SELECT count(*), sum(c1 - id), sum(c20 - id) FROM wide", "600|600|12000"),
+        ("SELECT c1, c16, c20 FROM wide WHERE id = 550", "551|566|570"),
+        ("SELECT min(day), max(day) FROM labelled", "-infinity|infinity"),
+        ("SELECT * FROM replaced", "2|always"),
+        ("SELECT relation, relation = 'orders'::regclass FROM named", "orders|t"),
+        ("ALTER SEQUENCE given INCREMENT 1; SELECT nextval('given'), nextval('not_given')", "501|500"),
+        ("ALTER TABLE labelled DROP CONSTRAINT has_word; INSERT INTO labelled VALUES (3) RETURNING id", "3"),
+    ] {
+        assert_eq!(lines(&client, query).await.unwrap(), [answer], "{query}");
+    }
+    let other_collation =
+        "CREATE OR REPLACE VIEW replaced AS SELECT id, word COLLATE \"POSIX\" FROM labelled";
+    assert_eq!(refusal(&client, other_collation).await, SqlState::INVALID_TABLE_DEFINITION);
+    let owner = connect_as_reader(cluster).await;
+    assert_eq!(lines(&owner, "SELECT count(*) FROM sealed").await.unwrap(), ["0"]);
+    assert_eq!(refusal(&owner, "INSERT INTO sealed VALUES (1)").await, SqlState::INSUFFICIENT_PRIVILEGE);
+}
+
+async fn connect_as_reader(cluster: &Cluster) -> Client {
+    let mut login: Config = cluster.url(2).parse().unwrap();
+    let (reader, connection) = login.user("reader").password("only-for-tests").connect(NoTls).await.unwrap();
+    tokio::spawn(connection);
+    reader
 }
 
 async fn check_contents(cluster: &Cluster, archive: &Cluster) {
@@ -85,9 +143,7 @@ async fn check_contents(cluster: &Cluster, archive: &Cluster) {
     assert!(token > recorded(archive, "lease.txt").parse().unwrap());
     assert!(token > recorded(archive, "token.txt").parse().unwrap());
 
-    let mut login: Config = cluster.url(2).parse().unwrap();
-    let (reader, connection) = login.user("reader").password("only-for-tests").connect(NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let reader = connect_as_reader(cluster).await;
     assert_eq!(lines(&reader, "SELECT count(*) FROM things").await.unwrap(), ["590"]);
     assert_eq!(lines(&reader, "SELECT count(*) FROM large").await.unwrap(), ["4"]);
     for sql in ["DELETE FROM things WHERE id = 3", "SELECT * FROM orders"] {
