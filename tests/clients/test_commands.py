@@ -80,10 +80,9 @@ def test_a_stranger_on_a_nodes_port_gets_no_password(stopped, tmp_path, command)
 
 
 @pytest.mark.parametrize("command", [["remove", "2", "--no-wait"], ["drain", "2", "--no-wait"], ["accept-loss"]])
-def test_an_earlier_release_is_asked_to_do_nothing(stopped, command):
-    """Before 0.3.0, a node showed `server.crt` to everyone."""
+def test_the_certificate_for_clients_does_not_prove_a_node(stopped, command):
     with in_place_of_node_1(stopped, Path(stopped.dir, "secrets")) as heard:
-        assert "a release before 0.3.0" in refusal(*command, "--dir", Path(stopped.dir, "node-1"))
+        assert "is no node of this cluster" in refusal(*command, "--dir", Path(stopped.dir, "node-1"))
     assert not any(heard)
 
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use axum::http::StatusCode;
 use lg_types::release;
 
-use super::{NODE_NAME, RELEASE, STATUS};
+use super::{NODE_NAME, RELEASE};
 use crate::secrets::Secrets;
 
 pub struct Response {
@@ -34,15 +34,7 @@ pub fn request_as_admin(
     let mut socket = connect(address, limit).with_context(|| silent(address))?;
     tls.complete_io(&mut socket).with_context(|| silent(address))?;
     let shown = tls.peer_certificates().and_then(<[_]>::first).with_context(|| silent(address))?;
-    if !secrets.node_certificate()?.is(shown) {
-        ensure!(
-            secrets.public_certificate()?.is(shown),
-            "what listens at {address} is no node of this cluster"
-        );
-        // Only a release before 0.3.0 shows this one. It would not refuse by itself, and only its status is understood.
-        let advice = "the cluster runs a release before 0.3.0: use its own program, or stop and upgrade it";
-        ensure!(path == STATUS, OtherRelease(advice.into()));
-    }
+    ensure!(secrets.node_certificate()?.is(shown), "what listens at {address} is no node of this cluster");
     let headers = format!("Authorization: Bearer {}\r\n{RELEASE}: {}\r\n", secrets.password, release::OWN);
     let response = exchange(rustls::StreamOwned::new(tls, socket), method, path, &headers);
     let response = response.with_context(|| silent(address))?;

@@ -54,8 +54,7 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
         }
         found = now;
     }
-    // A node of an earlier release answers with nothing.
-    let tasks: Vec<String> = serde_json::from_str(&act("forfeit", &found)?).unwrap_or_default();
+    let tasks: Vec<String> = serde_json::from_str(&act("forfeit", &found)?)?;
     say(format!("Given up:{}", found.listing()))?;
     tasks.iter().try_for_each(|task| say(format!("Note: {task}.")))?;
     crate::block_on(async {

@@ -38,7 +38,6 @@ pub struct Assessment {
     /// One for each range of keys, in words.
     pub lines: Vec<String>,
     /// The keys of the commits that `lines` names by their tables. Each write that a client tries meanwhile adds one.
-    #[serde(default)]
     pub undecided: Vec<String>,
     /// Tables and indexes that have a loss, or have had one and are not yet in use again.
     pub relations: BTreeSet<String>,
