@@ -13,7 +13,7 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ScanOptions, ScanPart};
-use lg_types::{Error, Result, SqlState};
+use lg_types::{Error, Result, SqlState, shrunk};
 
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
@@ -224,7 +224,8 @@ impl Statement {
         let roster = if self.stays_home.load(Relaxed) { roster.at_home() } else { roster };
 
         let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
-        let sampled = has_join && located.iter().map(Located::rows).sum::<u64>() >= MIN_SAMPLED_ROWS;
+        let sampled =
+            has_join && located.iter().map(Located::rows).sum::<u64>() >= shrunk(MIN_SAMPLED_ROWS, 2);
         let facts =
             join_all(scans.iter().zip(&located).map(|(scan, located)| self.facts(scan, located, sampled)))
                 .await;

@@ -48,6 +48,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("jit", "off", Rule::Hint),
     ("lc_collate", "C", Rule::ReadOnly),
     ("lc_ctype", "C.UTF-8", Rule::ReadOnly),
+    ("leasegrid.fast_paths", "on", Rule::Acts),
     ("leasegrid.restoring", "off", Rule::Acts),
     ("leasegrid.workers", "0", Rule::Acts),
     ("lock_timeout", "0", Rule::Acts),
@@ -109,6 +110,8 @@ pub struct Settings {
     /// `None` until it is set: then the default holds, but only while the transaction has leases.
     pub idle_in_transaction_timeout: Option<Option<Duration>>,
     pub workers: Option<usize>,
+    /// `leasegrid.fast_paths` is off, so that tests can compare the general path with the fast ones.
+    pub skips_fast_paths: bool,
     pub restoring: bool,
     /// The backup is of 0.1.0 or 0.2.0.
     pub restoring_older: bool,
@@ -260,6 +263,10 @@ impl Settings {
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;
                 shown = on_off(self.read_only).into();
+            }
+            "leasegrid.fast_paths" => {
+                self.skips_fast_paths = !boolean(name, value)?;
+                shown = on_off(!self.skips_fast_paths).into();
             }
             "leasegrid.restoring" => {
                 if value == "older" {

@@ -12,6 +12,7 @@ mod meters;
 mod patience;
 pub mod release;
 mod say;
+mod shrink;
 
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Broken, Error, Result, SqlState};
@@ -21,6 +22,7 @@ pub use key::{Key, KeyRange, Mode, Span};
 pub use meters::{Latencies, Meters};
 pub use patience::Patience;
 pub use say::{list, say};
+pub use shrink::shrunk;
 
 /// Iterates in the same order on every run, so that a simulator's seed replays exactly.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

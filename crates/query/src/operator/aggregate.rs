@@ -11,7 +11,7 @@ use datafusion_expr::EmitTo;
 use datafusion_physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion_physical_plan::aggregates::order::GroupClustering;
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, shrunk};
 use lg_value::Expr;
 
 use super::accumulator::{self, Accumulator};
@@ -175,7 +175,7 @@ impl<'a> Groups<'a> {
     fn is_full(&self) -> bool {
         self.table
             .as_ref()
-            .is_some_and(|table| table.len() >= PARTIAL_GROUPS || table.size() >= PARTIAL_BYTES)
+            .is_some_and(|table| table.len() >= shrunk(PARTIAL_GROUPS, 2) || table.size() >= PARTIAL_BYTES)
     }
 
     fn add(&mut self, batch: &Batch) -> Result<()> {

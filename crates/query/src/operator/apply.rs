@@ -11,7 +11,7 @@ use arrow::array::{Array, AsArray, UInt32Array};
 use arrow::datatypes::{Int32Type, SchemaRef};
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use lg_types::{Error, HashMap, Result, SqlState};
+use lg_types::{Error, HashMap, Result, SqlState, shrunk};
 use lg_value::{Expr, RowWriter, Type, Value};
 
 use super::{Worker, choices, positions};
@@ -157,7 +157,7 @@ impl Apply {
 
     /// `None` if the rows are better run one by one.
     async fn at_once(&self, values: &[Vec<Value>], rewrite: Rewrite) -> Result<Option<Answers>> {
-        if values.len() < FEW_ROWS {
+        if values.len() < shrunk(FEW_ROWS, 2) {
             return Ok(None);
         }
         let (cases, case_of) = distinct(values);

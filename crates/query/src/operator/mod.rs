@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, error, shrunk};
 use lg_value::{Expr, Value};
 
 use pace::paced;
@@ -148,7 +148,7 @@ impl Worker {
         let (site, number, schema) =
             (self.site.clone(), plan.number, batch::schema(batch::types(&plan.output)));
         let (mut input, mut turn, mut resting) = (input.fuse(), Turn::new(), false);
-        let looks_ahead = !may_start_a_side(plan);
+        let looks_ahead = shrunk(!may_start_a_side(plan), false);
         let poll = move |cx: &mut std::task::Context| {
             let (mut ready, mut rows, mut bytes) = (Vec::new(), 0, 0);
             while ready.is_empty() || looks_ahead && rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32 {
@@ -180,7 +180,14 @@ impl Worker {
                 Batch::concat(ready, &schema)
             }))
         };
-        stream::poll_fn(poll).boxed()
+        let batches = stream::poll_fn(poll);
+        match shrunk(None, Some(3)) {
+            None => batches.boxed(),
+            Some(rows) => batches
+                .map_ok(move |batch| stream::iter(batch.chunks(rows, BATCH_BYTES).map(Ok)))
+                .try_flatten()
+                .boxed(),
+        }
     }
 }
 

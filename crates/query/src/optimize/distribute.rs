@@ -5,6 +5,7 @@
 
 mod distinct;
 
+use lg_types::shrunk;
 use lg_value::{Expr, Type};
 
 use self::distinct::Deduplication;
@@ -181,7 +182,7 @@ impl Distributor<'_> {
             Op::Window(window) => input.grouped(window.partition.clone(), self.estimator),
             Op::Sort { keys, keep: None }
                 if input.plan.spread
-                    && rows >= MIN_SPREAD_SORT
+                    && rows >= shrunk(MIN_SPREAD_SORT, 2.0)
                     && !keys.iter().any(|key| expr::is_volatile(&key.expr)) =>
             {
                 Placed::anywhere(Plan { spread: false, ..input.then(op.clone(), rows).sent(Route::Sorted) })

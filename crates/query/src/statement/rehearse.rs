@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, shrunk};
 use lg_value::{Expr, Type};
 
 use super::Statement;
@@ -66,7 +66,7 @@ impl Statement {
                 parts.push((scan.clone(), vec![value.clone()]));
             }
         }
-        if outer_rows < MIN_OUTER_ROWS {
+        if outer_rows < shrunk(MIN_OUTER_ROWS, 2) {
             return Ok(false);
         }
         // The plain joins also answer for the rows that the guard would have spared, so each row must cost little.

@@ -38,7 +38,7 @@ fn arguments_of(write: &Ahead) -> &Arguments {
 impl Connection {
     /// `None` if the next messages are still to be handled.
     pub(super) async fn run_writes_ahead(&mut self) -> Option<Result<()>> {
-        if self.writes_ahead(2).len() < 2 {
+        if self.session.settings.skips_fast_paths || self.writes_ahead(2).len() < 2 {
             return None;
         }
         self.session.venue.heavy_if(self.socket.reader.unread_bytes() > crate::heavy::LIGHT_TEXT_BYTES).await;

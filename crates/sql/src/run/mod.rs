@@ -137,6 +137,7 @@ impl Session {
         match &program.point {
             Some(point)
                 if arguments.wanted != Some(0)
+                    && !self.settings.skips_fast_paths
                     && !(arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
                 self.run_point(point, arguments).await

@@ -69,7 +69,10 @@ pub(super) enum Route {
 impl Session {
     /// A lookup would see this statement's own writes, or more than a backup's piece.
     pub(super) fn may_bypass(&self) -> bool {
-        !self.progress.wrote && self.settings.workers.is_none() && self.transaction.piece.is_none()
+        !self.progress.wrote
+            && !self.settings.skips_fast_paths
+            && self.settings.workers.is_none()
+            && self.transaction.piece.is_none()
     }
 
     pub(super) fn bypass(&self, part: &Part, execution: &Execution) -> Option<Arc<Bypass>> {

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use lg_query::by_rows;
 use lg_query::plan::{Aggregate, Column, JoinKind, Op, SetCall, SortKey, Source};
 use lg_query::shortcut::Step;
-use lg_types::{Error, HashMap, HashSet, Key, Result};
+use lg_types::{Error, HashMap, HashSet, Key, Result, shrunk};
 use lg_value::{Expr, Value, key};
 
 use super::Values;
@@ -90,7 +90,7 @@ impl Trial<'_> {
         let (allowed, spent, first) = (self.allowed, self.spent, best.load(Relaxed));
         let mut open: Vec<_> =
             [first].into_iter().chain((0..ways.len()).filter(|&way| way != first)).collect();
-        let mut round = FIRST_ROUND + FIRST_ROUND_EACH * rows.len();
+        let mut round = shrunk(FIRST_ROUND + FIRST_ROUND_EACH * rows.len(), 2);
         loop {
             for way in open.clone() {
                 (self.spent, self.allowed) =

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::vec;
 
-use lg_types::{Error, HashSet, Key, KeyRange, Result, Timestamp, error};
+use lg_types::{Error, HashSet, Key, KeyRange, Result, Timestamp, error, shrunk};
 use lg_value::{Expr, Value};
 
 use super::claim::Claim;
@@ -127,7 +127,7 @@ impl Session {
         let locks = pipeline.lock().is_some();
         // A short result is complete here, and so needs no stream. A query's first rows do not wait for more.
         let in_engine = matches!(progress.origin, Origin::Query(..));
-        let suffices = |rows: usize| !locks && (rows > LIGHT_ROWS || rows > 0 && in_engine);
+        let suffices = |rows: usize| !locks && (rows > shrunk(LIGHT_ROWS, 1) || rows > 0 && in_engine);
         let rows = match self.collect(pipeline, execution, &mut progress, wanted, suffices).await {
             // A value that cannot be computed is for `FETCH` to report.
             Err(error) if is_cursor && error.state.as_str().starts_with("22") => {
@@ -215,7 +215,8 @@ impl Session {
                         Origin::Lookup(self.lease_outright(lookup, lock, &execution.arguments).await?)
                     }
                     (_, Some(rival))
-                        if let Some(rows) = Box::pin(self.try_rival(rival, execution)).await? =>
+                        if !self.settings.skips_fast_paths
+                            && let Some(rows) = Box::pin(self.try_rival(rival, execution)).await? =>
                     {
                         Origin::Found(rows.into_iter())
                     }
@@ -335,11 +336,13 @@ impl Session {
         demand: usize,
     ) -> Result<Option<Vec<Values>>> {
         if progress.candidates.is_empty() {
-            let most = demand.saturating_add(SPARE_CANDIDATES);
+            let most = demand.saturating_add(shrunk(SPARE_CANDIDATES, 1));
             let Some(rows) = self.take(pipeline, execution, progress, most).await? else { return Ok(None) };
             progress.candidates = rows;
         }
-        self.lease_first(pipeline, target, &mut progress.candidates, demand.min(BATCH_ROWS)).await.map(Some)
+        self.lease_first(pipeline, target, &mut progress.candidates, demand.min(shrunk(BATCH_ROWS, 2)))
+            .await
+            .map(Some)
     }
 
     /// At most `demand` rows of the source. A demand for none ends it.
@@ -351,7 +354,7 @@ impl Session {
         demand: usize,
     ) -> Result<Option<Vec<Values>>> {
         self.venue.pause().await;
-        let (arguments, most) = (&execution.arguments, demand.min(BATCH_ROWS));
+        let (arguments, most) = (&execution.arguments, demand.min(shrunk(BATCH_ROWS, 2)));
         let most = if pipeline.goes_row_by_row() { 1 } else { most };
         let batch = match (&mut progress.origin, &pipeline.source) {
             (Origin::Failed(error), _) => return Err(error.clone()),

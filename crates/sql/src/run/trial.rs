@@ -2,7 +2,7 @@
 
 use lg_query::shortcut::Shortcut;
 use lg_txn::{Isolation, Snapshot};
-use lg_types::{Error, KeyRange, Result, SqlState};
+use lg_types::{Error, KeyRange, Result, SqlState, shrunk};
 use lg_value::Value;
 
 use super::{Execution, Values};
@@ -83,7 +83,7 @@ impl Session {
         // Tablets are scanned side by side, and many were split for their load, and are small.
         let scan = ROWS_OF_A_TABLET * tablets.div_ceil(4);
         let allowed = if shortcut.only_saves_the_start { ROWS_OF_A_START } else { scan.min(MAX_ROWS) };
-        self.try_within(shortcut, allowed, execution).await
+        self.try_within(shortcut, shrunk(allowed, 40), execution).await
     }
 
     /// `None` if the lookup that it rivals had better run.
@@ -92,7 +92,7 @@ impl Session {
         rival: &Shortcut,
         execution: &Execution,
     ) -> Result<Option<Vec<Values>>> {
-        self.try_within(rival, ROWS_OF_A_START, execution).await
+        self.try_within(rival, shrunk(ROWS_OF_A_START, 10), execution).await
     }
 
     async fn try_within(

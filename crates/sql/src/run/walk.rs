@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use lg_catalog::{Index, Table};
 use lg_query::shortcut::{Enough, Walk};
 use lg_txn::{Isolation, Reading};
-use lg_types::{HashMap, HashSet, Key, Result, Span};
+use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
 use lg_value::{Row, Value, key};
 
 use super::lookup::find;
@@ -60,7 +60,7 @@ impl Trial<'_> {
             None => self.read_whole(walk, each).await?,
             Some(too_large) if too_large.load(Relaxed) => return Err(Stop::Hopeless),
             Some(too_large) => {
-                let (allowed, tiny) = (self.allowed, self.spent + TINY_TABLE);
+                let (allowed, tiny) = (self.allowed, self.spent + shrunk(TINY_TABLE, 8));
                 self.allowed = allowed.min(tiny);
                 let read = self.read_whole(walk, each).await;
                 self.allowed = allowed;

@@ -357,6 +357,7 @@ impl Session {
         let (first, level, mut tries) = (self.transaction.is_blank(), self.transaction.level, 0);
         let bookmark = self.bookmark();
         if self.progress.alone
+            && !self.settings.skips_fast_paths
             && matches!(&bound.statement.kind, Kind::Planned(planning) if planning.program.may_owe_leases)
         {
             self.progress.later = Later::All;
@@ -478,6 +479,7 @@ impl Session {
             Purpose::Send
                 if self.progress.alone
                     && !reads_views
+                    && !self.settings.skips_fast_paths
                     && !self.txn.has_ranges()
                     && !self.txn.has_missed_leases()
                     && (program.runs_at_owner() || self.releases_at_owner(program, arguments)?) =>

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lg_log::{Health, Lsn};
 use lg_rows::{Edit, Job};
 use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
-use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp};
+use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp, shrunk};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::slot::Slot;
@@ -67,7 +67,8 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         let due = |tablet: &mut Tablet, wish: Option<Wish>| {
             tablet.flush_after = node.flush_after();
             tablet.node_is_busy = node.requests_per_second.load(Relaxed) as f32 > node.config.split_rate;
-            let idle = tablet.unwritten_for() > IDLE_FLUSH && tablet.rows.unflushed_bytes() > 0;
+            let idle = tablet.unwritten_for() > shrunk(IDLE_FLUSH, Duration::ZERO)
+                && tablet.rows.unflushed_bytes() > 0;
             let change = wanted_change(node, slot, tablet, wish.as_ref());
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
             let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };

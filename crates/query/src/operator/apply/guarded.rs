@@ -4,7 +4,7 @@
 use arrow::datatypes::SchemaRef;
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use lg_types::{Error, Result, SqlState};
+use lg_types::{Error, Result, SqlState, shrunk};
 use lg_value::{Expr, Value};
 
 use super::{Apply, FEW_ROWS, distinct, gather, side_by_side};
@@ -78,7 +78,7 @@ impl Apply {
         *span = cases.len().min(*span);
         // Plain joins are the fastest, but they also compute what no case asks for.
         let mut as_joins = *span == cases.len();
-        while *span >= FEW_ROWS {
+        while *span >= shrunk(FEW_ROWS, 2) {
             if let Some(answers) =
                 self.at_once(&cases[..*span], if as_joins { over_cases } else { unnest }).await?
             {
