@@ -3,6 +3,9 @@
 //! A record with four distinct shards is kept. One with fewer ends the log only if its owner cannot have acted
 //! on it, which takes six stores that know it to be saved. So none may know that, and fewer than six may be
 //! stores whose ignorance proves nothing. An owner of format 1 needed only the six shards, so its shards count too.
+//!
+//! More than two of the restarted stores may have old disks. That is past the promise, so no store that is down is awaited
+//! for it. One that is up is, since it may be the only one that knows.
 
 use bytes::Bytes;
 use lg_shard::coding::{self, SHARDS};
@@ -27,6 +30,8 @@ pub(crate) struct Holding {
 pub(crate) enum Witness {
     Sealed(Holding),
     Silent,
+    /// Silent so far, though the map says that it is up.
+    Expected,
     /// Silent, and declared lost for good.
     Removed,
 }
@@ -35,13 +40,15 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
     let nodes = |which: fn(&Witness) -> bool| -> Vec<NodeId> {
         witnesses.iter().filter(|(_, witness)| which(witness)).map(|(node, _)| *node).collect()
     };
-    let silent = nodes(|witness| matches!(witness, Witness::Silent));
+    let silent = nodes(|witness| matches!(witness, Witness::Silent | Witness::Expected));
+    let expected = nodes(|witness| matches!(witness, Witness::Expected));
     let lost = nodes(|witness| {
         matches!(witness, Witness::Removed | Witness::Sealed(Holding { standing: Standing::Lost, .. }))
     });
     let restarted =
         nodes(|witness| matches!(witness, Witness::Sealed(Holding { standing: Standing::Restarted, .. })));
     let unsure = silent.len() + lost.len() + restarted.len().min(TOLERATED.saturating_sub(lost.len()));
+    let may_all_have_forgotten = silent.len() + lost.len() + restarted.len() >= SHARDS;
     let delay = if silent.is_empty() { Delay::Lost(lost) } else { Delay::Awaiting(silent) };
 
     let sealed = witnesses.iter().filter_map(|(_, witness)| match witness {
@@ -52,6 +59,9 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
     // A removed node may still be running, so it does not count as sealed.
     if holdings.len() + TOLERATED < witnesses.len() {
         return Err(delay);
+    }
+    if may_all_have_forgotten && !expected.is_empty() {
+        return Err(Delay::Awaiting(expected));
     }
     assemble(&holdings, unsure).ok_or(delay)
 }
@@ -96,7 +106,7 @@ mod tests {
 
     use super::*;
 
-    /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `x` removed,
+    /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `e` expected, `x` removed,
     /// or its standing (`i`, `r`, `l`), followed by the position of record 2 that it holds, if any.
     fn recover(stores: &str) -> Result<usize, Delay> {
         recover_with(0, stores)
@@ -118,6 +128,7 @@ mod tests {
             };
             let witness = match &word[..1] {
                 "?" => Witness::Silent,
+                "e" => Witness::Expected,
                 "x" => Witness::Removed,
                 "i" => sealed(Standing::Intact),
                 "r" => sealed(Standing::Restarted),
@@ -151,6 +162,13 @@ mod tests {
         assert_eq!(recover("r0 r1 r2 r r r r r"), Ok(1));
         assert_eq!(recover("r0 r1 r2 r r ? r r"), Err(Delay::Awaiting(nodes([5]))));
         assert_eq!(recover("r0 r1 r2 r r x r r"), Ok(1));
+    }
+
+    #[test]
+    fn a_live_store_is_awaited_only_if_six_may_have_forgotten() {
+        assert_eq!(recover("r r r r i i e ?"), Err(Delay::Awaiting(nodes([6]))));
+        assert_eq!(recover("r r r r i i ? ?"), Ok(1));
+        assert_eq!(recover("r r r i i i e e"), Ok(1));
     }
 
     #[test]

@@ -115,6 +115,7 @@ impl Recovery<'_> {
                     pages: Vec::new(),
                 }),
                 NodeState::Lost => Witness::Removed,
+                state if state.is_live() => Witness::Expected,
                 _ => Witness::Silent,
             };
             (member.node, holding.clone().map_or(absent, Witness::Sealed))

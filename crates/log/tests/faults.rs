@@ -331,6 +331,34 @@ async fn three_old_disks_are_noticed_after_a_single_write() {
     assert!(matches!(cluster.delay(8).await, Delay::Lost(_)));
 }
 
+/// The stores that know of the write answer last.
+#[tokio::test(start_paused = true)]
+async fn no_five_old_disks_hide_a_write_while_all_nodes_are_up() {
+    for old in (0..256u32).filter(|old| (4..=5).contains(&old.count_ones())) {
+        let is_old = |id: u16| old >> (id - 1) & 1 == 1;
+        let mut cluster = Cluster::start(old.into(), 8).await;
+        let mut owned = cluster.open(1).await;
+        sleep(SECOND).await;
+        let images: Vec<_> = (1..=8).map(|id| cluster.disk(id).image()).collect();
+        owned.save("second".into(), &[]).await.unwrap();
+        (1..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+        (1..=8).for_each(|id| cluster.disk(id).crash());
+        for (id, image) in (1..=8).zip(images) {
+            cluster.restart(id, is_old(id).then_some(image)).await;
+        }
+        let slow = || (1..=8).filter(|&id| !is_old(id)).take(2).map(NodeId);
+        slow().for_each(|node| cluster.network.pause(node));
+        let resume = async {
+            sleep(SECOND / 10).await;
+            slow().for_each(|node| cluster.network.resume(node));
+        };
+        let successor = (1..=8).find(|&id| is_old(id)).unwrap();
+        if let (Ok(recovered), ()) = tokio::join!(timeout(SECOND, cluster.recover(successor)), resume) {
+            assert_eq!(recovered, ["first", "second"], "old disks {old:08b}");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_record_that_a_power_cut_caught_halfway_waits_for_no_node_that_is_away() {
     let mut cluster = Cluster::start(15, 8).await;
@@ -341,6 +369,7 @@ async fn a_record_that_a_power_cut_caught_halfway_waits_for_no_node_that_is_away
     for id in [1, 2, 3, 4, 7, 8] {
         cluster.restart(id, None).await;
     }
+    (5..=6).for_each(|id| cluster.map.set_state(id, NodeState::Down));
     assert_eq!(timeout(SECOND, cluster.recover(8)).await.unwrap(), ["first"]);
 }
 
@@ -358,6 +387,7 @@ async fn a_record_that_looks_unsaved_may_be_on_the_nodes_that_are_away() {
     for id in [1, 2, 3, 4, 7, 8] {
         cluster.restart(id, (id == 4).then(|| old.clone())).await;
     }
+    (5..=6).for_each(|id| cluster.map.set_state(id, NodeState::Down));
     assert_eq!(cluster.delay(8).await, Delay::Awaiting([5, 6].map(NodeId).into()));
     cluster.restart(5, None).await;
     assert_eq!(cluster.recover(8).await, ["first", "second"]);
