@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_mux::{Lane, Net};
 use lg_types::cluster::ClusterMap;
-use lg_types::{Host, NodeId};
+use lg_types::{Host, NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
@@ -84,12 +84,13 @@ impl Feed {
             encoded: tokio::sync::Mutex::default(),
         });
         let this = feed.clone();
-        feed.net.serve::<Spread>(move |from, Spread { reign, delta, mark, others }, _| {
+        feed.net.serve::<Spread>(move |from, Spread { reign, delta, mark, horizon, others }, _| {
             // Until then, the sender could be of any cluster.
             if this.identity.get().is_none() {
                 return;
             }
             this.learn(reign);
+            this.time.hear_horizon(horizon);
             if mark.has_era_of(this.seen()) {
                 this.offer(&delta);
             }
@@ -98,7 +99,7 @@ impl Feed {
             if this.version() == 0 {
                 return;
             }
-            let relayed = Spread { reign, delta, mark, others: Vec::new() };
+            let relayed = Spread { reign, delta, mark, horizon, others: Vec::new() };
             let lane = lane_for(&relayed.delta);
             others.into_iter().for_each(|node| this.net.notify(node, lane, &relayed));
         });
@@ -178,18 +179,26 @@ impl Feed {
         self.lateness.lock().for_stalls()
     }
 
-    /// Sends a committed delta to every live node. An empty one only announces the leader.
+    /// Sends a committed delta to every live node. An empty one only announces the leader and its horizon.
     pub fn spread(&self, reign: Reign, delta: Arc<Delta>) {
         let map = self.map();
         let others = map.nodes.values().filter(|node| node.state.is_live() && node.id != self.host.node);
         let nodes: Vec<NodeId> = others.map(|node| node.id).collect();
-        let lane = lane_for(&delta);
+        let (lane, horizon) = (lane_for(&delta), self.time.horizon());
         for (first, relay) in nodes.iter().enumerate().take(FAN_OUT) {
             // Neighbours get different relays, so those of a dead one catch up at the next beat.
             let others = nodes.iter().skip(first + FAN_OUT).step_by(FAN_OUT).copied().collect();
-            let spread = Spread { reign, delta: delta.clone(), mark: Mark::of(&map), others };
+            let spread = Spread { reign, delta: delta.clone(), mark: Mark::of(&map), horizon, others };
             self.net.notify(*relay, lane, &spread);
         }
+    }
+
+    /// Has every live node's clock pass `time`, and returns the horizon that does so.
+    pub fn spread_leap(&self, reign: Reign, time: Timestamp) -> Timestamp {
+        if self.time.leap(time) {
+            self.spread(reign, Arc::new(Delta { base: self.version(), ..Delta::default() }));
+        }
+        self.time.horizon()
     }
 
     /// Applies a committed delta if it is the next one. A node starts from a whole map, never by replay.

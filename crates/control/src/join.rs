@@ -138,6 +138,9 @@ impl Plane {
 
     /// Ids come from the clock, and whoever was sent one by this node's last run has a clock above it.
     async fn pass_last_run(&self) {
+        let unheard_ids = self.feed.time.approach_last_run().await;
+        while self.leap(unheard_ids).await.is_err() {}
+        self.host.clock.observe(unheard_ids);
         loop {
             if let Ok(Answer::Time(latest)) = self.ask(Request::Time).await {
                 return self.host.clock.observe(latest);

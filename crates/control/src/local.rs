@@ -161,6 +161,11 @@ impl Control for LocalControl {
         self.reach().await.map(|cluster| cluster.command(command))
     }
 
+    /// These nodes' clocks are not meant to agree, so each leaps alone.
+    async fn leap(&self, _: Timestamp) -> Result<(), ControlUnavailable> {
+        Ok(())
+    }
+
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>) {
         *self.report.lock() = tablets;
     }

@@ -360,6 +360,15 @@ impl Control for Plane {
         self.voter.copy.secure(&command).await
     }
 
+    async fn leap(&self, time: Timestamp) -> Result<(), ControlUnavailable> {
+        if time > self.host.clock.now()
+            && let Answer::Time(horizon) = self.ask(Request::Leap(time)).await?
+        {
+            self.feed.time.hear_horizon(horizon);
+        }
+        Ok(())
+    }
+
     fn report(&self, tablets: Reports) {
         self.reporter.set(tablets);
     }

@@ -92,6 +92,8 @@ pub enum Request {
     Health,
     /// Asks for a reading above every live node's clock.
     Time,
+    /// Asks that every clock pass this reading. The answer is the new horizon.
+    Leap(Timestamp),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,6 +128,8 @@ pub struct Spread {
     pub delta: Arc<Delta>,
     /// The map that it leads to.
     pub mark: Mark,
+    /// See [`lg_types::Clock::horizon`].
+    pub horizon: Timestamp,
     pub others: Vec<NodeId>,
 }
 
@@ -156,6 +160,8 @@ pub struct Pong {
     pub boot: BootId,
     pub version: u64,
     pub reign: Option<Reign>,
+    /// For a neighbour that missed a leap.
+    pub horizon: Timestamp,
     /// How much longer to wait for it, since it has been stalling.
     pub allowance: Duration,
 }

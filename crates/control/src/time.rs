@@ -4,6 +4,9 @@
 //! runs. No date is read again. A node takes it along with its first map, carries it on by its monotonic clock
 //! for a moment, and then compares it with its neighbours'. Every node saves it for a cold start.
 //!
+//! A start or a takeover asks the leader for its leap. That sends the clocks' new horizon down the feed's tree, and
+//! neighbours' beats bring it to whoever missed it.
+//!
 //! Tokens and versions are ordered by tablets' ceilings, whatever happens here.
 
 use std::collections::BTreeSet;
@@ -32,11 +35,12 @@ const LEASH: Duration = ROUND.saturating_add(PATIENCE);
 /// A new run starts this far ahead, past the identities that the last can have drawn by its own pace. Joining
 /// takes it past those that it drew after hearing a clock that had leapt.
 const RESTART_LEAP: Duration = LEASH.saturating_add(PATIENCE);
-/// After another leap, clocks only count their readings until the pace arrives. This passes the last run's count.
+/// After a leap that had no horizon, clocks only count their readings. This passes the last run's count.
 const LEAST_LEAP: Duration = Duration::from_millis(100);
-/// The pace catches up with readings that are further ahead than this. The leaps of restarts and takeovers are
-/// shorter, and would otherwise add up.
-const SLACK: Duration = RESTART_LEAP.saturating_add(Duration::from_secs(1));
+/// A start waits rather than take the clocks further ahead of the pace, so that no crash loop gains time.
+const START_SLACK: Duration = Duration::from_millis(4500);
+/// The pace catches up with readings that are further ahead than this, which leaves room for a takeover.
+const SLACK: Duration = START_SLACK.saturating_add(Duration::from_secs(1));
 /// To each side on the ring. Witnesses keep those links open anyway.
 const NEIGHBOURS: usize = 3;
 /// A thousand handshakes at once would keep the leader from its heartbeats.
@@ -58,6 +62,7 @@ pub struct AskTime;
 pub struct Reading {
     clock: Timestamp,
     pace: Option<Timestamp>,
+    horizon: Timestamp,
     saved: Option<Timestamp>,
     date: Duration,
 }
@@ -74,17 +79,21 @@ pub struct Timekeeper {
     net: Net,
     disk: Arc<dyn Disk>,
     saved: Mutex<Option<Timestamp>>,
+    /// Above what this node's last run can have drawn by its own pace.
+    last_run: Mutex<Timestamp>,
 }
 
 impl Timekeeper {
     pub async fn start(host: Arc<Host>, net: Net, disk: Arc<dyn Disk>) -> Arc<Timekeeper> {
         // Other nodes have it too, so a file that is missing or damaged costs nothing.
         let saved = disk.read(FILE, 0, usize::MAX).await.ok().and_then(|file| decode(&file));
-        let keeper = Arc::new(Timekeeper { host, net, disk, saved: Mutex::new(saved) });
+        let keeper =
+            Arc::new(Timekeeper { host, net, disk, saved: Mutex::new(saved), last_run: Mutex::default() });
         let this = keeper.clone();
         keeper.net.serve::<AskTime>(move |_, AskTime, responder| {
             let (Host { clock, wall, .. }, saved) = (&*this.host, *this.saved.lock());
-            responder.reply(&Reading { clock: clock.now(), pace: clock.pace(), saved, date: wall.now() });
+            let (pace, horizon) = (clock.pace(), clock.horizon());
+            responder.reply(&Reading { clock: clock.now(), pace, horizon, saved, date: wall.now() });
         });
         keeper
     }
@@ -121,6 +130,38 @@ impl Timekeeper {
         self.host.clock.now()
     }
 
+    /// The reading that a new run must leap to, once that is near enough.
+    pub async fn approach_last_run(&self) -> Timestamp {
+        let last_run = *self.last_run.lock();
+        sleep(last_run.minus(START_SLACK).since(self.host.clock.pace().unwrap_or(last_run))).await;
+        last_run
+    }
+
+    /// Sets the horizon by which clocks read `time` now. Returns whether that is news for the others.
+    pub fn leap(&self, time: Timestamp) -> bool {
+        let (known, pace) = (self.horizon(), self.host.clock.pace().unwrap_or(time));
+        if time > pace {
+            self.hear_horizon(time.plus(time.since(pace).min(SLACK)));
+        }
+        self.horizon() > known
+    }
+
+    pub fn horizon(&self) -> Timestamp {
+        self.host.clock.horizon()
+    }
+
+    pub fn hear_horizon(&self, horizon: Timestamp) {
+        self.host.clock.raise_horizon(horizon);
+        if self.host.clock.pace().is_some_and(|pace| pace < self.least_pace()) {
+            self.host.clock.set_pace(self.least_pace(), LEASH);
+        }
+    }
+
+    /// Readings lie halfway to the horizon.
+    fn least_pace(&self) -> Timestamp {
+        self.horizon().minus(2 * SLACK)
+    }
+
     pub async fn run(self: Arc<Self>, feed: Arc<Feed>) {
         let _ = feed.watch().wait_for(|map| map.version > 0).await;
         tokio::join!(biased; self.keep_pace(&feed), self.keep_saved());
@@ -137,13 +178,15 @@ impl Timekeeper {
     fn adopt(&self, samples: &[Sample]) {
         if let Some(pace) = samples.iter().filter_map(|sample| sample.reading.pace).max() {
             let clock = &self.host.clock;
-            clock.observe(pace.plus(RESTART_LEAP).max(clock.now().plus(LEAST_LEAP)));
             self.set_pace(pace);
+            *self.last_run.lock() =
+                clock.reading_at(pace.plus(RESTART_LEAP)).max(clock.now().plus(LEAST_LEAP));
         }
     }
 
     fn set_pace(&self, pace: Timestamp) {
-        self.host.clock.set_pace(pace.max(self.host.clock.now().minus(SLACK)), LEASH);
+        let clock = &self.host.clock;
+        clock.set_pace(pace.max(self.least_pace()).max(clock.now().minus(SLACK)), LEASH);
     }
 
     async fn keep_pace(&self, feed: &Feed) {
@@ -160,8 +203,12 @@ impl Timekeeper {
                 }
                 nodes = map.nodes.clone();
             }
+            let before = self.host.clock.pace();
             let samples = self.ask(neighbours.clone(), PATIENCE).await;
-            if let Some(pace) = self.host.clock.pace().and_then(|own| agreed(own, &samples)) {
+            // A long leap may have moved every pace since the samples were taken.
+            if before >= Some(self.least_pace())
+                && let Some(pace) = self.host.clock.pace().and_then(|own| agreed(own, &samples))
+            {
                 self.set_pace(pace);
             }
         }
@@ -188,6 +235,7 @@ impl Timekeeper {
         let sample = |node| async move {
             let asked = Instant::now();
             let reading = timeout(patience, self.net.call(node, Lane::Lease, &AskTime)).await.ok()?.ok()?;
+            self.hear_horizon(reading.horizon);
             self.host.clock.observe(reading.clock);
             Some(Sample { reading, asked, answered: Instant::now() })
         };
@@ -229,7 +277,13 @@ mod tests {
     fn agreed_among(own: f64, others: &[f64]) -> Option<f64> {
         let time = |seconds| Timestamp::MIN.plus(Duration::from_secs_f64(seconds));
         let sample = |&pace: &f64| Sample {
-            reading: Reading { clock: time(pace), pace: Some(time(pace)), saved: None, date: Duration::ZERO },
+            reading: Reading {
+                clock: time(pace),
+                pace: Some(time(pace)),
+                horizon: Timestamp::MIN,
+                saved: None,
+                date: Duration::ZERO,
+            },
             asked: Instant::now() - Duration::from_millis(200),
             answered: Instant::now(),
         };

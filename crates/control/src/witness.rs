@@ -58,6 +58,7 @@ pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
         boot,
         version: feed.version(),
         reign: feed.reign(),
+        horizon: feed.time.horizon(),
         allowance: feed.stall_allowance(),
     };
     let waiting = Arc::new(Mutex::new(Vec::<(u8, Responder<Pong>)>::new()));
@@ -205,6 +206,7 @@ impl Witness {
                 asked_for = pong.allowance;
                 feed.hear_neighbour();
                 pong.reign.into_iter().for_each(|reign| feed.learn(reign));
+                feed.time.hear_horizon(pong.horizon);
                 feed.notice(member.node, pong.version);
             }
             match result {

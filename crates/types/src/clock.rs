@@ -3,6 +3,9 @@
 //! A value is a count of microseconds above the issuing node's number, so no two nodes issue the same one.
 //! The clock never runs backwards or behind a value it has observed, so one reading that is too high would
 //! spread for good. That is why it ignores the date, and follows a *pace* that the control plane agrees on.
+//!
+//! A start or a takeover makes all clocks leap ahead of the pace. To wait there, they would have to count their
+//! readings, and a busy node's would run ahead. So they go on at half speed, and meet the pace at a *horizon*.
 
 use std::fmt;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
@@ -81,22 +84,23 @@ impl fmt::Display for Token {
 pub struct Clock {
     node: NodeId,
     started: Instant,
-    /// The pace, less the time since `started`. Like the fields below, it counts microseconds.
+    /// The pace, less the time since `started`. Like `limit` and `last`, it counts microseconds.
     offset: AtomicI64,
     /// Where the pace stops. Zero until the clock has one.
     limit: AtomicI64,
+    horizon: AtomicU64,
     last: AtomicU64,
 }
 
 impl Clock {
     pub fn new(node: NodeId) -> Clock {
-        let (offset, limit, last) = Default::default();
-        Clock { node, started: Instant::now(), offset, limit, last }
+        let (offset, limit, horizon, last) = Default::default();
+        Clock { node, started: Instant::now(), offset, limit, horizon, last }
     }
 
     /// A value above every one that this clock has issued or observed.
     pub fn now(&self) -> Timestamp {
-        self.observe(self.pace().unwrap_or_default());
+        self.observe(self.reading_at(self.pace().unwrap_or_default()));
         let micros = self.last.fetch_add(1, Relaxed) + 1;
         invariant!(micros <= Timestamp::MAX.micros(), "the clock has run out of values");
         Timestamp(micros << NodeId::BITS | u64::from(self.node.0))
@@ -125,6 +129,20 @@ impl Clock {
         let limit = self.limit.load(Relaxed);
         let pace = self.offset.load(Relaxed).saturating_add(micros(self.started.elapsed()));
         (limit > 0).then(|| Timestamp((pace.clamp(0, limit) as u64) << NodeId::BITS))
+    }
+
+    /// What the clock reads, at the least, when the cluster's time is `pace`.
+    pub fn reading_at(&self, pace: Timestamp) -> Timestamp {
+        pace.max(Timestamp(pace.0.midpoint(self.horizon().0)))
+    }
+
+    /// The pace at which the leaps so far are worked off.
+    pub fn horizon(&self) -> Timestamp {
+        Timestamp(self.horizon.load(Relaxed))
+    }
+
+    pub fn raise_horizon(&self, horizon: Timestamp) {
+        self.horizon.fetch_max(horizon.0, Relaxed);
     }
 
     /// The monotonic clock carries `pace` on, but by no more than `leash`, since it may be wrong too.

@@ -257,6 +257,10 @@ pub trait Control: Send + Sync + 'static {
     /// Sending a command twice is harmless. No log that it names may be used before this has succeeded.
     async fn propose(&self, command: Command) -> Result<(), ControlUnavailable>;
 
+    /// Call before this node's clock observes a `time` that may be far ahead. All others then leap too, which keeps
+    /// commits in order. It waits only for the leader.
+    async fn leap(&self, time: Timestamp) -> Result<(), ControlUnavailable>;
+
     /// Replaces this node's account of the tablets it owns. Called a few times a second.
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>);
 

@@ -168,6 +168,11 @@ impl Term {
                 self.leader.asking_time.lock().push(responder);
                 return self.leader.time_is_asked.notify_one();
             }
+            Request::Leap(time) => {
+                let reign = self.leader.reign();
+                let answer = Answer::Time(self.leader.feed.spread_leap(reign, time));
+                return responder.reply(&Outcome { reign, version: 0, answer });
+            }
             Request::Report(report) => {
                 self.leader.accounts.lock().insert(from, report);
                 return responder.reply(&Outcome {

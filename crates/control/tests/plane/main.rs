@@ -4,5 +4,6 @@ mod failures;
 mod history;
 mod identity;
 mod removal;
+mod time;
 mod urgency;
 mod voters;

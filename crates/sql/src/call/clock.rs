@@ -62,6 +62,8 @@ impl Session {
         } else if floor > clock.now() {
             spread(&self.node, clock.now(), ENOUGH_OTHERS).await?;
         }
+        // Without a leader, the others follow within seconds.
+        let _ = self.node.control.leap(floor).await;
         clock.observe(floor);
         Ok(clock.now().0 as i64)
     }

@@ -171,6 +171,9 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
 async fn open(node: &Node, slot: &Arc<Slot>) {
     let (info, started) = (&slot.info, Instant::now());
     let (replayed, bytes) = read_log(node, slot).await;
+    while node.control.leap(replayed.ledger.ceiling).await.is_err() {
+        sleep(REOPEN_DELAY).await;
+    }
     let layout = replayed.ledger.layout.clone();
     let open_rows = |manifest| {
         let mut rows = Rows::open(node.storage.clone(), info.table, info.range.clone(), manifest);
