@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use lg_reflect::Script;
 use lg_types::directory;
+use lg_types::release::formats;
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ use crate::references::Numbers;
 use crate::tokens::Moment;
 use crate::{Summary, progress_bar};
 
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = formats::BACKUP.fixed() as u32;
 const MANIFEST: &str = "manifest.json";
 /// Written last, so a backup without it is partial. `sha256sum --check` reads it too.
 const CHECKSUMS: &str = "SHA256SUMS";

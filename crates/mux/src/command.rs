@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use lg_types::release::{Misfit, Versions};
 use lg_types::{ClusterId, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +28,8 @@ pub(crate) enum Command {
     SetAddress { node: NodeId, address: String },
     SetCluster(ClusterId),
     Strangers(oneshot::Sender<BTreeMap<NodeId, ClusterId>>),
+    SetVersions(Versions),
+    Misfits(oneshot::Sender<BTreeMap<NodeId, Misfit>>),
     Stats(oneshot::Sender<Vec<LinkStats>>),
     Totals(oneshot::Sender<[LaneStats; 4]>),
     Chore(Chore),

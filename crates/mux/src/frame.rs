@@ -2,13 +2,12 @@
 //!
 //! A frame is a little-endian `u16` length, a postcard [`Header`], and a payload that fills the rest.
 
+use lg_types::release::Versions;
 use lg_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
 
-/// Covers the frames, and every message that nodes send inside them.
-pub(crate) const VERSION: u16 = 4;
 const MAGIC: [u8; 4] = *b"LGMX";
 /// A higher lane waits for at most one frame: 1.3 ms at 100 Mbit/s.
 pub(crate) const MAX_PAYLOAD: usize = 16 << 10;
@@ -18,8 +17,6 @@ pub(crate) const MAX_PAYLOAD: usize = 16 << 10;
 pub(crate) enum Violation {
     #[error("the peer is not a Leasegrid node")]
     Magic,
-    #[error("the peer speaks protocol version {0}, and this node speaks {VERSION}")]
-    Version(u16),
     #[error("the peer sent {0}")]
     Frame(&'static str),
 }
@@ -36,33 +33,34 @@ pub(crate) struct Hello {
     pub dials: u64,
     /// In an answer: the pair has another connection, so this one closes.
     pub busy: bool,
+    /// They cover the frames, and every message that nodes send inside them.
+    pub versions: Versions,
 }
 
 impl Hello {
-    /// Every version keeps this size, and the magic and version in front.
+    /// Every version keeps this size and layout, so that any two nodes can tell whether they fit.
     pub const BYTES: usize = 40;
 
     pub fn encode(&self) -> [u8; Hello::BYTES] {
         let mut bytes = [0; Hello::BYTES];
         bytes[..4].copy_from_slice(&MAGIC);
-        bytes[4..6].copy_from_slice(&VERSION.to_le_bytes());
+        let Versions { oldest, newest, active } = self.versions;
+        (bytes[4], bytes[5], bytes[39]) = (oldest, newest, active);
         let cluster = self.cluster.map(|cluster| cluster.0.to_le_bytes());
         let fields = (self.from, self.to, self.boot.to_le_bytes(), cluster, self.dials, self.busy);
-        postcard::to_slice(&fields, &mut bytes[6..]).expect("the fields take at most 34 bytes");
+        postcard::to_slice(&fields, &mut bytes[6..39]).expect("the fields take at most 33 bytes");
         bytes
     }
 
     pub fn decode(bytes: &[u8; Hello::BYTES]) -> Result<Hello, Violation> {
-        let version = u16::from_le_bytes([bytes[4], bytes[5]]);
         if bytes[..4] != MAGIC {
             return Err(Violation::Magic);
-        } else if version != VERSION {
-            return Err(Violation::Version(version));
         }
+        let versions = Versions { oldest: bytes[4], newest: bytes[5], active: bytes[39] };
         let (from, to, boot, cluster, dials, busy) =
             postcard::from_bytes(&bytes[6..]).map_err(|_| Violation::Frame("a damaged greeting"))?;
         let cluster = Option::map(cluster, |bytes| ClusterId(u64::from_le_bytes(bytes)));
-        Ok(Hello { from, to, boot: u64::from_le_bytes(boot), cluster, dials, busy })
+        Ok(Hello { from, to, boot: u64::from_le_bytes(boot), cluster, dials, busy, versions })
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use lg_types::release::{Misfit, Versions};
 use lg_types::{ClusterId, NodeId};
 use tokio::sync::{broadcast, oneshot};
 
@@ -187,6 +188,18 @@ impl Net {
     pub async fn strangers(&self) -> BTreeMap<NodeId, ClusterId> {
         let (sender, receiver) = oneshot::channel();
         self.send(Command::Strangers(sender));
+        receiver.await.unwrap_or_default()
+    }
+
+    /// From now on, this node has no connection with a node that does not fit these.
+    pub fn set_versions(&self, versions: Versions) {
+        self.send(Command::SetVersions(versions));
+    }
+
+    /// The nodes whose versions did not fit when they last answered.
+    pub async fn misfits(&self) -> BTreeMap<NodeId, Misfit> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Command::Misfits(sender));
         receiver.await.unwrap_or_default()
     }
 

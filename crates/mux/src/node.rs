@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use lg_types::release::{Misfit, Release, Versions};
 use lg_types::{ClusterId, HashMap, NodeId};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::coop::unconstrained;
@@ -45,6 +46,8 @@ struct Node {
     boot: u64,
     cluster: Option<ClusterId>,
     strangers: BTreeMap<NodeId, ClusterId>,
+    versions: Versions,
+    misfits: BTreeMap<NodeId, Misfit>,
     started: Instant,
     wire: Box<dyn Wire>,
     peers: HashMap<NodeId, Box<Peer>>,
@@ -104,6 +107,8 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         boot,
         cluster: None,
         strangers: BTreeMap::new(),
+        versions: Release::own().versions(0),
+        misfits: BTreeMap::new(),
         started: Instant::now(),
         wire: Box::new(wire),
         peers: HashMap::default(),
@@ -287,6 +292,8 @@ impl Node {
             Command::SetAddress { node, address } => self.detours.set_address(node, address),
             Command::SetCluster(cluster) => self.set_cluster(cluster),
             Command::Strangers(reply) => drop(reply.send(self.strangers.clone())),
+            Command::SetVersions(versions) => self.set_versions(versions),
+            Command::Misfits(reply) => drop(reply.send(self.misfits.clone())),
             Command::Stats(reply) => {
                 let open = self.peers.values().filter_map(|peer| match &peer.phase {
                     Phase::Open { connection, .. } => Some(peer.link.stats(connection.via(), &self.shared)),

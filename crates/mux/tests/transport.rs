@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_mux::{Call, Credentials, Lane, MemoryNetwork, Net, NetError, Open, PeerChange, Receiver, Sender};
 use lg_types::NodeId;
+use lg_types::release::{Misfit, Versions};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -136,6 +137,24 @@ async fn tcp_refuses_another_cluster_and_the_wrong_node() {
     assert_eq!(ping(&one, NodeId(3)).await, Err(NetError::Unreachable));
     assert_eq!(ping(&one, NodeId(4)).await, Err(NetError::Unreachable));
     assert!(Credentials::from_pem("not a certificate").is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_speak_the_active_version_is_cut_off_and_learns_why() {
+    let (_network, old, new) = memory_pair(2);
+    old.set_versions(Versions { oldest: 7, newest: 7, active: 7 });
+    new.set_versions(Versions { oldest: 7, newest: 8, active: 7 });
+    assert!(ping(&old, TWO).await.is_ok());
+
+    new.set_versions(Versions { oldest: 7, newest: 8, active: 8 });
+    sleep(ms(100)).await;
+    assert_eq!(ping(&old, TWO).await, Err(NetError::Unreachable));
+    assert_eq!(ping(&new, ONE).await, Err(NetError::Unreachable));
+    assert_eq!(old.misfits().await, [(TWO, Misfit::OwnIsOutdated { newest: 7, active: 8 })].into());
+
+    old.set_versions(Versions { oldest: 7, newest: 8, active: 7 });
+    assert!(ping(&old, TWO).await.is_ok());
+    assert!(old.misfits().await.is_empty());
 }
 
 #[tokio::test(start_paused = true)]

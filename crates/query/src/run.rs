@@ -66,7 +66,6 @@ impl Run {
             site.spawn(watch_map(site.clone()));
             let Memory { buffer_bytes, table_bytes } = if may_queue { memory } else { Memory::default() };
             let assign = |assignment| Assign {
-                format: site::FORMAT,
                 assignment: site::encode(&assignment),
                 buffer_bytes,
                 table_bytes,

@@ -34,8 +34,6 @@ use crate::plan::{Op, Plan, Route};
 use crate::schedule::Tasks;
 use crate::statement::Statement;
 
-/// Covers plans, batches and the hash of keys. Nodes that differ in it cannot share a query.
-pub const FORMAT: u32 = 5;
 /// A site that reads this much is no small query, and need not take a prompt thread to find that out.
 const LARGE_BYTES: u64 = 32 << 20;
 
@@ -93,7 +91,6 @@ pub struct Assignment {
 /// Opens a site. It answers [`Report::Ready`] once it has its memory, and then waits for [`Order::Start`].
 #[derive(Serialize, Deserialize)]
 pub struct Assign {
-    pub format: u32,
     /// An [`Assignment`], left encoded so that the transport's thread need not decode it.
     pub assignment: Bytes,
     pub buffer_bytes: usize,
@@ -364,12 +361,6 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut orders: Receiver) {
     let mut open = None;
     let outcome = guarded(async {
-        if assign.format != FORMAT {
-            return Err(error!(
-                FEATURE_NOT_SUPPORTED,
-                "node {} runs query format {FORMAT}, not {}", engine.host.node, assign.format
-            ));
-        }
         if engine.is_stopping.load(Relaxed) {
             return Err(lost(engine.host.node, "it is stopping"));
         }

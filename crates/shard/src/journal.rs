@@ -6,13 +6,14 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::Bytes;
+use lg_types::release::formats;
 use serde::Serialize;
 
 use crate::disk::BLOCK;
 use crate::protocol::pack;
 
 const MAGIC: [u8; 4] = *b"LGJF";
-const VERSION: u32 = 2;
+const VERSION: u32 = formats::SHARD_JOURNAL.fixed() as u32;
 const HEADER_BYTES: usize = 40;
 
 #[derive(Clone, Debug)]

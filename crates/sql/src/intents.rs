@@ -15,6 +15,7 @@ use lg_shard::Disk;
 use lg_shard::coding::SHARDS;
 use lg_shard::disk::Chronicle;
 use lg_types::cluster::Control;
+use lg_types::release::formats;
 use lg_types::{Key, Patience, Result, TableId, error};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
@@ -23,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::spare::ask_live_nodes;
 
 /// Described in `docs/formats/catalog.md`.
-const FILE: Chronicle = Chronicle::new("copies/changes", 1);
+const FILE: Chronicle = Chronicle::new("copies/changes", formats::CHANGES_COPY.fixed() as u32);
 /// As long as a commit waits for stores that are away.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 const ASK_AGAIN: Duration = Duration::from_millis(100);

@@ -14,6 +14,7 @@ use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
 use lg_txn::Gateway;
 use lg_types::cluster::Control;
+use lg_types::release::formats;
 use lg_types::{Error, Key, NodeId, Result, SqlState, TableId, error};
 use lg_value::Row;
 use serde::de::DeserializeOwned;
@@ -24,7 +25,7 @@ use tokio::time::timeout;
 use crate::intents::Intents;
 use crate::{ADMIN, store};
 
-const FILE: Chronicle = Chronicle::new("copies/catalog", 1);
+const FILE: Chronicle = Chronicle::new("copies/catalog", formats::CATALOG_COPY.fixed() as u32);
 /// How long a change to the catalog waits for a slow disk.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// Nobody announces a change whose gateway died while it committed.

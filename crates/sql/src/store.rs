@@ -13,6 +13,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use lg_catalog::{Catalog, Role, Table, View};
 use lg_txn::{Gateway, Locking, Reading, Watched, Watchers};
+use lg_types::release::formats;
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
 use lg_value::{Column, Layout, Row, Type, Value, key};
 use postcard::ser_flavors::Size;
@@ -33,7 +34,7 @@ pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: 
 /// The same, for reads that must fail once `accept-loss` has given up some of its rows, until it is written anew.
 pub const INTACT: lg_txn::Table = lg_txn::Table { version: Some(1), ..TABLE };
 
-const FORMAT: i64 = 3;
+const FORMAT: i64 = formats::CATALOG.fixed() as i64;
 const RECHECK: Duration = Duration::from_secs(1);
 
 /// Of all tables and views together. Every node holds them, and reads them again after each change.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
 use lg_rows::Manifest;
+use lg_types::release::formats;
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
 use crate::snapshots::{Carried, Kept};
 
 /// Each version has only added to the one before.
-const VERSION: u8 = 3;
+const VERSION: u8 = formats::TABLET_LOG.fixed();
 
 pub type Version = (Key, Timestamp, Option<Row>);
 

@@ -4,6 +4,7 @@
 //! for more than about 100 µs. Everything longer goes to [`Host::blocking`] or [`Host::background`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_threads::pools;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+use crate::release::{Release, Version, Versions};
 use crate::{BootId, Clock, Meters, NodeId, WallClock};
 
 pub struct Host {
@@ -19,6 +21,9 @@ pub struct Host {
     pub clock: Clock,
     pub wall: WallClock,
     pub meters: Meters,
+    pub release: Release,
+    /// Zero until a disk or a map has named one.
+    active: AtomicU8,
     rng: Mutex<fastrand::Rng>,
     simulated: bool,
 }
@@ -44,9 +49,30 @@ impl Host {
             clock: Clock::new(node),
             wall,
             meters: Meters::default(),
+            release: Release::own(),
+            active: AtomicU8::new(0),
             rng: Mutex::new(rng),
             simulated,
         })
+    }
+
+    /// For a host that has only just been made.
+    pub fn running(self: Arc<Host>, release: Release) -> Arc<Host> {
+        Arc::new(Host { release, ..Arc::into_inner(self).expect("nothing shares it yet") })
+    }
+
+    /// What to write to disks and to other nodes. It only rises, and others may know of a rise first.
+    pub fn active_version(&self) -> Version {
+        self.active.load(Relaxed).max(self.release.oldest)
+    }
+
+    pub fn versions(&self) -> Versions {
+        self.release.versions(self.active.load(Relaxed))
+    }
+
+    /// For control, once this version is committed. Returns whether that is news.
+    pub fn activate(&self, version: Version) -> bool {
+        self.active.fetch_max(version, Relaxed) < version
     }
 
     pub fn random(&self) -> u64 {

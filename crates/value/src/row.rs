@@ -5,12 +5,13 @@
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, ToPrimitive};
 use bytes::Bytes;
+use lg_types::release::formats;
 use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interval, Type, Value, ValueRef};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = formats::ROW.fixed();
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;

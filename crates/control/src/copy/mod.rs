@@ -16,6 +16,7 @@ use lg_mux::{Lane, Net};
 use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
 use lg_types::cluster::{ClusterMap, Command, ControlUnavailable, LogRef};
+use lg_types::release::formats;
 use lg_types::{Host, NodeId, Patience};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -29,7 +30,7 @@ use crate::protocol::calls;
 use crate::{GROUP_SIZE, MIN_NODES};
 
 /// Described in `docs/formats/control.md`.
-const FILE: Chronicle = Chronicle::new("copies/map", 1);
+const FILE: Chronicle = Chronicle::new("copies/map", formats::MAP_COPY.fixed() as u32);
 /// A busy map would otherwise cost every node an fsync for each change.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);

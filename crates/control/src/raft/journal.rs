@@ -15,6 +15,7 @@ use lg_shard::disk::frames::{frame, unframe};
 use lg_shard::disk::read_if_present;
 use lg_shard::{Disk, SCRUB_REST};
 use lg_types::Meters;
+use lg_types::release::formats;
 use openraft::type_config::alias::{EntryOf, SnapshotMetaOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ use crate::history::Mark;
 
 const FILE: &str = "control/journal";
 const COPY: &str = "control/journal.copy";
-const VERSION: u32 = 3;
+const VERSION: u32 = formats::CONTROL_JOURNAL.fixed() as u32;
 /// Only a voter takes snapshots, so these too must replace the file now and then.
 const SIGHTINGS_A_FILE: u64 = 4096;
 /// Set aside past the end of a voter's files, since replacing the voters of full disks takes their votes.

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use lg_control::GROUP_SIZE;
+use lg_types::release::formats;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,7 @@ use crate::secrets::{Secrets, write_private};
 use crate::status::{NodeStatus, Status};
 
 const FILE: &str = "cluster.toml";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = formats::CLUSTER_TOML.fixed() as u32;
 
 #[derive(clap::Args)]
 pub struct ClusterDir {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use lg_types::release::formats;
 use ring::digest::{SHA256, digest};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use super::config::Config;
 use crate::secrets::{Secrets, create_private_dir, write_private};
 
 const FILE: &str = "node.toml";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = formats::NODE_TOML.fixed() as u32;
 /// Left by a node that exits because it was removed, for a `remove` that was asking that very node.
 const REMOVED: &str = "removed";
 

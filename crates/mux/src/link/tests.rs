@@ -79,19 +79,17 @@ proptest! {
 }
 
 #[test]
-fn a_greeting_of_another_version_or_program_is_refused_by_name() {
+fn a_greeting_names_its_versions_and_that_of_another_program_is_refused() {
     let hello = Hello {
         from: NodeId(u16::MAX),
         to: NodeId(u16::MAX),
         boot: u64::MAX,
         cluster: Some(lg_types::ClusterId(u64::MAX)),
-        dials: u64::MAX,
+        dials: u64::MAX / 2,
         busy: true,
+        versions: lg_types::release::Versions { oldest: 7, newest: 9, active: 8 },
     };
-    let mut bytes = hello.encode();
-    assert_eq!(Hello::decode(&bytes), Ok(hello));
-    bytes[4] = 9;
-    assert_eq!(Hello::decode(&bytes), Err(Violation::Version(9)));
+    assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
     assert_eq!(Hello::decode(&[b'G'; Hello::BYTES]), Err(Violation::Magic));
 }
 

@@ -2,13 +2,14 @@
 //!
 //! A dialler sends no frame until its greeting is accepted, so the loser of a tie loses no message.
 //! When two greetings cross, the lower id's connection wins. Nodes of different clusters decline each other,
-//! and one that has no cluster yet may talk to any.
+//! and one that has no cluster yet may talk to any. Nodes whose versions do not fit decline each other too.
 
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 
+use lg_types::release::Versions;
 use lg_types::{ClusterId, NodeId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -128,6 +129,7 @@ impl Node {
         let id = hello.from;
         let acceptable = match self.peers.get(&id).map(|peer| &peer.phase) {
             _ if self.cluster.zip(hello.cluster).is_some_and(|(own, other)| own != other) => false,
+            _ if self.versions.check(hello.versions).is_err() => false,
             _ if hello.to != self.id || id == self.id || id > NodeId::MAX => false,
             Some(Phase::Greeting { .. }) => id < self.id,
             // A newer dial means that the peer has lost the open connection.
@@ -165,6 +167,12 @@ impl Node {
             Ok(hello) if hello.from != id => {
                 let message = format!("node {} has its address", hello.from);
                 self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, message));
+            }
+            Ok(hello) if let Err(misfit) = self.versions.check(hello.versions) => {
+                if self.misfits.insert(id, misfit) != Some(misfit) {
+                    tracing::warn!("node {id} counts as down: {misfit}");
+                }
+                self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, misfit));
             }
             Ok(hello) if hello.busy => {
                 // The peer's own dial should arrive during the pause.
@@ -207,17 +215,28 @@ impl Node {
         }
         self.failed_dials.remove(&id);
         self.strangers.remove(&id);
+        self.misfits.remove(&id);
         self.announce(id, PeerChange::Connected);
     }
 
     /// A peer that had no cluster when it greeted may have joined another since, so it must greet again too.
     pub(super) fn set_cluster(&mut self, cluster: ClusterId) {
         self.cluster = Some(cluster);
-        let is_unproved =
-            |phase: &Phase| matches!(phase, Phase::Open { hello, .. } if hello.cluster != Some(cluster));
-        let unproved = self.peers.iter().filter(|(_, peer)| is_unproved(&peer.phase)).map(|(id, _)| *id);
-        for id in unproved.collect::<Vec<_>>() {
-            self.disconnect(id, io::Error::other("this node has learnt its cluster"));
+        self.disconnect_if(|hello| hello.cluster != Some(cluster), "this node has learnt its cluster");
+    }
+
+    pub(super) fn set_versions(&mut self, versions: Versions) {
+        if std::mem::replace(&mut self.versions, versions).newest != versions.newest {
+            self.misfits.clear();
+        }
+        self.disconnect_if(|hello| versions.check(hello.versions).is_err(), "its versions no longer fit");
+    }
+
+    fn disconnect_if(&mut self, is_unwanted: impl Fn(&Hello) -> bool, why: &str) {
+        let must_end = |phase: &Phase| matches!(phase, Phase::Open { hello, .. } if is_unwanted(hello));
+        let unwanted = self.peers.iter().filter(|(_, peer)| must_end(&peer.phase)).map(|(id, _)| *id);
+        for id in unwanted.collect::<Vec<_>>() {
+            self.disconnect(id, io::Error::other(why));
         }
     }
 
@@ -275,7 +294,7 @@ impl Node {
     }
 
     fn hello(&self, to: NodeId, busy: bool) -> [u8; Hello::BYTES] {
-        Hello { from: self.id, to, boot: self.boot, cluster: self.cluster, dials: self.counter, busy }
-            .encode()
+        let Node { id: from, boot, cluster, counter: dials, versions, .. } = *self;
+        Hello { from, to, boot, cluster, dials, busy, versions }.encode()
     }
 }

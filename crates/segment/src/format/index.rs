@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryArray};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use lg_types::release::formats;
 use lg_types::{Key, KeyRange, Result};
 use lg_value::Layout;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use super::{FIRST_VALUE, KEY, decode_section, from_section};
 use crate::descriptor::Extent;
 use crate::{Batch, Weighed};
 
-const BANDED_VERSION: u8 = 2;
+const BANDED_VERSION: u8 = formats::SEGMENT_INDEX.fixed();
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Index {

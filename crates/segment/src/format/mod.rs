@@ -28,6 +28,7 @@ pub(crate) use lookup::Search;
 pub use lookup::{Found, Limit};
 pub(crate) use point::Block;
 
+use lg_types::release::formats;
 use lg_types::{Result, error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -40,7 +41,7 @@ pub(crate) const FIRST_VALUE: usize = 2;
 /// This much may be read from the page cache and decoded on the core thread: a block of ordinary rows.
 pub(crate) const QUICK_BYTES: usize = 24 << 10;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = formats::SEGMENT_SECTION.fixed();
 
 /// Encodes a part of a file that is ours, not Parquet's.
 fn to_section(value: &impl Serialize) -> Vec<u8> {
