@@ -10,7 +10,7 @@ use lg_value::{Type, Value, quote_identifier};
 pub type Numbers = BTreeMap<String, u32>;
 
 pub async fn numbers(client: &mut Client) -> Result<Numbers> {
-    let all = "SELECT 'relation', relname, oid FROM pg_catalog.pg_class
+    let all = "SELECT 'relation', relname, oid FROM pg_catalog.pg_class WHERE relnamespace <> 11
         UNION ALL SELECT 'role', rolname, oid FROM pg_catalog.pg_roles
         UNION ALL SELECT 'schema', nspname, oid FROM pg_catalog.pg_namespace";
     let entry = |row: &lg_client::Row| {

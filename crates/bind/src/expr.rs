@@ -29,7 +29,7 @@ fn constant(literal: &Literal) -> Result<Expr> {
 }
 
 /// `INTERVAL '90' DAY` counts days, and drops smaller units. `None` if `to` is any other type, or a plain interval.
-fn qualified_interval(text: &str, to: &ast::TypeName) -> Result<Option<Interval>> {
+pub fn qualified_interval(text: &str, to: &ast::TypeName) -> Result<Option<Interval>> {
     if to.name.builtin() != Some("interval") || to.array {
         return Ok(None);
     }

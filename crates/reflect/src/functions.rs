@@ -43,6 +43,14 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         let view = c.catalog.views.get(&c.relation(0)?);
         Ok(view.map(|view| format!(" {};", view.query.sql(c.catalog))).into())
     }),
+    ("pg_get_ruledef", "oid | bool", Type::Text, |c| {
+        let view = c.catalog.views.values().find(|view| rule_oid(view) == c.oid());
+        let rule = |view: &lg_catalog::View| {
+            let (name, query) = (quote_identifier(&view.name), view.query.sql(c.catalog));
+            format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {SCHEMA}.{name} DO INSTEAD  {query};")
+        };
+        Ok(view.map(|view| rule(view)).into())
+    }),
     ("pg_get_serial_sequence", "text text", Type::Text, |c| {
         let name = split_name(c.text(0)).1;
         if c.catalog.views.get(&name).is_some_and(|view| view.columns.iter().any(|(own, _)| own == c.text(1)))
@@ -83,7 +91,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("col_description", "oid int4", Type::Text, nothing),
     ("pg_partition_ancestors", "oid", Type::Oid, nothing),
     (
-        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_ruledef pg_get_triggerdef pg_get_function_result pg_get_function_arguments",
+        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_triggerdef pg_get_function_result pg_get_function_arguments",
         "oid | bool",
         Type::Text,
         nothing,

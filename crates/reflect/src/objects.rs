@@ -1,28 +1,51 @@
 //! The catalog's definitions, regrouped as PostgreSQL lists them: relations, indexes and constraints.
 
-use lg_catalog::{Catalog, Column, Definition, Identity, IndexKind, Oid, SCHEMA, Sequence, Table};
+use std::sync::LazyLock;
+
+use lg_catalog::{
+    Catalog, Collation, Column, Definition, Identity, IndexKind, Oid, SCHEMA, Sequence, Table, View,
+};
 use lg_value::{Type, Value, quote_identifier};
 
 use crate::{INFORMATION_SCHEMA, PG_CATALOG};
 
+pub const PG_CATALOG_OID: Oid = 11;
 pub const PUBLIC_OID: Oid = 2200;
 pub const NAMESPACES: [(Oid, &str); 4] =
-    [(11, PG_CATALOG), (PUBLIC_OID, SCHEMA), (13000, INFORMATION_SCHEMA), (13001, "leasegrid")];
+    [(PG_CATALOG_OID, PG_CATALOG), (PUBLIC_OID, SCHEMA), (13000, INFORMATION_SCHEMA), (13001, "leasegrid")];
 
 /// Catalog tables that other catalog tables refer to, with PostgreSQL's numbers.
 pub const PG_CLASS_OID: Oid = 1259;
-const KNOWN_TABLES: [(Oid, &str); 5] = [
+pub const PG_ATTRDEF_OID: Oid = 2604;
+pub const PG_CONSTRAINT_OID: Oid = 2606;
+pub const PG_NAMESPACE_OID: Oid = 2615;
+pub const PG_REWRITE_OID: Oid = 2618;
+const KNOWN_TABLES: [(Oid, &str); 7] = [
     (PG_CLASS_OID, "pg_class"),
     (1247, "pg_type"),
     (1255, "pg_proc"),
-    (2606, "pg_constraint"),
-    (2615, "pg_namespace"),
+    (PG_ATTRDEF_OID, "pg_attrdef"),
+    (PG_CONSTRAINT_OID, "pg_constraint"),
+    (PG_NAMESPACE_OID, "pg_namespace"),
+    (PG_REWRITE_OID, "pg_rewrite"),
 ];
+
+/// A view's rule and a column's default have no numbers of their own, so they take some far above all others.
+const FIRST_RULE: Oid = 0x4000_0000;
+const FIRST_DEFAULT: Oid = 0x6000_0000;
 
 /// The number and name of each table in `pg_catalog`.
 pub fn system_relations() -> impl Iterator<Item = (Oid, &'static str)> {
     let numbered = (12000..).zip(crate::pg_catalog::TABLES.iter().map(|table| table.name));
     numbered.map(|own| KNOWN_TABLES.into_iter().find(|known| known.1 == own.1).unwrap_or(own))
+}
+
+/// The tables of `pg_catalog`, which `pg_class` and `pg_attribute` list beside the users'.
+pub fn system_tables(owner: &str) -> impl Iterator<Item = Relation<'_>> {
+    static COLUMNS: LazyLock<Vec<Vec<(String, Type)>>> =
+        LazyLock::new(|| crate::pg_catalog::TABLES.iter().map(crate::Table::columns).collect());
+    let described = system_relations().zip(&*COLUMNS);
+    described.map(move |((oid, name), columns)| Relation { oid, name, owner, kind: Kind::System(columns) })
 }
 
 pub struct Relation<'a> {
@@ -35,8 +58,9 @@ pub struct Relation<'a> {
 pub enum Kind<'a> {
     Table(&'a Table),
     Index(Index<'a>),
-    View(&'a lg_catalog::View),
+    View(&'a View),
     Sequence,
+    System(&'a [(String, Type)]),
 }
 
 /// A secondary index, or the order of the table itself, which stands for its primary key's index.
@@ -67,6 +91,28 @@ pub struct Attribute<'a> {
     pub ty: &'a Type,
     /// Only in a table.
     pub stored: Option<&'a Column>,
+    /// Only where a table declares it.
+    pub collation: Option<Collation>,
+}
+
+pub struct ColumnDefault<'a> {
+    pub oid: Oid,
+    pub table: &'a Table,
+    pub position: usize,
+    pub value: &'a Definition,
+}
+
+/// An identity column has none.
+pub fn defaults(catalog: &Catalog) -> impl Iterator<Item = ColumnDefault<'_>> {
+    let columns = catalog.tables.values().flat_map(|table| table.visible().map(move |own| (table, own)));
+    (FIRST_DEFAULT..).zip(columns).filter_map(|(oid, (table, (position, column)))| {
+        let value = column.default.as_ref().filter(|_| column.identity.is_none())?;
+        Some(ColumnDefault { oid, table, position, value })
+    })
+}
+
+pub fn rule_oid(view: &View) -> Oid {
+    FIRST_RULE.wrapping_add(view.oid)
 }
 
 pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
@@ -150,23 +196,33 @@ fn column_list(table: &Table, positions: &[usize]) -> String {
 
 impl<'a> Relation<'a> {
     pub fn attributes(&self) -> Vec<Attribute<'a>> {
-        let attribute =
-            |index: usize, name, ty, stored| Attribute { number: index as i64 + 1, name, ty, stored };
+        let computed = |columns: &'a [(String, Type)]| {
+            let attribute = |(number, (name, ty)): (i64, &'a (String, Type))| Attribute {
+                number,
+                name,
+                ty,
+                stored: None,
+                collation: None,
+            };
+            (1..).zip(columns).map(attribute).collect()
+        };
+        let of_table = |table: &'a Table, position: usize, number| {
+            let (own, collation) =
+                (&table.columns[position], table.labels.collations.get(&position).copied());
+            Attribute { number, name: &own.name, ty: &own.ty, stored: Some(own), collation }
+        };
         match self.kind {
             Kind::Table(table) => {
-                let known = table.columns.iter().filter(|own| !own.is_row_id()).enumerate();
-                let visible = known.filter(|(_, own)| !own.hidden);
-                visible.map(|(at, own)| attribute(at, &own.name, &own.ty, Some(own))).collect()
+                let known = (1..).zip(table.columns.iter().enumerate().filter(|(_, own)| !own.is_row_id()));
+                let visible = known.filter(|(_, (_, own))| !own.hidden);
+                visible.map(|(number, (position, _))| of_table(table, position, number)).collect()
             }
-            Kind::View(view) => view
-                .columns
-                .iter()
-                .enumerate()
-                .map(|(at, (name, ty))| attribute(at, name, ty, None))
-                .collect(),
+            Kind::View(view) => computed(&view.columns),
+            Kind::System(columns) => computed(columns),
             Kind::Index(index) => {
-                let columns = index.columns.iter().map(|&position| &index.table.columns[position]);
-                columns.enumerate().map(|(at, own)| attribute(at, &own.name, &own.ty, None)).collect()
+                let attribute =
+                    |(number, &at)| Attribute { stored: None, ..of_table(index.table, at, number) };
+                (1..).zip(index.columns).map(attribute).collect()
             }
             Kind::Sequence => Vec::new(),
         }

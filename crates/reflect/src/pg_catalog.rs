@@ -1,14 +1,17 @@
 //! The tables of `pg_catalog`.
 
-use lg_catalog::{Catalog, DATABASE, Identity, Oid, SCHEMA};
+use lg_catalog::{Catalog, Collation, DATABASE, Identity, Oid, Privilege, SCHEMA};
 use lg_value::{Type, Value};
 
+use crate::defaults::respelt;
 use crate::objects::*;
+use crate::opclass::{CLASSES, class_of};
 use crate::{PG_CATALOG, Rows, Table, row};
 
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
-const DEFAULT_COLLATION: Oid = 100;
+const COLLATIONS: [(Oid, Collation); 4] =
+    [(100, Collation::Default), (950, Collation::C), (951, Collation::Posix), (962, Collation::UcsBasic)];
 /// The one function that clients look for: it tells them that a type is an array.
 pub const ARRAY_IN: (Oid, &str) = (750, "array_in");
 
@@ -22,23 +25,24 @@ const fn empty(name: &'static str, columns: &'static str) -> Table {
 
 pub static TABLES: &[Table] = &[
     table("pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", |catalog| {
-        NAMESPACES.iter().map(|&(oid, name)| row![oid, name, first_role(catalog)]).collect()
+        let grants = |oid| (oid == PUBLIC_OID).then(|| schema_grants(catalog));
+        NAMESPACES.iter().map(|&(oid, name)| row![oid, name, first_role(catalog).oid, grants(oid)]).collect()
     }),
     table(
         "pg_database",
         "datname name, datdba oid, oid oid=5, encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
-         datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C, \
+         datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C.UTF-8, \
          datlocale text, daticulocale text, daticurules text, datacl text[]",
-        |catalog| vec![row![DATABASE, first_role(catalog)]],
+        |catalog| vec![row![DATABASE, first_role(catalog).oid]],
     ),
     table(
         "pg_class",
         "oid oid, relname name, relowner oid, relkind char, relam oid, relnatts int2, relchecks int2, relhasindex bool, \
-         relacl text[], relnamespace oid=2200, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
+         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
          relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p, \
-         relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, \
+         relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, \
          relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, \
-         reloptions text[], relpartbound text",
+         relpartbound text",
         classes,
     ),
     table(
@@ -48,20 +52,29 @@ pub static TABLES: &[Table] = &[
          attgenerated char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
          attacl text[], attoptions text[], attfdwoptions text[]",
         |catalog| {
-            each_attribute(catalog, |relation, a| {
+            each_attribute(all_relations(catalog), |relation, a| {
                 let identity =
                     a.identity().map_or("", |kind| if kind == Identity::Always { "a" } else { "d" });
                 let (ty, dimensions) = (a.ty, i64::from(a.ty.element().is_some()));
                 let typed =
                     row![relation.oid, a.name, ty.oid(), ty.size(), a.number, ty.modifier(), dimensions];
-                Some([typed, row![a.not_null(), a.default().is_some(), identity, collation(ty)]].concat())
+                Some(
+                    [typed, row![a.not_null(), a.default().is_some(), identity, collation(ty, a.collation)]]
+                        .concat(),
+                )
             })
         },
     ),
-    table("pg_attrdef", "adrelid oid, adnum int2, adbin text, oid oid=0", |catalog| {
-        each_attribute(catalog, |relation, attribute| {
-            Some(row![relation.oid, attribute.number, attribute.default()?.sql(catalog)])
-        })
+    table("pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", |catalog| {
+        let describe = |own: ColumnDefault| {
+            row![
+                own.oid,
+                own.table.oid,
+                own.table.column_number(own.position),
+                respelt(own.value.sql(catalog))
+            ]
+        };
+        defaults(catalog).map(describe).collect()
     }),
     table(
         "pg_type",
@@ -74,12 +87,17 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_index",
         "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, \
-         indkey int2vector, indoption int2vector, indclass oid[], indcollation oid[], indnullsnotdistinct bool=f, \
+         indkey int2vector, indoption int2vector, indclass int2vector, indcollation int2vector, indnullsnotdistinct bool=f, \
          indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t, \
          indislive bool=t, indisreplident bool=f, indexprs text, indpred text",
         |catalog| {
             let describe = |i: Index| {
-                let (count, zeros) = (i.columns.len() as i64, || vec![Value::Int(0); i.columns.len()]);
+                let (count, collations) = (i.columns.len() as i64, &i.table.labels.collations);
+                let each = |number: &dyn Fn(usize, &Type) -> Oid| {
+                    Vec::from_iter(
+                        i.columns.iter().map(|&at| Value::from(number(at, &i.table.columns[at].ty))),
+                    )
+                };
                 row![
                     i.oid,
                     i.table.oid,
@@ -88,9 +106,9 @@ pub static TABLES: &[Table] = &[
                     i.is_unique(),
                     i.primary,
                     numbers(i.table, i.columns),
-                    zeros(),
-                    zeros(),
-                    zeros()
+                    each(&|_, _| 0),
+                    each(&|_, ty| class_of(ty)),
+                    each(&|at, ty| collation(ty, collations.get(&at).copied()))
                 ]
             };
             indexes(catalog).map(describe).collect()
@@ -100,7 +118,7 @@ pub static TABLES: &[Table] = &[
         "pg_constraint",
         "oid oid, conname name, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, \
          connamespace oid=2200, condeferrable bool=f, condeferred bool=f, conenforced bool=t, convalidated bool=t, \
-         contypid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=, confdeltype char=, confmatchtype char=, \
+         contypid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char= , confdeltype char= , confmatchtype char= , \
          conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f, confkey int2[]",
         |catalog| {
             let describe = |c: Constraint| {
@@ -131,15 +149,8 @@ pub static TABLES: &[Table] = &[
     ),
     table(
         "pg_depend",
-        "classid oid, objid oid, refclassid oid, refobjid oid, refobjsubid int4, deptype char, objsubid int4=0",
-        |catalog| {
-            each_attribute(catalog, |relation, attribute| {
-                let Kind::Table(table) = relation.kind else { return None };
-                let sequence = sequence_of(catalog, table, table.position(attribute.name).ok()?)?;
-                let kind = if attribute.identity().is_some() { "i" } else { "a" };
-                Some(row![PG_CLASS_OID, sequence.oid, PG_CLASS_OID, table.oid, attribute.number, kind])
-            })
-        },
+        "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
+        crate::depend::rows,
     ),
     table(
         "pg_roles",
@@ -172,19 +183,21 @@ pub static TABLES: &[Table] = &[
         |catalog| {
             let pairs =
                 catalog.roles.values().flat_map(|role| role.member_of.iter().map(|group| (group, role.oid)));
-            pairs.map(|(group, member)| row![role_oid(catalog, group), member, first_role(catalog)]).collect()
+            pairs
+                .map(|(group, member)| row![role_oid(catalog, group), member, first_role(catalog).oid])
+                .collect()
         },
     ),
     table("pg_am", "oid oid, amname name, amtype char", |_| {
         vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]]
     }),
     table("pg_collation", "oid oid, collname name, collnamespace oid=11, collencoding int4=-1", |_| {
-        vec![row![DEFAULT_COLLATION, "default"], row![950, "C"]]
+        COLLATIONS.iter().map(|(oid, collation)| row![*oid, collation.name()]).collect()
     }),
     table(
         "pg_tablespace",
         "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]",
-        |catalog| vec![row![1663, "pg_default", first_role(catalog)]],
+        |catalog| vec![row![1663, "pg_default", first_role(catalog).oid]],
     ),
     table(
         "pg_tables",
@@ -217,9 +230,10 @@ pub static TABLES: &[Table] = &[
     empty("pg_shdescription", "objoid oid, classoid oid, description text"),
     empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
     empty("pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"),
-    empty(
+    table(
         "pg_opclass",
-        "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool",
+        "oid oid, opcname name, opcintype oid, opcmethod oid=403, opcnamespace oid=11, opcdefault bool=t",
+        |_| CLASSES.iter().map(|&(oid, name, ty)| row![oid, name, ty]).collect(),
     ),
     empty("pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
     empty("pg_available_extensions", "name name, default_version text, installed_version text, comment text"),
@@ -229,9 +243,10 @@ pub static TABLES: &[Table] = &[
         "pg_partitioned_table",
         "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector",
     ),
-    empty(
+    table(
         "pg_rewrite",
-        "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool",
+        "oid oid, ev_class oid, rulename name=_RETURN, ev_type char=1, ev_enabled char=O, is_instead bool=t",
+        |catalog| catalog.views.values().map(|view| row![rule_oid(view), view.oid]).collect(),
     ),
     empty(
         "pg_proc",
@@ -257,23 +272,34 @@ pub static TABLES: &[Table] = &[
 ];
 
 /// The role that was made with the cluster owns what nobody created.
-fn first_role(catalog: &Catalog) -> Oid {
-    catalog.roles.values().map(|role| role.oid).min().unwrap_or(0)
+fn first_role(catalog: &Catalog) -> &lg_catalog::Role {
+    catalog.roles.values().min_by_key(|role| role.oid).expect("the administrator cannot be dropped")
+}
+
+fn all_relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
+    relations(catalog).chain(system_tables(&first_role(catalog).name))
 }
 
 fn has_index(table: &lg_catalog::Table) -> bool {
     table.primary_key.is_some() || !table.indexes.is_empty()
 }
 
-fn collation(ty: &Type) -> Oid {
-    if ty.element().unwrap_or(ty).is_string() { DEFAULT_COLLATION } else { 0 }
+fn collation(ty: &Type, declared: Option<Collation>) -> Oid {
+    let own = match ty.element().unwrap_or(ty) {
+        Type::Name => Some(Collation::C),
+        ty => ty.is_string().then_some(Collation::Default),
+    };
+    COLLATIONS.iter().find(|known| Some(known.1) == declared.or(own)).map_or(0, |known| known.0)
 }
 
-pub fn each_attribute(catalog: &Catalog, row: impl Fn(&Relation, Attribute) -> Option<Vec<Value>>) -> Rows {
+pub fn each_attribute<'a>(
+    relations: impl Iterator<Item = Relation<'a>>,
+    row: impl Fn(&Relation, Attribute) -> Option<Vec<Value>>,
+) -> Rows {
     let of_relation = |relation: Relation| {
         relation.attributes().into_iter().filter_map(|own| row(&relation, own)).collect::<Rows>()
     };
-    relations(catalog).flat_map(of_relation).collect()
+    relations.flat_map(of_relation).collect()
 }
 
 fn classes(catalog: &Catalog) -> Rows {
@@ -283,7 +309,10 @@ fn classes(catalog: &Catalog) -> Rows {
             Kind::Index(_) => ("i", BTREE, 0, false),
             Kind::View(_) => ("v", 0, 0, false),
             Kind::Sequence => ("S", 0, 0, false),
+            Kind::System(_) => ("r", HEAP, 0, false),
         };
+        let schema = if matches!(relation.kind, Kind::System(_)) { PG_CATALOG_OID } else { PUBLIC_OID };
+        let requires_lease = matches!(relation.kind, Kind::Table(table) if table.require_lease);
         let owner = role_oid(catalog, relation.owner);
         let columns = match relation.kind {
             // Dropped ones count.
@@ -299,22 +328,49 @@ fn classes(catalog: &Catalog) -> Rows {
             columns,
             checks as i64,
             indexed,
-            grants(catalog, &relation)
+            grants(catalog, &relation),
+            schema,
+            kind == "v",
+            requires_lease.then(|| row!["require_lease=true"])
         ]
     };
-    relations(catalog).map(describe).collect()
+    all_relations(catalog).map(describe).collect()
 }
 
 /// In PostgreSQL's notation: `analyst=r/admin`.
+fn grant(grantee: &str, letters: &str, grantor: &str) -> Value {
+    // Unlike SQL, it leaves capitals and keywords bare.
+    let spell = |role: &str| match role.chars().all(|c| c.is_alphanumeric() || c == '_') {
+        true => role.into(),
+        false => lg_value::quote_identifier(role),
+    };
+    let grantee = if grantee == lg_catalog::PUBLIC { String::new() } else { spell(grantee) };
+    format!("{grantee}={letters}/{}", spell(grantor)).into()
+}
+
+/// NULL while only the owner has privileges, and has them all.
 fn grants(catalog: &Catalog, relation: &Relation) -> Option<Vec<Value>> {
-    let access = catalog.access(relation.name).filter(|access| access.grants().next().is_some())?;
-    let items = access.grants().map(|(grantee, privileges)| {
-        let letters: String =
-            privileges.iter().map(|&privilege| char::from(b"rawdDU"[privilege as usize])).collect();
-        format!("{}={letters}/{}", if grantee == lg_catalog::PUBLIC { "" } else { grantee }, relation.owner)
-            .into()
-    });
-    Some(items.collect())
+    use Privilege::*;
+    let access = catalog.access(relation.name).filter(|_| !matches!(relation.kind, Kind::System(_)))?;
+    let letters: &[(Privilege, &str)] = match relation.kind {
+        Kind::Sequence => &[(Select, "r"), (Update, "w"), (Usage, "U")],
+        _ => &[(Insert, "a"), (Select, "r"), (Update, "w"), (Delete, "d"), (Truncate, "D"), (Usage, "xtm")],
+    };
+    let item = |grantee: &str, has: &dyn Fn(Privilege) -> bool| {
+        let held: String = letters.iter().filter(|own| has(own.0)).map(|own| own.1).collect();
+        (!held.is_empty()).then(|| grant(grantee, &held, relation.owner))
+    };
+    let of_owner = item(relation.owner, &|privilege| access.waived().all(|own| own != privilege));
+    let of_others = access.grants().filter_map(|(grantee, held)| item(grantee, &|own| held.contains(&own)));
+    let is_plain = access.grants().next().is_none() && access.waived().next().is_none();
+    (!is_plain).then(|| of_owner.into_iter().chain(of_others).collect())
+}
+
+fn schema_grants(catalog: &Catalog) -> Vec<Value> {
+    let owner = &first_role(catalog).name;
+    let creators = catalog.roles.values().filter(|role| role.create && !role.superuser);
+    let usual = [grant(owner, "UC", owner), grant(lg_catalog::PUBLIC, "U", owner)];
+    usual.into_iter().chain(creators.map(|role| grant(&role.name, "C", owner))).collect()
 }
 
 fn types(catalog: &Catalog) -> Rows {
@@ -329,9 +385,20 @@ fn types(catalog: &Catalog) -> Rows {
             _ => "U",
         };
         let kind = if matches!(ty, Type::Void | Type::Unknown) { "p" } else { "b" };
-        let (name, array, owner) = (ty.name(), ty.clone().array().oid(), first_role(catalog));
+        let (name, array, owner) = (ty.name(), ty.clone().array().oid(), first_role(catalog).oid);
         let input = Value::reference(0, &format!("{name}in"));
-        rows.push(row![ty.oid(), name, ty.size(), kind, category, 0, array, input, collation(&ty), owner]);
+        rows.push(row![
+            ty.oid(),
+            name,
+            ty.size(),
+            kind,
+            category,
+            0,
+            array,
+            input,
+            collation(&ty, None),
+            owner
+        ]);
         if array != 0 {
             let input = Value::reference(ARRAY_IN.0, ARRAY_IN.1);
             rows.push(row![
@@ -343,7 +410,7 @@ fn types(catalog: &Catalog) -> Rows {
                 ty.oid(),
                 0,
                 input,
-                collation(&ty),
+                collation(&ty, None),
                 owner
             ]);
         }

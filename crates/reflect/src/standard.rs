@@ -1,8 +1,9 @@
 //! The tables of `information_schema`.
 
-use lg_catalog::{Catalog, DATABASE, Identity, SCHEMA};
+use lg_catalog::{Catalog, Collation, DATABASE, Identity, SCHEMA};
 use lg_value::{Type, Value};
 
+use crate::defaults::respelt;
 use crate::objects::*;
 use crate::pg_catalog::each_attribute;
 use crate::{INFORMATION_SCHEMA, Rows, Table, row};
@@ -35,10 +36,10 @@ pub static TABLES: &[Table] = &[
         "table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, \
          column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, \
          numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, \
-         udt_name name, is_identity varchar, identity_generation varchar, udt_schema name=pg_catalog, \
-         is_generated varchar=NEVER, generation_expression varchar, collation_name name, domain_name name",
+         udt_name name, is_identity varchar, identity_generation varchar, collation_name name, udt_schema name=pg_catalog, \
+         is_generated varchar=NEVER, generation_expression varchar, domain_name name",
         |catalog| {
-            each_attribute(catalog, |relation, own| {
+            each_attribute(relations(catalog), |relation, own| {
                 (!matches!(relation.kind, Kind::Index(_))).then(|| named(relation.name, column(catalog, own)))
             })
         },
@@ -118,12 +119,27 @@ fn column(catalog: &lg_catalog::Catalog, attribute: Attribute) -> Vec<Value> {
     };
     let identity =
         attribute.identity().map(|kind| if kind == Identity::Always { "ALWAYS" } else { "BY DEFAULT" });
+    let collation = attribute.collation.filter(|own| *own != Collation::Default).map(Collation::name);
     let named = row![
         attribute.name,
         attribute.number,
-        attribute.default().map(|own| own.sql(catalog)),
+        attribute.default().map(|own| respelt(own.sql(catalog))),
         yes_no(!attribute.not_null())
     ];
-    [named, row![kind, length, precision, radix, scale, fraction, udt, yes_no(identity.is_some()), identity]]
-        .concat()
+    [
+        named,
+        row![
+            kind,
+            length,
+            precision,
+            radix,
+            scale,
+            fraction,
+            udt,
+            yes_no(identity.is_some()),
+            identity,
+            collation
+        ],
+    ]
+    .concat()
 }

@@ -21,7 +21,9 @@ async def main():
         got = await conn.q("SELECT ordinal_position FROM information_schema.columns WHERE table_name = 't' ORDER BY 1")
         got += await conn.q("SELECT conkey FROM pg_constraint WHERE conname = 't_e_key'")
         got += await conn.q("SELECT indkey FROM pg_index WHERE indexrelid = 't_e_key'::regclass")
-        got += await conn.q("SELECT refobjsubid FROM pg_depend WHERE objid = 't_e_seq'::regclass")
+        got += await conn.q(
+            "SELECT refobjsubid FROM pg_depend WHERE objid = 't_e_seq'::regclass AND refobjid = 't'::regclass"
+        )
         expected = [["1"], ["2"], ["3"], ["5"], ["{5}"], ["5"], ["5"]]
         return verdict(f"{expected}, as in PostgreSQL 18", got, got == expected)
 

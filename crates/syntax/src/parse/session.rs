@@ -13,6 +13,10 @@ const VACUUM_OPTIONS: &[&str] = &[
     "truncate",
 ];
 
+/// Settings besides `search_path` that a session may give several values.
+const LISTS: [&str; 4] =
+    ["datestyle", "temp_tablespaces", "createrole_self_grant", "restrict_nonsystem_relation_kind"];
+
 impl Parser<'_> {
     /// Takes one of `words`, unless it is the statement's last, and so the name of something.
     pub(super) fn eat_before_name(&mut self, words: &[&'static str]) -> Option<&'static str> {
@@ -102,8 +106,18 @@ impl Parser<'_> {
         let name = self.setting()?;
         self.refuse_any("SET ..", &["from current"])?;
         self.expect_any(&["to", "="])?;
-        let value = if self.eat("default") { None } else { Some(self.list(Self::value)?.join(", ")) };
+        let value = if self.eat("default") { None } else { Some(self.values_of(&name)?) };
         Ok(Command::Set { name, value, local })
+    }
+
+    /// As `SHOW` gives them back.
+    fn values_of(&mut self, setting: &str) -> Result<String> {
+        let values = self.list(Self::value)?;
+        match setting {
+            "search_path" => Ok(lg_catalog::name_list(values)),
+            _ if values.len() == 1 || LISTS.contains(&setting) => Ok(values.join(", ")),
+            _ => Err(error!(INVALID_PARAMETER_VALUE, "SET {setting} takes only one argument")),
+        }
     }
 
     fn set_by_keyword(&mut self, local: bool) -> Result<Command> {
@@ -125,7 +139,7 @@ impl Parser<'_> {
             "time zone" if self.eat_any(&["default", "local"]).is_some() => ("timezone", None),
             "time zone" if self.is_name(0, &[]) || self.sees_number() => ("timezone", Some(self.value()?)),
             "time zone" => ("timezone", Some(self.string()?)),
-            "schema" => ("search_path", Some(self.string()?)),
+            "schema" => ("search_path", Some(lg_value::quote_identifier(&self.string()?))),
             "names" if self.at_end() || self.eat("default") => ("client_encoding", None),
             "names" => ("client_encoding", Some(self.string()?)),
             "session authorization" if self.eat("default") => ("session_authorization", None),

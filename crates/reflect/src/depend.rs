@@ -1,0 +1,89 @@
+//! `pg_depend`: what each object needs, and what it is dropped with.
+
+use std::collections::BTreeSet;
+
+use lg_catalog::{Catalog, Definition, IndexKind, Oid, Part, Table};
+
+use crate::objects::*;
+use crate::{Rows, row};
+
+/// The catalog that lists an object, its number there, and the number of one of its columns or else 0.
+type Address = (Oid, Oid, i64);
+
+/// It keeps the other from being dropped.
+const NORMAL: &str = "n";
+/// It is dropped with the other.
+const AUTOMATIC: &str = "a";
+/// It is a part of the other.
+const INTERNAL: &str = "i";
+
+fn relation(oid: Oid) -> Address {
+    (PG_CLASS_OID, oid, 0)
+}
+
+fn column(table: &Table, position: usize) -> Address {
+    (PG_CLASS_OID, table.oid, table.column_number(position))
+}
+
+/// The columns and keys that it uses of a table. Any other relation counts as a whole.
+fn needs(catalog: &Catalog, definition: &Definition) -> Vec<Address> {
+    let of_part = |part: &Part| match part {
+        Part::Name(object) => vec![relation(object.oid)],
+        Part::Read(read) => match catalog.tables.get(read.object.name_in(catalog)) {
+            Some(table) if !read.used.is_empty() => {
+                let columns = read.used.iter().map(|&at| column(table, at));
+                columns.chain(read.key.map(|key| (PG_CONSTRAINT_OID, key, 0))).collect()
+            }
+            _ => vec![relation(read.object.oid)],
+        },
+        Part::Text(_) | Part::Column(_) => Vec::new(),
+    };
+    definition.parts.iter().flat_map(of_part).collect()
+}
+
+pub fn rows(catalog: &Catalog) -> Rows {
+    let mut all = BTreeSet::new();
+    let mut add = |(class, oid, _): Address, kind: &'static str, needed: Vec<Address>| {
+        all.extend(needed.into_iter().map(|other| (class, oid, other, kind)));
+    };
+    let columns = |table, positions: &[usize]| positions.iter().map(|&at| column(table, at)).collect();
+    for own in relations(catalog).filter(|own| !matches!(own.kind, Kind::Index(_))) {
+        add(relation(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, PUBLIC_OID, 0)]);
+    }
+    for sequence in catalog.sequences.values() {
+        let Some((oid, position)) = sequence.owned_by else { continue };
+        let Some(table) = catalog.tables.values().find(|table| table.oid == oid) else { continue };
+        let is_identity =
+            table.columns[position].identity_sequence().is_some_and(|own| own.oid == sequence.oid);
+        let kind = if is_identity { INTERNAL } else { AUTOMATIC };
+        add(relation(sequence.oid), kind, vec![column(table, position)]);
+    }
+    for index in indexes(catalog) {
+        if index.kind == IndexKind::Constraint {
+            let constraint = (PG_CONSTRAINT_OID, index.oid, 0);
+            add(relation(index.oid), INTERNAL, vec![constraint]);
+            add(constraint, AUTOMATIC, columns(index.table, index.columns));
+        } else {
+            add(relation(index.oid), AUTOMATIC, columns(index.table, index.columns));
+        }
+    }
+    for (table, check) in catalog.tables.values().flat_map(|own| own.checks.iter().map(move |c| (own, c))) {
+        let (constraint, named) = ((PG_CONSTRAINT_OID, check.oid, 0), columns(table, &check.columns));
+        add(constraint, NORMAL, [named.clone(), needs(catalog, &check.condition)].concat());
+        add(constraint, AUTOMATIC, if named.is_empty() { vec![relation(table.oid)] } else { named });
+    }
+    for default in defaults(catalog) {
+        let own = (PG_ATTRDEF_OID, default.oid, 0);
+        add(own, AUTOMATIC, vec![column(default.table, default.position)]);
+        add(own, NORMAL, needs(catalog, default.value));
+    }
+    for view in catalog.views.values() {
+        let rule = (PG_REWRITE_OID, rule_oid(view), 0);
+        add(rule, INTERNAL, vec![relation(view.oid)]);
+        add(rule, NORMAL, needs(catalog, &view.query));
+    }
+    let row = |(class, oid, other, kind): (Oid, Oid, Address, &str)| {
+        row![class, oid, 0, other.0, other.1, other.2, kind]
+    };
+    all.into_iter().map(row).collect()
+}
