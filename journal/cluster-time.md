@@ -51,7 +51,8 @@ earlier request it would have to equal, to the microsecond, one of the last few 
 The exact way is a block of ids reserved through Raft at each join. It stops a gateway that outlasts its block while control is down, and
 ids would no longer order by age, which deadlock detection and the sweep of statuses use. We did not build it.
 
-The margin has a price. For 3 s after a node starts, clocks only count their readings, so unrelated commits can be ordered either way.
+The margin had a price. For 3 s after a node started, clocks only counted their readings, so unrelated commits could be ordered either way.
+Leaps are now [shared, and worked off at half speed](bugs/later_commit_seen_first.md).
 
 ## Why the simulator missed it
 

@@ -10,5 +10,7 @@
 - **Cost.** A second round of syncs for every commit, which takes a lone update from 1.1 to 1.8 ms (docs/performance.md has the main job). On a busy tablet the next append carries the news.
   Clients that wait for each answer now send fewer requests, so a node sheds tablets from 350 a second, where it was 500.
   The records that open a log are exempt: with two rounds, splits fell behind a sudden load. The journal's format is now 2.
+- **Four could still hide it,** in 2 of the 70 sets of four, with all eight nodes up. Recovery decided on the first six answers, and the two stores that knew could be the slowest.
+  It now waits for every store that is up whenever six are silent, lost or restarted (`no_five_old_disks_hide_a_write_while_all_nodes_are_up`). An ordinary takeover has one such store, and waits for no more than before.
 - **What remains.** The map has no second round. If three voters are rolled back, and neither the other two nor any other node had saved a change, it is undone.
 - **Tests.** `three_old_disks_are_noticed_after_a_single_write` in `crates/log/tests/faults.rs`, and `tests/faults/long/three_old_disks.py`.

@@ -19,6 +19,7 @@ use futures::future::join_all;
 use lg_mux::{Lane, Net};
 use lg_shard::Disk;
 use lg_shard::coding::PARITY;
+use lg_types::release::formats;
 use lg_types::{Host, NodeId, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,7 +48,7 @@ const NEIGHBOURS: usize = 3;
 const ASKED_AT_ONCE: usize = 32;
 
 const FILE: &str = "control/time";
-const VERSION: u32 = 1;
+const VERSION: u32 = formats::TIME.fixed() as u32;
 /// How far ahead the time is saved. A cold start leaps by up to this much.
 const SAVED_LEAD: Duration = Duration::from_secs(20);
 

@@ -62,7 +62,9 @@ async fn a_node_that_missed_a_leap_hears_of_it_from_its_neighbours() {
     sleep(ms(20_100)).await;
     let leader = NodeId(cluster.leader().await);
     cluster.network.partition(&[leader], &[NodeId(9)]);
-    cluster.plane(10).leap(cluster.hosts[&10].clock.now().plus(ms(1000))).await.unwrap();
+    let time = cluster.hosts[&10].clock.now().plus(ms(1000));
+    cluster.plane(10).leap(time).await.unwrap();
+    cluster.hosts[&10].clock.observe(time);
     sleep(ms(400)).await;
     keep_order(&cluster, ms(3000)).await;
 }

@@ -1,4 +1,4 @@
-"""For a few seconds after a node starts, clocks only count their readings, so a busy node's runs ahead. One writer sets
+"""If clocks only count their readings after a node starts, a busy node's runs ahead. One writer sets
 `a` through such a node and, once that is acknowledged, `b` through another. A query whose node stalls for a moment sees the second
 write without the first. The control sends both through one node."""
 
