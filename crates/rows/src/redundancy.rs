@@ -1,5 +1,7 @@
 //! Keeping every segment at six shards: finding what is lost, and replacing the most endangered first.
 
+mod absence;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::{BootId, NodeId, Result, list};
 use tokio::time::Instant;
 
+pub(crate) use self::absence::Absences;
 use crate::job::Work;
 use crate::{Manifest, Rows, Storage};
 
@@ -27,7 +30,6 @@ pub(crate) struct Redundancy {
     /// Likewise for the shards that were added since the last audit began, which it did not ask about.
     added: BTreeMap<NodeId, Option<BootId>>,
     lost: BTreeSet<ShardRef>,
-    down_since: BTreeMap<NodeId, Instant>,
     damage_reports: u64,
     audited_at: Option<Instant>,
     /// Holds back spreading, after a try that moved nothing.
@@ -86,7 +88,6 @@ impl Redundancy {
     pub fn absorb(&mut self, other: &Redundancy) {
         other.vouched.iter().for_each(|(&store, &boot)| self.add(store, boot));
         self.lost.extend(&other.lost);
-        self.down_since.extend(&other.down_since);
     }
 
     /// These stores took shards, at some time after `map`.
@@ -141,11 +142,7 @@ impl Redundancy {
         now: Instant,
         is_undisturbed: bool,
     ) -> Option<Work> {
-        self.down_since.retain(|&store, _| live_boot(map, store).is_none());
-        for (&store, vouched) in
-            self.vouched.iter_mut().filter(|(store, _)| live_boot(map, **store).is_none())
-        {
-            self.down_since.entry(store).or_insert(now);
+        for (_, vouched) in self.vouched.iter_mut().filter(|(store, _)| live_boot(map, **store).is_none()) {
             // Audits pass it over meanwhile, and its word of any damage may not arrive.
             *vouched = None;
         }
@@ -158,7 +155,7 @@ impl Redundancy {
             self.lost.retain(|shard| current.contains(&shard.segment));
         }
         let audit = self.audit(storage, manifest, map, now).inspect(|_| self.added.clear());
-        audit.map(Work::Audit).or_else(|| self.repair(storage, manifest, map, now).map(Work::Repair))
+        audit.map(Work::Audit).or_else(|| self.repair(storage, manifest, map).map(Work::Repair))
     }
 
     /// Audits are spaced out, so that a store that never answers cannot hold up repair and compaction.
@@ -184,13 +181,7 @@ impl Redundancy {
         Some(Audit { shards, damage_reports: storage.segments.damage_reports() })
     }
 
-    fn repair(
-        &self,
-        storage: &Storage,
-        manifest: &Manifest,
-        map: &ClusterMap,
-        now: Instant,
-    ) -> Option<Repair> {
+    fn repair(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> Option<Repair> {
         let state = |store: NodeId| map.state(store);
         let mut needy = Vec::new();
         for segment in manifest.segments() {
@@ -198,7 +189,7 @@ impl Redundancy {
             let wait = storage.config.rebuild_after / if missing.len() < PARITY { 1 } else { 4 };
             let must_move = |store| match state(store) {
                 NodeState::Removed | NodeState::Lost | NodeState::Draining => true,
-                _ => self.down_since.get(&store).is_some_and(|&since| now - since >= wait),
+                _ => storage.absences.down_for(map, store).is_some_and(|time| time >= wait),
             };
             let mut moving: Vec<usize> =
                 (0..SHARDS).filter(|&position| must_move(segment.stores[position])).collect();

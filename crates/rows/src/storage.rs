@@ -13,9 +13,11 @@ use lg_types::{Host, NodeId, Result, TableId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::RowCache;
 use crate::memtable::Memtables;
+use crate::redundancy::Absences;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -91,6 +93,8 @@ pub struct Storage {
     pub(crate) spreads: Arc<Semaphore>,
     /// Has a permit for each byte of long rows that may be on their way from stores.
     pub(crate) long_lookups: Semaphore,
+    pub(crate) absences: Arc<Absences>,
+    _tracking: AbortOnDropHandle<()>,
 }
 
 impl Storage {
@@ -103,6 +107,9 @@ impl Storage {
         config: Config,
     ) -> Result<Arc<Storage>> {
         let memtables = Memtables::serve(host.clone(), &net);
+        let absences = Arc::new(Absences::default());
+        let tracking =
+            absences.clone().track(host.clone(), net.clone(), control.watch(), config.rebuild_after);
         let segments = Segments::start(host.clone(), net, disk, control.clone(), config.segments.clone());
         Ok(Arc::new(Storage {
             segments: segments.await?,
@@ -117,6 +124,8 @@ impl Storage {
             repairs: Semaphore::new(1),
             long_lookups: Semaphore::new(crate::fetch::LONG_LOOKUP_BYTES as usize),
             urgent_repairs: Semaphore::new(3),
+            absences,
+            _tracking: AbortOnDropHandle::new(tokio::spawn(tracking)),
             host,
             control,
             config,

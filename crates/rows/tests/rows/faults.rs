@@ -221,6 +221,40 @@ async fn only_a_few_shards_wait_on_a_disk_that_hangs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_wait_for_a_dead_store_outlasts_reopenings_and_restarts_of_every_node() {
+    for restarts in [false, true] {
+        let (mut cluster, table) = loaded(7).await;
+        let written = cluster.now();
+        cluster.kill(NodeId(8));
+        // The wait is four seconds, and nothing here lasts longer than two.
+        for nodes in [[1, 2].as_slice(), &[1, 3, 4], &[1, 5, 6, 7]] {
+            assert!(cluster.trouble().is_some());
+            for &node in nodes.iter().filter(|_| restarts) {
+                cluster.kill(NodeId(node));
+                cluster.boot(NodeId(node)).await;
+            }
+            cluster.nodes[&NodeId(1)].0.clock.observe(written);
+            reopen(&cluster);
+            cluster.settle(2).await;
+        }
+        assert_eq!(cluster.trouble(), None, "with restarts: {restarts}");
+        cluster.check(&table).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_was_back_in_between_is_waited_for_afresh() {
+    let (cluster, _) = loaded(7).await;
+    for _ in 0..3 {
+        cluster.control.set_state(NodeId(8), NodeState::Down);
+        cluster.settle(3).await;
+        assert!(cluster.with(&key(0), |rows| rows.is_stored_on(NodeId(8))));
+        cluster.control.set_state(NodeId(8), NodeState::Up);
+        cluster.settle(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_draining_store_is_emptied() {
     let (cluster, table) = loaded(7).await;
     cluster.control.set_state(NodeId(5), NodeState::Draining);
