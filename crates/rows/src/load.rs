@@ -1,10 +1,12 @@
 //! Bulk loads that skip the log and the memtables: any node writes segments, and the tablets adopt them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use lg_segment::{Destinations, SegmentId};
-use lg_types::cluster::NodeState;
-use lg_types::{Error, Key, KeyRange, Result, TableId, Timestamp};
+use lg_segment::{Aim, Destinations, SegmentId};
+use lg_shard::coding::SHARDS;
+use lg_types::cluster::ClusterMap;
+use lg_types::{Error, Key, KeyRange, NodeId, Result, SqlState, TableId, Timestamp, error};
 use lg_value::{Layout, Row};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,6 +18,10 @@ use crate::{Manifest, Rows, Storage};
 /// Set in the ids of a load's segments, and in no others.
 const LOADED: u64 = 1 << 63;
 
+/// An owner's map may lag behind the writer's, and stores may be down for a moment.
+const MAX_OFFERS: usize = 20;
+const OFFER_PAUSE: Duration = Duration::from_millis(250);
+
 /// Durable segments that no tablet names yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loaded {
@@ -23,19 +29,23 @@ pub struct Loaded {
     run: Run,
     /// Keeps its stores in the cluster for as long as its writer keeps it.
     #[serde(skip)]
-    _sent: Arc<Destinations>,
+    sent: Arc<Destinations>,
 }
 
 impl Loaded {
-    /// A writer that was taken for dead has kept no store from being removed.
-    pub fn names_a_removed_store(&self, rows: &Rows) -> bool {
+    /// Fails if `rows` may not adopt it. A writer that was taken for dead has kept no store from being removed, and
+    /// control may already have found that this tablet has no use for one that takes no shards.
+    pub fn check_stores(&self, rows: &Rows) -> Result<()> {
         let map = rows.storage.control.map();
-        self.run
-            .0
-            .iter()
-            .flat_map(|segment| segment.stores)
-            .any(|store| map.state(store) == NodeState::Removed)
+        let mut stores = self.run.0.iter().flat_map(|segment| segment.stores);
+        stores.find(|&store| !takes_shards(&map, store)).map_or(Ok(()), |store| {
+            Err(error!(SERIALIZATION_FAILURE, "node {store} left or went down while the load wrote to it"))
+        })
     }
+}
+
+fn takes_shards(map: &ClusterMap, store: NodeId) -> bool {
+    map.nodes.get(&store).is_some_and(|node| map.takes_shards(node))
 }
 
 impl Storage {
@@ -49,15 +59,54 @@ impl Storage {
         let runtime = self.host.upkeep_runtime();
         let write = async move {
             let range = KeyRange { start: rows[0].0.clone(), end: Some(rows[rows.len() - 1].0.next()) };
-            let group = self.control.map().tablet_at(table, &range.start).map(|tablet| tablet.group.clone());
-            let (group, first_id) = (group.unwrap_or_default(), LOADED | self.host.random() >> 2);
+            let (group, first_id) = (self.group_at(table, &range.start), LOADED | self.host.random() >> 2);
             let sent = self.segments.begin_writing();
             let mut out = Output::new(&self, table, &group, &sent, first_id);
             out.is_busy = false;
             out.push_entries(&layout, rows.into_iter().map(|(key, row)| (key, Some(row))).collect()).await?;
-            Ok(Loaded { range, run: out.finish().await?, _sent: sent })
+            Ok(Loaded { range, run: out.finish().await?, sent })
         };
         AbortOnDropHandle::new(runtime.spawn(write)).await.map_err(Error::internal)?
+    }
+
+    /// Has `adopt` bring a load to its tablets. While they refuse its stores, it moves those shards and tries again.
+    /// The segments keep their ids, so a tablet that has them already, or gets a late copy, adopts nothing twice.
+    pub async fn offer<T, F: Future<Output = Result<T>>>(
+        self: Arc<Self>,
+        mut loaded: Loaded,
+        adopt: impl Fn(Loaded) -> F,
+    ) -> Result<T> {
+        for _ in 1..MAX_OFFERS {
+            match adopt(loaded.clone()).await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {}
+                outcome => return outcome,
+            }
+            tokio::time::sleep(OFFER_PAUSE).await;
+            let moving = self.host.upkeep_runtime().spawn(self.clone().move_shards(loaded));
+            loaded = AbortOnDropHandle::new(moving).await.map_err(Error::internal)?;
+        }
+        adopt(loaded).await
+    }
+
+    /// Moves what it can off the stores that take no shards. The next refusal names one that is left.
+    async fn move_shards(self: Arc<Self>, mut loaded: Loaded) -> Loaded {
+        for segment in &mut loaded.run.0 {
+            let (map, group) = (self.control.map(), self.group_at(segment.table, segment.first()));
+            let positions =
+                Vec::from_iter((0..SHARDS).filter(|&nth| !takes_shards(&map, segment.stores[nth])));
+            if positions.is_empty() {
+                continue;
+            }
+            match self.segments.repair(segment, &positions, Aim::Durable, &group, &loaded.sent).await {
+                Ok(moved) => *segment = Arc::new(moved),
+                Err(_) => break,
+            }
+        }
+        loaded
+    }
+
+    fn group_at(&self, table: TableId, key: &Key) -> Vec<NodeId> {
+        self.control.map().tablet_at(table, key).map(|tablet| tablet.group.clone()).unwrap_or_default()
     }
 }
 

@@ -22,6 +22,8 @@ pub enum Effect {
     Free(Holder),
     StartTerm(Token),
     Ceiling(Timestamp),
+    /// Lets go of so many expired snapshots.
+    Release(usize),
     Answer(Box<dyn Job>),
     /// Answers once the job's ticket is confirmed too.
     Confirm(Box<dyn Job>),

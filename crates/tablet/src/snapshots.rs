@@ -35,6 +35,9 @@ pub struct Snapshots {
     /// When a gateway last asked for the time, to take one.
     pub last_taken: Option<Instant>,
     pins: BTreeMap<Timestamp, Pinned>,
+    /// Frozen ones that have expired, oldest first. A successor would bring them back until the log has saved
+    /// their end, so their segments and stores are in use until then.
+    expired: VecDeque<Rows>,
     readings: VecDeque<(Instant, Timestamp)>,
 }
 
@@ -274,7 +277,8 @@ impl Snapshots {
     /// Frees the memtables of a snapshot that could not be written.
     pub fn thaw(&mut self, at: Timestamp) {
         if let Some(pin) = self.pins.get_mut(&at) {
-            pin.frozen = None;
+            // The log may name the segments of one that was written before.
+            pin.frozen.take_if(|rows| !rows.is_flushed());
         }
     }
 
@@ -290,7 +294,7 @@ impl Snapshots {
     }
 
     pub fn frozen(&self) -> impl Iterator<Item = &Rows> {
-        self.pins.values().filter_map(|pin| pin.frozen.as_ref())
+        self.pins.values().filter_map(|pin| pin.frozen.as_ref()).chain(&self.expired)
     }
 
     /// The rows to look up at `at`, and whether they are the tablet's own, which alone know of later writes.
@@ -316,12 +320,13 @@ impl Snapshots {
         check_not_before(at, self.oldest)
     }
 
-    /// Forgets the pins whose term is over, and has `own` drop what nobody may read any more. Returns what to log.
-    pub fn expire(&mut self, now: Instant, clock: Timestamp, own: &mut Rows) -> Vec<Entry<'static>> {
-        let mut entries = Vec::new();
+    /// Forgets the pins whose term is over, and has `own` drop what nobody may read any more. Returns what to log,
+    /// and how many to [release](Snapshots::release) once that is saved.
+    pub fn expire(&mut self, now: Instant, clock: Timestamp, own: &mut Rows) -> (Vec<Entry<'static>>, usize) {
+        let (mut entries, earlier) = (Vec::new(), self.expired.len());
         for (at, pin) in self.pins.extract_if(.., |_, pin| pin.until <= now) {
             entries.extend((pin.logged != Logged::Nothing).then_some(Entry::Forget(at)));
-            pin.frozen.into_iter().for_each(Rows::release);
+            self.expired.extend(pin.frozen);
         }
         // An owner that dies hands nothing over.
         entries.extend(self.shorten_unheard_by(SNAPSHOT_TERM / 2, now));
@@ -334,7 +339,12 @@ impl Snapshots {
             own.set_horizon(self.pins.keys().next().map_or(term_ago, |&pinned| pinned.min(term_ago)));
             own.forget_unreadable(term_ago, |times| self.pins.range(times).next().is_some());
         }
-        entries
+        (entries, self.expired.len() - earlier)
+    }
+
+    /// Lets go of the segments of the first `count` that have expired.
+    pub fn release(&mut self, count: usize) {
+        self.expired.drain(..count).for_each(Rows::release);
     }
 
     /// The pinned snapshots that the log alone would lose. Nothing may commit any more below `complete`.
@@ -362,7 +372,8 @@ impl Snapshots {
             let frozen = pin.frozen.as_mut().map(|rows| rows.part(range.clone()));
             (at, Pinned { frozen, loans: pin.loans.clone(), ..*pin })
         };
-        Snapshots { pins: self.pins.iter_mut().map(part).collect(), readings: self.readings.clone(), ..*self }
+        let pins = self.pins.iter_mut().map(part).collect();
+        Snapshots { pins, expired: VecDeque::new(), readings: self.readings.clone(), ..*self }
     }
 
     /// The oldest snapshot that `own` can answer and the oldest that is pinned, unless one is frozen.

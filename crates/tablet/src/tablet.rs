@@ -259,8 +259,12 @@ impl Tablet {
         }
         if self.serving {
             self.rest_counters(now);
-            for end in self.snapshots.expire(now, self.host.clock.now(), &mut self.rows) {
+            let (ends, frozen) = self.snapshots.expire(now, self.host.clock.now(), &mut self.rows);
+            for end in ends {
                 self.log(end);
+            }
+            if frozen > 0 {
+                self.saving.then(Effect::Release(frozen));
             }
         }
         for ((gateway, role), count) in std::mem::take(&mut self.expired) {
@@ -537,6 +541,7 @@ impl Tablet {
                 }
                 self.parked.wake_on_change();
             }
+            Effect::Release(count) => self.snapshots.release(count),
             Effect::Answer(job) => job.answer(),
             Effect::Confirm(job) => self.saving.answer_when_confirmed(job),
             Effect::Signal(signal) => drop(signal.send(())),

@@ -4,6 +4,9 @@
 //! proved in two steps, in this order. Every node has seen the map that says so, and has no job or load left
 //! that wrote to it earlier. Then every tablet is open, and names it in no manifest. Nothing of this is saved:
 //! a new leader starts the proof again. So does a spell with too few nodes to do without the one that is leaving.
+//!
+//! No tablet is asked twice, so it relies on two rules of owners: they adopt no load that has a shard on such a node,
+//! and they report every store that a successor could find in their log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -68,10 +71,13 @@ impl Proof {
         let (id, map) = (self.node.id, &census.map);
         let writers = self.writers.get_or_insert_with(|| map.nodes.keys().copied().collect());
         if !writers.is_empty() {
-            // A writer that is down has lost its tablets, and those who take them over cannot say until they have.
+            // A writer that is down is excused once it has lost its tablets, and with them its jobs.
+            let owners = BTreeSet::from_iter(
+                map.tablets().filter(|tablet| tablet.is_open()).map(|tablet| tablet.owner.node),
+            );
             let may_write = |writer: &NodeId| match census.answers.get(writer) {
                 Some(answer) => answer.condition.writing_to.contains(&id),
-                None => map.state(*writer).is_live(),
+                None => map.state(*writer).is_live() || owners.contains(writer),
             };
             return writers.retain(may_write);
         }
@@ -145,5 +151,36 @@ impl Leader {
                 sleep(REST_PER_NODE * map.nodes.len() as u32).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::cluster::{Command, LogRef};
+    use lg_types::{Host, TableId};
+
+    use super::*;
+    use crate::LocalCluster;
+
+    /// It may return to the same epoch, and finish a job that has written to the node.
+    #[tokio::test(start_paused = true)]
+    async fn a_writer_that_is_down_is_not_excused_while_nobody_can_take_its_tablets() {
+        let (cluster, table, nodes) = (LocalCluster::default(), TableId(7), (1..=8).map(NodeId));
+        nodes
+            .clone()
+            .for_each(|node| drop(cluster.join(&Host::simulated(node, Duration::ZERO, node.0.into()))));
+        cluster.command(Command::CreateTable { table, seen: u64::MAX });
+        let tablet = cluster.map().tablets().next().unwrap().clone();
+        let (owner, log) = (tablet.owner.node, LogRef { epoch: tablet.epoch, members: Vec::new() });
+        cluster.command(Command::Open { table, tablet: tablet.id, log });
+        nodes
+            .filter(|node| *node != owner)
+            .chain([owner])
+            .for_each(|node| cluster.set_state(node, NodeState::Down));
+
+        let node = cluster.map().nodes[&NodeId(owner.0 % 8 + 1)].clone();
+        let mut proof = Proof { node, writers: None, tablets: None, is_wanted: false };
+        proof.advance(&Census { map: cluster.map(), answers: BTreeMap::new() });
+        assert_eq!(proof.writers, Some([owner].into()));
     }
 }

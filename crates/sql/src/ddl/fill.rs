@@ -196,9 +196,13 @@ impl Fill {
         self.wait_until_at_most(IN_FLIGHT - 1).await?;
         let (node, id, layout) = (self.node.clone(), self.id, self.layout.clone());
         self.saving.spawn(async move {
-            let loaded = node.engine.storage.clone().load(id, layout, rows).await?;
-            let adopt = |_: &_| Adopt(loaded.clone());
-            node.gateway.ask_each(lg_txn::Table::system(id), &loaded.range, adopt).await.map(|_| None)
+            let (storage, gateway, table) = (&node.engine.storage, &node.gateway, lg_txn::Table::system(id));
+            let loaded = storage.clone().load(id, layout, rows).await?;
+            let adopt = |loaded| async move {
+                let adopt = Adopt(loaded);
+                gateway.ask_each(table, &adopt.0.range, |_| adopt.clone()).await
+            };
+            storage.clone().offer(loaded, adopt).await.map(|_| None)
         });
         Ok(())
     }

@@ -17,9 +17,7 @@ impl Serve for Adopt {
         if tablet.ledger.layout.as_ref().is_none_or(|layout| layout.version != Layout::FILLING) {
             return Err(error!(NOT_IN_PREREQUISITE_STATE, "the table is not being filled").into());
         }
-        if self.0.names_a_removed_store(&tablet.rows) {
-            return Err(error!(SERIALIZATION_FAILURE, "a node was removed while the load wrote to it").into());
-        }
+        self.0.check_stores(&tablet.rows)?;
         tablet.await_room(progress)?;
         let at = tablet.issue()?;
         let manifest = tablet.rows.adopt(&self.0, at);

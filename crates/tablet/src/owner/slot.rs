@@ -198,6 +198,8 @@ impl Slot {
             }
             _ => tablet.cannot_flush.then(|| format!("it takes no more rows: {}", disks_full().message)),
         };
+        // Until the map names this log, another recovery could find an older manifest than this one did.
+        let is_open = node.current(&self.info).is_some_and(|info| info.is_open());
         TabletReport {
             requests_per_second: tablet.load.per_second,
             bytes: tablet.rows.bytes(),
@@ -206,7 +208,7 @@ impl Slot {
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
             service: state.service(&self.info, map),
-            stores: tablet.rows.is_audited(map).then(|| tablet.stores()),
+            stores: (is_open && tablet.rows.is_audited(map)).then(|| tablet.stores()),
             stores_of_snapshots: tablet.stores_of_snapshots(),
             crowding: tablet.rows.crowding(map),
             loss: tablet.loss(self, map),

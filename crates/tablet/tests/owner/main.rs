@@ -15,6 +15,7 @@ mod outages;
 mod parting;
 mod prepares;
 mod ranges;
+mod removal;
 mod spreading;
 mod strays;
 mod takeover;

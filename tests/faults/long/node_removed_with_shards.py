@@ -1,5 +1,5 @@
 """In the simulator, a node must not be removed while a tablet still has shards on it. The control runs the next seed.
-It needs `lg-sim` beside the program, and a seed replays only on the same code."""
+It needs `lg-sim` beside the program. This seed showed the bug in 0.3.0; `lg-tablet`'s removal tests do so in any build."""
 
 import os
 import subprocess
