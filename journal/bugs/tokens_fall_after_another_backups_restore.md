@@ -18,4 +18,4 @@ at once. In the other it ran for a year, and the dates are now a year behind. Th
 second needs, and that holds for any span. Tokens have 63 bits, so no such leap exists. The same goes for leaps that others made: if every
 backup must pass a restore of any later one, which must itself pass its own clock by a margin, then a chain of quick restores has no bound.
 Only something that outlives both clusters can know the last token. The operator can pass it with `leasegrid_clock`.
-`tests/faults/open/tokens_fall_when_dates_are_behind.py` shows it.
+`tests/faults/fixed/tokens_fall_when_dates_are_behind.py` shows it.

@@ -3,8 +3,13 @@
 - **Found by** a model that tested the fixes to backups.
 - **Shows:** a cluster's clock moves a month past its backup. A restore on dates that do not show that month issues lower tokens.
 - **Cause:** a restore into a new cluster has only the backup, the dates and the operator's word.
-- **Not fixed.** Without dates no fix exists, as follows. Whoever knows the highest token can pass it with `leasegrid_clock`.
-- **Test:** `tests/faults/open/tokens_fall_when_dates_are_behind.py`.
+- **Fix:** `restore` took an age of zero wherever the dates gave none. It now refuses then, and wherever else the backup shows that dates
+  do not bound its clock, unless it is given `--highest-token`. A backup of 0.1.0 has no date, and was always taken as new; its clock now stands for its date.
+- **What stays:** dates that are behind, but past the backup's, look right. No restore can tell, as follows, so the manual lists when to give the token.
+- **Not done:** refusing every backup of 0.2.0 or before, which would stop each upgrade by backup for a rare case. Nor one floor for all backups, counted from 2026:
+  it grows too slowly between two restores to cover one cold start (`tokens_fall_after_second_restore`).
+- **Test:** `tests/faults/fixed/tokens_fall_when_dates_are_behind.py`. Its first form only leapt the old clock, and wanted higher tokens from a restore that was told
+  nothing, which the proof below rules out. It now sets the dates back as well, and wants a refusal and then higher tokens.
 
 ## Why no restore can do without dates
 

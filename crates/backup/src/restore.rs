@@ -41,10 +41,8 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Clien
         bail!("the cluster already has \"{name}\": drop it, or restore into a new cluster");
     }
     let in_place = manifest.cluster == Some(cluster_id(&mut client).await?);
-    if tokens == Tokens::Rise {
-        // Also in the backup's own cluster, which may be on old disks, or have been stood in for by another.
-        tokens::leap(&mut client, manifest.moment, manifest.first).await?;
-    }
+    // Also in the backup's own cluster, which may be on old disks, or have been stood in for by another.
+    tokens::leap(&mut client, manifest.moment, manifest.first, tokens).await?;
     if !in_place {
         client.run("SELECT leasegrid_forget_aborts()").await?;
     }

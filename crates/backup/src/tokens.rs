@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lg_client::Client;
 use lg_types::{Timestamp, YEAR};
 use lg_value::quote_literal;
@@ -13,11 +13,15 @@ const MARGIN: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// A greater age more likely comes of a wrong date, and would waste tokens.
 const OLDEST: Duration = YEAR.saturating_mul(5);
+/// How far two right dates may differ. The margin covers it.
+const SKEW: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Tokens {
-    /// Above those of the cluster that was backed up.
+    /// Above those of the cluster that was backed up, if the dates show how far those have got.
     Rise,
+    /// The same whatever the dates show, since this is the highest that was handed out.
+    RiseAbove(u64),
     /// As in a new cluster.
     Restart,
 }
@@ -60,22 +64,41 @@ impl Moment {
         Timestamp(self.clock as u64)
     }
 
+    fn dates(self) -> [Option<Timestamp>; 2] {
+        match [self.taken, self.taken_on_node] {
+            // The first release noted no date, but its clock followed one.
+            [0, 0] => [Some(self.time()), None],
+            dates => dates.map(believed),
+        }
+    }
+
     /// Too great an age only wastes tokens, so one right date at each end is enough.
-    fn age(self, today: [u64; 2], oldest: Duration) -> Duration {
-        let ages =
-            [self.taken, self.taken_on_node].map(|taken| today.map(|today| today.saturating_sub(taken)));
-        ages.into_iter()
-            .flatten()
-            .map(Duration::from_secs)
-            .filter(|age| *age < oldest)
-            .max()
-            .unwrap_or_default()
+    fn age(self, today: [Option<Timestamp>; 2], oldest: Duration) -> Option<Duration> {
+        let ages = self.dates().into_iter().flatten().flat_map(|taken| {
+            let later = today.into_iter().flatten().filter(move |today| today.plus(SKEW) >= taken);
+            later.map(move |today| today.since(taken))
+        });
+        ages.filter(|age| *age < oldest).max()
     }
 }
 
+fn believed(date: u64) -> Option<Timestamp> {
+    Some(Timestamp::of_date(Duration::from_secs(date))).filter(|date| *date > Timestamp::MIN)
+}
+
 /// Moves the cluster's clock past the tokens of the cluster that was backed up, and of any other restore.
-pub(crate) async fn leap(client: &mut Client, own: Moment, first: Option<Moment>) -> Result<()> {
-    let floor = floor(own, first, dates(client).await?)?;
+pub(crate) async fn leap(
+    client: &mut Client,
+    own: Moment,
+    first: Option<Moment>,
+    tokens: Tokens,
+) -> Result<()> {
+    let highest = match tokens {
+        Tokens::Rise => None,
+        Tokens::RiseAbove(highest) => Some(Timestamp(highest)),
+        Tokens::Restart => return Ok(()),
+    };
+    let floor = floor(own, first, dates(client).await?, highest)?;
     // Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
     client.run(&format!("SELECT leasegrid_clock({floor})")).await?;
     // Backups from now on must pass this leap as well.
@@ -90,25 +113,50 @@ async fn dates(client: &mut Client) -> Result<[u64; 2]> {
     Ok([SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), node])
 }
 
-/// Above the backup's `own` clock, and given its age, above where that clock has got to since.
-fn floor(own: Moment, first: Option<Moment>, today: [u64; 2]) -> Result<Timestamp> {
-    let least = own.time().plus(MARGIN);
+/// Above the backup's `own` clock, and above where that clock has got to since.
+fn floor(
+    own: Moment,
+    first: Option<Moment>,
+    today: [u64; 2],
+    highest: Option<Timestamp>,
+) -> Result<Timestamp> {
+    let least = own.time().max(highest.unwrap_or_default()).plus(MARGIN);
     ensure!(
         !least.is_near_the_end(),
         "the backup's cluster had almost run out of tokens, so new ones cannot be higher: \
          reset whatever they fence outside the cluster, and add --restart-tokens"
     );
+    let by_dates = match floor_by_dates(own, first, today.map(believed)) {
+        Err(_) if highest.is_some() => least,
+        by_dates => by_dates.context(
+            "new tokens might be below some that were handed out since the backup. Correct any wrong date, \
+             or give the highest token with --highest-token, or 0 if tokens fence nothing outside the cluster",
+        )?,
+    };
+    Ok(by_dates.max(least))
+}
+
+fn floor_by_dates(own: Moment, first: Option<Moment>, today: [Option<Timestamp>; 2]) -> Result<Timestamp> {
+    let age = own.age(today, OLDEST).context(
+        "by the dates of this machine and of the node, the backup is from the future or over five years old",
+    )?;
     // An earlier restore has used up the margin of its time. So the margin keeps growing, to cover the leaps
     // since then, and ever more slowly, to spare tokens: by a day at one day, and by 19 days at one year.
     let lead = |age: Duration| MARGIN + age + Duration::from_secs((age.as_secs() * DAY.as_secs()).isqrt());
+    let mut floor = own.time().plus(lead(age));
     // That restore may have been of another backup, so all count from the first. It can be far older, and
     // the quarter keeps its margin growing fast enough.
-    let shared = first.map(|first| {
-        let age = first.age(today, OLDEST + own.time().since(first.time()));
-        first.time().plus(lead(age) + age / 4)
-    });
-    let floors = shared.into_iter().chain([own.time().plus(lead(own.age(today, OLDEST)))]);
-    Ok(floors.filter(|floor| !floor.is_near_the_end()).max().unwrap_or(least).max(least))
+    if let Some(first) = first {
+        let shared = |age: Duration| first.time().plus(lead(age) + age / 4);
+        let between = own.time().since(first.time());
+        ensure!(
+            first.age(own.dates(), OLDEST + between).is_none_or(|age| shared(age) >= own.time()),
+            "the clock of the backup's cluster had run far ahead of its dates, and may have kept doing so"
+        );
+        floor = floor.max(shared(first.age(today, OLDEST + between).unwrap_or(age + between)));
+    }
+    ensure!(!floor.is_near_the_end(), "too few tokens are left to allow for the backup's age");
+    Ok(floor)
 }
 
 #[cfg(test)]
@@ -125,7 +173,7 @@ mod tests {
 
     fn lead_by_dates([taken, taken_on_node]: [u64; 2], today: [u64; 2]) -> Duration {
         let own = Moment { taken, taken_on_node, ..moment(Duration::ZERO) };
-        floor(own, None, today).unwrap().since(own.time())
+        floor(own, None, today, None).unwrap().since(own.time())
     }
 
     fn lead(age: Duration) -> Duration {
@@ -135,12 +183,51 @@ mod tests {
     #[test]
     fn dates_can_only_add_to_the_backups_clock_and_not_much() {
         assert!((YEAR + MARGIN..YEAR + 20 * DAY).contains(&lead(YEAR)));
-        for (taken, today) in [(TAKEN, 0), (0, TAKEN), (TAKEN, TAKEN + 80 * YEAR.as_secs())] {
-            assert_eq!(lead_by_dates([taken; 2], [today; 2]), MARGIN);
-        }
+        assert_eq!(lead_by_dates([TAKEN; 2], [TAKEN - 60; 2]), MARGIN);
         for clock in [i64::MAX - 1, -5] {
-            assert!(floor(Moment { clock, ..moment(DAY) }, None, [TAKEN; 2]).is_err());
+            assert!(floor(Moment { clock, ..moment(DAY) }, None, [TAKEN; 2], Some(Timestamp::MIN)).is_err());
         }
+    }
+
+    fn assert_needs_the_highest_token(own: Moment, first: Option<Moment>, today: u64) {
+        let refusal = floor(own, first, [today; 2], None).unwrap_err();
+        assert!(refusal.to_string().contains("--highest-token"), "{refusal}");
+        for highest in [Timestamp::MIN, own.time().plus(30 * DAY)] {
+            assert!(floor(own, first, [today; 2], Some(highest)).unwrap() > highest.max(own.time()));
+        }
+    }
+
+    #[test]
+    fn dates_that_give_no_age_need_the_highest_token() {
+        let year = YEAR.as_secs();
+        for today in [0, TAKEN - 600, TAKEN + 6 * year, TAKEN + 80 * year] {
+            assert_needs_the_highest_token(moment(Duration::ZERO), None, today);
+        }
+        for (date, today) in [(0, TAKEN), (5, 10), (5, TAKEN)] {
+            assert_needs_the_highest_token(
+                Moment { taken: date, taken_on_node: date, ..moment(DAY) },
+                None,
+                today,
+            );
+        }
+    }
+
+    #[test]
+    fn a_clock_that_outran_its_dates_needs_the_highest_token() {
+        let own = Moment { clock: moment(4 * DAY).clock, ..moment(DAY) };
+        assert_needs_the_highest_token(own, Some(moment(Duration::ZERO)), own.taken + 60);
+    }
+
+    #[test]
+    fn an_age_that_would_use_up_the_tokens_needs_the_highest_token() {
+        let own = Moment { clock: moment(30 * YEAR).clock, ..moment(Duration::ZERO) };
+        assert_needs_the_highest_token(own, None, TAKEN + 2 * YEAR.as_secs());
+    }
+
+    #[test]
+    fn a_backup_without_dates_is_as_old_as_its_clock() {
+        let own = Moment { clock: believed(TAKEN).unwrap().0 as i64, taken: 0, taken_on_node: 0 };
+        assert_eq!(floor(own, None, [TAKEN + DAY.as_secs(); 2], None).unwrap().since(own.time()), lead(DAY));
     }
 
     #[test]
@@ -155,7 +242,8 @@ mod tests {
         let (cold_start, between) = (Duration::from_secs(20), Duration::from_secs(90));
         for newest in [DAY, YEAR, 8 * YEAR] {
             let floor = |later, today: Duration| {
-                floor(moment(later), Some(moment(Duration::ZERO)), [TAKEN + today.as_secs(); 2]).unwrap()
+                floor(moment(later), Some(moment(Duration::ZERO)), [TAKEN + today.as_secs(); 2], None)
+                    .unwrap()
             };
             for [one, other] in [[newest - DAY, newest], [newest, newest - DAY]] {
                 let reached = floor(one, newest + DAY).plus(between + cold_start);

@@ -27,6 +27,9 @@ pub struct RestoreArgs {
     /// Let new tokens be lower than the backup's, for a cluster that ran out of them
     #[arg(long)]
     restart_tokens: bool,
+    /// The highest token that was handed out, also after the backup. New ones pass it, whatever the dates say
+    #[arg(long, value_name = "TOKEN", conflicts_with = "restart_tokens")]
+    highest_token: Option<u64>,
 }
 
 impl BackupArgs {
@@ -51,8 +54,9 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn restore(RestoreArgs { backup, restart_tokens }: RestoreArgs) -> Result<()> {
-    let tokens = if restart_tokens { Tokens::Restart } else { Tokens::Rise };
+pub async fn restore(RestoreArgs { backup, restart_tokens, highest_token }: RestoreArgs) -> Result<()> {
+    let tokens =
+        if restart_tokens { Tokens::Restart } else { highest_token.map_or(Tokens::Rise, Tokens::RiseAbove) };
     let summary = lg_backup::restore(&backup.url().await?, &backup.path, tokens).await?;
     say(format!("Restored {summary}."))?;
     ensure!(
