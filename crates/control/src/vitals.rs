@@ -1,20 +1,21 @@
-//! What `status` says of each node's clock and journals.
+//! What `status` says of each node's clock, journals and scrub.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lg_types::cluster::Health;
-use lg_types::{Host, NodeId, YEAR};
+use lg_types::{Host, NodeId, Unchecked, YEAR};
 use serde::{Deserialize, Serialize};
 
 /// Longer than an answer to the leader may take.
 const TOLERATED_SKEW: Duration = Duration::from_millis(1500);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Vitals {
     date: Duration,
     journals_damaged: u64,
     journals_repaired: u64,
+    oldest_unchecked: Option<Unchecked>,
 }
 
 impl Vitals {
@@ -23,6 +24,7 @@ impl Vitals {
             date: host.wall.now(),
             journals_repaired: host.meters.journals_repaired.get(),
             journals_damaged: host.meters.journals_damaged.get(),
+            oldest_unchecked: host.meters.oldest_unchecked(host.node),
         }
     }
 
@@ -49,7 +51,17 @@ pub fn assess(leader: &Host, vitals: &BTreeMap<NodeId, Vitals>, health: &mut Hea
                 .notes
                 .push(format!("node {node} has repaired a damaged journal, so its disk may be failing"));
         }
+        if let Some(oldest) = vitals.oldest_unchecked.as_ref().filter(|oldest| oldest.is_overdue()) {
+            let [age, period] =
+                [oldest.seconds, oldest.period_seconds].map(Duration::from_secs).map(in_words);
+            health.problems.push(format!(
+                "node {node}'s scrub is overdue: {} has gone unchecked for up to {age}, and the period is {period}",
+                oldest.file
+            ));
+        }
     }
+    let unchecked = vitals.values().filter_map(|vitals| vitals.oldest_unchecked.as_ref());
+    health.oldest_unchecked = unchecked.max_by_key(|oldest| oldest.seconds).cloned();
     if leader.clock.now().is_near_the_end() {
         let remedy = "back up, and use `restore --restart-tokens` on a new cluster";
         health.notes.push(format!("tokens have run out, or will within ten years: {remedy}"));

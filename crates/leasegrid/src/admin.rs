@@ -15,7 +15,7 @@ use crate::secrets::Secrets;
 use crate::status::Status;
 
 /// Longer than a node waits for the leader.
-const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Long enough for a cold start to finish once it stops waiting for a node.
 const RETRY_FOR: Duration = Duration::from_secs(10);
 

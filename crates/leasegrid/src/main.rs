@@ -7,6 +7,7 @@ mod http;
 mod local;
 mod loss;
 mod node;
+mod scrub;
 mod secrets;
 mod status;
 
@@ -60,6 +61,8 @@ enum Command {
     Drain(admin::DrainArgs),
     /// Take a node out of the cluster, once no data depends on it. Nothing waits for one that is down
     Remove(admin::RemoveArgs),
+    /// Check every stored segment now, at full speed. Exits with 0 only if all were read and are sound
+    Scrub(ClusterDir),
     /// After the loss of more than two disks, show which keys are lost, and reopen the rest
     AcceptLoss(loss::AcceptLossArgs),
     /// Write one consistent snapshot, with its schema and roles, as Parquet files
@@ -105,6 +108,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => return node::run(*args),
         Command::Drain(args) => admin::drain(&args)?,
         Command::Remove(args) => admin::remove(&args)?,
+        Command::Scrub(at) => return scrub::scrub(&at),
         Command::AcceptLoss(args) => return loss::accept_loss(&args),
         #[cfg(target_os = "linux")]
         Command::Lab(lab) => return lab.run(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lg_control::Plane;
 use lg_types::cluster::Control;
-use lg_types::say;
+use lg_types::{Unchecked, say};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Contact;
@@ -38,11 +38,12 @@ pub struct Status {
     pub problems: Vec<String>,
     pub notes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
-    /// These four are unknown when asked over SQL.
+    /// These five are unknown when asked over SQL.
     pub leader: Option<u16>,
     pub tablets: Option<usize>,
     pub tablets_opening: Option<usize>,
     pub tablets_troubled: Option<usize>,
+    pub oldest_unchecked: Option<Unchecked>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -78,6 +79,7 @@ impl Status {
             ..NodeStatus::default()
         });
         let tablets_troubled = health.as_ref().map(|health| health.troubled_tablets);
+        let oldest_unchecked = health.as_ref().and_then(|health| health.oldest_unchecked.clone());
         let (problems, notes) = match health {
             Some(health) => (health.problems, health.notes),
             None => (vec![plane.diagnose().await], Vec::new()),
@@ -90,6 +92,7 @@ impl Status {
             leader,
             tablets: Some(owned.values().sum()),
             tablets_troubled,
+            oldest_unchecked,
             tablets_opening: Some(map.tablets().filter(|tablet| !tablet.is_open()).count()),
         }
     }
@@ -131,6 +134,9 @@ impl Status {
         });
         self.problems.iter().try_for_each(|problem| writeln!(text, "  - {problem}"))?;
         self.notes.iter().try_for_each(|note| writeln!(text, "Note: {note}."))?;
+        if let Some(Unchecked { node, file, seconds, .. }) = &self.oldest_unchecked {
+            writeln!(text, "Oldest unchecked file: {file} on node {node}, for up to {seconds} s.")?;
+        }
         let up = self.nodes.iter().filter(|node| node.state == "up").count();
         let members = self.nodes.iter().filter(|node| node.state != "removed").count();
         if self.nodes.iter().any(|node| node.state == "unknown") {

@@ -30,7 +30,9 @@ mod tally;
 
 pub use fetch::{Fetch, Fetched};
 pub use job::{Edit, Job};
-pub use lg_segment::{ColumnBounds, Config as SegmentConfig, InUse, Limit, ShardRef};
+pub use lg_segment::{
+    ColumnBounds, Config as SegmentConfig, InUse, Limit, ScrubNow, ScrubProgress, ShardRef,
+};
 pub use load::Loaded;
 pub use loan::Loans;
 pub use manifest::Manifest;

@@ -4,10 +4,14 @@
 #[path = "rows/cluster.rs"]
 mod cluster;
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use lg_rows::Config;
+use lg_mux::Lane;
+use lg_rows::{Config, ScrubNow};
 use lg_shard::{Disk, MemoryDisk};
-use lg_types::NodeId;
+use lg_types::{NodeId, Unchecked};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, SECOND, Table};
 
@@ -138,4 +142,78 @@ async fn a_scrub_gets_round_in_spite_of_restarts() {
         cluster.kill(STORE);
     }
     assert!(found as usize >= names.len() - 8, "{found} of {}", names.len());
+}
+
+/// With the files of a store that needs over `pass` for them at the usual speed.
+async fn with_period(period: Duration, pass: Duration) -> (Cluster, Vec<String>) {
+    let mut config = Config { segment_bytes: 1 << 10, ..Config::tiny() };
+    config.segments.scrub_period = period;
+    let cluster = Cluster::start(9, config).await;
+    cluster.load(0..16_000, &mut Table::new()).await;
+    cluster.settle(20).await;
+    let names = files(&cluster.disks[&STORE]).await;
+    assert!(SECOND / 40 * names.len() as u32 > pass, "there are {} files", names.len());
+    (cluster, names)
+}
+
+fn oldest(cluster: &Cluster) -> Unchecked {
+    cluster.nodes[&STORE].0.meters.oldest_unchecked(STORE).unwrap()
+}
+
+fn found(cluster: &Cluster) -> usize {
+    cluster.nodes[&STORE].0.meters.shards_damaged.get() as usize
+}
+
+const PERIOD: Duration = Duration::from_secs(6);
+
+#[tokio::test(start_paused = true)]
+async fn a_store_too_large_for_the_usual_speed_keeps_its_period() {
+    let (cluster, names) = with_period(PERIOD, 2 * PERIOD).await;
+    for (before, name) in names.iter().step_by(names.len() / 10).enumerate() {
+        cluster.disks[&STORE].corrupt(name).unwrap();
+        let rotted = Instant::now();
+        while found(&cluster) == before {
+            assert!(rotted.elapsed() < PERIOD && !oldest(&cluster).is_overdue());
+            sleep(SECOND / 10).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarts_neither_put_a_scrub_off_nor_hide_that_it_is_late() {
+    let (mut cluster, names) = with_period(PERIOD, 2 * PERIOD).await;
+    cluster.kill(STORE);
+    names.iter().for_each(|name| _ = cluster.disks[&STORE].corrupt(name).unwrap());
+    // Each run is shorter than the rest after a start.
+    let (rotted, mut damaged) = (Instant::now(), 0);
+    while damaged < names.len() {
+        assert!(rotted.elapsed() < PERIOD, "{damaged} of {} are found", names.len());
+        cluster.boot(STORE).await;
+        sleep(SECOND / 20).await;
+        damaged += found(&cluster);
+        cluster.kill(STORE);
+    }
+    sleep(10 * PERIOD).await;
+    cluster.boot(STORE).await;
+    assert!(oldest(&cluster).is_overdue() && oldest(&cluster).seconds >= 10 * PERIOD.as_secs());
+    sleep(SECOND).await;
+    assert!(!oldest(&cluster).is_overdue());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_on_request_also_reads_what_the_running_pass_has_passed() {
+    let (cluster, names) = with_period(10_000 * PERIOD, PERIOD).await;
+    while oldest(&cluster).file != names[names.len() / 2] {
+        sleep(SECOND / 100).await;
+    }
+    cluster.disks[&STORE].corrupt(&names[0]).unwrap();
+    let (net, asked) = (cluster.network.start(NodeId(99)), Instant::now());
+    let mut progress = net.call(STORE, Lane::Commit, &ScrubNow(7)).await.unwrap();
+    assert!(!progress.is_done && progress.bytes_left > 0);
+    while !progress.is_done {
+        progress = net.call(STORE, Lane::Commit, &ScrubNow(7)).await.unwrap();
+        assert!(asked.elapsed() < SECOND);
+        sleep(SECOND / 100).await;
+    }
+    assert_eq!((progress.damaged, progress.bytes_left), (1, 0));
 }

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
+use crate::scrub::Scrubber;
 use crate::store::{Store, another_run};
 use crate::upkeep::Upkeep;
 use crate::{Cache, Config, Destinations, Filter, Found, Limit, Segment, ShardRef};
@@ -65,6 +66,7 @@ impl Segments {
             responder.reply(&());
         });
 
+        let scrubber = Scrubber::start(store.clone(), &net, &config).await;
         let upkeep = Upkeep {
             store: store.clone(),
             net: net.clone(),
@@ -76,7 +78,7 @@ impl Segments {
         tasks.spawn(async move {
             let (suspects, sweep) =
                 (upkeep.scrub_suspects(notices.suspects), upkeep.sweep_forever(notices.released));
-            futures::future::join3(upkeep.scrub_forever(), suspects, sweep).await;
+            futures::future::join3(upkeep.scrub_forever(&scrubber), suspects, sweep).await;
         });
         let (scan_indexes, hedges) =
             (crate::cache(config.index_cache_bytes, 4), Arc::new(Semaphore::new(MAX_HEDGES)));

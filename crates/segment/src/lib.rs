@@ -17,6 +17,7 @@ mod placement;
 mod protocol;
 mod rebuild;
 mod scan;
+mod scrub;
 mod store;
 mod upkeep;
 mod writer;
@@ -31,7 +32,7 @@ pub use destinations::Destinations;
 pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use layer::Layer;
 pub use placement::{Machines, crowding};
-pub use protocol::InUse;
+pub use protocol::{InUse, ScrubNow, ScrubProgress};
 pub use rebuild::BULK_PATIENCE;
 pub use scan::{Projection, Scan};
 pub use writer::Aim;
@@ -46,8 +47,10 @@ pub struct Config {
     pub hedge_after: Duration,
     /// How often a store asks about all its files, at most. Owners point out most of the unused ones sooner.
     pub sweep_every: Duration,
-    /// The shortest rest between two scrubs of a store.
+    /// The rest between two scrubs of a store, if the period leaves time for it.
     pub scrub_rest: Duration,
+    /// No file goes unchecked for longer, if the disk is fast enough.
+    pub scrub_period: Duration,
 }
 
 impl Default for Config {
@@ -58,6 +61,7 @@ impl Default for Config {
             hedge_after: Duration::from_millis(15),
             sweep_every: Duration::from_secs(20),
             scrub_rest: Duration::from_secs(60),
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
         }
     }
 }

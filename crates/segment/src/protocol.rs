@@ -32,6 +32,7 @@ calls! {
     0x307 Damaged => (),
     0x308 Restore => Result<()>,
     0x309 HasRoom => bool,
+    0x30a ScrubNow => ScrubProgress,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -82,6 +83,19 @@ pub struct Probe(pub BootId, pub Vec<ShardRef>);
 /// Bytes of this shard failed a reader's check, so the store should scrub it now.
 #[derive(Serialize, Deserialize)]
 pub struct Suspect(pub ShardRef);
+
+/// Asks a store to check all its files at full speed. Asking again with the same number only shows the progress.
+#[derive(Serialize, Deserialize)]
+pub struct ScrubNow(pub u64);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ScrubProgress {
+    pub is_done: bool,
+    pub bytes_read: u64,
+    pub bytes_left: u64,
+    /// Files that were damaged when the store was first asked, or that it has found so since.
+    pub damaged: u64,
+}
 
 /// A tablet has let go of these, so the store should soon ask whether anyone needs them.
 #[derive(Serialize, Deserialize)]

@@ -26,6 +26,7 @@ use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
+pub(crate) use self::notes::Bookmark;
 use self::reads::{Reader, Reads};
 use crate::descriptor::Extent;
 use crate::format::{Index, QUICK_BYTES, Search};
@@ -62,6 +63,7 @@ pub(crate) struct Stored {
     pub name: String,
     pub table: TableId,
     pub shard: ShardRef,
+    pub len: u64,
     pub damaged: AtomicBool,
     /// From its label. Every sweep needs it, and would otherwise read from every file.
     pub range: OnceLock<KeyRange>,
@@ -94,7 +96,7 @@ impl Store {
                 store.delete(&name).await;
             } else if let Some((table, shard)) = parse_name(&file.name) {
                 let damaged = damaged.remove(&name).into();
-                let file = Stored { name, table, shard, damaged, range: OnceLock::new() };
+                let file = Stored { name, table, shard, len: file.len, damaged, range: OnceLock::new() };
                 copies.entry(shard).or_default().push(file);
             }
         }
@@ -212,16 +214,18 @@ impl Store {
         let copy = self.host.random() as u32;
         let name = format!("{DIR}/{table}-{}-{}-{copy:08x}.{kind}", shard.segment, shard.position);
         let draft = format!("{name}.new");
-        if let Err(error) = self.write(&draft, chunks, from_reserve).await {
+        let written = self.write(&draft, chunks, from_reserve).await;
+        if written.is_err() {
             let _ = self.in_turn(self.disk.remove(&draft)).await;
-            return Err(error);
         }
+        let len = written?;
         self.in_turn(self.disk.rename(&draft, &name)).await?;
-        self.add(Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() }).await;
+        self.add(Stored { name, table, shard, len, damaged: false.into(), range: OnceLock::new() }).await;
         Ok(())
     }
 
-    async fn write(&self, name: &str, mut chunks: Receiver, from_reserve: Option<u64>) -> Result<()> {
+    /// Returns the file's length.
+    async fn write(&self, name: &str, mut chunks: Receiver, from_reserve: Option<u64>) -> Result<u64> {
         let (mut written, mut synced) = (0, 0);
         while let Some(chunk) = chunks.recv().await? {
             if written - synced >= SYNC_BYTES {
@@ -236,7 +240,7 @@ impl Store {
             written += chunk.len();
             self.in_turn(self.disk.write(name, offset, chunk)).await?;
         }
-        self.in_turn(self.disk.sync(name)).await
+        self.in_turn(self.disk.sync(name)).await.map(|()| written as u64)
     }
 
     async fn add(&self, file: Stored) {

@@ -17,11 +17,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::protocol::{Damaged, InUse};
+use crate::scrub::{SCRUB_PAUSE, Scrubber};
 use crate::store::{Store, Stored};
-use crate::{Config, SegmentId, ShardRef};
+use crate::{Config, ShardRef};
 
-/// After each chunk, which makes 20 MiB a second at most.
-const SCRUB_PAUSE: Duration = Duration::from_millis(25);
 /// What seems to take longer has met a pause or a leap of the clock, which must not put the next sweep off for years.
 const LONGEST_STEP: Duration = Duration::from_secs(60);
 
@@ -42,31 +41,13 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub async fn scrub_forever(&self) {
+    pub async fn scrub_forever(&self, scrubber: &Scrubber) {
         let passes = async {
-            let mut unfinished = self.store.scrub_position().await;
-            if unfinished.is_none() {
-                sleep(self.config.scrub_rest / 6).await;
-            }
-            loop {
-                self.scrub_from(unfinished.take().unwrap_or(SegmentId(0))).await;
-                sleep(self.config.scrub_rest).await;
-            }
+            // Until then the disk may be another cluster's, and gets no notes.
+            let _ = self.control.watch().wait_for(|map| map.version > 0).await;
+            scrubber.run(|shard, pause| self.scrub(shard, pause)).await;
         };
         futures::future::join3(passes, self.check_damaged_forever(), self.tell_owners_forever()).await;
-    }
-
-    /// Notes how far it has come, or a node that restarts more often than a pass takes would never finish one.
-    async fn scrub_from(&self, segment: SegmentId) {
-        let (files, mut noted) = (self.store.files.load_full(), Instant::now());
-        for (&shard, _) in files.range(ShardRef { segment, position: 0 }..) {
-            if noted.elapsed() >= self.config.scrub_rest / 30 {
-                self.store.set_scrub_position(Some(shard.segment)).await;
-                noted = Instant::now();
-            }
-            self.scrub(shard, SCRUB_PAUSE).await;
-        }
-        self.store.set_scrub_position(None).await;
     }
 
     /// What made a file unreadable may have passed, and a segment that lacks three shards gets no repair.

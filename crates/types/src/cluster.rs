@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp};
+use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp, Unchecked};
 
 /// A write needs six stores, one for each shard.
 pub const MIN_NODES: usize = 6;
@@ -237,6 +237,7 @@ pub struct Health {
     pub troubled_tablets: usize,
     /// Worth knowing, but no threat to data.
     pub notes: Vec<String>,
+    pub oldest_unchecked: Option<Unchecked>,
 }
 
 /// The control plane did not answer in time. The command may still apply.

@@ -19,7 +19,7 @@ pub use error::{Broken, Error, Result, SqlState};
 pub use host::Host;
 pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span};
-pub use meters::{Latencies, Meters};
+pub use meters::{Latencies, Meters, Unchecked};
 pub use patience::Patience;
 pub use say::{list, say};
 pub use shrink::shrunk;

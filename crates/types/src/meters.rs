@@ -3,6 +3,12 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::NodeId;
+
 #[derive(Default)]
 pub struct Meters {
     /// Transactions and single statements whose writes this node's gateway saw saved.
@@ -27,6 +33,42 @@ pub struct Meters {
     pub journals_damaged: Counter,
     /// Times that such a journal was then written again from memory.
     pub journals_repaired: Counter,
+    scrub: Mutex<Option<Scrub>>,
+}
+
+struct Scrub {
+    checked_since: Instant,
+    next_file: Option<String>,
+    period: Duration,
+}
+
+/// The file that has waited longest for its store's scrub.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unchecked {
+    pub node: NodeId,
+    pub file: String,
+    /// Since the last whole pass began. Every file has been checked or written in that time.
+    pub seconds: u64,
+    pub period_seconds: u64,
+}
+
+impl Unchecked {
+    pub fn is_overdue(&self) -> bool {
+        self.seconds >= self.period_seconds
+    }
+}
+
+impl Meters {
+    pub fn set_scrub(&self, checked_since: Instant, next_file: Option<String>, period: Duration) {
+        *self.scrub.lock() = Some(Scrub { checked_since, next_file, period });
+    }
+
+    pub fn oldest_unchecked(&self, node: NodeId) -> Option<Unchecked> {
+        let scrub = self.scrub.lock();
+        let Scrub { checked_since, next_file, period } = scrub.as_ref()?;
+        let (seconds, period_seconds) = (checked_since.elapsed().as_secs(), period.as_secs());
+        Some(Unchecked { node, file: next_file.clone()?, seconds, period_seconds })
+    }
 }
 
 #[derive(Default)]

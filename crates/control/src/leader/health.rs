@@ -39,7 +39,8 @@ impl Leader {
             _ => {
                 let mut health = assess(this.host.node, &census);
                 health.problems.extend(weak_voters(&census, voters, &lagging));
-                let vitals = census.answers.iter().map(|(node, answer)| (*node, answer.vitals)).collect();
+                let vitals =
+                    census.answers.iter().map(|(node, answer)| (*node, answer.vitals.clone())).collect();
                 vitals::assess(&this.host, &vitals, &mut health);
                 health.notes.extend(
                     this.absences(&census).chain(held_by_snapshots(&census)).chain(crowding(&census)),
@@ -144,7 +145,13 @@ fn assess(leader: NodeId, census: &Census) -> Health {
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
-    Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: disks }
+    Health {
+        leader,
+        problems,
+        troubled_tablets: troubled.values().sum(),
+        notes: disks,
+        oldest_unchecked: None,
+    }
 }
 
 /// The map survives two more losses only if all five voters have it. The map's list of them follows Raft's.

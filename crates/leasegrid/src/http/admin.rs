@@ -1,5 +1,6 @@
-//! What `drain`, `remove` and `accept-loss` ask of a node.
+//! What `drain`, `remove`, `scrub` and `accept-loss` ask of a node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -8,14 +9,17 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lg_control::AdminError;
 use lg_types::NodeId;
+use lg_types::cluster::Control;
 
 use super::listener::Deadline;
 use super::{Admin, Refusal, Shared, Site};
 use crate::loss::{self, Assessment};
+use crate::scrub;
 
 pub fn routes() -> Router<Arc<Site>> {
     Router::new()
         .route("/api/nodes/{id}/{action}", post(administer))
+        .route("/api/scrubs/{id}", post(scrub))
         .route("/api/losses", get(assess))
         .route("/api/losses/{action}/{code}", post(accept))
 }
@@ -34,6 +38,16 @@ async fn administer(
         _ => return Err(no_such_action()),
     };
     explain(&site, result).await
+}
+
+async fn scrub(
+    State(site): Shared,
+    _: Admin,
+    Path(id): Path<u64>,
+) -> Result<Json<BTreeMap<u16, scrub::Answer>>, Refusal> {
+    // An old map would leave nodes out, or have the command wait for dead ones.
+    explain(&site, site.node.plane.refresh().await.map_err(|_| AdminError::Unavailable)).await?;
+    Ok(Json(scrub::ask_all(&site.node, id).await))
 }
 
 async fn assess(

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use lg_mux::{Call, Lane};
 use lg_node::Node;
 use lg_types::cluster::{Control, NodeState};
-use lg_types::{Latencies, Meters};
+use lg_types::{Latencies, Meters, Unchecked};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -91,6 +91,7 @@ struct Scrape {
     tablets_owned: u64,
     tablets_opening: u64,
     leads: bool,
+    oldest_unchecked: Option<Unchecked>,
 }
 
 fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
@@ -128,6 +129,7 @@ pub async fn scrape(node: &Node) -> String {
         tablets_owned,
         tablets_opening,
         leads,
+        oldest_unchecked: node.host.meters.oldest_unchecked(me),
     }));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     text
@@ -155,7 +157,7 @@ impl Collector for Scrape {
         for (name, help, value) in &self.counters {
             metric(Counter, name, help, "", &[("", *value)])?;
         }
-        let memory = lg_memory::usage();
+        let (memory, unchecked) = (lg_memory::usage(), self.oldest_unchecked.as_ref());
         metric(
             Counter,
             "memory_refusals",
@@ -172,6 +174,16 @@ impl Collector for Scrape {
                 "disk_trouble",
                 "1 while the disk is full, stalled or failed.",
                 reading.disk_trouble.is_some().into(),
+            ),
+            (
+                "oldest_unchecked_seconds",
+                "Every segment file on this node has been checked or written within this time.",
+                unchecked.map_or(0, |oldest| oldest.seconds),
+            ),
+            (
+                "scrub_overdue",
+                "1 while that time is past the scrub's period.",
+                unchecked.is_some_and(Unchecked::is_overdue).into(),
             ),
             ("control_leader", "1 on the node that leads the control plane.", self.leads.into()),
         ] {
@@ -203,7 +215,7 @@ impl Collector for Scrape {
         };
         metric(Gauge, "nodes", "The cluster's nodes, as this node sees them.", "state", &counts)?;
 
-        let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::MAX]);
+        let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::INFINITY]);
         let buckets: Vec<_> = bounds.zip(reading.renewal_buckets.iter().copied()).collect();
         let mut renewals =
             out.encode_descriptor("renewal_seconds", "Time to renew explicit leases.", None, Histogram)?;

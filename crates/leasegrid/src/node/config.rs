@@ -83,6 +83,9 @@ pub struct NodeArgs {
     /// Remove a node that has been down for this long, if eight others are up, few are down and no data depends on it [default: 3600]
     #[arg(long, env = "LEASEGRID_REMOVE_AFTER_SECS", value_name = "SECONDS")]
     remove_after_secs: Option<u64>,
+    /// Check every segment file for rot at least this often. The scrub speeds up to keep it [default: 604800, a week]
+    #[arg(long, env = "LEASEGRID_SCRUB_PERIOD_SECS", value_name = "SECONDS")]
+    scrub_period_secs: Option<u32>,
 }
 
 pub struct Config {
@@ -155,6 +158,10 @@ impl NodeArgs {
         if let Some(kib) = self.segment_kib.or(file.segment_kib) {
             ensure!((1..=1 << 18).contains(&kib), "--segment-kib must be from 1 to 262144");
             rows.segment_bytes = kib << 10;
+        }
+        if let Some(seconds) = self.scrub_period_secs.or(file.scrub_period_secs) {
+            ensure!(seconds >= 10, "--scrub-period-secs must be 10 or more");
+            rows.segments.scrub_period = Duration::from_secs(seconds.into());
         }
         if let Some(kib) = self.split_kib.or(file.split_kib) {
             tablet.split_bytes = u64::from(kib.get()) << 10;

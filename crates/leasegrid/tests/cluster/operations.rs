@@ -180,6 +180,8 @@ async fn metrics_are_public_and_the_console_data_is_not() {
     client.batch_execute("SELECT lease_acquire('t', 1, ttl => '60s'); SELECT lease_renew()").await.unwrap();
     let metrics = get(&cluster, "/metrics", "");
     assert!(metrics.contains("\nleasegrid_renewal_seconds_count 1\n"), "{metrics}");
+    // Prometheus finds no quantile in a histogram that lacks this bucket.
+    assert!(metrics.contains("\nleasegrid_renewal_seconds_bucket{le=\"+Inf\"} 1\n"), "{metrics}");
     assert!(metrics.contains("\nleasegrid_nodes{state=\"up\"} 8\n"), "{metrics}");
 
     let password = std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap();

@@ -32,6 +32,7 @@ pub struct Cluster {
     pub layout: Arc<Layout>,
     config: Config,
     seed: u64,
+    started: tokio::time::Instant,
 }
 
 pub fn key(id: i64) -> Key {
@@ -51,6 +52,7 @@ impl Cluster {
             layout: Arc::new(Layout { version: 1, columns, key: vec![0], require_lease: false }),
             config,
             seed,
+            started: tokio::time::Instant::now(),
         };
         for id in 1..=8 {
             cluster.boot(NodeId(id)).await;
@@ -63,7 +65,8 @@ impl Cluster {
 
     pub async fn boot(&mut self, node: NodeId) {
         self.seed += 1000;
-        let host = Host::simulated(node, Duration::from_secs(1_800_000_000), self.seed);
+        let host =
+            Host::simulated(node, Duration::from_secs(1_800_000_000) + self.started.elapsed(), self.seed);
         let (net, control, tablets) =
             (self.network.start(node), self.control.join(&host), self.tablets.clone());
         net.serve(move |store, InUse { shards, .. }, responder| {

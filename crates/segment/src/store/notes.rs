@@ -14,6 +14,29 @@ use crate::SegmentId;
 const DAMAGED: &str = "damaged";
 const SCRUBBED: &str = "scrubbed";
 
+/// How far scrubs have come. Dates are in seconds since 1970.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Bookmark {
+    /// Every file has been checked or written since.
+    pub checked_since: u64,
+    /// When an unfinished pass began, and the segment at which it goes on.
+    pub unfinished: Option<(u64, SegmentId)>,
+}
+
+impl Bookmark {
+    fn name(&self) -> String {
+        let pass = self.unfinished.map(|(began, next)| format!("-{began:x}-{:x}", next.0));
+        format!("since-{:x}{}", self.checked_since, pass.unwrap_or_default())
+    }
+
+    fn parse(name: &str) -> Option<Bookmark> {
+        let mut numbers =
+            name.strip_prefix("since-")?.split('-').map(|hex| u64::from_str_radix(hex, 16).ok());
+        let mut next = || numbers.next().flatten();
+        Some(Bookmark { checked_since: next()?, unfinished: next().zip(next().map(SegmentId)) })
+    }
+}
+
 impl Store {
     /// Notes it first, so that no restart takes back what an owner has heard. Returns whether that is news.
     pub async fn set_damaged(&self, file: &Stored, is_damaged: bool) -> bool {
@@ -33,19 +56,22 @@ impl Store {
         self.notes(DAMAGED).await.map(|name| format!("{DIR}/{name}")).collect()
     }
 
-    /// The segment at which an unfinished pass is to go on.
-    pub async fn scrub_position(&self) -> Option<SegmentId> {
-        self.notes(SCRUBBED).await.filter_map(|name| u64::from_str_radix(&name, 16).ok()).max().map(SegmentId)
+    /// A crash may leave several, all of them true.
+    pub async fn bookmark(&self) -> Option<Bookmark> {
+        self.notes(SCRUBBED).await.filter_map(|name| Bookmark::parse(&name)).max()
     }
 
-    pub async fn set_scrub_position(&self, position: Option<SegmentId>) {
-        let name = position.map(|segment| format!("{:x}", segment.0));
-        if let Some(name) = &name {
-            complain(self.write_note(&format!("{SCRUBBED}/{name}")).await);
-        }
-        for old in self.notes(SCRUBBED).await.filter(|old| Some(old) != name.as_ref()) {
-            complain(self.disk.remove(&format!("{SCRUBBED}/{old}")).await);
-        }
+    /// The old one stays unless the new one is saved, since a store without any counts from its start.
+    pub async fn set_bookmark(&self, bookmark: Bookmark) {
+        let name = bookmark.name();
+        let replace = async {
+            self.write_note(&format!("{SCRUBBED}/{name}")).await?;
+            for old in self.notes(SCRUBBED).await.filter(|old| *old != name) {
+                self.disk.remove(&format!("{SCRUBBED}/{old}")).await?;
+            }
+            Ok(())
+        };
+        complain(replace.await);
     }
 
     async fn write_note(&self, name: &str) -> io::Result<()> {
