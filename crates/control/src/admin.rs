@@ -189,7 +189,7 @@ impl Plane {
         Ok(())
     }
 
-    async fn administer(&self, request: Request) -> Result<(), AdminError> {
+    pub(crate) async fn administer(&self, request: Request) -> Result<(), AdminError> {
         match self.ask(request).await? {
             Answer::Refused(reason) => Err(AdminError::Refused(reason)),
             _ => Ok(()),

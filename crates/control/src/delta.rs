@@ -5,8 +5,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use imbl::OrdMap;
 use lg_types::cluster::{ClusterMap, Era, NodeInfo, TabletInfo};
-use lg_types::{ClusterId, Epoch, Key, NodeId, TableId};
+use lg_types::release::{Release, Version};
+use lg_types::{ClusterId, Epoch, Key, NodeId, TableId, TabletId};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, LEAP};
@@ -28,8 +31,44 @@ pub enum Edit {
     DropTable(TableId),
     Voters(Vec<NodeId>),
     Cluster(ClusterId),
+    OldMap(Arc<OldMap>),
     /// Replaces everything, the history too. Its delta has no other edit, and begins an era.
     Map(Arc<ClusterMap>),
+    Release(NodeId, Release),
+    Activate(Version),
+}
+
+/// What [`Edit::Map`] held before version 4.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OldMap(#[serde(with = "MapOfVersion3")] ClusterMap);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ClusterMap")]
+struct MapOfVersion3 {
+    version: u64,
+    nodes: OrdMap<NodeId, Arc<NodeInfo>>,
+    voters: Vec<NodeId>,
+    tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
+    cluster: Option<ClusterId>,
+    eras: Vec<Era>,
+    joined: OrdMap<NodeId, u64>,
+    closed: OrdMap<TabletId, u64>,
+    #[serde(skip)]
+    active: Version,
+    #[serde(skip)]
+    releases: OrdMap<NodeId, Release>,
+}
+
+/// Brings a whole map that was encoded in an earlier `version` up to date.
+pub fn upgrade_map(map: &[u8], version: u32) -> Bytes {
+    // Each version has added fields at the end, and a zero is none: a cluster, three collections, and two more.
+    let added = match version {
+        1 => 6,
+        2 => 5,
+        3 => 2,
+        _ => 0,
+    };
+    [map, &[0; 6][..added]].concat().into()
 }
 
 impl Delta {
@@ -53,7 +92,7 @@ impl Delta {
     /// What [`Delta::apply`] does to a map's history.
     pub fn extend(&self, history: &mut History) {
         if history.version == self.base {
-            if let [Edit::Map(map)] = &self.edits[..] {
+            if let Some(map) = self.edits.first().and_then(Edit::whole_map) {
                 *history = History::of(map);
             }
             self.era.into_iter().for_each(|era| history.begin(era));
@@ -64,8 +103,7 @@ impl Delta {
     pub fn nodes(&self) -> impl Iterator<Item = &Arc<NodeInfo>> {
         self.edits.iter().flat_map(|edit| match edit {
             Edit::Node(node) => vec![node],
-            Edit::Map(map) => map.nodes.values().collect(),
-            _ => Vec::new(),
+            _ => edit.whole_map().into_iter().flat_map(|map| map.nodes.values()).collect(),
         })
     }
 
@@ -83,6 +121,14 @@ impl Delta {
 }
 
 impl Edit {
+    pub fn whole_map(&self) -> Option<&ClusterMap> {
+        match self {
+            Edit::OldMap(old) => Some(&old.0),
+            Edit::Map(map) => Some(map),
+            _ => None,
+        }
+    }
+
     pub fn apply(&self, map: &mut ClusterMap) {
         match self {
             Edit::Node(node) => {
@@ -108,7 +154,10 @@ impl Edit {
             }
             Edit::Voters(voters) => map.voters.clone_from(voters),
             Edit::Cluster(cluster) => map.cluster = Some(*cluster),
+            Edit::OldMap(whole) => map.clone_from(&whole.0),
             Edit::Map(whole) => map.clone_from(whole),
+            Edit::Release(node, release) => drop(map.releases.insert(*node, release.clone())),
+            Edit::Activate(version) => map.active = *version,
         }
     }
 }
@@ -119,6 +168,23 @@ impl std::fmt::Display for Delta {
     }
 }
 
-pub fn encode(value: &impl Serialize) -> bytes::Bytes {
+pub fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("plain data always encodes").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_map_in_a_delta_of_version_3_is_read_and_written_as_it_was() {
+        let (empty, era) = ([(); 0].as_slice(), Era { id: 9, after: LEAP });
+        let map = (41u64, empty, [NodeId(3)].as_slice(), empty, Some(7u64), empty, empty, empty);
+        let written = encode(&(5u64, [(5u32, map)].as_slice(), Some(era)));
+        let delta: Delta = postcard::from_bytes(&written).unwrap();
+        assert_eq!(encode(&delta), written);
+        let mut map = ClusterMap { version: 5, ..ClusterMap::default() };
+        assert!(delta.apply(&mut map));
+        assert_eq!((map.voters, map.cluster, map.eras), (vec![NodeId(3)], Some(ClusterId(7)), vec![era]));
+    }
 }

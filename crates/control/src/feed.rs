@@ -10,11 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_mux::{Lane, Net};
 use lg_types::cluster::ClusterMap;
+use lg_types::release::Version;
 use lg_types::{Host, NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::Exit;
 use crate::delta::Delta;
 use crate::history::{History, Mark};
 use crate::identity::Identity;
@@ -44,6 +46,7 @@ pub struct Feed {
     pub identity: Arc<Identity>,
     /// A node that has a map has the time, so it issues nothing without.
     pub time: Arc<Timekeeper>,
+    fatal: watch::Sender<Option<Exit>>,
     map: watch::Sender<Arc<ClusterMap>>,
     /// The latest map that this node has had, in this run or an earlier one.
     seen: Mutex<Mark>,
@@ -67,12 +70,19 @@ struct Recent {
 }
 
 impl Feed {
-    pub fn start(host: Arc<Host>, net: Net, identity: Arc<Identity>, time: Arc<Timekeeper>) -> Arc<Feed> {
+    pub fn start(
+        host: Arc<Host>,
+        net: Net,
+        identity: Arc<Identity>,
+        time: Arc<Timekeeper>,
+        fatal: watch::Sender<Option<Exit>>,
+    ) -> Arc<Feed> {
         let feed = Arc::new(Feed {
             host,
             net,
             identity,
             time,
+            fatal,
             map: watch::Sender::default(),
             seen: Mutex::default(),
             reign: watch::Sender::default(),
@@ -227,7 +237,23 @@ impl Feed {
         }
     }
 
+    /// Has this node write `version` from now on, which must be committed. If it cannot, the node stops.
+    pub fn activate(&self, version: Version) -> bool {
+        if let Err(outdated) = self.host.release.admit(version) {
+            self.fatal.send_replace(Some(Exit::Failed(outdated.to_string())));
+            return false;
+        }
+        if self.host.activate(version) {
+            tracing::info!("version {version} is active");
+            self.net.set_versions(self.host.versions());
+        }
+        true
+    }
+
     fn publish(&self, map: ClusterMap) {
+        if !self.activate(map.active) {
+            return;
+        }
         // Addresses come first, since whoever sees the new map may call a new node at once.
         for change in self.map().nodes.diff(&map.nodes) {
             if let imbl::ordmap::DiffItem::Add(_, node)

@@ -143,8 +143,7 @@ impl Marks {
                 Edit::Cluster(cluster) => self.add(Some(*cluster), None, None),
                 Edit::Node(node) => self.add(None, Some(node.boot), None),
                 Edit::Tablet(tablet) => self.add(None, None, Some(tablet.table)),
-                Edit::Map(map) => self.0.extend(Marks::of(map).0),
-                Edit::DropTable(_) | Edit::Voters(_) => {}
+                _ => self.0.extend(edit.whole_map().into_iter().flat_map(|map| Marks::of(map).0)),
             }
         }
     }

@@ -111,12 +111,16 @@ impl Plane {
         let me = NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, plan };
         let mut taken_since = None;
         loop {
-            match self.ask(Request::Join(me.clone(), self.feed.seen())).await {
+            match self
+                .ask(Request::Join(me.clone(), self.feed.seen(), self.host.release.clone().into()))
+                .await
+            {
                 Ok(Answer::Joined(floor)) => {
                     self.voter.trust(floor);
                     self.voter.end_recovery();
                     return Ok(());
                 }
+                Ok(Answer::Refused(reason)) => return Err(Exit::Failed(reason)),
                 Ok(Answer::Removed) => return Err(Exit::Removed(id)),
                 Ok(Answer::Ahead) => {
                     self.voter.note_refusal(AHEAD);

@@ -9,6 +9,7 @@
 //! | `plane` | every node | Requests to the leader |
 //! | `identity`, `join` | every node | Which cluster its disk belongs to, and joining that one |
 //! | `admin` | every node | Draining and removing nodes, and giving up what is lost |
+//! | `releases` | every node | Rolling upgrades: who may join, and when the active version may rise |
 //! | `feed` | every node | The cached map, and passing changes on |
 //! | `copy` | every node | Its saved copy of the map, and finding the latest of all |
 //! | `history` | every node | Whether a map descends from the last one that it saw |
@@ -35,6 +36,7 @@ mod plane;
 mod planner;
 mod protocol;
 mod raft;
+mod releases;
 mod report;
 mod room;
 mod time;

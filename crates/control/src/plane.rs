@@ -74,6 +74,8 @@ pub struct Plane {
     reporter: Reporter,
     /// The node through which the leader last answered.
     route: Mutex<Option<(Reign, NodeId)>>,
+    /// Why some node's release does not fit this one's, in words for an operator.
+    pub(crate) misfit: Mutex<Option<String>>,
     pub(crate) fatal: watch::Sender<Option<Exit>>,
     tasks: Mutex<JoinSet<()>>,
 }
@@ -87,22 +89,24 @@ impl Plane {
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> io::Result<Arc<Plane>> {
+        net.set_versions(host.versions());
         let time = Timekeeper::start(host.clone(), net.clone(), disk.clone()).await;
         let identity = Identity::open(disk.clone(), net.clone()).await?;
-        let feed = Feed::start(host.clone(), net.clone(), identity.clone(), time.clone());
-        net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let fatal = watch::Sender::default();
+        let feed = Feed::start(host.clone(), net.clone(), identity.clone(), time.clone(), fatal.clone());
+        net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let voter =
             Voter::open(host.clone(), net.clone(), disk.clone(), feed.clone(), &config, fatal.clone())
                 .await?;
         let room = Arc::new(Room::default());
         let reporter = Reporter::new(feed.clone(), room.clone());
         reporter.serve(host.clone(), &net, &voter, Condition::default);
-        let (route, tasks) = Default::default();
-        let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, fatal, tasks });
+        let (route, misfit, tasks) = Default::default();
+        let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, misfit, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
         plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone()));
         plane.spawn(voter.clone().run());
+        plane.spawn(plane.clone().watch_misfits());
         plane.spawn(room.probe_forever(host.node, disk, feed.clone()));
         plane.spawn(time.run(feed.clone()));
         plane.spawn(leader::run(host.clone(), net.clone(), feed.clone(), voter.clone(), config.clone()));
@@ -163,9 +167,12 @@ impl Plane {
 
     /// Why control may not be answering, in words for an operator.
     pub fn obstacle(&self) -> String {
-        self.voter
-            .obstacle()
-            .unwrap_or_else(|| "no leader answers: three of the five voters must be up".into())
+        self.own_obstacle().unwrap_or_else(|| "no leader answers: three of the five voters must be up".into())
+    }
+
+    fn own_obstacle(&self) -> Option<String> {
+        let misfit = self.misfit.lock().clone().filter(|_| self.feed.version() == 0);
+        misfit.or_else(|| self.voter.obstacle())
     }
 
     /// Like [`Plane::obstacle`], but also asks the voters.
@@ -177,7 +184,7 @@ impl Plane {
             self.voter.ask_why_voters_wait()
         );
         let obstacle = match lost.is_empty() {
-            true => self.voter.obstacle().or(theirs).unwrap_or_else(|| self.obstacle()),
+            true => self.own_obstacle().or(theirs).unwrap_or_else(|| self.obstacle()),
             false => lost_voters_obstacle(&lost),
         };
         match full.is_empty() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lg_types::cluster::{ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, TabletInfo};
+use lg_types::release::{Release, Version};
 use lg_types::{BootId, Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
 
 use crate::delta::{Delta, Edit};
@@ -188,6 +189,19 @@ impl Planner {
                 _ => {}
             }
         });
+    }
+
+    pub fn set_release(&mut self, id: NodeId, release: Release) {
+        if self.map.releases.get(&id) != Some(&release) {
+            self.edit(Edit::Release(id, release));
+        }
+    }
+
+    /// Raises the active version, unless it is there already.
+    pub fn activate(&mut self, version: Version) {
+        if version > self.map.active {
+            self.edit(Edit::Activate(version));
+        }
     }
 
     pub fn set_voters(&mut self, voters: Vec<NodeId>) {

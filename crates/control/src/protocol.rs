@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_types::cluster::{Command, Health, Member, NodeInfo, TabletReport, Wish};
+use lg_types::release::Release;
 use lg_types::{BootId, ClusterId, NodeId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +73,7 @@ pub enum Request {
     /// Asks for the cluster's id, with the marks of a disk that is not empty.
     Identify(Option<Marks>),
     /// With the latest map that the node has seen, in any run.
-    Join(NodeInfo, Mark),
+    Join(NodeInfo, Mark, Box<Release>),
     Command(Command),
     Refresh,
     Drain {
@@ -94,6 +95,8 @@ pub enum Request {
     Time,
     /// Asks that every clock pass this reading. The answer is the new horizon.
     Leap(Timestamp),
+    /// Raises the active version to the newest that the nodes speak.
+    Finalize,
 }
 
 #[derive(Serialize, Deserialize)]

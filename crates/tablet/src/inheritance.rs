@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_rows::Rows;
+use lg_types::release::Version;
 use lg_types::{Key, KeyRange, Mode, Span, Token};
 
 use crate::ledger::Ledger;
@@ -47,12 +48,12 @@ impl Inheritance {
         self.ledger.leases.len() + held.chain(prepared).sum::<usize>() > SLICE
     }
 
-    pub fn unpack(mut self) -> Unpacked {
+    pub fn unpack(mut self, active: Version) -> Unpacked {
         self.ledger.forget_large_outcomes();
         let locks = self.restore_leases();
         let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed(&self.snapshots.to_bring()));
         self.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
-        let mut checkpoint = Record::default();
+        let mut checkpoint = Record::first(active);
         checkpoint.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&self.ledger), manifest, rows });
         self.snapshots.entries().for_each(|entry| checkpoint.push(&entry));
         let ledger_bytes = postcard::experimental::serialized_size(&self.ledger).unwrap_or_default() as u64;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
 use lg_rows::Manifest;
-use lg_types::release::formats;
+use lg_types::release::{self, REHEARSAL, Release, formats};
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,15 @@ pub struct TxnLeases {
 pub struct Record(Vec<u8>);
 
 impl Record {
+    /// A log's first record, which is never joined to another.
+    pub fn first(active: release::Version) -> Record {
+        match formats::TABLET_LOG.at(active) {
+            // This made-up version has a second byte in its header.
+            REHEARSAL => Record(vec![REHEARSAL, u8::MAX]),
+            _ => Record::default(),
+        }
+    }
+
     /// Sets room aside, since growing would copy all that it has.
     pub fn expect(&mut self, bytes: usize) {
         self.0.reserve(bytes);
@@ -133,17 +142,21 @@ pub struct Replayed {
 
 /// Records before the first checkpoint are leftovers of trimming: that checkpoint replaces the ledger they
 /// built, and their rows are in segments.
-pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
+pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed> {
     let mut state = Replayed::default();
     let mut rows: Vec<(Lsn, Version)> = Vec::new();
     let mut found_checkpoint = payloads.is_empty();
     for (lsn, payload) in payloads {
-        let Some((1..=VERSION, mut rest)) = payload.split_first() else {
-            let version = payload.first().copied().unwrap_or_default();
-            return Err(error!(
-                DATA_CORRUPTED,
-                "its log has format {version}; this build reads up to {VERSION}"
-            ));
+        let mut rest = match &payload[..] {
+            [1..=VERSION, rest @ ..] => rest,
+            [REHEARSAL, _, rest @ ..] if release.speaks(REHEARSAL) => rest,
+            unknown => {
+                let version = unknown.first().copied().unwrap_or_default();
+                return Err(error!(
+                    DATA_CORRUPTED,
+                    "its log has format {version}; this build reads up to {VERSION}"
+                ));
+            }
         };
         let mut ahead = Vec::new();
         while !rest.is_empty() {

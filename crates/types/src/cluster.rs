@@ -9,6 +9,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::release::{Release, Version};
 use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp, Unchecked};
 
 /// A write needs six stores, one for each shard.
@@ -30,6 +31,10 @@ pub struct ClusterMap {
     pub joined: OrdMap<NodeId, u64>,
     /// For each tablet that is not open, the version since which it has not been. Older ones may be missing too.
     pub closed: OrdMap<TabletId, u64>,
+    /// The version of the formats and messages that every node writes. It only rises.
+    pub active: Version,
+    /// What each node ran when it last joined. Those that have not since 0.3.0 are missing.
+    pub releases: OrdMap<NodeId, Release>,
 }
 
 /// The versions of the map from one cold start to the next.

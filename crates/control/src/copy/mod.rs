@@ -12,25 +12,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lg_mux::{Lane, Net};
+use lg_mux::{Call, Lane, Net};
 use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
 use lg_types::cluster::{ClusterMap, Command, ControlUnavailable, LogRef};
-use lg_types::release::formats;
+use lg_types::release::{self, REHEARSAL, Version};
 use lg_types::{Host, NodeId, Patience};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 pub use self::search::Found;
-use crate::delta::{Delta, encode};
+use crate::delta::{Delta, encode, upgrade_map};
 use crate::feed::Feed;
 use crate::history::{History, Mark};
 use crate::protocol::calls;
 use crate::{GROUP_SIZE, MIN_NODES};
 
-/// Described in `docs/formats/control.md`.
-const FILE: Chronicle = Chronicle::new("copies/map", formats::MAP_COPY.fixed() as u32);
+/// Described in `docs/formats/control.md`. Its version is the active one.
+const FILE: Chronicle = Chronicle::new("copies/map", release::OLDEST as u32);
 /// A busy map would otherwise cost every node an fsync for each change.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -39,11 +39,16 @@ const LONGEST_SAVE: Duration = Duration::from_secs(30);
 
 calls! {
     0x250 Save => Saving,
+    0x25f RehearsedSave => Saving,
 }
 
 /// Asks a node to save this map, or a later one, at once.
 #[derive(Serialize, Deserialize)]
 pub struct Save(Mark);
+
+/// What the made-up version [`REHEARSAL`] sends instead.
+#[derive(Serialize, Deserialize)]
+pub struct RehearsedSave(Mark);
 
 #[derive(Serialize, Deserialize)]
 pub enum Saving {
@@ -74,19 +79,29 @@ impl MapCopy {
         feed: Arc<Feed>,
         disk: Arc<dyn Disk>,
     ) -> io::Result<Arc<MapCopy>> {
-        let frames = FILE.read(&*disk).await?;
-        let map = Arc::new(host.blocking(move || replay(&frames)).await.map_err(io::Error::other)?);
+        let (version, frames) = FILE.read_any_version(&*disk).await?;
+        // This comes first, since an outdated program would only find the other files malformed.
+        host.release.admit(version.try_into().unwrap_or(Version::MAX)).map_err(io::Error::other)?;
+        let map = Arc::new(host.blocking(move || replay(version, &frames)).await.map_err(io::Error::other)?);
+        feed.activate(map.active);
         let is_disk_full = FILE.is_stale(&*disk).await?;
         let (saved, (is_wanted, patience)) =
             (watch::Sender::new(State { map, is_disk_full }), Default::default());
         let copy = Arc::new(MapCopy { host, net, feed, disk, saved, is_wanted, patience });
-        let this = copy.clone();
-        copy.net.serve(move |from, Save(mark), responder| {
-            let this = this.clone();
-            tokio::spawn(timeout(LONGEST_SAVE, async move { responder.reply(&this.save(from, mark).await) }));
-        });
+        copy.serve_saves(|Save(mark)| mark);
+        if copy.host.release.speaks(REHEARSAL) {
+            copy.serve_saves(|RehearsedSave(mark)| mark);
+        }
         copy.serve_searches();
         Ok(copy)
+    }
+
+    fn serve_saves<C: Call<Reply = Saving>>(self: &Arc<Self>, mark_in: fn(C) -> Mark) {
+        let this = self.clone();
+        self.net.serve(move |from, request, responder| {
+            let (this, mark) = (this.clone(), mark_in(request));
+            tokio::spawn(timeout(LONGEST_SAVE, async move { responder.reply(&this.save(from, mark).await) }));
+        });
     }
 
     /// The latest map that this node has had, in this run or an earlier one.
@@ -123,6 +138,7 @@ impl MapCopy {
     async fn write(&self, file: &mut Chronicle) -> io::Result<Arc<ClusterMap>> {
         let version = self.saved.borrow().map.version;
         let (map, deltas) = self.feed.since(version);
+        file.set_version(map.active.max(self.host.release.oldest).into());
         if let Some(deltas) = deltas.filter(|_| file.takes_changes()) {
             file.append(&*self.disk, &Vec::from_iter(deltas.iter().map(encode))).await?;
         } else {
@@ -171,7 +187,10 @@ impl MapCopy {
         let (map, members) = (self.feed.map(), Vec::from_iter(log.members.iter().map(|member| member.node)));
         let others = map.nodes.keys().filter(|node| !members.contains(node));
         let nodes = members.iter().chain(others).filter(|node| map.state(**node).is_live()).take(GROUP_SIZE);
-        let ask = |node: &NodeId| self.net.call(*node, Lane::Commit, &Save(Mark::of(&map)));
+        let ask = |node: &NodeId| match self.host.active_version() {
+            REHEARSAL => self.net.call(*node, Lane::Commit, &RehearsedSave(Mark::of(&map))),
+            _ => self.net.call(*node, Lane::Commit, &Save(Mark::of(&map))),
+        };
         let (mut answers, mut done, mut full) = (FuturesUnordered::from_iter(nodes.map(ask)), 0, 0);
         let count = async {
             while done < MIN_NODES
@@ -187,9 +206,10 @@ impl MapCopy {
     }
 }
 
-fn replay(frames: &[Bytes]) -> postcard::Result<ClusterMap> {
+fn replay(version: u32, frames: &[Bytes]) -> postcard::Result<ClusterMap> {
     let Some((whole, deltas)) = frames.split_first() else { return Ok(ClusterMap::default()) };
-    let mut map = postcard::from_bytes(whole)?;
+    // Version 1 of this file had the map of version 3.
+    let mut map = postcard::from_bytes(&upgrade_map(whole, version.max(3)))?;
     for delta in deltas {
         postcard::from_bytes::<Delta>(delta)?.apply(&mut map);
     }

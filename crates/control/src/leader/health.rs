@@ -14,7 +14,7 @@ use super::departure::Finding;
 use crate::placement::Ring;
 use crate::protocol::{Answer, Inspected, Outcome, Recency, Request};
 use crate::raft::{VOTERS, voters_of};
-use crate::{MIN_NODES, vitals};
+use crate::{MIN_NODES, releases, vitals};
 
 /// Past this many kinds of problem, the rest are only counted.
 const MAX_PROBLEMS: usize = 20;
@@ -45,6 +45,7 @@ impl Leader {
                 health.notes.extend(
                     this.absences(&census).chain(held_by_snapshots(&census)).chain(crowding(&census)),
                 );
+                health.notes.extend(releases::note(&census.map));
                 Answer::Health(health)
             }
         };

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use lg_mux::{Lane, NetError, Responder};
 use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState};
+use lg_types::release::Release;
 use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,13 +17,13 @@ use super::balance::{Action, Move};
 use super::court::{Court, Probe};
 use super::departure::Finding;
 use super::{Event, Leader};
-use crate::MIN_NODES;
 use crate::admin::enough_stay_up;
 use crate::history::History;
 use crate::planner::Planner;
 use crate::protocol::{Answer, Ask, Outcome, Ping, PingFor, Request};
 use crate::raft::{Floor, voters_of};
 use crate::witness::WITNESSES;
+use crate::{MIN_NODES, releases};
 
 pub const RETRY: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(500);
@@ -45,7 +46,7 @@ pub struct Term {
 }
 
 struct ColdStart {
-    joins: BTreeMap<NodeId, (NodeInfo, Responder<Outcome>)>,
+    joins: BTreeMap<NodeId, (NodeInfo, Release, Responder<Outcome>)>,
     last_arrival: Instant,
 }
 
@@ -66,6 +67,10 @@ impl Term {
 
     /// Returns if the map turns out to have changed under it.
     pub async fn run(self, queue: mpsc::Receiver<Event>) {
+        // A cold start may elect an outdated program, before any node knows of the last change. It is stopping now.
+        if !self.leader.feed.activate(self.planner.map().active) {
+            return std::future::pending().await;
+        }
         let (leader, (pass_on, rest)) = (self.leader.clone(), mpsc::channel(queue.max_capacity()));
         tokio::select! {
             biased;
@@ -155,11 +160,11 @@ impl Term {
                 );
                 return responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
             }
-            Request::Join(_, seen) if !History::of(self.planner.map()).includes(seen) => {
+            Request::Join(_, seen, _) if !History::of(self.planner.map()).includes(seen) => {
                 tracing::warn!("node {from} cannot join: it has seen changes that the voters' map lacks");
                 return self.waiting.push((responder, Answer::Ahead));
             }
-            Request::Join(node, _) => return self.join(node, responder),
+            Request::Join(node, _, release) => return self.join(node, *release, responder),
             Request::Health | Request::Survey(_) => {
                 let leader = self.leader.clone();
                 return drop(tokio::spawn(async move { leader.inspect(request, responder).await }));
@@ -221,6 +226,11 @@ impl Term {
                 }
             }),
             Request::WriteOff(nodes) => self.write_off(&nodes),
+            // The map has yet to say what the nodes run now. The asker will try again.
+            Request::Finalize if self.cold_start.is_some() => return,
+            Request::Finalize => {
+                releases::final_version(self.planner.map()).map(|version| self.planner.activate(version))
+            }
         };
         self.waiting.push((responder, result.map_or_else(Answer::Refused, |()| Answer::Done)));
     }
@@ -292,14 +302,18 @@ impl Term {
         Ok(())
     }
 
-    fn join(&mut self, node: NodeInfo, responder: Responder<Outcome>) {
+    fn join(&mut self, node: NodeInfo, release: Release, responder: Responder<Outcome>) {
         if let Some(cold_start) = &mut self.cold_start {
-            if cold_start.joins.insert(node.id, (node, responder)).is_none() {
+            if cold_start.joins.insert(node.id, (node, release, responder)).is_none() {
                 cold_start.last_arrival = Instant::now();
             }
             return;
         }
         let (id, map) = (node.id, self.planner.map());
+        if let Err(misfit) = releases::may_join(&release, map.active) {
+            tracing::warn!("node {id} cannot join with release {}", release.name);
+            return self.waiting.push((responder, Answer::Refused(misfit.to_string())));
+        }
         let finding = map.nodes.get(&id).filter(|known| known.state == NodeState::Removed).map(|_| {
             let mut departures = self.leader.departures.lock();
             departures.has_returned(id);
@@ -330,6 +344,7 @@ impl Term {
                     tracing::info!("node {id} {how}, at {} on machine {:?}", node.peer_addr, node.machine);
                 }
                 self.planner.join(node);
+                self.planner.set_release(id, release);
                 Answer::Joined(Floor::default())
             }
         };
@@ -345,12 +360,14 @@ impl Term {
                 || cold.last_arrival.elapsed() > COLD_START_QUIET
         };
         if let Some(cold) = self.cold_start.take_if(over) {
-            for (node, responder) in cold.joins.into_values() {
+            let joiners = cold.joins.values().map(|(_, release, _)| release);
+            self.planner.activate(releases::first_version(map, &self.leader.host.release, joiners));
+            for (node, release, responder) in cold.joins.into_values() {
                 // Its old self is known to be gone, wherever that listened.
                 if self.planner.map().nodes.get(&node.id).is_some_and(|old| old.peer_addr != node.peer_addr) {
                     self.planner.set_state(node.id, NodeState::Down);
                 }
-                self.join(node, responder);
+                self.join(node, release, responder);
             }
             self.next_review = Instant::now();
         }

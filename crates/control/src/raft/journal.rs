@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Addresses, LogId, Types, Vote};
 use crate::Exit;
-use crate::delta::encode;
+use crate::delta::{encode, upgrade_map};
 use crate::history::Mark;
 
 const FILE: &str = "control/journal";
@@ -392,8 +392,7 @@ impl Saved {
             saved.apply(postcard::from_bytes(&record).map_err(io::Error::other)?);
         }
         if let Some((_, map)) = saved.snapshot.as_mut().filter(|_| version < VERSION) {
-            // Each version has added to the map's end: its cluster, and then three collections. A zero is none.
-            *map = [map, &[0, 0, 0, 0][version as usize - 1..]].concat().into();
+            *map = upgrade_map(map, version);
         }
         Ok((saved, bytes.is_empty() && version == VERSION))
     }
@@ -478,9 +477,21 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_of_version_3_is_read_as_a_map_without_releases() {
+        let (mut file, empty) = (Vec::new(), [(); 0].as_slice());
+        frame(&mut file, &encode(&3u32));
+        let old_map =
+            encode(&(41u64, empty, empty, empty, Some(7u64), empty, [(3u16, 8u64)].as_slice(), empty));
+        frame(&mut file, &encode(&Record::Snapshot(SnapshotMeta::default(), old_map)));
+        let snapshot = Saved::parse(&file).unwrap().0.snapshot.unwrap().1;
+        let map: lg_types::cluster::ClusterMap = postcard::from_bytes(&snapshot).unwrap();
+        assert_eq!((map.joined[&NodeId(3)], map.active, map.releases.len()), (8, 0, 0));
+    }
+
+    #[test]
     fn an_unknown_version_is_refused_by_name() {
         let mut file = Vec::new();
-        frame(&mut file, &encode(&4u32));
-        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 4"));
+        frame(&mut file, &encode(&99u32));
+        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 99"));
     }
 }

@@ -12,6 +12,7 @@ use lg_control::{Config, Exit, Plane};
 use lg_mux::{MemoryNetwork, Net};
 use lg_shard::{Disk, MemoryDisk};
 use lg_types::cluster::{ClusterMap, Command, Control, Heir, LogRef, NodeState, TabletInfo, TabletReport};
+use lg_types::release::Release;
 use lg_types::{BootId, Epoch, Host, Key, NodeId, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -73,7 +74,11 @@ impl Cluster {
     }
 
     pub async fn boot(&mut self, node: u16) {
-        let host = Host::simulated(NodeId(node), Duration::ZERO, self.rng.u64(..));
+        self.boot_on(node, Release::own()).await.unwrap();
+    }
+
+    pub async fn boot_on(&mut self, node: u16, release: Release) -> std::io::Result<()> {
+        let host = Host::simulated(NodeId(node), Duration::ZERO, self.rng.u64(..)).running(release);
         self.hosts.insert(node, host.clone());
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(self.rng.u64(..))).clone();
         let config = Config {
@@ -86,7 +91,9 @@ impl Cluster {
         };
         let net = self.network.start(host.node);
         self.nets.insert(node, net.clone());
-        let plane = Plane::start(host.clone(), net, disk.clone(), config).await.unwrap();
+        let plane = Plane::start(host.clone(), net, disk.clone(), config)
+            .await
+            .inspect_err(|_| self.network.crash(host.node))?;
         let held = disk.read("tablets", 0, usize::MAX).await.unwrap_or_default();
         let held = held.as_chunks().0.iter().map(|tablet| TabletId(u64::from_le_bytes(*tablet))).collect();
         plane.describe_disk(note_boot(&*disk, host.boot).await, Default::default(), held);
@@ -98,6 +105,7 @@ impl Cluster {
             self.entered.clone(),
         ));
         assert!(self.running.insert(node, (plane, owner)).is_none());
+        Ok(())
     }
 
     pub fn kill(&mut self, node: u16) {

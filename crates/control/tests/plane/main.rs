@@ -3,6 +3,7 @@ mod cluster;
 mod failures;
 mod history;
 mod identity;
+mod releases;
 mod removal;
 mod time;
 mod urgency;

@@ -25,19 +25,32 @@ impl Chronicle {
 
     /// The whole and then the changes. Damage leaves an older state, or none.
     pub async fn read(&self, disk: &dyn Disk) -> io::Result<Vec<Bytes>> {
-        let (Chronicle { name, version, .. }, mut file) = (self, read_if_present(disk, self.name).await?);
-        if file.is_empty() {
-            file = read_if_present(disk, &self.stale_name()).await?;
-        }
-        let mut rest = &file[..];
-        let Some(found) = unframe(&mut rest) else { return Ok(Vec::new()) };
-        let found: u32 = postcard::from_bytes(found).map_err(io::Error::other)?;
+        let (Chronicle { name, version, .. }, (found, frames)) = (self, self.read_any_version(disk).await?);
         if found != *version {
             return Err(io::Error::other(format!(
                 "{name} has format version {found}; this build reads {version}"
             )));
         }
-        Ok(std::iter::from_fn(|| unframe(&mut rest)).map(|payload| file.slice_ref(payload)).collect())
+        Ok(frames)
+    }
+
+    /// Also returns the file's version, for the caller to judge.
+    pub async fn read_any_version(&self, disk: &dyn Disk) -> io::Result<(u32, Vec<Bytes>)> {
+        let mut file = read_if_present(disk, self.name).await?;
+        if file.is_empty() {
+            file = read_if_present(disk, &self.stale_name()).await?;
+        }
+        let mut rest = &file[..];
+        let Some(found) = unframe(&mut rest) else { return Ok((self.version, Vec::new())) };
+        let frames = std::iter::from_fn(|| unframe(&mut rest)).map(|payload| file.slice_ref(payload));
+        Ok((postcard::from_bytes(found).map_err(io::Error::other)?, frames.collect()))
+    }
+
+    /// Another version needs a new file.
+    pub fn set_version(&mut self, version: u32) {
+        if version != self.version {
+            *self = Chronicle::new(self.name, version);
+        }
     }
 
     fn stale_name(&self) -> String {

@@ -158,7 +158,8 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
         return std::future::pending().await;
     };
     let bytes: usize = recovered.payloads.iter().map(|(_, payload)| payload.len()).sum();
-    match node.host.blocking(|| replay(recovered.payloads)).await {
+    let host = node.host.clone();
+    match node.host.blocking(move || replay(recovered.payloads, &host.release)).await {
         Ok(replayed) => (replayed, bytes),
         Err(error) => {
             tracing::error!("tablet {} cannot be opened: {}", info.id, error.message);
@@ -212,7 +213,9 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
 
 /// `origin` is what the map says of the tablet, or of the one that it comes from.
 pub async fn start_log(node: &Node, slot: &Arc<Slot>, origin: &TabletInfo, from: Inheritance) -> Heir {
-    let unpacked = if from.is_large() { node.host.blocking(|| from.unpack()).await } else { from.unpack() };
+    let (is_large, active) = (from.is_large(), node.host.active_version());
+    let unpack = move || from.unpack(active);
+    let unpacked = if is_large { node.host.blocking(unpack).await } else { unpack() };
     let flush_after = node.flush_after();
     slot.install(|observer| {
         let log = node.logs.create(origin, slot.info.id, observer);

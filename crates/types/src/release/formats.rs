@@ -1,4 +1,6 @@
 //! Every stored format, with the versions that changed it. `docs/formats.md` describes them.
+//!
+//! Only `copies/map` is missing: it is marked with the active version itself, which turns older programs away.
 
 use super::{NEWEST, OLDEST, REHEARSAL, Version};
 
@@ -7,8 +9,7 @@ pub const CATALOG: Format = Format(&[1, 2, 3]);
 pub const CATALOG_COPY: Format = Format(&[1]);
 pub const CHANGES_COPY: Format = Format(&[1]);
 pub const CLUSTER_TOML: Format = Format(&[1]);
-pub const CONTROL_JOURNAL: Format = Format(&[1, 2, 3]);
-pub const MAP_COPY: Format = Format(&[1]);
+pub const CONTROL_JOURNAL: Format = Format(&[1, 2, 3, 4]);
 pub const NODE_TOML: Format = Format(&[1]);
 pub const ROW: Format = Format(&[1]);
 pub const SEGMENT_INDEX: Format = Format(&[1, 2]);

@@ -54,6 +54,11 @@ impl Release {
         (self.oldest..=self.newest).contains(&version)
     }
 
+    /// Fails if this release must leave a cluster whose active version this is.
+    pub fn admit(&self, active: Version) -> Result<(), Misfit> {
+        if active > self.newest { Err(Misfit::OwnIsOutdated { newest: self.newest, active }) } else { Ok(()) }
+    }
+
     pub fn versions(&self, active: Version) -> Versions {
         Versions { oldest: self.oldest, newest: self.newest, active }
     }
