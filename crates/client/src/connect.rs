@@ -13,7 +13,8 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_t
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, NamedGroup, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
 use tokio_postgres::config::{Config, Host, SslMode};
 
 use crate::{Client, Socket, broken};
@@ -104,9 +105,23 @@ impl Client {
     }
 }
 
+/// All of the host's addresses at once, since any of them may drop packets.
+async fn dial(url: &Url) -> Result<TcpStream> {
+    let addresses = lookup_host((url.host.as_str(), url.port)).await.map_err(broken)?;
+    let mut attempts = JoinSet::from_iter(addresses.map(TcpStream::connect));
+    let mut failure = broken("the host has no address");
+    while let Some(attempt) = attempts.join_next().await {
+        match attempt.map_err(broken)? {
+            Ok(socket) => return Ok(socket),
+            Err(error) => failure = broken(error),
+        }
+    }
+    Err(failure)
+}
+
 /// With the server's certificate, if it is encrypted.
 async fn open(url: &Url) -> Result<(Box<dyn Socket>, Option<CertificateDer<'static>>)> {
-    let mut socket = TcpStream::connect((url.host.as_str(), url.port)).await.map_err(broken)?;
+    let mut socket = dial(url).await?;
     socket.set_nodelay(true).map_err(broken)?;
     // A machine that loses power closes nothing, and an answer from it would be awaited for ever.
     let keepalive =

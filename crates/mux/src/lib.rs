@@ -40,6 +40,7 @@ mod frame;
 mod limit;
 mod link;
 mod memory;
+mod names;
 mod net;
 mod node;
 mod outbox;
@@ -60,6 +61,7 @@ pub use error::NetError;
 #[cfg(feature = "fuzz")]
 pub use link::feed::feed;
 pub use memory::MemoryNetwork;
+pub use names::{KnownNames, Names};
 pub use net::{Net, PeerChange, PeerEvent};
 pub use stats::{LaneStats, LinkStats};
 pub use stream::{Open, Receiver, Sender};

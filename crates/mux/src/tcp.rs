@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -9,11 +10,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use lg_types::NodeId;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, interval, sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -23,16 +25,18 @@ use crate::reader::BurstReader;
 use crate::tls::NODE_NAME;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Wire};
 use crate::writer::RecordWriter;
-use crate::{Credentials, Net, node};
+use crate::{Credentials, Names, Net, node};
 
 /// Past this many handshakes under way the oldest is dropped, so silent strangers can neither use up the node's
 /// file descriptors nor keep its peers out.
 const MAX_HANDSHAKES: usize = 512;
+/// A dial waits this long for the name server, if it has an older answer.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
 
 impl Net {
     /// Starts a node's transport on the current runtime.
     pub fn listen(id: NodeId, listener: TcpListener, credentials: &Credentials) -> Net {
-        Net::listen_with(id, listener, credentials, true)
+        Net::listen_with(id, listener, credentials, Arc::default(), true)
     }
 
     /// Without `quick_retransmits`, TCP keeps its usual timers, as it must before Linux 6.15.
@@ -40,6 +44,7 @@ impl Net {
         id: NodeId,
         listener: TcpListener,
         credentials: &Credentials,
+        names: Arc<Names>,
         quick_retransmits: bool,
     ) -> Net {
         // Room for every peer of a large cluster to dial at once.
@@ -48,13 +53,18 @@ impl Net {
         // The standard library keys this hasher from the operating system's entropy.
         let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
         let (credentials, handshakes) = (credentials.clone(), VecDeque::new());
-        node::start(id, boot, Tcp { listener, credentials, quick_retransmits, pause: None, handshakes })
+        node::start(
+            id,
+            boot,
+            Tcp { listener, credentials, names, quick_retransmits, pause: None, handshakes },
+        )
     }
 }
 
 struct Tcp {
     listener: TcpListener,
     credentials: Credentials,
+    names: Arc<Names>,
     quick_retransmits: bool,
     /// Set after a failed accept, such as for want of file descriptors.
     pause: Option<Pin<Box<Sleep>>>,
@@ -65,11 +75,12 @@ struct Tcp {
 impl Wire for Tcp {
     fn dialler(&self) -> Dialler {
         let (connector, quick) = (self.credentials.connector.clone(), self.quick_retransmits);
+        let names = self.names.clone();
         Box::new(move |_, address| {
-            let connector = connector.clone();
+            let (connector, names) = (connector.clone(), names.clone());
             Box::pin(async move {
                 let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&address)).await??, quick, connector))
+                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&names, &address)).await??, quick, connector))
             })
         })
     }
@@ -122,31 +133,27 @@ fn aside<T: Send + 'static>(handshake: impl Future<Output = T> + Send + 'static)
 }
 
 /// The first of several staggered attempts to be answered.
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut attempts = FuturesUnordered::from_iter([attempt(address)]);
+async fn connect(names: &Arc<Names>, name: &str) -> io::Result<TcpStream> {
+    let addresses = names.resolve(name, LOOKUP_PATIENCE).await?;
+    // All at once, since any of them may drop packets.
+    let attempt = || select_ok(addresses.iter().map(|address| Box::pin(connect_to(*address))));
+    let mut attempts = FuturesUnordered::from_iter([attempt()]);
     let mut retry = interval(CONNECT_RETRY);
     retry.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     retry.reset();
     loop {
         tokio::select! {
             biased;
-            Some(result) = attempts.next() => return result,
-            _ = retry.tick() => attempts.push(attempt(address)),
+            Some(result) = attempts.next() => return result.map(|(stream, _)| stream),
+            _ = retry.tick() => attempts.push(attempt()),
         }
     }
 }
 
-async fn attempt(address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::Error::other(format!("{address} has no IP address")));
-    for address in lookup_host(address).await? {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        use_reno(SockRef::from(&socket));
-        result = socket.connect(address).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    use_reno(SockRef::from(&socket));
+    socket.connect(address).await
 }
 
 /// The budget does the congestion control, so TCP must not hold bytes in the socket, ahead of renewals.

@@ -2,9 +2,10 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::http::StatusCode;
 use lg_types::release;
 
@@ -52,8 +53,14 @@ fn silent(address: &str) -> String {
 }
 
 fn connect(address: &str, limit: Duration) -> Result<TcpStream> {
-    let resolved = address.to_socket_addrs()?.next().context("the host has no address")?;
-    let socket = TcpStream::connect_timeout(&resolved, limit)?;
+    // All of the host's addresses at once, since any of them may drop packets.
+    let (results, attempts) = mpsc::channel();
+    for (resolved, results) in address.to_socket_addrs()?.zip(std::iter::repeat(results)) {
+        std::thread::spawn(move || results.send(TcpStream::connect_timeout(&resolved, limit)));
+    }
+    let mut failure = anyhow!("the host has no address");
+    let socket = attempts.iter().find_map(|attempt| attempt.map_err(|error| failure = error.into()).ok());
+    let socket = socket.ok_or(failure)?;
     socket.set_read_timeout(Some(limit))?;
     socket.set_nodelay(true)?;
     Ok(socket)

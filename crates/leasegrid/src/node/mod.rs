@@ -3,20 +3,21 @@
 //! Nothing depends on a clean stop. SIGTERM only hands tablets over first, so that nobody has to wait
 //! for a takeover; SIGINT stops at once.
 
+mod addresses;
 mod config;
 pub mod directory;
 mod memory;
 mod resident;
 
 use std::io::IsTerminal;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lg_control::Exit;
-use lg_mux::{Credentials, Net};
+use lg_mux::{Credentials, Names, Net};
 use lg_shard::RealDisk;
 use lg_threads::crowd::Home;
 use lg_types::Host;
@@ -37,6 +38,8 @@ pub const PORT_TAKEN: u8 = 4;
 /// The exit code of a node whose directory holds another cluster's data.
 pub const FOREIGN: u8 = 5;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
+/// A start waits this long for the name server, if it has an older answer. One that is down costs 5 s.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(6);
 
 pub fn run(args: NodeArgs) -> Result<ExitCode> {
     memory::avoid_huge_pages()?;
@@ -73,12 +76,16 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         Credentials::from_pem(&secrets.cluster_pem).context("the cluster's secrets are damaged")?;
     let _claim = directory::claim(&config, &secrets)?;
     let addresses = config.services.control.clone();
-    let peer_listener = listen("other nodes", &addresses.peer_addr, config.listen)?;
-    let sql_listener = listen("SQL", &addresses.sql_addr, config.listen)?;
-    let http_listener = listen("HTTP", &addresses.http_addr, config.listen)?;
+    let names = addresses::load(&config.dir);
+    let (peer_listener, sql_listener, http_listener) = tokio::try_join!(
+        listen("other nodes", &addresses.peer_addr, config.listen, &names),
+        listen("SQL", &addresses.sql_addr, config.listen, &names),
+        listen("HTTP", &addresses.http_addr, config.listen, &names),
+    )?;
 
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
-    let net = Net::listen_with(config.id, peer_listener, &credentials, config.quick_retransmits);
+    let net =
+        Net::listen_with(config.id, peer_listener, &credentials, names.clone(), config.quick_retransmits);
     let disk = RealDisk::open(&config.dir)?;
     let node = Arc::new(lg_node::Node::start(host, net, disk.clone(), config.services).await?);
     let plane = &node.plane;
@@ -111,6 +118,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
             return reason;
         }
         tracing::info!("joined; SQL at {}, console at http://{}", addresses.sql_addr, addresses.http_addr);
+        tokio::spawn(addresses::keep(node.clone(), names, config.dir.clone()));
         node.failed().await
     };
     let stop = async {
@@ -138,22 +146,34 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-fn listen(purpose: &str, address: &str, instead: Option<IpAddr>) -> Result<TcpListener> {
-    let listen = || {
-        let address = match instead {
-            Some(ip) => SocketAddr::new(ip, config::split_address(address)?.1),
-            None => address.to_socket_addrs()?.next().context("the host has no address")?,
-        };
-        let socket =
-            socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
-        // A whole pool, or a whole cluster, may connect at once.
-        socket.listen(4096)?;
-        anyhow::Ok(TcpListener::from_std(socket.into())?)
+async fn listen(
+    purpose: &str,
+    name: &str,
+    instead: Option<IpAddr>,
+    names: &Arc<Names>,
+) -> Result<TcpListener> {
+    let listen = async {
+        if let Some(ip) = instead {
+            return bind(SocketAddr::new(ip, config::split_address(name)?.1));
+        }
+        let address = names.resolve(name, LOOKUP_PATIENCE).await?[0];
+        match bind(address) {
+            Ok(listener) => Ok(listener),
+            // The machine may have moved since that answer.
+            Err(_) => bind(names.resolve(name, Duration::MAX).await?[0]),
+        }
     };
-    listen().with_context(|| format!("cannot listen for {purpose} on {address}"))
+    listen.await.with_context(|| format!("cannot listen for {purpose} on {name}"))
+}
+
+fn bind(address: SocketAddr) -> Result<TcpListener> {
+    let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    // A whole pool, or a whole cluster, may connect at once.
+    socket.listen(4096)?;
+    Ok(TcpListener::from_std(socket.into())?)
 }
 
 #[cfg(test)]
