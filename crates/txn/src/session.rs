@@ -117,6 +117,11 @@ impl Session {
         }
     }
 
+    /// Lets a transaction that has its level take a look at another, on which nothing that it does will rely.
+    pub fn read_at(&mut self, isolation: Isolation) {
+        self.txn.isolation = isolation;
+    }
+
     /// Whether the transaction holds, has written or has acted under anything, as far as can be known.
     pub fn holds_leases(&self) -> bool {
         !self.txn.tables.is_empty() || self.txn.holder.as_ref().is_some_and(Holder::has_failed)

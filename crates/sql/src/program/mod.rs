@@ -8,6 +8,7 @@
 //! form, with the help of `recheck` and `write`. Programs are immutable and shared.
 
 mod divide;
+mod dry_run;
 mod lay;
 mod lookup;
 mod point;
@@ -26,6 +27,8 @@ use lg_types::{Result, TableId};
 use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan};
 
 pub use divide::changes_anything;
+use dry_run::DryPlans;
+pub use dry_run::DryRun;
 pub use lg_query::Columns;
 pub use point::Point;
 use release::Releasing;
@@ -40,6 +43,8 @@ pub struct Program {
     /// These run first, in order.
     pub stages: Vec<Stage>,
     pub body: Body,
+    /// If a stage stands in a branch.
+    pub dry_run: Option<DryRun>,
     /// How many parameters its stages add to the statement's own.
     pub added_params: usize,
     /// What to call it when a read-only transaction refuses it.
@@ -184,11 +189,12 @@ impl Program {
     /// It reads through none of `unreadable_indexes`.
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
-        let Bound { mut root, columns, params, mut shared, firsts, tables, names, .. } = bound;
+        let Bound { mut root, columns, params, mut shared, firsts, tables, mut names, .. } = bound;
         let staged = divide::divide(&mut root, &mut shared, &firsts, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();
+        let dry = DryPlans::of(&staged, &root, &shared, &firsts, &mut names);
         let mut sources =
             Vec::from_iter(tables.iter().map(|table| lg_txn::Table::new(table.id, table.version)));
         let common = Arc::new(Common { shared, tables, names });
@@ -203,7 +209,8 @@ impl Program {
         program.shown = shown::read_before_grants(&shown, &Vec::from_iter(program.bodies()));
         let written = || program.bodies().filter_map(Body::writing);
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
-        Ok(Program { sources, ..program })
+        let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
+        Ok(Program { sources, dry_run, ..program })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -221,6 +228,7 @@ impl Program {
             releasing,
             stages,
             body,
+            dry_run: None,
             added_params,
             write_command,
             may_be_slow,
@@ -237,6 +245,7 @@ impl Program {
         };
         let body = Body::Insert(Box::new(Insert { source, ..insert }));
         Ok(Program {
+            dry_run: self.dry_run,
             shown: self.shown,
             sources: self.sources,
             ..Program::of(self.stages, body, self.added_params)

@@ -1,22 +1,24 @@
 //! Runs a program's stages, and then its body.
 
+mod dry_run;
+
 use std::sync::Arc;
 
-use lg_query::{Effect, Part, Results, Yields};
+use lg_query::plan::expr::only_row;
+use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, table_was_locked};
-use lg_types::{Error, Result, SqlState, Timestamp};
-use lg_value::{Expr, Value};
+use lg_types::{Error, Result, Timestamp};
+use lg_value::Value;
 
+pub(super) use self::dry_run::conflict_if_reached;
+use self::dry_run::{Places, leave_out, reached_stage};
 use super::lock::row_may_have_moved;
 use super::query::Seen;
-use super::{ALL, Arguments, Count, Output};
+use super::{ALL, Arguments, Output, Values};
 use crate::call;
-use crate::program::{Body, Pipeline, Program, Shown, Source, Stage, StageResult};
+use crate::program::{Body, Program, Shown, Stage, StageResult};
 use crate::session::Session;
-
-/// Of a result that is held back until it is known that no row needs a stage.
-const MAX_TRIED_ROWS: usize = 1000;
 
 /// One run of a program.
 #[derive(Clone)]
@@ -48,8 +50,8 @@ impl Session {
         self.txn.rely_since(Some(self.sequences.drawn_since.unwrap_or(now)));
     }
 
-    /// Starts again if a row may have moved, or `LOCK TABLE` has overtaken it. It keeps its leases, so fewer can
-    /// do that each time.
+    /// Starts again if a row may have moved or has reached a stage that was left out, or `LOCK TABLE` has overtaken
+    /// it. It keeps its leases, so fewer can do that each time.
     pub(super) async fn run_in_batches(
         &mut self,
         program: &Program,
@@ -66,6 +68,7 @@ impl Session {
                 Box::pin(self.meet_table_locks(body)).await?;
             }
         }
+        let mut unreached = None;
         loop {
             if !program.sources.is_empty() && program.writes_rows() {
                 Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
@@ -77,7 +80,7 @@ impl Session {
             let mut result = if program.stages.is_empty() && program.shown.is_empty() {
                 self.run_body(&program.body, &execution).await
             } else {
-                Box::pin(self.run_stages(program, &mut execution)).await
+                Box::pin(self.run_stages(program, &mut unreached, &mut execution)).await
             };
             if result.is_ok() {
                 result = self.meet_table_locks(&program.body).await.and(result);
@@ -89,7 +92,16 @@ impl Session {
                 output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
             }
             match result {
-                Err(error) if self.progress.acted || self.progress.wrote => return Err(error),
+                Err(error) if self.progress.acted || self.progress.wrote => {
+                    return Err(conflict_if_reached(error));
+                }
+                Err(error)
+                    if reached_stage(&error)
+                        .zip(unreached.as_mut())
+                        .is_some_and(|(place, all)| all.remove(&place)) =>
+                {
+                    self.return_to(&bookmark)
+                }
                 Err(error) if error == row_may_have_moved() => self.return_to(&bookmark),
                 Err(error) if error == table_was_locked() => {
                     self.return_to(&bookmark);
@@ -125,60 +137,38 @@ impl Session {
         self.check_shown(before, execution).await.map(|()| written)
     }
 
-    /// The result of a read whose stages all stand in branches, if no row reaches one. Then it has leased nothing.
-    async fn without_stages(&mut self, program: &Program, arguments: &Arguments) -> Result<Option<Output>> {
-        let failure = |stage: &Stage| match stage.result {
-            StageResult::Param { number, catches: true, .. } => Some(number + 1),
-            _ => None,
-        };
-        let failures: Option<Vec<usize>> = program.stages.iter().map(failure).collect();
-        let (Body::Select(pipeline), Some(failures)) = (&program.body, failures) else { return Ok(None) };
-        // A serializable read would share the rows that a stage may then want for itself.
-        if failures.is_empty()
-            || !can_run_twice(pipeline)
-            || self.transaction.isolation() == Isolation::Serializable
-        {
-            return Ok(None);
+    /// `unreached` is `None` before the first try.
+    async fn run_stages(
+        &mut self,
+        program: &Program,
+        unreached: &mut Option<Places>,
+        execution: &mut Execution,
+    ) -> Result<Output> {
+        if let (Some(dry_run), None) = (&program.dry_run, &unreached) {
+            *unreached = Some(Box::pin(self.unreached_stages(program, dry_run, execution)).await?);
         }
-        let mut trial = self.execution(arguments);
-        let reached = lg_value::catch(Error::new(SqlState(*b"22000"), "a subquery has yet to run"))?;
-        failures.into_iter().for_each(|number| trial.arguments.params[number] = reached.clone());
-        match Box::pin(self.first_rows(pipeline, &trial, MAX_TRIED_ROWS + 1)).await {
-            Ok(rows) => {
-                Ok((rows.len() <= MAX_TRIED_ROWS).then(|| Output::rows("SELECT", Count::Returned, rows)))
-            }
-            Err(error) if error.state == SqlState::LIMIT_EXCEEDED => Ok(None),
-            Err(error) => lg_value::catch(error).map(|_| None),
-        }
-    }
-
-    async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
-        let (bodies, mut written) = (Vec::from_iter(program.bodies()), None);
+        let unreached = unreached.get_or_insert_default();
+        let stages = program.stages.iter().enumerate().filter(|(place, _)| !unreached.contains(place));
+        let stages = Vec::from_iter(stages.map(|(_, stage)| stage));
+        let bodies = Vec::from_iter(stages.iter().map(|stage| &stage.body).chain([&program.body]));
+        let mut written = None;
         let params = execution.arguments.params.len() + program.added_params;
         // The keys that a body may read are worked out before the parameters that stages add are known.
         let unstaged = execution.clone();
         execution.arguments.params.resize(params, Value::Null);
-        if let Some(output) = self.without_stages(program, &execution.arguments).await? {
-            return Ok(output);
-        }
-        for (place, Stage { body, result }) in program.stages.iter().enumerate() {
+        leave_out(program, unreached, execution)?;
+        for (place, Stage { body, result }) in stages.into_iter().enumerate() {
             if execution.seen.is_none() {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
             let rows = match body {
                 Body::Select(pipeline) => {
-                    // A second row is enough to tell that there are too many.
-                    let wanted =
-                        if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL };
-                    let rows = match self.first_rows(pipeline, execution, wanted).await {
-                        Err(error)
-                            if body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None) =>
-                        {
-                            return Err(error);
-                        }
-                        Err(error) => keep_failure(*result, error, execution).map(|()| Vec::new())?,
-                        Ok(rows) => rows,
+                    let acts = || body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None);
+                    let rows = match self.first_rows(pipeline, execution, wanted_of(*result)).await {
+                        Err(error) if acts() => return Err(error),
+                        Err(error) => keep_failure(*result, error, execution).map(|()| None)?,
+                        Ok(rows) => Some(rows),
                     };
                     // What is read under a lease must show all that was saved before its grant. But rows that have
                     // been read already tie the statement to their snapshot.
@@ -193,23 +183,12 @@ impl Session {
                     }
                     rows
                 }
-                _ => std::mem::take(&mut written.insert(self.run_body(body, execution).await?).rows).into(),
+                _ => Some(
+                    std::mem::take(&mut written.insert(self.run_body(body, execution).await?).rows).into(),
+                ),
             };
             self.meet_table_locks(body).await?;
-            match *result {
-                StageResult::Shared(index) if execution.results.failed.contains_key(&index) => {}
-                StageResult::Shared(index) => drop(execution.results.given.insert(index, Arc::new(rows))),
-                StageResult::Param { number, yields: Yields::Array, .. } => {
-                    execution.arguments.params[number] = Value::Array(rows.concat())
-                }
-                StageResult::Param { number, .. } => {
-                    let counted = [Value::Int(rows.len() as i64), rows.concat().pop().unwrap_or_default()];
-                    match lg_query::plan::expr::only_row(&counted) {
-                        Ok(value) => execution.arguments.params[number] = value,
-                        Err(error) => keep_failure(*result, error, execution)?,
-                    }
-                }
-            }
+            rows.map_or(Ok(()), |rows| keep_rows(*result, rows, execution))?;
         }
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         let mut output = self.run_body(&program.body, execution).await?;
@@ -222,14 +201,32 @@ impl Session {
     }
 }
 
-/// A run that is thrown away leaves no trace, and does not change the odds of a random result.
-fn can_run_twice(pipeline: &Pipeline) -> bool {
-    let draws = |part: &Part| {
-        part.common.with_shared(&part.root.plan).iter().any(|plan| plan.any_expr(Expr::is_volatile))
-    };
-    !pipeline.has_effects()
-        && !pipeline.exprs().into_iter().any(Expr::is_volatile)
-        && !matches!(&pipeline.source, Source::Query(part) if draws(part))
+/// A second row is enough to tell that there are too many.
+fn wanted_of(result: StageResult) -> usize {
+    if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL }
+}
+
+fn keep_rows(result: StageResult, rows: Vec<Values>, execution: &mut Execution) -> Result<()> {
+    match result {
+        StageResult::Shared(index) => {
+            execution.results.failed.remove(&index);
+            execution.results.given.insert(index, Arc::new(rows));
+        }
+        StageResult::Param { number, yields, catches } => {
+            let value = match yields {
+                Yields::Array => Ok(Value::Array(rows.concat())),
+                _ => only_row(&[Value::Int(rows.len() as i64), rows.concat().pop().unwrap_or_default()]),
+            };
+            match value {
+                Ok(value) => execution.arguments.params[number] = value,
+                Err(error) => return keep_failure(result, error, execution),
+            }
+            if catches {
+                execution.arguments.params[number + 1] = Value::Null;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The error of a stage that may stand in a branch waits until a row reaches it.

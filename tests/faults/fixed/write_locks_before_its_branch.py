@@ -1,17 +1,18 @@
-"""In a write, a locking subquery takes its leases though no row reaches its branch. The control's condition
-reads no row."""
+"""In a write, a locking subquery must take no leases if no row reaches its branch. The control's condition reads no
+row."""
 
 import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 WHEN = "1 < 0" if os.environ.get("CONTROL") == "1" else "id < 0"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)") == []
         holder = await connect(c, 1)
         await holder.q("BEGIN; SELECT FROM t FOR UPDATE")
