@@ -48,6 +48,46 @@ def test_a_subquery_sees_a_set_config_before_it(url, postgres_url, sql):
     assert rows(url, sql) == rows(postgres_url, sql)
 
 
+# The session cannot run the call before the subquery in these.
+LATE_CALLS = [
+    "SELECT {} || {} FROM cfg LIMIT 1",
+    "SELECT {}, {} FROM cfg WHERE n = 1 FOR UPDATE",
+    "SELECT {}, {}, count(*) OVER () FROM cfg",
+    "SELECT CASE WHEN n > 0 THEN {} END, {} FROM cfg",
+    "SELECT {}, (SELECT {} FROM cfg WHERE n = 1 FOR UPDATE)",
+    "UPDATE cfg SET s = {} || {} WHERE n = 1 RETURNING s",
+    "INSERT INTO cfg SELECT 3, {} || {} FROM cfg LIMIT 1 RETURNING s",
+]
+
+
+@pytest.mark.parametrize("form", LATE_CALLS)
+@pytest.mark.parametrize(("call", "subquery"), [(TOKYO, LATEST), (MARK, MARKED)])
+def test_a_subquery_that_would_miss_a_set_config_is_refused(url, form, call, subquery):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        rows(url, form.format(call, subquery))
+
+
+@pytest.mark.parametrize("form", LATE_CALLS)
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (MARK, LATEST),
+        (TOKYO, MARKED),
+        (TOKYO, "(SELECT max(s) FROM cfg)"),
+        (TOKYO, "(SELECT max(at + interval '1 day')::date::text FROM cfg)"),
+        (TOKYO, "(SELECT count(*)::text FROM cfg WHERE now() > '2020-01-01')"),
+        ("set_config('app.m', '2', true)", MARKED),
+        ("set_config('app.n', '1', true)", MARKED),
+        ("set_config('timezone', 'UTC', true)", LATEST),
+        (f"CASE WHEN now() IS NULL THEN {TOKYO} ELSE '' END", LATEST),
+        (f"set_config('app.n', {MARKED}, true)", "'x'::text"),
+    ],
+)
+def test_a_set_config_that_changes_nothing_for_a_subquery_is_not(url, postgres_url, form, first, second):
+    sql = form.format(first, second)
+    assert rows(url, sql) == rows(postgres_url, sql)
+
+
 @pytest.mark.parametrize(
     "sql",
     [

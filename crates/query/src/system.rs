@@ -38,6 +38,11 @@ pub trait System: Send + Sync + 'static {
 
     fn effect(&self, id: usize) -> Effect;
 
+    /// Whether the function gives the setting that its first argument names.
+    fn tells_setting(&self, _id: usize) -> bool {
+        false
+    }
+
     fn effect_of(&self, expr: &Expr) -> Effect {
         Effect::of(expr, &|id| self.effect(id))
     }

@@ -122,8 +122,7 @@ impl Binder<'_> {
 
     /// A call that reads only the columns of a query around it would belong to that query, and group its rows.
     fn check_own(&mut self, read: &Ids) -> Result<()> {
-        let outer = self.levels.iter().rev().skip(1).flat_map(|level| &level.fields);
-        let is_outer = !read.is_empty() && read.is_subset(&expr::ids(outer.map(|field| &field.expr)));
+        let is_outer = !read.is_empty() && read.is_subset(&self.outer_columns());
         refuse([(is_outer && !self.typer.keeps_old_rule(), "an aggregate of only an outer query's columns")])
     }
 

@@ -1,6 +1,7 @@
 //! The collations that PostgreSQL would give a query's outputs. All sort alike here, so no plan that runs has any.
 
 use std::collections::BTreeMap;
+use std::slice::from_ref;
 
 use lg_catalog::Collation;
 use lg_syntax::ast;
@@ -10,7 +11,7 @@ use lg_value::{Expr, Kind, Type, Value};
 use super::types::column_sources;
 use super::{Binder, Namespace};
 use crate::plan::expr::ONLY_ROW;
-use crate::plan::{Id, Op, Plan};
+use crate::plan::{Column, Held, Id, Op, SetCall, Source, expr};
 
 /// Stands for `COLLATE`, with its operand and the name.
 const COLLATE: usize = ONLY_ROW - 1;
@@ -18,27 +19,39 @@ const COLLATE: usize = ONLY_ROW - 1;
 /// From the weakest.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Derived {
-    /// It takes none from a column or a clause, so it has the default.
-    Unsaid,
-    /// The default, from a column.
-    Inherited,
-    Named(Collation),
+    /// From a constant, or a column that declares no other.
+    Default,
+    /// From a column.
+    Implicit(Collation),
     Unknown,
+    /// From a `COLLATE` in the same expression.
+    Explicit(Collation),
 }
 
 impl Derived {
+    fn declared(collation: Option<&Collation>) -> Derived {
+        match collation {
+            Some(Collation::Default) => Derived::Default,
+            other => other.copied().map_or(Derived::Unknown, Derived::Implicit),
+        }
+    }
+
     fn collation(self) -> Option<Collation> {
         match self {
-            Derived::Unsaid | Derived::Inherited => Some(Collation::Default),
-            Derived::Named(collation) => Some(collation),
+            Derived::Default => Some(Collation::Default),
+            Derived::Implicit(collation) | Derived::Explicit(collation) => Some(collation),
             Derived::Unknown => None,
         }
     }
 
+    fn of_column(self) -> Derived {
+        if let Derived::Explicit(collation) = self { Derived::Implicit(collation) } else { self }
+    }
+
     fn merge(self, other: Derived) -> Derived {
         match (self, other) {
-            (Derived::Unsaid, stronger) | (stronger, Derived::Unsaid) => stronger,
-            (Derived::Inherited, stronger) | (stronger, Derived::Inherited) => stronger,
+            (Derived::Default, stronger) | (stronger, Derived::Default) => stronger,
+            (stronger @ Derived::Explicit(_), _) | (_, stronger @ Derived::Explicit(_)) => stronger,
             _ if self == other => self,
             _ => Derived::Unknown,
         }
@@ -46,34 +59,76 @@ impl Derived {
 }
 
 impl Namespace<'_> {
-    /// False only if an output is known to have another collation in `new`.
-    pub fn keeps_collations(self, old: &ast::Query, new: &ast::Query) -> bool {
-        let [old, new] = [old, new].map(|query| collations(self, query).unwrap_or_default());
-        old.into_iter().zip(new).all(|(old, new)| {
-            // The views of version 0.1.0 have lost their `COLLATE`.
-            old == Derived::Unsaid || old.collation().zip(new.collation()).is_none_or(|(old, new)| old == new)
-        })
+    /// For each output, its collation if it has one and that is known.
+    pub fn collations(self, query: &ast::Query) -> Vec<Option<Collation>> {
+        collations(self, query).unwrap_or_default()
     }
 }
 
 /// One for each output. The marks may keep a valid query from binding.
-fn collations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Derived>> {
+fn collations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Option<Collation>>> {
     let mut binder = Binder { marks_collations: true, ..Binder::new(namespace) };
     let (_, root) = binder.settled_query(query)?;
-    let mut columns = BTreeMap::new();
-    for op in binder.shared.iter().map(|rooted| &rooted.plan).chain([&root.plan]).flat_map(Plan::ops) {
-        let Op::Scan(scan) = op else { continue };
-        let declared = &binder.tables[scan.table].labels.collations;
-        columns.extend(scan.columns.iter().map(|(column, position)| match declared.get(position) {
-            Some(Collation::Default) => (column.id, Derived::Inherited),
-            other => (column.id, other.copied().map_or(Derived::Unknown, Derived::Named)),
-        }));
+    let (mut columns, mut sources) = (BTreeMap::new(), column_sources(&root.plan, &binder.shared));
+    let mut define = |column: &Column, from: &[Expr]| drop(sources.insert(column.id, from.to_vec()));
+    let ops = Vec::from_iter(binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()));
+    let first_round = |table| {
+        ops.iter().find_map(|op| {
+            if let Op::Recursive(own) = op
+                && own.table == table
+            {
+                Some(&own.sources[0])
+            } else {
+                None
+            }
+        })
+    };
+    for op in &ops {
+        match op {
+            Op::Scan(scan) => {
+                let declared = &binder.tables[scan.table].labels.collations;
+                let derived = |position| Derived::declared(declared.get(position));
+                columns.extend(scan.columns.iter().map(|(column, position)| (column.id, derived(position))));
+            }
+            Op::Aggregate(aggregate) => {
+                aggregate.calls.iter().for_each(|(column, call)| define(column, &call.args))
+            }
+            Op::Window(window) => window.calls.iter().for_each(|(column, call)| define(column, &call.args)),
+            Op::Expand { calls, .. } => calls.iter().for_each(|(column, call)| {
+                if let SetCall::Unnest(array) = call {
+                    define(column, from_ref(array))
+                }
+            }),
+            // Later rounds must agree with the first.
+            Op::Recursive(own) => own
+                .columns
+                .iter()
+                .zip(&own.sources[0])
+                .for_each(|(column, first)| define(column, from_ref(first))),
+            Op::Held(Held { source: Source::Working(table), columns, .. })
+                if let Some(first) = first_round(*table) =>
+            {
+                columns.iter().for_each(|(column, at)| define(column, from_ref(&first[*at])))
+            }
+            _ => {}
+        }
     }
-    for (id, sources) in column_sources(&root.plan, &binder.shared) {
-        let derived = merged(&sources, &columns);
-        columns.entry(id).or_insert(derived);
+    sources.retain(|id, _| !columns.contains_key(id));
+    // Most columns have higher numbers than their sources, so few passes are needed.
+    let mut left = usize::MAX;
+    while std::mem::replace(&mut left, sources.len()) > sources.len() {
+        for id in Vec::from_iter(sources.keys().copied()) {
+            if expr::ids(&sources[&id]).iter().all(|source| !sources.contains_key(source)) {
+                columns.insert(id, merged(&sources.remove(&id).unwrap_or_default(), &columns).of_column());
+            }
+        }
     }
-    Ok(root.columns.iter().map(|column| derive(&column.expr(), &columns)).collect())
+    let has_one = |column: &Column| column.ty.element().unwrap_or(&column.ty).is_string();
+    Ok(root
+        .columns
+        .iter()
+        .map(|own| derive(&own.expr(), &columns).collation().filter(|_| has_one(own)))
+        .collect())
 }
 
 impl Binder<'_> {
@@ -97,15 +152,15 @@ pub(super) fn mark_name(expr: &ast::Expr) -> Option<Expr> {
 }
 
 fn merged<'a>(all: impl IntoIterator<Item = &'a Expr>, columns: &BTreeMap<Id, Derived>) -> Derived {
-    all.into_iter().map(|expr| derive(expr, columns)).fold(Derived::Unsaid, Derived::merge)
+    all.into_iter().map(|expr| derive(expr, columns)).fold(Derived::Default, Derived::merge)
 }
 
 fn derive(expr: &Expr, columns: &BTreeMap<Id, Derived>) -> Derived {
     let ty = expr.ty.element().unwrap_or(&expr.ty);
     match (&expr.kind, &expr.args[..]) {
-        _ if !ty.is_string() => Derived::Unsaid,
+        _ if !ty.is_string() => Derived::Default,
         (Kind::External(COLLATE), [_, Expr { kind: Kind::Const(Value::Text(name)), .. }]) => {
-            Collation::named(name).map_or(Derived::Unknown, Derived::Named)
+            Collation::named(name).map_or(Derived::Unknown, Derived::Explicit)
         }
         (Kind::Column(id), _) => columns.get(id).copied().unwrap_or(Derived::Unknown),
         (Kind::External(ONLY_ROW), [_, only]) => derive(only, columns),

@@ -5,7 +5,7 @@ use lg_types::{Result, error};
 use lg_value::{Comparison, Expr, Type};
 
 use super::select::{Output, Source, check_equality, ordinal};
-use super::{Binder, Clause, Level, Notes, find_unqualified, steps};
+use super::{Binder, Clause, Field, Level, Notes, find_unqualified, steps};
 use crate::plan::{Call, Column, Ids, JoinKind, Names, Op, Plan, Reduce, expr, zero_counts};
 
 /// Each set takes a copy of every row.
@@ -40,7 +40,45 @@ impl Binder<'_> {
                 .flat_map(|set| choices.iter().map(|choice| [&set[..], choice].concat()))
                 .collect();
         }
+        if sets.len() > 1 {
+            sets.iter().flatten().flat_map(|key| &key.args).for_each(|operand| self.add_stand_ins(operand));
+        }
         Ok((!items.is_empty()).then_some(sets))
+    }
+
+    /// A set may have a column and lack a key that is computed from it. A subquery then sees the column, even where
+    /// it repeats the key's expression. Its guard and the left side of its `IN`, which share its plan, see the key.
+    fn add_stand_ins(&mut self, operand: &Expr) {
+        operand.args.iter().for_each(|arg| self.add_stand_ins(arg));
+        if let Some(id) = expr::as_column(operand)
+            && self.level().stand_ins.iter().all(|(_, known)| known != operand)
+        {
+            let name = self.names.name(id).to_owned();
+            let stand_in = self.names.column(&name, operand.ty.clone());
+            self.stored.extend(self.stored.contains(&id).then_some(stand_in.id));
+            self.level().stand_ins.push((stand_in, operand.clone()));
+        }
+    }
+
+    /// The value of `field`, which may belong to a query around this one.
+    pub(super) fn as_seen_here(&self, field: &Field) -> Expr {
+        let sees_groups =
+            |level: &&Level| matches!(level.clause, Clause::Select | Clause::Having | Clause::WindowArgument);
+        let around =
+            || self.levels.iter().rev().skip(1).filter(sees_groups).flat_map(|level| &level.stand_ins);
+        let mut value = field.expr.clone();
+        expr::substitute(&mut value, |id| {
+            around().find(|(_, own)| expr::as_column(own) == Some(id)).map(|(stand_in, _)| stand_in.expr())
+        });
+        value
+    }
+
+    /// The columns of the queries around this one.
+    pub(super) fn outer_columns(&self) -> Ids {
+        let around = || self.levels.iter().rev().skip(1);
+        let mut ids = expr::ids(around().flat_map(|level| &level.fields).map(|field| &field.expr));
+        ids.extend(around().flat_map(|level| &level.stand_ins).map(|(stand_in, _)| stand_in.id));
+        ids
     }
 
     fn group_item(&mut self, item: &ast::Grouping, keys: &mut Keys) -> Result<Sets> {
@@ -124,20 +162,25 @@ impl Binder<'_> {
         let ungrouped = input.ids();
         let level = self.levels.last_mut().expect("a SELECT has a level");
         add_determined_columns(&mut sets, level, &later, &mut self.notes);
-        let mut keys: Vec<(Column, Expr)> = Vec::new();
+        let (mut keys, mut stand_ins) = (Vec::<(Column, Expr)>::new(), std::mem::take(&mut level.stand_ins));
         for key in sets.iter().flatten() {
             if !keys.iter().any(|(_, known)| known == key) {
                 let id = expr::as_column(key);
                 let name = id.map_or("key", |id| self.names.name(id)).to_owned();
                 let own = id.filter(|id| ungrouped.contains(id) && sets.iter().all(|set| set.contains(key)));
-                let column = own.map(|id| Column { id, ty: key.ty.clone() });
+                let stand_in =
+                    stand_ins.extract_if(.., |(_, own)| own == key).next().map(|(column, _)| column);
+                let column = stand_in.or(own.map(|id| Column { id, ty: key.ty.clone() }));
                 keys.push((column.unwrap_or_else(|| self.names.column(&name, key.ty.clone())), key.clone()));
             }
         }
 
         let mut outcome = Ok(());
-        let mut rewrite =
-            |expr: &mut Expr| outcome = outcome.clone().and(regroup(expr, &keys, &ungrouped, &self.names));
+        let mut rewrite = |expr: &mut Expr| {
+            // Those that are left have not become keys.
+            expr::inline(expr, &stand_ins);
+            outcome = outcome.clone().and(regroup(expr, &keys, &ungrouped, &self.names))
+        };
         later.into_iter().chain(&mut level.fractions).for_each(&mut rewrite);
         for ops in [&mut level.steps[..], &mut level.windows, level.expand.as_mut_slice()] {
             steps::each_expr(ops, &mut rewrite);
@@ -263,6 +306,8 @@ fn missing_bits(args: &[Expr], set: &[Expr]) -> Expr {
 fn add_determined_columns(sets: &mut Sets, level: &Level, later: &[&mut Expr], notes: &mut Option<Notes>) {
     let mut used = expr::ids(later.iter().map(|expr| &**expr).chain(&level.fractions));
     used.extend([&level.steps, &level.windows, level.expand.as_slice()].into_iter().flat_map(steps::reads));
+    let stood_for = level.stand_ins.iter().filter(|(stand_in, _)| used.contains(&stand_in.id));
+    used.extend(expr::ids(stood_for.map(|(_, column)| column)));
     for (key, columns) in &level.keys {
         let has = |set: &[Expr], id| set.iter().any(|expr| expr::as_column(expr) == Some(id));
         if sets.iter().all(|set| key.iter().all(|&id| has(set, id))) {

@@ -40,13 +40,17 @@ impl Binder<'_> {
         let locked = self.locked(&plan, select, query)?;
         *late =
             self.postpone(&mut plan, !query.order.is_empty(), select.distinct.is_some(), !locked.is_empty())?;
-        // Under a sort PostgreSQL too runs the subqueries first. And no call may be made for a row that is not returned.
-        if query.order.is_empty() && locked.is_empty() && query.limit.is_none() && select.distinct.is_none() {
+        // Under a sort PostgreSQL too runs the subqueries first.
+        if query.order.is_empty() && select.distinct.is_none() {
             let mut computed = late.iter_mut().peekable();
             let list = outputs.iter_mut().map(|(_, output)| {
                 computed.next_if(|(column, _)| column.expr() == *output).map_or(output, |(_, value)| value)
             });
-            self.configure_before_subqueries(&mut plan, list);
+            // No call may be made for a row that is not returned.
+            match locked.is_empty() && query.limit.is_none() {
+                true => self.configure_before_subqueries(&mut plan, list),
+                false => self.name_missed_settings(&plan, list),
+            }
         }
         let plan = if locked.is_empty() { plan } else { plan.then(Op::Lock(locked)) };
         Ok(Relation { plan, outputs })

@@ -84,7 +84,7 @@ struct Binder<'a> {
     ctes: Vec<query::Cte>,
     /// Only while a view is defined.
     notes: Option<Notes>,
-    /// Only for [`Namespace::keeps_collations`].
+    /// Only for [`Namespace::collations`].
     marks_collations: bool,
 }
 
@@ -109,6 +109,8 @@ struct Level {
     early_steps: Vec<Op>,
     /// The `GROUP BY` items, as written and as bound.
     grouped: Vec<(ast::Expr, Expr)>,
+    /// What subqueries call the columns that the keys of grouping sets are computed from.
+    stand_ins: Vec<(Column, Expr)>,
     aggregates: Vec<(Column, Call)>,
     /// The arguments of percentiles, which must have one value in each group.
     fractions: Vec<Expr>,
@@ -342,11 +344,11 @@ impl Scope for Binder<'_> {
         }
         if let Some(table) = qualifier.last() {
             let field = find_field(self.table_fields(table)?, name)?;
-            return field.map(|field| field.expr.clone()).ok_or_else(missing);
+            return field.map(|field| self.as_seen_here(field)).ok_or_else(missing);
         }
         for level in self.levels.iter().rev() {
             if let Some(field) = find_unqualified(&level.fields, name)? {
-                return Ok(field.expr.clone());
+                return Ok(self.as_seen_here(field));
             }
         }
         refuse([(self.table_fields(name).is_ok(), "a reference to a whole row")])?;

@@ -1,5 +1,6 @@
 //! `UPDATE` and `DELETE`, and what they share with `INSERT`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lg_catalog::{Identity, Privilege, Table};
@@ -62,20 +63,24 @@ impl Binder<'_> {
                 let conditions = binder.conditions(filter, Clause::Scalar("WHERE"))?;
                 plan = binder.attach_subqueries(plan).filter(conditions);
             }
-            let set = modify.set.as_ref().map(|set| binder.assignments(&table, set)).transpose()?;
+            let mut set = modify.set.as_ref().map(|set| binder.assignments(&table, set)).transpose()?;
             let constraints = match &set {
                 Some(set) => {
                     binder.constraints(&table, |column| set.iter().any(|(own, _)| *own == column))?
                 }
                 None => Vec::new(),
             };
+            plan = binder.attach_subqueries(plan);
+            // They are computed in the order of the columns.
+            let values =
+                BTreeMap::from_iter(set.iter_mut().flatten().map(|(column, value)| (*column, value)));
+            binder.name_missed_settings(&plan, values.into_values());
             let write = Write {
                 table: table.clone(),
                 action: set.map_or(Action::Delete, Action::Update),
                 constraints,
             };
-            let plan =
-                binder.attach_subqueries(plan).then(Op::Lock(vec![Locked { scan, lock: RowLock::TO_WRITE }]));
+            let plan = plan.then(Op::Lock(vec![Locked { scan, lock: RowLock::TO_WRITE }]));
             binder.returning(plan.then(Op::Write(Box::new(write))), &modify.returning, &table, &own)
         })
     }
@@ -138,6 +143,7 @@ impl Binder<'_> {
             return Err(error!(SYNTAX_ERROR, "RETURNING must have at least one column"));
         }
         let plan = self.attach_after_write(write, &mut outputs);
+        self.name_missed_settings(&plan, outputs.iter_mut().map(|(_, output)| output));
         let written = plan.ops().into_iter().filter(|op| !matches!(op, Op::Lock(_))).flat_map(Op::exprs);
         if written.chain(outputs.iter().map(|(_, expr)| expr)).any(|expr| expr::reads(expr, own)) {
             self.privileges.push((table.name.clone(), Privilege::Select));

@@ -3,6 +3,7 @@
 //! Formulas and rewrites copy expressions and plans freely. So whatever may give another answer each time
 //! is first computed once, and only its columns are copied.
 
+mod missed;
 mod settings;
 
 use lg_value::Expr;
@@ -25,8 +26,8 @@ impl Binder<'_> {
 
     /// The columns of outer queries, and those that this level has made without reading its own rows.
     pub(super) fn foreign_ids(&self) -> Ids {
-        let Some((level, outer)) = self.levels.split_last() else { return Ids::default() };
-        let mut foreign = expr::ids(outer.iter().flat_map(|own| &own.fields).map(|field| &field.expr));
+        let Some(level) = self.levels.last() else { return Ids::default() };
+        let mut foreign = self.outer_columns();
         for (column, call) in &level.aggregates {
             let inputs = call.args.iter().chain(&call.filter).chain(call.order.iter().map(|key| &key.expr));
             if expr::ids(inputs).is_empty() {

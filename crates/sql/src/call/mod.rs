@@ -15,7 +15,7 @@ mod status;
 use std::time::Duration;
 
 use lg_query::Effect;
-use lg_types::Result;
+use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use clock::serve;
@@ -144,13 +144,27 @@ impl Session {
         }
     }
 
+    /// Subqueries that are written after the call have already `used` some settings. NULL stands for any.
+    fn set_config(&mut self, name: &str, value: Option<&str>, local: bool, used: &[Value]) -> Result<Value> {
+        let is_used = used.iter().any(|own| own.as_str().is_none_or(|own| own.eq_ignore_ascii_case(name)));
+        let before = is_used.then(|| self.facts().setting(name).map(str::to_owned).ok());
+        self.set(name, value, local)?;
+        let after = self.facts().setting(name)?.to_owned();
+        if before.is_some_and(|before| before.as_ref() != Some(&after)) {
+            return Err(Error::unsupported(format_args!(
+                "changing {name} here for a subquery in the same list"
+            ))
+            .with_detail("Call set_config in a statement of its own."));
+        }
+        Ok(Value::Text(after))
+    }
+
     async fn call_rare(&mut self, request: Request, rows_left: usize) -> Result<Value> {
         self.confirm_rights().await?;
         match (request.call, &request.args[..]) {
             (Call::Revoke | Call::RevokeRange, _) => self.revoke(&request).await,
-            (Call::SetConfig, [Value::Text(name), value, local]) => {
-                self.set(name, value.as_str(), *local == Value::Bool(true))?;
-                self.facts().tell(Call::Setting, &request.args[..1])
+            (Call::SetConfig, [Value::Text(name), value, local, used @ ..]) => {
+                self.set_config(name, value.as_str(), *local == Value::Bool(true), used)
             }
             (Call::FirstBackup, [note]) => self.first_backup(note.as_str()).await,
             (Call::KeepSnapshot, [earlier]) => self.keep_snapshot(earlier).await,

@@ -96,6 +96,8 @@ impl Editor<'_> {
         for (name, ty) in bound.table_columns() {
             self.plain_column(&mut table, name, ty)?;
         }
+        let collations = Vocabulary::beside(&self.catalog).collations(query).into_iter().enumerate();
+        table.labels.collations.extend(collations.filter_map(|(position, own)| Some((position, own?))));
         row_id_column(&mut table);
         // Its first rows are part of its creation.
         let require_lease = std::mem::take(&mut table.require_lease);

@@ -90,11 +90,13 @@ impl Editor<'_> {
         })
     }
 
+    /// False only if an output is known to get another.
     fn keeps_collations(&self, old: &View, query: &Definition) -> bool {
-        match [&old.query, query].map(|query| lg_syntax::query(&query.sql(&self.catalog))) {
-            [Ok(old), Ok(new)] => Vocabulary::beside(&self.catalog).keeps_collations(&old, &new),
-            _ => true,
-        }
+        let [old, new] = [&old.query, query].map(|query| {
+            let tree = lg_syntax::query(&query.sql(&self.catalog));
+            tree.map(|tree| Vocabulary::beside(&self.catalog).collations(&tree)).unwrap_or_default()
+        });
+        old.into_iter().zip(new).all(|(old, new)| old.zip(new).is_none_or(|(old, new)| old == new))
     }
 
     /// With whether each type was declared. Empty if the query cannot be bound, so that such a view can still be replaced.

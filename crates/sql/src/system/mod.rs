@@ -172,6 +172,10 @@ impl System for Viewer {
         call::effect_of_call(id)
     }
 
+    fn tells_setting(&self, id: usize) -> bool {
+        Call::numbered(id).is_ok_and(|call| call == Call::Setting)
+    }
+
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
         match id {
             lg_reflect::FIRST_ID.. => lg_reflect::call(&self.catalog, &self.facts.role, id, args),

@@ -18,6 +18,7 @@ impl Binder<'_> {
             let given = expr::ids(self.level().fields.iter().map(|field| &field.expr));
             self.configure_beneath(plan, &mut list, &given);
         }
+        self.name_missed_settings(plan, list.into_iter());
     }
 
     /// Returns whether the list has only one row.
@@ -55,11 +56,11 @@ impl Binder<'_> {
         has_one_row
     }
 
-    fn is_set_config(&self, part: &Expr) -> bool {
+    pub(super) fn is_set_config(&self, part: &Expr) -> bool {
         matches!(part.kind, Kind::External(id) if id != expr::ONLY_ROW && self.system.effect(id) == Effect::Configures)
     }
 
-    fn configures(&self, whole: &Expr) -> bool {
+    pub(super) fn configures(&self, whole: &Expr) -> bool {
         whole.any(&mut |part| self.is_set_config(part))
     }
 
@@ -87,11 +88,15 @@ impl Binder<'_> {
     }
 }
 
-fn has_dates(ty: &Type) -> bool {
+pub(super) fn has_dates(ty: &Type) -> bool {
+    has_type(ty, &[Type::Date, Type::Timestamp, Type::TimestampTz])
+}
+
+pub(super) fn has_type(ty: &Type, wanted: &[Type]) -> bool {
     match ty {
-        Type::Array(item) => has_dates(item),
-        Type::Record(fields) => fields.iter().any(has_dates),
-        _ => matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz),
+        Type::Array(item) => has_type(item, wanted),
+        Type::Record(fields) => fields.iter().any(|field| has_type(field, wanted)),
+        _ => wanted.contains(ty),
     }
 }
 

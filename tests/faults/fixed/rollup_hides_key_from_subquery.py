@@ -1,11 +1,12 @@
-"""A subquery that repeats a key's expression is NULL in a grouping set that has only that expression's column. The
-control spells it otherwise."""
+"""A subquery that repeats a key's expression must see its column in a grouping set that has only that. The control
+spells it otherwise."""
 
 import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """
 CREATE TABLE t (k int PRIMARY KEY, v int);
@@ -17,7 +18,7 @@ EXPECTED = [[["2"]]]
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = [await ask(c, 1, own) for own in (CONTROLS if os.environ.get("CONTROL") == "1" else QUERIES)]
         return verdict(f"{EXPECTED}, as in PostgreSQL 18", got, got == EXPECTED)

@@ -1,11 +1,12 @@
-"""As in PostgreSQL, a view must not be replaced by one whose column has another collation. That goes unchecked if the column
+"""As in PostgreSQL, a view must not be replaced by one whose column has another collation, also if that
 comes from CREATE TABLE AS, an aggregate or a constant. In the control each view selects a declared column."""
 
 import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 MADE = "CREATE TABLE declared (s text); CREATE TABLE derived AS TABLE declared"
@@ -13,7 +14,7 @@ QUERIES = ["SELECT s {} AS s FROM derived", "SELECT max(s) {} AS s FROM declared
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = []
         for n, query in enumerate(["SELECT s {} AS s FROM declared"] if CONTROL else QUERIES):
