@@ -36,7 +36,7 @@ STATEMENTS = [
     f"INSERT INTO bl_new (id) VALUES (5000) RETURNING n > 0, {VALUE}",
     f"INSERT INTO bl_new (id) VALUES (1), (5000) RETURNING n > 0, {VALUE}",
     f"INSERT INTO bl_new (id) VALUES (1), (CASE WHEN (SELECT max(id) - 1000 FROM bl_rows) = {{0}} THEN {LOCK} END)",
-    f"INSERT INTO bl_rows SELECT id, {VALUE} FROM bl_rows WHERE id > 4990 ON CONFLICT (id) DO UPDATE SET v = excluded.v",
+    f"INSERT INTO bl_rows SELECT id, {VALUE} FROM bl_rows WHERE id > 99 ON CONFLICT (id) DO UPDATE SET v = excluded.v",
     f"UPDATE bl_rows SET v = {VALUE}",
     f"UPDATE bl_rows SET v = coalesce(nullif(v, {{0}}), {LOCK}) WHERE id = 5000",
     f"UPDATE bl_rows SET v = v + 1 WHERE id = 4999 RETURNING CASE WHEN v = {{0}} THEN {LOCK} END",
