@@ -45,6 +45,8 @@ pub enum Fault {
     Catastrophe,
     /// Of any node, unless the seed also damages disks.
     Remove,
+    /// The same, if a bulk load has just written to the node. That load's own node is stopped meanwhile.
+    RemoveBesideLoad,
     LongOutage,
     ForeignDisk,
     /// A cold start on disks from before clusters had ids.
@@ -70,11 +72,11 @@ pub enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 33] = [
+const ALL: [Fault; 34] = [
     Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
     ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
     Remove, Drain, FalseAlarm, Merge, Cut, WrongDate, LiftTime, JumpMonotonicClock,
-    RaceMonotonicClock, LeapMonotonicClock, RotJournals, LongOutage, ForeignDisk, ForgetIds,
+    RaceMonotonicClock, LeapMonotonicClock, RotJournals, LongOutage, ForeignDisk, ForgetIds, RemoveBesideLoad,
 ];
 
 pub type Repair = Box<dyn FnOnce(&mut World)>;
@@ -82,9 +84,13 @@ pub type Repair = Box<dyn FnOnce(&mut World)>;
 pub struct Faults {
     pub enabled: Vec<Fault>,
     pub victims: [NodeId; 2],
+    /// The nodes that run bulk loads.
+    pub loaders: Vec<NodeId>,
     pub removed: Vec<NodeId>,
     pub struck: Vec<Fault>,
     pub time: Expected,
+    /// No fault strikes before then.
+    pub quiet_until: Duration,
     mean_gap: Duration,
     next_at: Duration,
     map_version: u64,
@@ -118,14 +124,20 @@ impl Faults {
         wrong_dates.iter().for_each(|&node| world.set_date(node, error));
         let earlier_disks =
             if enabled.contains(&ForeignDisk) { membership::earlier_disks(world) } else { Vec::new() };
+        let has_loads = [Remove, RemoveBesideLoad, LongOutage].iter().any(|fault| enabled.contains(fault))
+            || world.rng.u8(..4) == 0;
+        let everyone = world.nodes();
+        let loaders = world.rng.choose_multiple(everyone, if has_loads { 2 } else { 0 });
         let (victims, (removed, struck, next_at, repairs, images)) =
             ([victims[0], victims[1]], Default::default());
         Faults {
             enabled,
             victims,
+            loaders,
             removed,
             struck,
             time: Expected::at_founding(wrong_dates.len()),
+            quiet_until: Duration::ZERO,
             mean_gap,
             next_at,
             map_version: 0,
@@ -145,7 +157,7 @@ impl Faults {
         if std::mem::replace(&mut self.map_version, version) < version && world.rng.u8(..8) == 0 {
             self.next_at = self.next_at.min(now + Duration::from_millis(world.rng.u64(..20)));
         }
-        if now < self.next_at {
+        if now < self.next_at.max(self.quiet_until) {
             return;
         }
         let is_first = self.next_at.is_zero();
@@ -187,7 +199,7 @@ impl Faults {
             .any(|loss| self.enabled.contains(loss));
         let is_for_victims = [Corrupt, RotJournals, RaceMonotonicClock, LeapMonotonicClock, RollBack, Wipe]
             .contains(&fault)
-            || has_losses && [Remove, ForeignDisk].contains(&fault);
+            || has_losses && [Remove, RemoveBesideLoad, ForeignDisk].contains(&fault);
         let node = if is_for_victims { self.victims[which] } else { node };
         let others: Vec<NodeId> = nodes.iter().copied().filter(|&other| other != node).collect();
         tracing::info!("{fault:?}, at node {node}, for {lasts:.3?}");
@@ -266,7 +278,8 @@ impl Faults {
                 let journal = if world.rng.u8(..4) == 0 { "control/journal" } else { "journal/" };
                 return disk.rot(journal, world.rng.f64());
             }
-            Remove => return self.remove(node, world),
+            Remove => return self.remove(node, Duration::ZERO, world),
+            RemoveBesideLoad => return self.remove_beside_load(node, world),
             LongOutage => return self.repairs.extend(membership::long_outage(world, node)),
             ForeignDisk => membership::swap_disk(world, node, &self.earlier_disks),
             // Damage may then have left a disk nothing to show its cluster by.
@@ -358,13 +371,30 @@ impl Faults {
     }
 
     /// The node may well be running still. `run` repeats the command until it has taken effect.
-    fn remove(&mut self, node: NodeId, world: &mut World) {
+    fn remove(&mut self, node: NodeId, after: Duration, world: &mut World) {
         if world.nodes().len() - self.removed.len() > lg_control::MIN_NODES && !self.removed.contains(&node) {
             self.removed.push(node);
             let nodes = world.nodes();
             let via = nodes[world.rng.usize(..nodes.len())];
-            world.spawn(via, async move |services| services.plane.remove(node).await);
+            let ask = move |world: &mut World| {
+                world.spawn(via, async move |services| services.plane.remove(node).await);
+            };
+            self.repairs.push((NOW.get() + after, Box::new(ask)));
         }
+    }
+
+    /// A removal does not wait for a loader that is taken for dead. Its proof needs some quiet to get that far.
+    fn remove_beside_load(&mut self, node: NodeId, world: &mut World) {
+        let is_writing = |loader: &NodeId| {
+            *loader != node && world.process(*loader).is_some_and(|process| process.is_writing_to(node))
+        };
+        let Some(loader) = self.loaders.iter().copied().find(is_writing) else { return };
+        tracing::info!("stopping node {loader}, which loads");
+        set_stopped(world, loader, true);
+        let after = Duration::from_millis(world.rng.u64(..1500));
+        self.remove(node, after, world);
+        self.quiet_until = NOW.get() + after + Duration::from_millis(world.rng.u64(500..7000));
+        self.repairs.push((self.quiet_until, Box::new(move |world| set_stopped(world, loader, false))));
     }
 }
 

@@ -34,6 +34,10 @@ pub enum Kind {
     Release,
     Revoke,
     DropTable,
+    /// Fills a new table.
+    Load,
+    /// Reads the tables that loads have filled.
+    ReadLoads,
     /// Inserts a prize, and does nothing else.
     Insert,
     /// Writes a key that its client had leased in storage that has since been replaced.

@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 
 use crate::check::{self, Conditions, Violation};
 use crate::faults::{Fault, Faults};
-use crate::history::{Op, OpId};
+use crate::history::{Kind, Op, OpId};
 use crate::node::Services;
 use crate::ordeal::Ordeal;
 use crate::table::Register;
@@ -111,7 +111,7 @@ impl Run {
         let slack = if self.faults.enabled.contains(&Fault::Merge) { SLACK } else { Duration::ZERO };
         let end =
             end + if self.faults.enabled.contains(&Fault::LongOutage) { OUTAGE } else { Duration::ZERO };
-        while NOW.get() < end + slack && ALARMS.with_borrow(Vec::is_empty) {
+        while NOW.get() < self.faults.quiet_until.max(end + slack) && ALARMS.with_borrow(Vec::is_empty) {
             workload.set_slack(NOW.get() > end);
             self.faults.step(&mut self.world);
             self.world.nodes().into_iter().for_each(|node| self.start_clients(node, workload));
@@ -137,7 +137,8 @@ impl Run {
             .process(node)
             .is_some_and(|process| process.has_joined() && !std::mem::replace(&mut process.has_clients, true))
         {
-            for temper in [Temper::Patient, Temper::Impatient, Temper::Reader] {
+            let loader = self.faults.loaders.contains(&node).then_some(Temper::Loader);
+            for temper in [Temper::Patient, Temper::Impatient, Temper::Reader].into_iter().chain(loader) {
                 let seed = self.world.rng.u64(..);
                 self.clients
                     .extend(self.world.spawn(node, |services| workload.client(services, seed).run(temper)));
@@ -266,6 +267,7 @@ impl Run {
             ("splits", map.tablets().count().saturating_sub(map.tables.len())),
             ("merges", self.world.merges),
             ("removals", self.world.removals),
+            ("loads", count(&|op| op.kind == Kind::Load && op.succeeded().is_some())),
             ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),
             ("succeeded", count(&|op| op.succeeded().is_some())),
             ("refused", count(&Op::was_refused)),

@@ -221,6 +221,11 @@ impl Process {
         read(&self.host)
     }
 
+    /// Whether it has written shards to `store` that no tablet names yet.
+    pub fn is_writing_to(&self, store: NodeId) -> bool {
+        self.services().is_some_and(|services| services.storage.writing_to().contains(&store))
+    }
+
     fn services(&self) -> Option<Services> {
         self.services.borrow().clone()
     }

@@ -18,6 +18,7 @@ fn the_first_seeds_keep_every_promise() {
         ("splits=", 200),
         ("merges=", 8),
         ("removals=", 10),
+        ("loads=", 100),
         ("succeeded=", 40_000),
         ("unknown=", 1000),
     ] {

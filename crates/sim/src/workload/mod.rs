@@ -1,6 +1,7 @@
 //! Clients. Each runs on a node, through that node's gateway, and dies with it.
 
 mod leases;
+mod loads;
 mod reads;
 mod receipts;
 mod second_tries;
@@ -16,7 +17,7 @@ pub use receipts::create_table;
 use tokio::time::{sleep, timeout};
 
 use self::leases::Lease;
-use crate::history::{History, OpId};
+use crate::history::{History, Kind, OpId};
 use crate::node::Services;
 use crate::table::{self, Shape};
 
@@ -46,6 +47,8 @@ struct Shared {
     receipts: Option<TableId>,
     /// The transfers that have leased their receipt's key.
     promised: Vec<(OpId, TableId)>,
+    /// The tables that loads have filled, each with its number of rows.
+    loaded: Vec<(TableId, i64)>,
 }
 
 /// A node that is cut off soon has its patient clients stuck. The others go on asking it, which is
@@ -56,6 +59,8 @@ pub enum Temper {
     /// Hangs up on a slow operation, wherever that has got to.
     Impatient,
     Reader,
+    /// Fills one new table after another.
+    Loader,
     /// Holds nothing and never thinks, so that only the cluster can keep it waiting.
     Steady,
 }
@@ -114,6 +119,7 @@ impl Client {
                 Temper::Patient => self.do_something().await,
                 Temper::Impatient => drop(timeout(limit, self.do_something()).await),
                 Temper::Reader => drop(timeout(limit / 4, self.read(register, None)).await),
+                Temper::Loader => self.load().await,
                 Temper::Steady if self.rng.u8(..4) == 0 => drop(self.snapshot().await),
                 Temper::Steady => self.apply(register - i64::from(table::roams(register)), None).await,
             }
@@ -141,8 +147,11 @@ impl Client {
         }
     }
 
-    /// Writes every register and then reads them all. `None` if either failed.
+    /// Writes every register and then reads them all, as it does the loaded tables. `None` if any of that failed.
     pub async fn conclude(mut self) -> Option<OpId> {
+        let op = self.workload.history.begin(Kind::ReadLoads, &[], None);
+        let result = self.check_loads().await;
+        self.finish(op, result).await.then_some(())?;
         self.transfer(&self.workload.shape.all(), None, None).await.then_some(())?;
         self.snapshot().await
     }

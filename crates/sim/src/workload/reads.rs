@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use futures::TryStreamExt;
 use lg_rows::ScanOptions;
 use lg_tablet::protocol::PlanScan;
-use lg_txn::{Isolation, Reading};
+use lg_txn::{Isolation, Reading, Table};
 use lg_types::{Error, KeyRange, Result, Span};
 
 use super::Client;
@@ -25,8 +25,16 @@ impl Client {
     }
 
     pub(super) async fn fetch(&mut self, spans: Vec<Span>, reading: Reading) -> Result<Vec<Register>> {
-        let (mut scan, mut rows) =
-            (self.session.scan(self.workload.table, spans, reading).await?, Vec::new());
+        self.fetch_from(self.workload.table, spans, reading).await
+    }
+
+    pub(super) async fn fetch_from(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        reading: Reading,
+    ) -> Result<Vec<Register>> {
+        let (mut scan, mut rows) = (self.session.scan(table, spans, reading).await?, Vec::new());
         while let Some(page) = scan.next(self.rng.usize(4..40)).await? {
             rows.extend(Register::from_rows(&page)?);
         }

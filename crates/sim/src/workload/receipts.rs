@@ -5,6 +5,7 @@
 
 use lg_txn::{Claims, Locking, Rivals, Table, Wait};
 use lg_types::{Mode, Result, Span, TableId};
+use lg_value::Layout;
 
 use super::{Client, ROLE};
 use crate::history::{Kind, OpId};
@@ -14,11 +15,20 @@ use crate::table::{self, Register};
 /// Gives new storage its layout and its rows.
 pub async fn create_table(services: &Services, rows: Vec<Register>) -> Result<TableId> {
     let id = services.gateway.create_table().await?;
+    define(services, id, table::layout(), rows).await.map(|()| id)
+}
+
+pub(super) async fn define(
+    services: &Services,
+    id: TableId,
+    layout: Layout,
+    rows: Vec<Register>,
+) -> Result<()> {
     let mut session = services.gateway.session(ROLE);
     session.lock(Table::system(id), table::everything(), Locking::without_rows(Mode::Exclusive)).await?;
-    session.set_layout(id, table::layout());
+    session.set_layout(id, layout);
     rows.iter().try_for_each(|row| session.write(id, table::key(row.key), Some(row.row())))?;
-    session.commit().await.map(|()| id)
+    session.commit().await
 }
 
 impl Client {
