@@ -47,8 +47,8 @@ class Cluster:
     def __init__(self, directory):
         self.dir = directory
 
-    def command(self, name, *args):
-        return run(PROGRAM, name, "--dir", self.dir, *args)
+    def command(self, name, *args, **options):
+        return run(PROGRAM, name, "--dir", self.dir, *args, **options)
 
     @property
     def urls(self):
@@ -60,11 +60,11 @@ class Cluster:
 
 
 @contextmanager
-def new_cluster():
+def new_cluster(**environment):
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(directory)
         try:
-            cluster.command("up", "--detach", "--port", free_ports())
+            cluster.command("up", "--detach", "--port", free_ports(), env=os.environ | environment)
             yield cluster
         finally:
             cluster.command("down")
@@ -82,6 +82,13 @@ def cluster():
 def own_cluster():
     """For a test that kills nodes, or needs an empty database."""
     with new_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def shrunk_cluster():
+    """Its thresholds and batches are a few rows, and its tablets flush at every tick."""
+    with new_cluster(LEASEGRID_TEST_SHRINK="1") as cluster:
         yield cluster
 
 
