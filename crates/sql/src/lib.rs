@@ -1,7 +1,7 @@
 //! SQL on every node: sessions, the catalog, and the statements that need no query engine.
 //!
 //! A statement passes through `connection` (the protocol), `statement` (parsed, bound and cached), `program` (how
-//! its plan runs), `session` (transaction blocks and retries) and `run` (rows, leases and writes). Transactions
+//! its plan runs), `driver` (its phases and restarts) and `run` (rows, leases and writes). Transactions
 //! and leases themselves belong to `lg_txn`, and binding, joins and aggregates to `lg_query`.
 
 // Proving a connection's future `Send` walks every statement's future, and then the syntax tree.
@@ -11,6 +11,7 @@ mod activity;
 mod call;
 mod connection;
 mod ddl;
+mod driver;
 mod heading;
 mod heavy;
 mod intents;

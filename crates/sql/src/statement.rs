@@ -59,6 +59,10 @@ impl Statement {
         }
     }
 
+    pub fn command(&self) -> Option<&Command> {
+        if let Kind::Utility(command) = &self.kind { Some(command) } else { None }
+    }
+
     fn literals(&self) -> Option<&Literals> {
         if let Kind::Planned(planning) = &self.kind { planning.literals.as_ref() } else { None }
     }
@@ -265,10 +269,7 @@ impl Session {
 
     /// Reads the parameters that a client gives `statement`.
     pub fn bind(&mut self, statement: Arc<Statement>, bind: &Bind) -> Result<Bound<'static>> {
-        match &statement.kind {
-            Kind::Utility(command) => self.check_not_failed(command)?,
-            Kind::Planned(_) => self.transaction.check_not_failed()?,
-        }
+        self.check_not_failed(statement.command())?;
         if bind.parameter_count != statement.params.len() {
             let (given, name, needed) = (bind.parameter_count, bind.statement, statement.params.len());
             return Err(error!(
@@ -373,7 +374,7 @@ impl Session {
             let (command, catalog) = (self.parse(text).await?, self.catalog());
             // These may hold a password.
             let keep = !matches!(command, Command::Admin(_));
-            self.check_not_failed(&command)?;
+            self.check_not_failed(Some(&command))?;
             match self.statement(text, command, declared, earlier, &catalog).await {
                 Ok(statement) if keep => {
                     self.cache(&catalog, text, declared, statement.clone());

@@ -473,7 +473,7 @@ pub struct Writes {
 }
 
 pub fn table_was_locked() -> Error {
-    Error::new(SqlState::CONTENDED, "could not serialize access due to a concurrent LOCK TABLE")
+    Error::new(SqlState::TABLE_LOCKED, "could not serialize access due to a concurrent LOCK TABLE")
 }
 
 pub fn contended() -> Error {

@@ -200,8 +200,10 @@ impl Committing<'_> {
         let outcome: Result<Timestamp> =
             try_join_all(prepares).await.map(|times| times.into_iter().max().unwrap_or_default());
         // A conflict is saved as the tablet's vote. Other errors may speak only for their own copy.
-        let is_vote =
-            |error: &Error| [SqlState::CONTENDED, SqlState::SERIALIZATION_FAILURE].contains(&error.state);
+        let is_vote = |error: &Error| {
+            [SqlState::CONTENDED, SqlState::TABLE_LOCKED, SqlState::SERIALIZATION_FAILURE]
+                .contains(&error.state)
+        };
         let outcome = match outcome {
             Err(error)
                 if has_merged.load(Relaxed)

@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, FIRST_OID, Oid, Privilege, Sequence, Table};
-use lg_types::{Error, Result, SqlState, Timestamp, error};
+use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
 
 use super::counter::Position;
 use crate::session::Session;
-use crate::statement::{Kind, Planning, Statement};
 use crate::syntax::relation_in_text;
 
 /// A session's dealings with sequences.
@@ -93,6 +92,14 @@ impl Sequences {
         self.forget_surplus();
     }
 
+    /// The same, after a plan from the catalog `planned` was stale. Whoever changed its table held all of it, as `LOCK TABLE`
+    /// would. So only values of a sequence that is newer than the plan were surely drawn afterwards.
+    pub fn draw_after(&mut self, planned: &Catalog, clock: &Clock) {
+        self.spare.retain(|spare| planned.sequences.get(&spare.sequence.name) != Some(&spare.sequence));
+        self.drawn_since = (!self.spare.is_empty()).then(|| clock.now());
+        self.forget_surplus();
+    }
+
     /// Each sequence with its current value, and last the one that `lastval` reads, as pairs in one array.
     pub(super) fn note_draws(&self) -> Value {
         let mut current = self.taken.current.clone();
@@ -160,17 +167,6 @@ fn exhausted(sequence: &Sequence) -> Error {
 }
 
 impl Session {
-    /// Call after [`Session::return_to`] if the plan of `statement` was stale. Whoever changed its table held all of it,
-    /// as `LOCK TABLE` would. So only values of a sequence that is newer than the plan were surely drawn afterwards.
-    pub fn draw_afresh_for(&mut self, statement: &Statement) {
-        let Kind::Planned(Planning { catalog, .. }) = &statement.kind else { return };
-        let mut kept = std::mem::take(&mut self.sequences.spare);
-        kept.retain(|spare| catalog.sequences.get(&spare.sequence.name) != Some(&spare.sequence));
-        self.sequences.draw_afresh();
-        self.sequences.drawn_since = (!kept.is_empty()).then(|| self.node.host.clock.now());
-        self.sequences.spare = kept;
-    }
-
     async fn sequence(&mut self, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
         self.confirm_catalog().await?;
         let (name, role) = (relation_in_text(name)?, self.role.clone());

@@ -2,11 +2,12 @@
 
 use lg_copy::{Direction, Format, Options};
 use lg_syntax::ast::Name;
-use lg_types::{Result, SqlState, error};
+use lg_types::{Result, error};
 use lg_value::Value;
 use lg_wire::{Frame, Message, framed};
 
-use super::{Client, Connection, watch};
+use super::{Client, Connection, changed_definition, watch};
+use crate::driver::{Restart, Unit, Work};
 use crate::program::{Columns, Insert};
 use crate::run::{Arguments, Count, Output, Values};
 use crate::statement::Bound;
@@ -24,6 +25,44 @@ const CHUNK_BYTES: usize = 64 << 10;
 const LOAD_BYTES: usize = 16 << 20;
 const LOAD_ROWS: usize = 100_000;
 
+/// Rows that have been received, and are yet to be inserted.
+struct Received {
+    insert: Insert,
+    columns: Columns,
+    arguments: Arguments,
+    rows: Vec<Values>,
+}
+
+impl Work for Received {
+    /// How many there were.
+    type Done = u64;
+
+    fn unit(&self) -> Unit {
+        Unit::Rows
+    }
+
+    async fn attempt(&mut self, connection: &mut Connection) -> Result<u64> {
+        if connection.session.progress.follows.take() == Some(Restart::StalePlan) {
+            self.insert = connection.plan_copy_again(&self.insert, &self.columns)?;
+        }
+        let ((session, mut watch), count) = (connection.parts(), self.rows.len() as u64);
+        if session.is_restoring()? {
+            self.insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
+        }
+        // Until the first rows have their leases the table may change, as another load of it does. So those are kept.
+        let rows = if session.progress.wrote {
+            std::mem::take(&mut self.rows)
+        } else {
+            lg_memory::reserve(self.rows.iter().flatten().map(Value::bytes).sum())?;
+            session.rely_from(session.node.host.clock.now());
+            self.rows.clone()
+        };
+        let inserted = watch.over(session.insert_given(&self.insert, rows, &self.arguments)).await;
+        session.txn.rely_since(None);
+        inserted.inspect(|()| self.rows.clear()).map(|()| count)
+    }
+}
+
 impl Connection {
     pub(super) async fn copy_in(
         &mut self,
@@ -32,7 +71,6 @@ impl Connection {
         options: &[CopyOption],
     ) -> Result<Output> {
         self.session.transaction.check_not_failed()?;
-        self.session.progress = Default::default();
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         self.session.begin_write("COPY FROM").await?;
@@ -49,7 +87,8 @@ impl Connection {
             reader.accept_any_stored_row();
         }
         self.socket.is_copying_in = true;
-        let received = self.receive_rows(&mut reader, insert, &columns, &arguments).await;
+        let received =
+            self.receive_rows(&mut reader, Received { insert, columns, arguments, rows: Vec::new() }).await;
         self.socket.is_copying_in = false;
         received.map_err(|error| match self.session.progress.failed_row {
             Some(row) => reader.locate_row(error, row),
@@ -60,17 +99,12 @@ impl Connection {
     fn plan_copy(&mut self, table: &Name, columns: &[String]) -> Result<(Insert, Columns)> {
         let catalog = self.session.catalog();
         self.session.follow_catalog(&catalog)?;
+        self.session.progress.catalog = Some(catalog);
         self.session.copy_from(table, columns)
     }
 
-    async fn receive_rows(
-        &mut self,
-        reader: &mut lg_copy::Reader,
-        mut insert: Insert,
-        columns: &Columns,
-        arguments: &Arguments,
-    ) -> Result<Output> {
-        let (mut given, mut given_bytes, mut count, mut data) = (Vec::new(), 0, 0, bytes::Bytes::new());
+    async fn receive_rows(&mut self, reader: &mut lg_copy::Reader, mut given: Received) -> Result<Output> {
+        let (mut given_bytes, mut count, mut data) = (0, 0, bytes::Bytes::new());
         // Unknown until the data has ended or passed `LOAD_BYTES`.
         let mut is_load = None;
         loop {
@@ -81,80 +115,34 @@ impl Connection {
                 }
             }
             let chunk = data.split_to(data.len().min(CHUNK_BYTES));
-            reader.feed(&chunk, &mut given)?;
+            reader.feed(&chunk, &mut given.rows)?;
             lg_memory::check()?;
             given_bytes += chunk.len();
-            if is_load.is_none() && (given_bytes >= LOAD_BYTES || given.len() >= LOAD_ROWS) {
+            if is_load.is_none() && (given_bytes >= LOAD_BYTES || given.rows.len() >= LOAD_ROWS) {
                 let writing =
-                    watch!(self).over(self.session.begin_load(&insert.writing.stored.table)).await?;
-                is_load = Some(writing.map(|writing| insert.writing = writing).is_some());
+                    watch!(self).over(self.session.begin_load(&given.insert.writing.stored.table)).await?;
+                is_load = Some(writing.map(|writing| given.insert.writing = writing).is_some());
             }
-            if is_load.is_some() && (given.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
-                let batch = std::mem::take(&mut given);
-                count += self.insert_batch(&mut insert, columns, batch, count == 0, arguments).await?;
+            if is_load.is_some() && (given.rows.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
+                count += self.drive(&mut given).await?;
                 given_bytes = 0;
             }
         }
-        reader.finish(&mut given)?;
-        count += self.insert_batch(&mut insert, columns, given, count == 0, arguments).await?;
+        reader.finish(&mut given.rows)?;
+        count += self.drive(&mut given).await?;
         if is_load == Some(true) {
-            watch!(self).over(self.session.finish_load(&insert.writing.stored.table)).await?;
+            watch!(self).over(self.session.finish_load(&given.insert.writing.stored.table)).await?;
         }
         Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
     }
 
-    /// Until the `first` batch has its leases the table may change, as another load of it does. That batch is
-    /// then planned again, unless its columns now mean something else.
-    async fn insert_batch(
-        &mut self,
-        insert: &mut Insert,
-        columns: &Columns,
-        rows: Vec<Values>,
-        first: bool,
-        arguments: &Arguments,
-    ) -> Result<u64> {
-        let count = rows.len() as u64;
-        if !first {
-            return self.insert_rows(insert, rows, arguments).await.map(|()| count);
-        }
-        lg_memory::reserve(rows.iter().flatten().map(Value::bytes).sum())?;
-        loop {
-            self.session.rely_from(self.session.node.host.clock.now());
-            let inserted = self.insert_rows(insert, rows.clone(), arguments).await;
-            self.session.txn.rely_since(None);
-            let stale = match inserted {
-                Err(error) if error == lg_txn::table_was_locked() && !self.session.progress.wrote => {
-                    self.session.sequences.draw_afresh();
-                    continue;
-                }
-                Err(error) if error.state == SqlState::STALE_PLAN && !self.session.progress.wrote => error,
-                result => return result.map(|()| count),
-            };
-            watch!(self).over(self.session.node.store.refresh()).await?;
-            let (old, names) =
-                (&insert.writing.stored.table, Vec::from_iter(columns.iter().map(|(name, _)| name.clone())));
-            let table = Name { qualifier: vec![lg_catalog::SCHEMA.into()], ..Name::new(&old.name) };
-            let (new, new_columns) = self.plan_copy(&table, &names)?;
-            if new_columns != *columns || new.writing.stored.table == *old {
-                return Err(stale);
-            }
-            *insert = new;
-        }
-    }
-
-    async fn insert_rows(
-        &mut self,
-        insert: &mut Insert,
-        rows: Vec<Values>,
-        arguments: &Arguments,
-    ) -> Result<()> {
-        if self.session.is_restoring()? {
-            insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
-        }
-        let Err(error) = watch!(self).over(self.session.insert_given(insert, rows, arguments)).await else {
-            return Ok(());
-        };
-        Err(self.session.cause_of(error, &mut watch!(self)).await)
+    /// Fails if its columns now mean something else.
+    fn plan_copy_again(&mut self, old: &Insert, columns: &Columns) -> Result<Insert> {
+        let table =
+            Name { qualifier: vec![lg_catalog::SCHEMA.into()], ..Name::new(&old.writing.stored.table.name) };
+        let (new, new_columns) =
+            self.plan_copy(&table, &Vec::from_iter(columns.iter().map(|(name, _)| name.clone())))?;
+        if new_columns == *columns { Ok(new) } else { Err(changed_definition()) }
     }
 
     async fn next_copy_data(&mut self) -> Result<Option<Frame>> {

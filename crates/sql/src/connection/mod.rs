@@ -85,6 +85,13 @@ fn declared_type(oid: u32) -> Result<Type> {
     }
 }
 
+fn changed_definition() -> Error {
+    error!(
+        SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent change of a table's definition"
+    )
+}
+
 impl Drop for Connection {
     fn drop(&mut self) {
         self.session.node.sessions.remove(self.activity.pid);
@@ -109,6 +116,10 @@ impl Connection {
             unstarted,
             unfinished,
         }
+    }
+
+    pub fn parts(&mut self) -> (&mut Session, Watch<'_>) {
+        (&mut self.session, watch!(self))
     }
 
     /// What each of its statements touches, wherever that lies.
@@ -255,16 +266,13 @@ impl Connection {
         if error.state == SqlState::STALE_PLAN {
             // So that the client's next try is planned afresh.
             let _ = self.session.node.store.try_refresh().await;
-            error = error!(
-                SERIALIZATION_FAILURE,
-                "could not serialize access due to a concurrent change of a table's definition"
-            );
+            error = changed_definition();
         } else if error.state == SqlState::DEADLOCK
             && self.session.transaction.level == Isolation::Serializable
         {
             // Its reads take leases, so this is how it meets what PostgreSQL calls a serialization failure.
             error = error!(SERIALIZATION_FAILURE, "could not serialize access: {}", error.message);
-        } else if error.state == SqlState::CONTENDED {
+        } else if matches!(error.state, SqlState::CONTENDED | SqlState::TABLE_LOCKED | SqlState::ROW_MOVED) {
             error.state = SqlState::SERIALIZATION_FAILURE;
         } else if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(error = ?error.message, "a statement met an internal error");
@@ -314,6 +322,7 @@ impl Connection {
         }
         self.writer.ready(transaction.status());
         self.session.sequences.end_request();
+        self.session.progress.catalog = None;
         crowd::reach(Stage::Send).await;
         self.flush().await?;
         self.session.venue.light().await;
@@ -332,7 +341,7 @@ impl Connection {
 
     fn start_statement(&mut self, text: Arc<str>) {
         self.session.venue.work().proceed(self.session.settings.statement_timeout);
-        self.session.progress.ended_in = None;
+        (self.session.progress, self.session.meanings) = Default::default();
         self.activity.start(text);
         self.session.venue.starts_statement();
         if self.one_by_one == 0 {
@@ -345,8 +354,7 @@ impl Connection {
     async fn end_implicit(&mut self) -> Result<()> {
         match self.session.transaction.started && self.session.transaction.block == Block::None {
             true => {
-                self.read_held_cursors().await?;
-                self.session.wait_to_commit(&mut watch!(self)).await?;
+                self.session.prepare_commit(&mut watch!(self)).await?;
                 Box::pin(self.session.commit()).await
             }
             false => Ok(()),

@@ -9,14 +9,14 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
-use lg_types::{HashMap, Result, SqlState};
+use lg_types::{HashMap, Result};
 use lg_value::Type;
 use lg_wire::{Formats, Step};
 
 use super::{Connection, results, watch};
-use crate::activity::is_fatal;
+use crate::driver::{Later, Unit, Work};
 use crate::run::{Arguments, MAX_OWED, Output};
-use crate::session::{Later, Progress, State};
+use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose, Statement};
 use crate::watch::{Deadline, Watch};
 
@@ -29,6 +29,28 @@ struct Ahead {
     length: usize,
     /// How many more runs of its statement follow.
     repeats: usize,
+}
+
+struct Batch<'a> {
+    writes: &'a mut [Ahead],
+    /// They are a whole transaction.
+    is_whole: bool,
+}
+
+impl Work for Batch<'_> {
+    /// `None` if they are to run one by one.
+    type Done = Option<Vec<Output>>;
+
+    fn unit(&self) -> Unit {
+        Unit::Batch
+    }
+
+    async fn attempt(&mut self, connection: &mut Connection) -> Result<Self::Done> {
+        match connection.session.progress.follows {
+            None => connection.run_together(self.writes, self.is_whole).await.map(Some),
+            Some(_) => Ok(None),
+        }
+    }
 }
 
 fn arguments_of(write: &Ahead) -> &Arguments {
@@ -48,35 +70,19 @@ impl Connection {
         self.start_statement(writes.first()?.bound.statement.shown.clone());
         self.session.node.store.mark_in_use();
         self.session.granted = Default::default();
-        let (bookmark, was_blank) = (self.session.bookmark(), self.session.transaction.is_blank());
-        let (savepoint, rows_written) = (self.session.txn.savepoint(), self.session.transaction.rows_written);
         let length = writes.iter().map(|write| write.length).sum();
         let is_whole = self.session.transaction.is_idle() && self.socket.reader.sync_is_after(length);
-        let error = match self.run_together(&mut writes, is_whole, was_blank).await {
-            Ok(outputs) => return Some(self.answer_each(writes, outputs).await),
-            Err(error) => error,
-        };
-        // The others are no statement's own fault. They may have cost a wait, or left the outcome unknown.
-        let again = [SqlState::CONTENDED, SqlState::STALE_PLAN, SqlState::SERIALIZATION_FAILURE];
-        let may_pass = again.contains(&error.state) || was_blank && error.state == SqlState::DEADLOCK;
-        let is_own = ["0A", "21", "22", "23", "25", "42", "54", "55"].contains(&&error.state.as_str()[..2]);
-        if error.state == SqlState::LOCK_NOT_AVAILABLE || is_fatal(&error) || !is_own && !may_pass {
-            self.acknowledge(&writes[0]);
-            return Some(Err(error));
-        } else if was_blank {
-            self.session.restart_transaction().await;
-        } else {
-            self.session.txn.rollback_to(savepoint);
+        match self.drive(&mut Batch { writes: &mut writes, is_whole }).await {
+            Ok(Some(outputs)) => Some(self.answer_each(writes, outputs).await),
+            Ok(None) => {
+                self.one_by_one = writes.len();
+                None
+            }
+            Err(error) => {
+                self.acknowledge(&writes[0]);
+                Some(Err(error))
+            }
         }
-        self.session.transaction.rows_written = rows_written;
-        self.session.return_to(&bookmark);
-        if error == lg_txn::table_was_locked() {
-            self.session.sequences.draw_afresh();
-        } else if error.state == SqlState::STALE_PLAN {
-            self.session.draw_afresh_for(&writes[0].bound.statement);
-        }
-        self.one_by_one = writes.len();
-        None
     }
 
     /// Up to the first step that is anything else, or unusual in any way.
@@ -117,20 +123,15 @@ impl Connection {
     }
 
     /// If they are a whole transaction, this may commit it.
-    async fn run_together(
-        &mut self,
-        writes: &mut [Ahead],
-        is_whole: bool,
-        was_blank: bool,
-    ) -> Result<Vec<Output>> {
-        let mut leased = 1;
+    async fn run_together(&mut self, writes: &mut [Ahead], is_whole: bool) -> Result<Vec<Output>> {
+        let (mut leased, was_blank) = (1, self.session.transaction.is_blank());
         let (mut outputs, limit) =
             (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
         for next in 1..=writes.len() {
             let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
-            self.session.progress =
-                Progress { later: Later::All, repeats: write.repeats, ..Progress::default() };
-            outputs.push(self.session.try_plan(&mut write.bound, &mut watch!(self)).await?);
+            self.session.begin_attempt(false);
+            (self.session.progress.later, self.session.progress.repeats) = (Later::All, write.repeats);
+            outputs.push(self.session.attempt_plan(&mut write.bound, &mut watch!(self)).await?);
             if next == leased
                 && let Kind::Planned(planning) = &write.bound.statement.kind
             {

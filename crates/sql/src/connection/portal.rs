@@ -1,12 +1,11 @@
-//! When a portal fixes what it sees, and when a held one reads the rest.
+//! When a portal fixes what it sees.
 
 use lg_types::Result;
 use lg_wire::{Message, Target};
 
-use super::{Connection, watch};
+use super::Connection;
 use crate::session::{Block, State};
 use crate::statement::{Kind, Planning, Purpose};
-use crate::watch::Watch;
 
 impl Connection {
     /// The portal that was bound last, if the client now goes on to something else and may read it later.
@@ -37,18 +36,6 @@ impl Connection {
             portal.state = State::Running(self.execute_apart(bound, false).await?);
         }
         self.session.portals.put_back(name, portal);
-        Ok(())
-    }
-
-    /// Call before a commit, which cannot be interrupted. A failure ends the transaction, as the commit's would.
-    pub(super) async fn read_held_cursors(&mut self) -> Result<()> {
-        if self.session.portals.any_to_hold()
-            && self.session.transaction.block != Block::Failed
-            && let Err(error) = watch!(self).over(Box::pin(self.session.settle_portals(true))).await
-        {
-            Box::pin(self.session.rollback()).await;
-            return Err(error);
-        }
         Ok(())
     }
 }

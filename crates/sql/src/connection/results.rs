@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lg_syntax::ast::TransactionControl;
 use lg_types::Result;
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
@@ -113,14 +112,12 @@ impl Connection {
                 Box::pin(self.copy_out(bound, options, last)).await?
             }
             kind => {
-                if let Kind::Utility(Command::Transaction(TransactionControl::Commit { .. })) = kind {
-                    self.read_held_cursors().await?;
-                } else if let Kind::Utility(Command::Close(Some(name))) = kind {
+                if let Kind::Utility(Command::Close(Some(name))) = kind {
                     Box::pin(self.before_closing(name)).await?;
                 }
                 bound.arguments.wanted = limit.map(|rows| rows as usize);
                 bound.untold.take_if(|untold| !untold.holds(&self.writer));
-                let output = self.session.execute(bound, last, &mut watch!(self)).await?;
+                let output = self.execute_bound(bound, last).await?;
                 if let Some(untold) =
                     bound.untold.take().filter(|_| !Arc::ptr_eq(&statement, &bound.statement))
                 {
@@ -139,7 +136,7 @@ impl Connection {
 
     /// For the rarer callers, which would each make the common future larger.
     pub(super) async fn execute_apart(&mut self, bound: &mut Bound<'_>, last: bool) -> Result<Output> {
-        Box::pin(self.session.execute(bound, last, &mut watch!(self))).await
+        Box::pin(self.execute_bound(bound, last)).await
     }
 
     /// Sends an output's rows, then its tag, unless `limit` comes first.

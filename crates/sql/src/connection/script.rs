@@ -5,24 +5,49 @@ use lg_wire::Formats;
 
 use super::{Connection, watch};
 use crate::activity::shown;
-use crate::session::{MAX_TRIES, lost_a_lease};
+use crate::driver::{Unit, Work};
 use crate::statement::{Kind, Planning, Purpose};
 use crate::syntax;
 use crate::watch::Watch;
 
+/// One that is a transaction by itself runs again if it loses a lease, as a lone statement does, unless the client has had
+/// some of its answers.
+struct Script<'a> {
+    text: &'a str,
+    /// Where its answers begin.
+    start: u64,
+    /// How many of its statements have succeeded.
+    done: usize,
+}
+
+impl Work for Script<'_> {
+    type Done = ();
+
+    fn unit(&self) -> Unit {
+        Unit::Script
+    }
+
+    async fn attempt(&mut self, connection: &mut Connection) -> Result<()> {
+        connection.writer.rewind(self.start);
+        let mut repeatable = connection.session.transaction.is_idle();
+        let result = connection.run_script(self.text, &mut repeatable, &mut self.done).await;
+        connection.session.progress.acted = !repeatable || !connection.writer.is_unsent(self.start);
+        result
+    }
+}
+
 impl Connection {
-    pub(super) async fn simple_query(&mut self, script: &str) -> Result<()> {
-        let mut done = 0;
-        let result = self.run_until_it_stands(script, &mut done).await;
+    pub(super) async fn simple_query(&mut self, text: &str) -> Result<()> {
+        let mut script = Script { text, start: self.writer.position(), done: 0 };
+        let result = self.check_and_run(&mut script).await;
         self.session.in_script = false;
         result.inspect_err(|_| {
-            syntax::statements(script).skip(done).for_each(|text| self.note_unfinished(text))
+            syntax::statements(text).skip(script.done).for_each(|own| self.note_unfinished(own))
         })
     }
 
-    /// A script that is a transaction by itself runs again if it loses a lease, as a lone statement does,
-    /// unless the client has had some of its answers. `done` counts the statements that have succeeded.
-    async fn run_until_it_stands(&mut self, script: &str, done: &mut usize) -> Result<()> {
+    async fn check_and_run(&mut self, work: &mut Script<'_>) -> Result<()> {
+        let script = work.text;
         self.forget_unnamed().await;
         match syntax::statements(script).take(2).count() {
             0 => {
@@ -39,23 +64,7 @@ impl Connection {
                 }
             }
         }
-        self.session.start_transaction();
-        let (start, bookmark, mut tries) = (self.writer.position(), self.session.bookmark(), 1..MAX_TRIES);
-        loop {
-            let (mut repeatable, level) =
-                (self.session.transaction.is_idle(), self.session.transaction.level);
-            let Err(error) = self.run_script(script, &mut repeatable, done).await else { return Ok(()) };
-            if !(repeatable
-                && lost_a_lease(&error, level)
-                && tries.next().is_some()
-                && self.writer.rewind(start))
-            {
-                return Err(error);
-            }
-            Box::pin(self.session.restart_transaction()).await;
-            self.session.txn.note_second_try();
-            self.session.return_to(&bookmark);
-        }
+        self.drive(work).await
     }
 
     /// Clears `repeatable` at a statement that a rollback might not undo.

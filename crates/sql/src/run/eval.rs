@@ -16,7 +16,7 @@ use super::{Arguments, Values};
 use crate::call::{self, Call, Request};
 use crate::session::Session;
 
-pub(super) struct Attempt<'a> {
+pub(super) struct Evaluation<'a> {
     session: &'a Session,
     inputs: Inputs<'a>,
     /// It follows `set_config`, also within a statement.
@@ -36,13 +36,13 @@ enum Step {
     Asks(usize, Request),
 }
 
-impl Attempt<'_> {
+impl Evaluation<'_> {
     fn next_answer(&self) -> Option<Result<Value>> {
         self.answers.borrow().get(self.asked.replace(self.asked.get() + 1)).cloned()
     }
 }
 
-impl Env for Attempt<'_> {
+impl Env for Evaluation<'_> {
     fn column(&self, position: usize) -> Result<Value> {
         self.inputs.column(position)
     }
@@ -104,8 +104,8 @@ pub fn acquires_together(exprs: &[Expr]) -> bool {
 
 impl Session {
     /// For expressions that make no call that acts.
-    pub(super) fn env<'a>(&'a self, inputs: Inputs<'a>) -> Attempt<'a> {
-        Attempt {
+    pub(super) fn env<'a>(&'a self, inputs: Inputs<'a>) -> Evaluation<'a> {
+        Evaluation {
             session: self,
             inputs,
             context: self.by_present_settings(inputs.context),
@@ -128,7 +128,7 @@ impl Session {
         replaced: &[(usize, Context)],
     ) -> Result<Step> {
         let attempt =
-            Attempt { answers: RefCell::new(std::mem::take(answers)), replaced, ..self.env(inputs) };
+            Evaluation { answers: RefCell::new(std::mem::take(answers)), replaced, ..self.env(inputs) };
         let result = expr.eval(&attempt);
         *answers = attempt.answers.into_inner();
         match attempt.unanswered.take() {

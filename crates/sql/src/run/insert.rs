@@ -9,8 +9,9 @@ use super::eval::is_whole_row;
 use super::modify::Written;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Output, Values, index};
 use crate::call;
+use crate::driver::Later;
 use crate::program::{Insert, Lookup, Source, Stored, Writing};
-use crate::session::{Later, Session};
+use crate::session::Session;
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
 fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_txn::Table, Key)> {

@@ -20,7 +20,7 @@ use crate::session::Session;
 
 /// Rows are known only by their keys, so one that has moved can be found only by a new search.
 pub(super) fn row_may_have_moved() -> Error {
-    error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent change of a row's key")
+    error!(ROW_MOVED, "could not serialize access due to a concurrent change of a row's key")
 }
 
 impl Session {

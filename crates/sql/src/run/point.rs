@@ -1,18 +1,27 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_txn::table_was_locked;
-use lg_types::{Error, Key, Result, SqlState, Token, error};
+use lg_types::{Error, Key, Result, Token, error};
 use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
 use super::{Arguments, Count, Output, Values, write};
 use crate::heavy::LIGHT_BYTES;
 use crate::program::{Body, Point, Program, Stored};
-use crate::session::{Later, Session};
+use crate::session::Session;
 
-/// The row is encoded whole, and only after the commit. So one that few nodes have room for is refused before it.
 const MAX_RETURNED_BYTES: usize = 256 << 20;
+
+impl Output {
+    /// A write's one row is encoded whole, and only after the commit. So one that few nodes have room for is refused before it.
+    pub fn check_can_be_sent(&self) -> Result<()> {
+        if self.rows.iter().flatten().map(Value::bytes).sum::<usize>() > MAX_RETURNED_BYTES {
+            let limit = MAX_RETURNED_BYTES >> 20;
+            return Err(error!(LIMIT_EXCEEDED, "a one-row write may return at most {limit} MiB"));
+        }
+        Ok(())
+    }
+}
 
 impl Arguments {
     fn over_stored<'a>(&'a self, stored: &'a Stored, row: &'a Row) -> Encoded<'a> {
@@ -102,7 +111,7 @@ impl Session {
         Ok(Some(returned))
     }
 
-    /// Whether it is a write that releases its own row's lease and no other, which [`Session::apply`] can run too.
+    /// Whether it is a write that releases its own row's lease and no other, which [`Session::run_at_owner`] can run too.
     pub fn releases_at_owner(&self, program: &Program, arguments: &Arguments) -> Result<bool> {
         let Some(releasing) = &program.releasing else { return Ok(false) };
         let (Point::Change { lookup, .. }, inputs) = (&releasing.point, arguments.over(&[])) else {
@@ -120,8 +129,7 @@ impl Session {
     }
 
     /// Runs a one-row write as a transaction of its own, in one request. `interrupt` ends its wait.
-    /// If the owner declines it, it is run here, and left for the caller to commit.
-    pub async fn apply(
+    pub async fn run_at_owner(
         &mut self,
         program: &Program,
         arguments: &Arguments,
@@ -162,45 +170,9 @@ impl Session {
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan: plan.clone(), params, context: arguments.context, proposed };
         self.txn.rely_since(self.sequences.drawn_since);
-        let applied =
-            self.txn.apply(stored.storage(), key.clone(), &change, self.patience(), &mut interrupt).await;
+        let applied = self.txn.apply(stored.storage(), key, &change, self.patience(), &mut interrupt).await;
         self.txn.rely_since(None);
-        let is_overtaken = applied.as_ref().is_err_and(|error| *error == table_was_locked());
-        match applied {
-            Err(_) if is_overtaken && !self.progress.acted => {
-                self.sequences.draw_afresh();
-                // It keeps its lease this time, so that it need not wait for one lock after another.
-                self.progress.later = Later::Nothing;
-            }
-            Err(error) if error.state == SqlState::TOO_COSTLY => {}
-            applied => {
-                let applied = applied.map_err(|error| plan.name_broken(error))?;
-                return Ok(written(command, returns, applied.affected.then_some(applied.returned)));
-            }
-        }
-        let in_session = Box::pin(async {
-            self.venue.heavy().await;
-            if change.proposed.is_none() || is_overtaken {
-                return self.run(program, arguments).await;
-            }
-            // The row to insert is not computed again, as that may have drawn from a sequence.
-            let row = self.txn.lock_key(stored.storage(), &key, self.locking(RowLock::TO_WRITE)).await?;
-            let outcome =
-                change.run(&stored.layout, row.as_ref()).map_err(|error| plan.name_broken(error))?;
-            Ok(written(command, returns, self.keep(stored, key, outcome)?))
-        });
-        let output = tokio::select! {
-            biased;
-            done = in_session => done?,
-            cause = interrupt => return Err(cause),
-        };
-        if output.rows.iter().flatten().map(Value::bytes).sum::<usize>() > MAX_RETURNED_BYTES {
-            return Err(error!(
-                LIMIT_EXCEEDED,
-                "a one-row write may return at most {} MiB",
-                MAX_RETURNED_BYTES >> 20
-            ));
-        }
-        Ok(output)
+        let applied = applied.map_err(|error| plan.name_broken(error))?;
+        Ok(written(command, returns, applied.affected.then_some(applied.returned)))
     }
 }

@@ -6,8 +6,9 @@ use lg_types::{Error, HashSet, Key, Result, SqlState, error};
 use lg_value::{Row, Value};
 
 use super::{Arguments, Values, index};
+use crate::driver::{Attempt, Later};
 use crate::program::Writing;
-use crate::session::{Later, Progress, Session};
+use crate::session::Session;
 
 /// Keys travel with every lease and beside every shard.
 const MAX_KEY_BYTES: usize = 4096;
@@ -254,7 +255,7 @@ impl Session {
             to_buffer.push((table, moves));
         }
         let count: usize = claims.iter().map(|claims| claims.keys.len()).sum();
-        let (patience, Progress { alone, later, .. }) = (self.patience(), self.progress);
+        let (patience, &Attempt { alone, later, .. }) = (self.patience(), &self.progress);
         if alone && later == Later::All && self.transaction.rows_written + count > MAX_OWED {
             self.progress.later = Later::Nothing;
             self.txn.take_owed(patience).await?;

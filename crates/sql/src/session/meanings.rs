@@ -82,7 +82,7 @@ impl Meanings {
 }
 
 /// A plain insert saves only what its snapshot showed. One of constants has no snapshot.
-pub(super) fn may_meet_later_rows(body: &Body) -> bool {
+pub fn may_meet_later_rows(body: &Body) -> bool {
     match body {
         _ if body.source().lock().is_some() => true,
         Body::Select(_) => false,
@@ -116,7 +116,7 @@ impl Session {
     }
 
     /// For a block's first statement, which may have answered by `planning` before there was a snapshot.
-    pub(super) async fn fix_snapshot_after(&mut self, planning: &Planning) -> Result<()> {
+    pub async fn fix_snapshot_after(&mut self, planning: &Planning) -> Result<()> {
         self.fix_snapshot().await?;
         if planning.reliance == Reliance::OnLatest
             && !self.progress.acted

@@ -130,7 +130,7 @@ impl Portals {
         self.named.values().any(|portal| portal.must_settle(true))
     }
 
-    pub(super) fn would_see_writes(&self) -> bool {
+    pub fn would_see_writes(&self) -> bool {
         self.named.values().chain(&self.unnamed).any(|portal| portal.must_settle(false))
     }
 }

@@ -63,7 +63,7 @@ pub struct Transaction {
     pub piece: Option<(TableId, lg_types::KeyRange)>,
     savepoints: Vec<Savepoint>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
-    pub(super) settings: Option<(Arc<Settings>, Arc<Settings>)>,
+    pub settings: Option<(Arc<Settings>, Arc<Settings>)>,
 }
 
 struct Savepoint {
@@ -91,6 +91,10 @@ impl Transaction {
     /// Its own catalog, if it does not follow the node's.
     pub fn catalog(&self) -> Option<&Arc<Catalog>> {
         self.draft.as_ref().map(|draft| &draft.current).or(self.pinned.as_ref().map(|(pinned, _)| pinned))
+    }
+
+    pub fn lacks_catalog_of_snapshot(&self) -> bool {
+        self.pinned.is_some() && !self.has_catalog_of_snapshot
     }
 
     /// Nothing would be lost by starting it again.
@@ -168,7 +172,7 @@ impl Session {
     }
 
     /// For a transaction that has not run yet.
-    pub(super) fn choose_isolation(&mut self) -> lg_txn::Isolation {
+    pub fn choose_isolation(&mut self) -> lg_txn::Isolation {
         self.transaction.only_reads = self.transaction.level == Isolation::Serializable && !self.may_write();
         self.transaction.isolation()
     }
@@ -188,15 +192,17 @@ impl Session {
 
     /// Undoes all that the transaction has read and written, snapshot and all. The client must not have seen its id.
     pub async fn restart_transaction(&mut self) {
-        self.txn.rollback().await;
+        self.discard_work().await;
         (self.transaction.has_run, self.transaction.pinned, self.transaction.id) = (false, None, None);
         (self.transaction.has_catalog_of_snapshot, self.transaction.meanings) = Default::default();
     }
 
-    pub fn check_not_failed(&self, command: &Command) -> Result<()> {
+    pub fn check_not_failed(&self, command: Option<&Command>) -> Result<()> {
         use TransactionControl::{Commit, Rollback, RollbackTo};
         match command {
-            Command::Empty | Command::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_)) => Ok(()),
+            Some(Command::Empty | Command::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_))) => {
+                Ok(())
+            }
             _ => self.transaction.check_not_failed(),
         }
     }
@@ -267,7 +273,7 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn control(&mut self, control: &TransactionControl) -> Result<Output> {
+    pub async fn control(&mut self, control: &TransactionControl) -> Result<Output> {
         let (command, chain) = match control {
             TransactionControl::Begin { modes, tag } => {
                 if std::mem::replace(&mut self.transaction.block, Block::Open) == Block::Open {
@@ -372,7 +378,7 @@ impl Session {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
         let result = match &self.transaction {
             Transaction { id: None, draft: None, new_password: None, meanings, .. }
-                if meanings.is_empty() && !self.portals.any_to_hold() =>
+                if meanings.is_empty() =>
             {
                 match self.transaction.block {
                     Block::None => self.txn.commit_statement().await,
@@ -386,7 +392,6 @@ impl Session {
     }
 
     async fn prepare_extras(&mut self) -> Result<()> {
-        self.settle_portals(true).await?;
         // One that only read comes before a later change.
         if self.transaction.rows_written > 0 || self.transaction.draft.is_some() {
             self.confirm_earlier_meanings().await?;

@@ -17,7 +17,7 @@ use crate::statement::Bound;
 use crate::syntax::{Command, Modes};
 
 impl Session {
-    pub(super) async fn utility(&mut self, command: &Command) -> Result<Output> {
+    pub async fn utility(&mut self, command: &Command) -> Result<Output> {
         if matches!(
             command,
             Command::Prepare { .. }

@@ -1,0 +1,80 @@
+//! The one way in which statements run, and the one place where they start again (journal/one-driver.md).
+//!
+//! `statement` takes an attempt through its phases. The paths that it chooses among, in `run`, only find and buffer
+//! rows. One that cannot go on fails, and `restart` decides whether there is another attempt, and what is undone first.
+
+mod restart;
+mod statement;
+
+use std::sync::Arc;
+
+use lg_catalog::Catalog;
+use lg_types::Result;
+use lg_value::Context;
+
+pub use restart::{Restart, Unit};
+
+use self::restart::Retries;
+use crate::connection::Connection;
+
+/// What one try at a statement relies on, and what it has done. The next begins with a new one.
+#[derive(Default)]
+pub struct Attempt {
+    /// It is a transaction by itself.
+    pub alone: bool,
+    /// Its transaction had run no other statement.
+    is_first: bool,
+    /// What it was planned from.
+    pub catalog: Option<Arc<Catalog>>,
+    pub wrote: bool,
+    /// It did something that a rollback does not undo.
+    pub acted: bool,
+    /// It only computes a select list, once.
+    pub has_one_row: bool,
+    /// The rows of a `COPY` that came before the batch that is being written.
+    pub rows_before: u64,
+    /// Which of its rows broke a constraint, from 0.
+    pub failed_row: Option<u64>,
+    pub later: Later,
+    /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
+    pub repeats: usize,
+    /// How values were printed when it committed, which may have undone a `SET LOCAL`. Its rows may still be unsent.
+    pub ended_in: Option<Context>,
+    /// Why the attempt before it was given up.
+    pub follows: Option<Restart>,
+    pub was_outrun: bool,
+}
+
+/// Which leases a write may put off, for [`lg_txn::Session::take_owed`] or the commit to take.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Later {
+    #[default]
+    Nothing,
+    /// Those of index entries that cannot clash.
+    Entries,
+    All,
+}
+
+/// Something that can be attempted again.
+pub trait Work {
+    type Done;
+
+    fn unit(&self) -> Unit;
+
+    fn attempt(&mut self, connection: &mut Connection) -> impl Future<Output = Result<Self::Done>> + Send;
+}
+
+impl Connection {
+    /// Makes attempts until one succeeds, or fails in a way that the client must hear of.
+    pub async fn drive<W: Work>(&mut self, work: &mut W) -> Result<W::Done> {
+        let mut retries = Retries::begin(self.parts().0, work.unit());
+        loop {
+            let error = match work.attempt(self).await {
+                Ok(done) => return Ok(done),
+                Err(error) => error,
+            };
+            let (session, mut watch) = self.parts();
+            Box::pin(retries.restart(error, session, &mut watch)).await?;
+        }
+    }
+}

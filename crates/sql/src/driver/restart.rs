@@ -1,0 +1,213 @@
+//! Decides whether an attempt that failed is made again, and undoes what it did.
+
+use std::sync::Arc;
+
+use lg_types::{Error, Result, SqlState};
+
+use super::Attempt;
+use crate::call::SequenceMark;
+use crate::session::{Session, Transaction};
+use crate::settings::{Isolation, Settings};
+use crate::watch::Watch;
+
+/// Each follows a conflict or the loss of an owner, so this many mean that something is wrong.
+const MAX_TRIES: usize = 10;
+
+/// What one attempt covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unit {
+    Statement,
+    /// A change to the catalog, which may leave some of its work behind.
+    Change,
+    /// Some rows of a `COPY`. Its transaction has done other work for it.
+    Rows,
+    /// Writes that a client has sent ahead. Their next attempt is one by one.
+    Batch,
+    /// All statements of one message, each of which has had its own attempts.
+    Script,
+}
+
+/// Why another attempt may fare better.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Restart {
+    /// The row's owner would not run it.
+    Declined,
+    /// A row may have changed its key, and only a new search can find it.
+    RowMoved,
+    /// `LOCK TABLE` has overtaken what it read, or drew from sequences.
+    TableLocked,
+    StalePlan,
+    OldSnapshot,
+    LostLease,
+    /// A lease that was put off was not free, or its key was not.
+    Contended,
+    Deadlock,
+    /// It may be the fault of one statement, which a batch must find.
+    Refused,
+}
+
+/// How far back the next attempt starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Undo {
+    /// It keeps its leases, so fewer can disturb it each time.
+    Attempt,
+    Transaction,
+}
+
+impl Restart {
+    fn of(error: &Error, level: Isolation) -> Option<Restart> {
+        Some(match error.state {
+            SqlState::TOO_COSTLY => Restart::Declined,
+            SqlState::ROW_MOVED => Restart::RowMoved,
+            SqlState::TABLE_LOCKED => Restart::TableLocked,
+            SqlState::STALE_PLAN => Restart::StalePlan,
+            SqlState::CONTENDED => Restart::Contended,
+            SqlState::DEADLOCK => Restart::Deadlock,
+            SqlState::SNAPSHOT_TOO_OLD if level.is_read_committed() => Restart::OldSnapshot,
+            // At the higher levels the same error may be a real conflict, which the client must hear of.
+            SqlState::SERIALIZATION_FAILURE if level.is_read_committed() => Restart::LostLease,
+            SqlState::SERIALIZATION_FAILURE => Restart::Refused,
+            // These have cost a wait, or left the outcome unknown.
+            SqlState::LOCK_NOT_AVAILABLE => return None,
+            state if ["0A", "21", "22", "23", "25", "42", "54", "55"].contains(&state.class()) => {
+                Restart::Refused
+            }
+            _ => return None,
+        })
+    }
+
+    /// Whether a path has asked for it, having leases that the next attempt will want too.
+    pub(super) fn is_from_path(self) -> bool {
+        matches!(self, Restart::Declined | Restart::RowMoved | Restart::TableLocked)
+    }
+}
+
+/// What outlasts the attempts at one unit.
+pub(super) struct Retries {
+    unit: Unit,
+    count: usize,
+    /// Its transaction has nothing else to lose.
+    is_whole: bool,
+    mark: Mark,
+}
+
+impl Retries {
+    pub fn begin(session: &mut Session, unit: Unit) -> Retries {
+        session.start_transaction();
+        let is_whole = unit != Unit::Rows && session.transaction.is_blank();
+        Retries { unit, count: 0, is_whole, mark: Mark::of(session, unit == Unit::Batch && !is_whole) }
+    }
+
+    fn undo_for(&self, cause: Restart, session: &Session) -> Option<Undo> {
+        let Attempt { alone, wrote, acted, .. } = session.progress;
+        let (whole, own) = (self.is_whole.then_some(Undo::Transaction), (!wrote).then_some(Undo::Attempt));
+        match (self.unit, cause) {
+            _ if acted => None,
+            (Unit::Batch, Restart::Deadlock) => whole,
+            (Unit::Batch, _) => whole.or(Some(Undo::Attempt)),
+            (Unit::Script, Restart::LostLease | Restart::RowMoved) => whole,
+            (Unit::Script, _) | (_, Restart::Refused) => None,
+            (_, Restart::Deadlock) => whole.filter(|_| alone),
+            _ if cause.is_from_path() => own.or(whole),
+            (Unit::Change, _) | (_, Restart::LostLease | Restart::Contended) => whole,
+            // The next attempt would have the same catalog.
+            (_, Restart::StalePlan) if session.transaction.catalog().is_some() => whole,
+            _ => whole.or(own),
+        }
+    }
+
+    /// Readies the session for the next attempt, or returns the error for the client.
+    pub async fn restart(
+        &mut self,
+        mut error: Error,
+        session: &mut Session,
+        watch: &mut Watch<'_>,
+    ) -> Result<()> {
+        if !matches!(self.unit, Unit::Batch | Unit::Script) {
+            error = watch.over(async { Ok(session.txn.cause_of(error).await) }).await?;
+        }
+        let Some(cause) = Restart::of(&error, self.mark.level) else { return Err(error) };
+        let Some(undo) = self.undo_for(cause, session) else { return Err(error) };
+        self.count += usize::from(undo == Undo::Transaction || !cause.is_from_path());
+        if self.count == MAX_TRIES {
+            return Err(error);
+        } else if undo == Undo::Transaction {
+            session.restart_transaction().await;
+        }
+        self.mark.restore(session);
+        let Attempt { alone, is_first, catalog, wrote, .. } = std::mem::take(&mut session.progress);
+        let meanings = session.meanings.take();
+        match (cause, &catalog) {
+            (Restart::LostLease, _) if undo == Undo::Transaction => session.txn.note_second_try(),
+            (Restart::TableLocked, _) => session.sequences.draw_afresh(),
+            (Restart::StalePlan, planned) => {
+                planned
+                    .iter()
+                    .for_each(|planned| session.sequences.draw_after(planned, &session.node.host.clock));
+                watch.over(session.node.store.refresh()).await?;
+                // Waiting behind one change after another is no sign of trouble. But nothing makes a view's change wait.
+                let has_waited = !(wrote && meanings.is_some_and(|own| own.has_views()));
+                self.count -=
+                    usize::from(has_waited && planned.as_ref().is_some_and(|own| !session.plans_from(own)));
+            }
+            _ => {}
+        }
+        session.progress = Attempt { alone, is_first, catalog, follows: Some(cause), ..Attempt::default() };
+        session.progress.was_outrun = cause == Restart::StalePlan;
+        Ok(())
+    }
+}
+
+/// All that an attempt can change in its session without having `acted`, as it was before the first.
+pub struct Mark {
+    /// Keeping old rows has a price, so a statement that has written starts again only with its transaction.
+    writes: Option<lg_txn::Savepoint>,
+    rows_written: usize,
+    settings: Arc<Settings>,
+    changed_settings: Option<(Arc<Settings>, Arc<Settings>)>,
+    sequences: SequenceMark,
+    notices: usize,
+    now: i64,
+    level: Isolation,
+    read_only: bool,
+}
+
+impl Mark {
+    fn of(session: &mut Session, with_writes: bool) -> Mark {
+        let Transaction { rows_written, now, level, read_only, .. } = session.transaction;
+        Mark {
+            writes: with_writes.then(|| session.txn.savepoint()),
+            rows_written,
+            settings: session.settings.clone(),
+            changed_settings: session.transaction.settings.clone(),
+            sequences: session.sequences.mark(),
+            notices: session.notices.len(),
+            now,
+            level,
+            read_only,
+        }
+    }
+
+    /// Also after a commit that failed, which has ended the transaction and undone its settings.
+    fn restore(&self, session: &mut Session) {
+        self.writes.iter().for_each(|&savepoint| session.txn.rollback_to(savepoint));
+        let transaction = &mut session.transaction;
+        (transaction.started, transaction.now, transaction.rows_written) =
+            (true, self.now, self.rows_written);
+        (transaction.level, transaction.read_only) = (self.level, self.read_only);
+        transaction.settings.clone_from(&self.changed_settings);
+        session.settings = self.settings.clone();
+        session.sequences.return_to(&self.sequences);
+        session.notices.truncate(self.notices);
+    }
+}
+
+impl Session {
+    pub fn bookmark(&mut self) -> Mark {
+        Mark::of(self, false)
+    }
+
+    pub fn return_to(&mut self, mark: &Mark) {
+        mark.restore(self);
+    }
+}
