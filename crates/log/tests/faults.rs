@@ -1,95 +1,19 @@
 //! Logs under faults, on an in-memory network and disks and a paused clock.
 
 mod harness;
+#[path = "harness/memory.rs"]
+mod memory;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use harness::{Map, Node, Owned, fence};
+use harness::fence;
 use lg_log::{Delay, Floor, Health, Superseded};
-use lg_mux::MemoryNetwork;
+use lg_shard::Disk;
 use lg_shard::disk::Image;
-use lg_shard::{Config, Disk, MemoryDisk};
 use lg_types::cluster::{NodeState, TabletInfo};
-use lg_types::{Epoch, Host, NodeId, TableId, TabletId, Token};
+use lg_types::{Epoch, NodeId, TableId, TabletId, Token};
+use memory::{CONFIG, Cluster, SECOND, noise};
 use tokio::time::{Instant, sleep, timeout};
-
-const CONFIG: Config = Config { file_bytes: 64 << 10, max_held_bytes: 8 << 20 };
-const SECOND: Duration = Duration::from_secs(1);
-
-struct Cluster {
-    map: Map,
-    network: MemoryNetwork,
-    rng: fastrand::Rng,
-    /// This node starts with a full disk.
-    full: Option<u16>,
-    nodes: Vec<(Node, Arc<MemoryDisk>)>,
-}
-
-impl Cluster {
-    async fn start(seed: u64, size: u16) -> Cluster {
-        let (network, rng) = (MemoryNetwork::new(seed), fastrand::Rng::with_seed(seed));
-        network.set_delay(Duration::ZERO, Duration::from_millis(1));
-        let mut cluster = Cluster { map: Map::new(), network, rng, full: None, nodes: Vec::new() };
-        for id in 1..=size {
-            let node = cluster.boot(id, Image::default()).await;
-            cluster.nodes.push(node);
-        }
-        cluster
-    }
-
-    async fn boot(&mut self, id: u16, image: Image) -> (Node, Arc<MemoryDisk>) {
-        let (host, disk) =
-            (Host::simulated(NodeId(id), SECOND, self.rng.u64(..)), MemoryDisk::new(self.rng.u64(..)));
-        disk.restore(image);
-        disk.set_full(self.full == Some(id));
-        disk.set_sync_time(Duration::from_millis(2));
-        (Node::start(host, self.network.start(NodeId(id)), disk.clone(), &self.map, CONFIG).await, disk)
-    }
-
-    /// Cuts the power, and restarts on `image` or else on what the disk kept.
-    async fn restart(&mut self, id: u16, image: Option<Image>) {
-        self.disk(id).crash();
-        self.nodes[usize::from(id) - 1] = self.boot(id, image.unwrap_or(self.disk(id).image())).await;
-    }
-
-    fn node(&self, id: u16) -> &Node {
-        &self.nodes[usize::from(id) - 1].0
-    }
-
-    fn disk(&self, id: u16) -> &MemoryDisk {
-        &self.nodes[usize::from(id) - 1].1
-    }
-
-    fn held_bytes(&self) -> usize {
-        self.nodes.iter().map(|(node, _)| node.store.held_bytes()).sum()
-    }
-
-    async fn open(&self, owner: u16) -> Owned {
-        self.map.take_over(1, self.node(owner), "first").await.0
-    }
-
-    async fn recover(&self, owner: u16) -> Vec<Bytes> {
-        let info = self.map.assign(1, self.node(owner));
-        let recovered = self.node(owner).logs.recover(&info, |_| ()).await.unwrap();
-        recovered.payloads.into_iter().map(|(_, payload)| payload).collect()
-    }
-
-    /// Why a recovery does not finish.
-    async fn delay(&self, owner: u16) -> Delay {
-        let (info, delay) = (self.map.assign(1, self.node(owner)), parking_lot::Mutex::new(None));
-        let recovery = self.node(owner).logs.recover(&info, |why| *delay.lock() = Some(why));
-        assert!(timeout(5 * SECOND, recovery).await.is_err());
-        delay.into_inner().unwrap()
-    }
-}
-
-fn noise(seed: u64, len: usize) -> Bytes {
-    let mut bytes = vec![0; len];
-    fastrand::Rng::with_seed(seed).fill(&mut bytes);
-    bytes.into()
-}
 
 #[tokio::test(start_paused = true)]
 async fn spares_stand_in_for_a_paused_store_and_a_stalled_disk_within_milliseconds() {

@@ -25,6 +25,9 @@ pub struct Campaign {
     /// One lasting trouble in place of the mixed faults.
     #[arg(long)]
     ordeal: Option<Ordeal>,
+    /// Only one log and its stores, under worse faults.
+    #[arg(long, conflicts_with = "ordeal")]
+    log_alone: bool,
     /// How many run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<std::num::NonZeroUsize>,
@@ -44,7 +47,7 @@ impl Campaign {
                 && index < self.count
             {
                 let seed = self.first.wrapping_add(index);
-                let Output { status, stdout, stderr } = run_seed(seed, self.ordeal);
+                let Output { status, stdout, stderr } = run_seed(seed, self.ordeal, self.log_alone);
                 let output = String::from_utf8_lossy(&stdout);
                 let (summary, violations): (Vec<_>, Vec<_>) =
                     output.lines().partition(|line| line.starts_with("history "));
@@ -72,12 +75,13 @@ impl Campaign {
     }
 }
 
-fn run_seed(seed: u64, ordeal: Option<Ordeal>) -> Output {
+fn run_seed(seed: u64, ordeal: Option<Ordeal>, log_alone: bool) -> Output {
     let mut command = Command::new(std::env::current_exe().expect("this program has a path"));
     let limit = Rlimit { current: Some(CPU_SECONDS), maximum: Some(CPU_SECONDS) };
     // SAFETY: the closure makes one system call, and neither locks nor allocates.
     unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Cpu, limit)?)) };
     let ordeal =
         ordeal.and_then(|ordeal| Some(format!("--ordeal={}", ordeal.to_possible_value()?.get_name())));
-    command.args(["seed", &seed.to_string()]).args(ordeal).output().expect("this program can run itself")
+    command.args(["seed", &seed.to_string()]).args(ordeal).args(log_alone.then_some("--log-alone"));
+    command.output().expect("this program can run itself")
 }

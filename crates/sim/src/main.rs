@@ -7,6 +7,7 @@
 //! - `workload` runs clients against a `table` of registers, and records their `history`.
 //! - `faults` and `membership` break things; `run` then heals them and demands progress.
 //! - An `ordeal` is one lasting trouble instead, under which clients must still be served.
+//! - `log_alone` runs one log without the rest, so that more disks can fail than a cluster survives.
 //! - `check` judges the history, one promise to a file, and `clocks` the cluster's time.
 
 mod campaign;
@@ -14,8 +15,13 @@ mod check;
 mod clocks;
 mod entropy;
 mod faults;
+#[path = "../../log/tests/harness/mod.rs"]
+mod harness;
 mod history;
+mod log_alone;
 mod membership;
+#[path = "../../log/tests/harness/memory.rs"]
+mod memory;
 mod node;
 mod ordeal;
 mod run;
@@ -46,6 +52,9 @@ struct Seed {
     /// One lasting trouble in place of the mixed faults.
     #[arg(long)]
     ordeal: Option<ordeal::Ordeal>,
+    /// Only one log and its stores, under worse faults.
+    #[arg(long, conflicts_with = "ordeal")]
+    log_alone: bool,
     /// Prints what happens, by a filter such as `info` or `info,lg_sim=debug`.
     #[arg(long, value_name = "FILTER")]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -54,12 +63,12 @@ struct Seed {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Seed(options) => {
-            let Seed { seed, ordeal, log } = *options;
+            let Seed { seed, ordeal, log_alone, log } = *options;
             entropy::seed(seed);
             trace::install(log);
+            let run = move || if log_alone { log_alone::run(seed) } else { run::run(seed, ordeal) };
             // The standard library has already keyed this thread's hash maps.
-            let report =
-                std::thread::spawn(move || run::run(seed, ordeal)).join().expect("the simulator itself ran");
+            let report = std::thread::spawn(run).join().expect("the simulator itself ran");
             println!("{report}");
             report.violations.is_empty()
         }

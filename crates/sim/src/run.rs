@@ -33,9 +33,9 @@ const RETRY: Duration = Duration::from_millis(200);
 pub struct Report {
     pub violations: Vec<Violation>,
     /// What the run reached, to show that it tested something.
-    counts: Vec<(String, usize)>,
+    pub counts: Vec<(String, usize)>,
     /// Of the whole history, times included.
-    digest: u32,
+    pub digest: u32,
 }
 
 struct Run {

@@ -29,6 +29,7 @@ struct State {
     rng: fastrand::Rng,
     sync_time: Duration,
     least_sync_time: Duration,
+    time_a_block: Duration,
     full: bool,
     nearly_full: bool,
     reads_fail: bool,
@@ -55,6 +56,7 @@ impl MemoryDisk {
             rng: fastrand::Rng::with_seed(seed),
             sync_time: Duration::ZERO,
             least_sync_time: Duration::ZERO,
+            time_a_block: Duration::ZERO,
             full: false,
             nearly_full: false,
             reads_fail: false,
@@ -161,6 +163,11 @@ impl MemoryDisk {
 
     pub fn set_least_sync_time(&self, time: Duration) {
         self.state.lock().least_sync_time = time;
+    }
+
+    /// An overwrite takes this much longer for each of its blocks.
+    pub fn set_time_a_block(&self, time: Duration) {
+        self.state.lock().time_a_block = time;
     }
 
     /// Whether the next sync fails, which stops the disk until its next crash.
@@ -297,7 +304,11 @@ impl Disk for MemoryDisk {
 
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         assert!(offset.is_multiple_of(BLOCK as u64) && data.len().is_multiple_of(BLOCK));
+        let time = self.state.lock().time_a_block * (data.len() / BLOCK) as u32;
         self.write(name, offset, data).await?;
+        if !time.is_zero() {
+            tokio::time::sleep(time).await;
+        }
         self.sync(name).await
     }
 
