@@ -37,12 +37,50 @@ second would have been less code, but a supervisor's restarts would then show it
 - **Logs** need none of this. The map says where they are, so the delta that removes the node checks them.
 
 A gateway that was itself taken for dead is excused from the first step, or one paused process would block every removal. Owners
-therefore refuse a load that names a removed store.
+therefore refuse its loads ([below](#after-the-proof)).
 
 The price is that `remove` takes as long as the rebuild, and that one tablet which cannot open blocks every removal, since nobody
 knows its manifest.
 
-## Why the simulator missed it
+## After the proof
+
+Each tablet is asked once. That is sound only if nothing can add the node to a tablet afterwards, and 0.3.0 had two such ways:
+[a late load](bugs/removal_misses_late_load.md) and [an expired snapshot](bugs/node_removed_with_shards.md). So we went through all of them.
+
+| Way | What stops it |
+|---|---|
+| Flush, compaction, repair, spreading, freezing a snapshot, giving up a loss | All choose stores in `Segments::place`, which passes over the node and lists its choices. The proof's first step waits for those lists |
+| Such a job on a node that was down | It ends with its epoch. **New:** a node that keeps its tablets, since no other was up to take them, is no longer excused |
+| `COPY`, `CREATE TABLE AS`, an index build, an `ALTER` that copies, a restore | All reach segments through `Adopt`, or else through the log. **New:** owners refuse any store that takes no shards |
+| A table that is created during the proof | It starts empty, so only the rows above apply |
+| Split, merge, move | They pass on only segments that were reported. Answers are kept by key range |
+| A successor replays an older manifest | Replaced manifests are reported until the next is saved |
+| A successor replays a snapshot | **New:** expired ones are reported until their end is saved, and a full disk no longer thaws one that is already written |
+| A second recovery finds less than the first | **New:** a tablet reports no stores until the map names its log |
+| Logs | Checked in the delta that removes the node |
+| A short spell with fewer than six others, between two looks at the map | We suspected a gap here, and there is none: the planner renews the node's entry in that very delta, which voids the proof |
+
+A refused load has to go on, or each removal would fail a `COPY`. These options were argued, and the last was built:
+
+| Option | Why not, or why |
+|---|---|
+| Start the proof again when the writer returns | Its `Adopt` can arrive first |
+| Write the batch again | Its rows must stay in memory until they are adopted. New segment ids also defeat the guard against late copies: the refused request could arrive again, be accepted, and bring back rows that an index build has removed |
+| **Move only the refused shards** | It is the ordinary repair, sends a sixth of the bytes for each node, and keeps the ids. If three of a segment's stores are gone by then, the statement gets `40001` |
+
+The simulator had no loads. Adding them did not find the planted bug at once:
+
+| Faults beside the loads | Seeds that found it |
+|---|--:|
+| Half of all removals also stop a loader | 0 of 500 |
+| And no other fault strikes meanwhile, and loaded tables are no longer dropped | 0 of 600 |
+| A fault of its own, which stops the loader first and removes afterwards | 0 of 700 |
+| And stops of up to 8.5 s, since other tablets name the node for 5 s after their repair | 0 of 401 |
+| And only a loader that has just written to that node | 3 of 800 |
+
+Logging each adoption showed what was missing: the stopped loader seldom had a batch under way.
+
+## Why the simulator missed the first bugs
 
 It removed only its two "victims", counted a removal as one of the two losses that the promises allow, and had the timer set to an
 hour, with a comment explaining why. So it had the product's mistake built into its model. No fault lasted longer than 8 s.
