@@ -104,9 +104,12 @@ def test_backup_and_restore_refuse_another_release(own_cluster, tmp_path):
     url = own_cluster.urls[0]
     own_cluster.command("backup", tmp_path / "made")
 
+    def lacks_versions(query):
+        return query.replace(b"active_version", b"no_such_column")
+
     def disguise(client):
         with socket.create_connection(("127.0.0.1", conninfo_to_dict(url)["port"])) as node:
-            threading.Thread(target=relay, args=(client, node, bytes), daemon=True).start()
+            threading.Thread(target=relay, args=(client, node, lacks_versions), daemon=True).start()
             relay(node, client, lambda data: re.sub(rb"\(Leasegrid \d\.\d", b"(Leasegrid 0.1", data))
 
     with serving(disguise) as port:

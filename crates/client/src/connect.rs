@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use lg_types::SqlState;
+use lg_types::release::Release;
 use lg_types::{Error, Result, error, release};
 use postgres_protocol::message::frontend;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -72,7 +74,7 @@ impl Client {
         Client::connect_within_time(url, false).await
     }
 
-    /// To a server that proves that it knows the password, and runs this very release.
+    /// To a server that proves that it knows the password, and whose active version this release speaks.
     pub async fn connect_to_cluster(url: &Url) -> Result<Client> {
         Client::connect_within_time(url, true).await
     }
@@ -98,10 +100,16 @@ impl Client {
     async fn check_release(&mut self) -> Result<()> {
         let version: String = self.run("SELECT version()").await?.only_row()?.get(0)?;
         let theirs = version.split_once("(Leasegrid ").and_then(|(_, rest)| rest.strip_suffix(')'));
-        release::check(
-            theirs.ok_or_else(|| error!(FEATURE_NOT_SUPPORTED, "it is not Leasegrid"))?,
-            release::OWN,
-        )
+        let (theirs, own) =
+            (theirs.ok_or_else(|| error!(FEATURE_NOT_SUPPORTED, "it is not Leasegrid"))?, Release::own());
+        if theirs == own.name {
+            return Ok(());
+        }
+        match self.run("SELECT max(active_version) FROM leasegrid.nodes").await {
+            Ok(active) if own.speaks(active.only_row()?.get(0)?) => Ok(()),
+            Err(error) if error.state != SqlState::UNDEFINED_COLUMN => Err(error),
+            _ => Err(release::refusal(theirs, &own.name)),
+        }
     }
 }
 

@@ -68,7 +68,7 @@ impl Contact {
         serde_json::from_str(&response.body).with_context(|| format!("the node answered: {}", response.body))
     }
 
-    /// Fails only if the node is known to run another release.
+    /// Fails only if the node is known to refuse this release's commands.
     pub fn check_release(&self) -> Result<()> {
         match self.call("GET", "/api/release", Duration::from_secs(2)) {
             Err(error) if error.is::<client::OtherRelease>() => Err(error),
@@ -105,6 +105,11 @@ impl Contact {
     fn call(&self, method: &str, path: &str, limit: Duration) -> Result<client::Response> {
         client::request_as_admin(&self.address, method, path, &self.secrets, limit)
     }
+}
+
+pub fn finalize(at: &ClusterDir) -> Result<()> {
+    let version = Contact::find(&at.dir, None)?.insist("POST", "/api/finalize", CALL_TIMEOUT)?;
+    Ok(say(format!("Version {version} is active. Releases that do not speak it can no longer join."))?)
 }
 
 pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &DrainArgs) -> Result<()> {

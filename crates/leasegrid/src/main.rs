@@ -63,6 +63,8 @@ enum Command {
     Remove(admin::RemoveArgs),
     /// Check every stored segment now, at full speed. Exits with 0 only if all were read and are sound
     Scrub(ClusterDir),
+    /// End an upgrade, once every node runs the new release: turn its formats on. There is no going back
+    Finalize(ClusterDir),
     /// After the loss of more than two disks, show which keys are lost, and reopen the rest
     AcceptLoss(loss::AcceptLossArgs),
     /// Write one consistent snapshot, with its schema and roles, as Parquet files
@@ -80,6 +82,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(feature = "rehearsal")]
+    lg_types::release::rehearse();
     run(Cli::parse().command).unwrap_or_else(|error| {
         let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
         eprintln!("error: {error:#}");
@@ -109,6 +113,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Drain(args) => admin::drain(&args)?,
         Command::Remove(args) => admin::remove(&args)?,
         Command::Scrub(at) => return scrub::scrub(&at),
+        Command::Finalize(at) => admin::finalize(&at)?,
         Command::AcceptLoss(args) => return loss::accept_loss(&args),
         #[cfg(target_os = "linux")]
         Command::Lab(lab) => return lab.run(),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lg_control::Plane;
 use lg_types::cluster::Control;
+use lg_types::release::Version;
 use lg_types::{Unchecked, say};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,7 @@ pub struct Status {
     pub problems: Vec<String>,
     pub notes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
+    pub active_version: Option<Version>,
     /// These five are unknown when asked over SQL.
     pub leader: Option<u16>,
     pub tablets: Option<usize>,
@@ -55,6 +57,8 @@ pub struct NodeStatus {
     pub peer_addr: String,
     pub http_addr: String,
     pub voter: bool,
+    /// What it ran when it last joined.
+    pub release: Option<String>,
     pub tablets: Option<usize>,
     pub pid: Option<i32>,
     pub dir: Option<PathBuf>,
@@ -75,6 +79,7 @@ impl Status {
             peer_addr: node.peer_addr.clone(),
             http_addr: node.http_addr.clone(),
             voter: map.voters.contains(&node.id),
+            release: map.releases.get(&node.id).map(|release| release.name.clone()),
             tablets: Some(owned.get(&node.id).copied().unwrap_or(0)),
             ..NodeStatus::default()
         });
@@ -89,6 +94,7 @@ impl Status {
             problems,
             notes,
             nodes: nodes.collect(),
+            active_version: (map.version > 0).then_some(map.active),
             leader,
             tablets: Some(owned.values().sum()),
             tablets_troubled,
@@ -109,9 +115,10 @@ impl Status {
             list.push(row.get(1)?);
         }
         status.healthy = status.problems.is_empty();
-        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter, tablets
+        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter, tablets, release, active_version
             FROM leasegrid.nodes ORDER BY id";
         for row in client.run(nodes).await?.rows {
+            status.active_version = Some(row.get(9)?);
             status.nodes.push(NodeStatus {
                 id: row.get(0)?,
                 state: row.get(1)?,
@@ -121,6 +128,7 @@ impl Status {
                 http_addr: row.get(5)?,
                 voter: row.text(6) == Some("t"),
                 tablets: Some(row.get(7)?),
+                release: row.text(8).map(String::from),
                 ..NodeStatus::default()
             });
         }
@@ -144,14 +152,17 @@ impl Status {
         } else if members > 0 {
             writeln!(text, "\n{up} of {members} nodes are up.")?;
         }
+        if let Some(version) = self.active_version {
+            writeln!(text, "Version {version} is active.")?;
+        }
         let listed =
             self.nodes.iter().filter(|node| members <= LIST_ALL_UP_TO || node.state != "up" || node.voter);
         for (index, node) in listed.enumerate() {
             if index == 0 {
                 writeln!(
                     text,
-                    "{:>4}  {:<9} {:<7} {:>7}  {:<21} MACHINE",
-                    "ID", "STATE", "CONTROL", "TABLETS", "SQL"
+                    "{:>4}  {:<9} {:<7} {:>7}  {:<21} {:<8} MACHINE",
+                    "ID", "STATE", "CONTROL", "TABLETS", "SQL", "RELEASE"
                 )?;
             }
             let role = if self.leader == Some(node.id) {
@@ -162,10 +173,11 @@ impl Status {
                 ""
             };
             let tablets = node.tablets.map(|count| count.to_string()).unwrap_or_default();
+            let release = node.release.as_deref().unwrap_or_default();
             let NodeStatus { id, state, sql_addr, machine, .. } = node;
             writeln!(
                 text,
-                "{id:>4}  {state:<9} {role:<7} {tablets:>7}  {sql_addr:<21} {}",
+                "{id:>4}  {state:<9} {role:<7} {tablets:>7}  {sql_addr:<21} {release:<8} {}",
                 machine.escape_debug()
             )?;
         }

@@ -1,4 +1,4 @@
-//! What `drain`, `remove`, `scrub` and `accept-loss` ask of a node.
+//! What `drain`, `remove`, `scrub`, `finalize` and `accept-loss` ask of a node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ pub fn routes() -> Router<Arc<Site>> {
     Router::new()
         .route("/api/nodes/{id}/{action}", post(administer))
         .route("/api/scrubs/{id}", post(scrub))
+        .route("/api/finalize", post(finalize))
         .route("/api/losses", get(assess))
         .route("/api/losses/{action}/{code}", post(accept))
 }
@@ -48,6 +49,10 @@ async fn scrub(
     // An old map would leave nodes out, or have the command wait for dead ones.
     explain(&site, site.node.plane.refresh().await.map_err(|_| AdminError::Unavailable)).await?;
     Ok(Json(scrub::ask_all(&site.node, id).await))
+}
+
+async fn finalize(State(site): Shared, _: Admin) -> Result<String, Refusal> {
+    explain(&site, site.node.plane.finalize().await.map(|version| version.to_string())).await
 }
 
 async fn assess(

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::http::StatusCode;
-use lg_types::release;
+use lg_types::list;
+use lg_types::release::Release;
 
-use super::{NODE_NAME, RELEASE};
+use super::{NODE_NAME, RELEASE, SPEAKS};
 use crate::secrets::Secrets;
 
 pub struct Response {
@@ -36,7 +37,9 @@ pub fn request_as_admin(
     tls.complete_io(&mut socket).with_context(|| silent(address))?;
     let shown = tls.peer_certificates().and_then(<[_]>::first).with_context(|| silent(address))?;
     ensure!(secrets.node_certificate()?.is(shown), "what listens at {address} is no node of this cluster");
-    let headers = format!("Authorization: Bearer {}\r\n{RELEASE}: {}\r\n", secrets.password, release::OWN);
+    let Release { name, oldest, newest } = Release::own();
+    let (password, speaks) = (&secrets.password, list(oldest..=newest));
+    let headers = format!("Authorization: Bearer {password}\r\n{RELEASE}: {name}\r\n{SPEAKS}: {speaks}\r\n");
     let response = exchange(rustls::StreamOwned::new(tls, socket), method, path, &headers);
     let response = response.with_context(|| silent(address))?;
     ensure!(response.code != StatusCode::UPGRADE_REQUIRED, OtherRelease(response.body));

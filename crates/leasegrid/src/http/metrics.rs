@@ -7,6 +7,7 @@ use futures::StreamExt;
 use lg_mux::{Call, Lane};
 use lg_node::Node;
 use lg_types::cluster::{Control, NodeState};
+use lg_types::release::{Release, Version};
 use lg_types::{Latencies, Meters, Unchecked};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -91,6 +92,8 @@ struct Scrape {
     tablets_owned: u64,
     tablets_opening: u64,
     leads: bool,
+    release: Release,
+    active_version: Version,
     oldest_unchecked: Option<Unchecked>,
 }
 
@@ -129,6 +132,8 @@ pub async fn scrape(node: &Node) -> String {
         tablets_owned,
         tablets_opening,
         leads,
+        release: node.host.release.clone(),
+        active_version: node.host.active_version(),
         oldest_unchecked: node.host.meters.oldest_unchecked(me),
     }));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
@@ -186,9 +191,22 @@ impl Collector for Scrape {
                 unchecked.is_some_and(Unchecked::is_overdue).into(),
             ),
             ("control_leader", "1 on the node that leads the control plane.", self.leads.into()),
+            (
+                "active_version",
+                "The version of the formats that this node writes.",
+                self.active_version.into(),
+            ),
+            ("newest_version", "The newest that its release speaks.", self.release.newest.into()),
         ] {
             metric(Gauge, name, help, "", &[("", value)])?;
         }
+        metric(
+            Gauge,
+            "release",
+            "1, for the release that this node runs.",
+            "release",
+            &[(&self.release.name, 1)],
+        )?;
         if self.is_current {
             metric(Gauge, "tablets", "Tablets that this node owns.", "", &[("", self.tablets_owned)])?;
             let help = "Those of them that do not serve yet.";

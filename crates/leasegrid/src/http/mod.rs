@@ -33,6 +33,8 @@ type Refusal = (StatusCode, String);
 
 /// The header in which a command names its release.
 const RELEASE: &str = "Leasegrid-Release";
+/// The one in which it lists the versions that it speaks.
+const SPEAKS: &str = "Leasegrid-Speaks";
 /// The server name by which a command asks for the nodes' certificate.
 const NODE_NAME: &str = "node.leasegrid.invalid";
 pub const STATUS: &str = "/api/status";
@@ -46,7 +48,10 @@ pub fn serve(listener: TcpListener, site: Site) -> anyhow::Result<()> {
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(scrape))
-        .route("/api/release", get(|_: Admin| async { release::OWN }))
+        .route(
+            "/api/release",
+            get(|State(site): Shared, _: Admin| async move { site.node.host.release.name.clone() }),
+        )
         .route(STATUS, get(status));
     tokio::spawn(listener::accept(listener, tls, routes.with_state(Arc::new(site))));
     Ok(())
@@ -92,17 +97,20 @@ impl FromRequestParts<Arc<Site>> for Admin {
         if !request.extensions.get().is_some_and(|listener::Private(private)| *private) {
             return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
         }
-        let header = request
-            .headers
-            .get(header::AUTHORIZATION)
-            .and_then(|value| str::from_utf8(value.as_bytes()).ok());
-        let password = header.and_then(|header| header.strip_prefix("Bearer "));
+        let header = |name| request.headers.get(name).and_then(|value| str::from_utf8(value.as_bytes()).ok());
+        let password =
+            header(header::AUTHORIZATION.as_str()).and_then(|header| header.strip_prefix("Bearer "));
+        let (host, mut speaks) = (&site.node.host, header(SPEAKS).unwrap_or_default().split(", "));
         let known = password.is_some_and(|password| site.secrets.is_password(password));
         if !known {
             return Err((StatusCode::UNAUTHORIZED, "the password is wrong".into()));
-        } else if let Some(command) = request.headers.get(RELEASE) {
-            let checked = release::check(release::OWN, command.to_str().unwrap_or_default());
-            checked.map_err(|other| (StatusCode::UPGRADE_REQUIRED, other.message))?;
+        } else if let Some(command) = header(RELEASE)
+            && !speaks.any(|version| version.parse() == Ok(host.active_version()))
+        {
+            return Err((
+                StatusCode::UPGRADE_REQUIRED,
+                release::refusal(&host.release.name, command).message,
+            ));
         }
         Ok(Admin)
     }

@@ -83,7 +83,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         listen("HTTP", &addresses.http_addr, config.listen, &names),
     )?;
 
-    tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
+    tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, host.release.name, host.boot);
     let net =
         Net::listen_with(config.id, peer_listener, &credentials, names.clone(), config.quick_retransmits);
     let disk = RealDisk::open(&config.dir)?;

@@ -33,3 +33,4 @@ mod storage;
 mod stories;
 mod syntax;
 mod tpch;
+mod upgrade;

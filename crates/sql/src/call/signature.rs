@@ -230,7 +230,7 @@ fn constant(name: &str) -> Option<Expr> {
     let text = |text: &str, ty| Expr::constant(Value::Text(text.into()), ty);
     Some(match name {
         "version" => text(
-            &format!("PostgreSQL {SERVER_VERSION} (Leasegrid {})", env!("CARGO_PKG_VERSION")),
+            &format!("PostgreSQL {SERVER_VERSION} (Leasegrid {})", lg_types::release::Release::own().name),
             Type::Text,
         ),
         "current_database" | "current_catalog" => text(DATABASE, Type::Name),

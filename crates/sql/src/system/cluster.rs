@@ -49,7 +49,8 @@ impl Viewer {
             .map(text);
             let facts =
                 [Value::Bool(map.voters.contains(&node.id)), int(owned.get(&node.id).copied().unwrap_or(0))];
-            [int(node.id.0)].into_iter().chain(words).chain(facts).collect()
+            let release = map.releases.get(&node.id).map_or(Value::Null, |release| text(&release.name));
+            [int(node.id.0)].into_iter().chain(words).chain(facts).chain([release, int(map.active)]).collect()
         });
         rows.collect()
     }

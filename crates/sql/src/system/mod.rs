@@ -30,7 +30,8 @@ const TABLES: [(&str, &str, &str); 8] = [
     (
         "leasegrid",
         "nodes",
-        "id int4, state text, machine text, sql_addr text, peer_addr text, http_addr text, voter bool, tablets int8",
+        "id int4, state text, machine text, sql_addr text, peer_addr text, http_addr text, voter bool, tablets int8, \
+         release text, active_version int4",
     ),
     ("leasegrid", "health", "kind text, message text"),
     ("leasegrid", "tablets", cluster::TABLETS),

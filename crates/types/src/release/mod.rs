@@ -7,10 +7,11 @@
 pub mod formats;
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, error};
+use crate::{Error, error};
 
 pub type Version = u8;
 
@@ -21,16 +22,21 @@ pub const OLDEST: Version = 4;
 /// A made-up next version, which lets tests upgrade before there is a real one. Only [`Release::rehearsal`] speaks it.
 pub const REHEARSAL: Version = NEWEST + 1;
 
-pub const OWN: &str = env!("CARGO_PKG_VERSION");
+const NAME: &str = env!("CARGO_PKG_VERSION");
 
-pub fn check(cluster: &str, command: &str) -> Result<()> {
-    if cluster == command {
-        return Ok(());
-    }
-    Err(error!(
+static IS_REHEARSAL: AtomicBool = AtomicBool::new(false);
+
+/// Has this process play the next release. Only a test build's `main` calls it.
+pub fn rehearse() {
+    IS_REHEARSAL.store(true, Relaxed);
+}
+
+/// For a command that does not speak the cluster's active version, and so may misread its answers.
+pub fn refusal(cluster: &str, command: &str) -> Error {
+    error!(
         FEATURE_NOT_SUPPORTED,
         "the cluster runs Leasegrid {cluster}, and this command is of {command}: use the cluster's own program"
-    ))
+    )
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,12 +48,15 @@ pub struct Release {
 
 impl Release {
     pub fn own() -> Release {
-        Release { name: OWN.into(), oldest: OLDEST, newest: NEWEST }
+        match IS_REHEARSAL.load(Relaxed) {
+            true => Release::rehearsal(),
+            false => Release { name: NAME.into(), oldest: OLDEST, newest: NEWEST },
+        }
     }
 
     /// Plays the next release. It changes one stored format, the tablets' logs, and one of control's messages.
     pub fn rehearsal() -> Release {
-        Release { name: format!("{OWN}+rehearsal"), oldest: NEWEST, newest: REHEARSAL }
+        Release { name: format!("{NAME}+rehearsal"), oldest: NEWEST, newest: REHEARSAL }
     }
 
     pub fn speaks(&self, version: Version) -> bool {
