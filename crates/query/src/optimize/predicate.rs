@@ -1,6 +1,6 @@
 //! What can be learned from a condition.
 
-use lg_value::{Expr, Kind, Value};
+use lg_value::{Expr, Kind, Type, Value};
 
 use super::doubt::computes;
 use crate::plan::{Ids, Op, Plan, expr};
@@ -75,8 +75,6 @@ pub fn weakened(condition: &Expr, own: &Ids, answers: &Ids) -> Option<Expr> {
 pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &Plan) -> Vec<Expr> {
     let own = to.ids();
     let pairs = equalities.iter().filter_map(|condition| expr::equated(condition, from, &own));
-    // The test would sink beneath joins, and compute the column for rows that they drop.
-    let pairs = pairs.filter(|[_, target]| !is_computed(&expr::ids([*target]), to));
     let mut implied = Vec::new();
     for [source, target] in pairs.filter(|pair| pair.iter().all(|side| expr::as_column(side).is_some())) {
         let tested =
@@ -84,13 +82,29 @@ pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &P
         for condition in conditions.iter().filter(|&condition| tested(condition) == expr::as_column(source)) {
             let mut copy = condition.clone();
             expr::substitute(&mut copy, |_| Some(target.clone()));
-            implied.push(copy);
+            // It may sink, and compute the column for rows that something above was going to drop.
+            implied.push(if is_computed(&expr::ids([target]), to) { passing_failures(copy) } else { copy });
         }
     }
     implied
 }
 
-/// What `plan` makes one of these columns of may fail, and stands above a join.
+/// As `test`, but it passes a row on which that fails.
+fn passing_failures(test: Expr) -> Expr {
+    let or = |value, otherwise: bool| {
+        expr::test(Kind::Coalesce, vec![value, Expr::constant(otherwise, Type::Bool)])
+    };
+    or(expr::test(Kind::Attempt, vec![or(test, false)]), true)
+}
+
+/// Undoes [`passing_failures`] where the test has turned out unable to fail, as in one branch of a union.
+pub fn plain_if_safe(condition: Expr) -> Expr {
+    let test = condition.args.first().and_then(|attempt| attempt.args.first()?.args.first());
+    let is_safe = |test: &&Expr| !test.any(&mut computes) && passing_failures((*test).clone()) == condition;
+    test.filter(is_safe).cloned().unwrap_or(condition)
+}
+
+/// What `plan` makes one of these columns of may fail.
 fn is_computed(ids: &Ids, plan: &Plan) -> bool {
     let definitions = match &plan.op {
         Op::Compute(columns) => Vec::from_iter(columns.iter().map(|(column, value)| (column, value))),
@@ -101,8 +115,7 @@ fn is_computed(ids: &Ids, plan: &Plan) -> bool {
     let values =
         Vec::from_iter(definitions.iter().filter(|(column, _)| ids.contains(&column.id)).map(|own| own.1));
     let read = ids | &expr::ids(values.iter().copied());
-    let joins = || plan.ops().into_iter().any(|op| matches!(op, Op::Join(_) | Op::Apply { .. }));
-    values.iter().any(|value| value.any(&mut computes)) && joins()
+    values.iter().any(|value| value.any(&mut computes))
         || plan.inputs.iter().any(|input| is_computed(&read, input))
 }
 

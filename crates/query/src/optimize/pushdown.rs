@@ -2,7 +2,7 @@
 
 use lg_value::{Expr, Type};
 
-use super::predicate::{add, carried_over, rejects_nulls, split, weakened};
+use super::predicate::{add, carried_over, plain_if_safe, rejects_nulls, split, weakened};
 use crate::plan::{Column, Ids, Join, JoinKind, Op, Plan, expr};
 
 /// `plan` filtered by `conditions`.
@@ -19,7 +19,9 @@ pub fn push(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
             return push(plan.take_input(0), all).filter(staying);
         }
         Op::Join(_) => return push_into_join(plan, moving).filter(staying),
-        Op::Scan(scan) => moving.drain(..).for_each(|condition| add(condition, &mut scan.filter)),
+        Op::Scan(scan) => {
+            moving.drain(..).for_each(|condition| add(plain_if_safe(condition), &mut scan.filter))
+        }
         Op::Compute(columns) => {
             let fixed = costly(columns);
             hold(&mut moving, &|condition| {
