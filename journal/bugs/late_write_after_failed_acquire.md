@@ -12,4 +12,5 @@
   - Refusing the key for some time, or until a release, fails the second client. A time limit also lets a longer delay through.
 - **What does refuse it:** `RETURNING lease_release()`, `lease_use` or `require_lease`, each of which says that the write needs a lease. The
   manual of 0.2.0 offered this pipeline with the warning that the write runs anyway, and today's says to wait for the token.
-- **Test:** `tests/faults/open/late_write_after_failed_acquire.py`.
+- **It breaks no promise,** so it is now a rule in `docs/leases.md`.
+- **Test** of that rule: `tests/faults/fixed/late_write_is_an_ordinary_write.py`.

@@ -6,7 +6,5 @@
 - **Fix, for reads** (`sql/src/run/stages.rs`): the query first runs with an error in place of each such subquery. If no row meets one, that is the result.
   Otherwise the run is thrown away, and the stages run as before.
 - **Cost:** a read that does reach such a subquery runs twice as far as that row.
-- **Not fixed:** a statement that writes, locks, acts or is volatile, a `SERIALIZABLE` read, and a result of over 1,000 rows, since none of these can be run and thrown away.
-  One that reaches any of its locking subqueries runs all. Running each on demand would take leases in the middle of a body, after rows have been sent or written,
-  and the checks that keep a statement from seeing half a transaction rely on the stages' order. `tests/faults/open/write_locks_before_its_branch.py` shows it.
+- **Replaced** by the dry run of [write_locks_before_its_branch](write_locks_before_its_branch.md), which also serves writes and long reads.
 - **Test:** `tests/faults/fixed/subquery_locks_before_its_branch.py` and `unreached_subquery_locks_outer_table.py` beside it.
