@@ -52,7 +52,7 @@ pub use deadline::went_unanswered;
 pub use explicit::LeaseName;
 pub use first_free::Candidates;
 pub use gateway::Gateway;
-pub use lg_tablet::protocol::{Applied, Count, Wait, Watched, Watchers, table_was_locked};
+pub use lg_tablet::protocol::{Applied, Count, Wait, Watched, Watchers};
 pub use lock::{Locked, Locking};
 pub use lost::Heir;
 pub use read::{Extent, Reading, Scan};

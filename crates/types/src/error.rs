@@ -115,8 +115,8 @@ impl SqlState {
     pub const CONTENDED: SqlState = SqlState(*b"40L02");
     /// `LOCK TABLE` has ended since a write began to read. The SQL layer runs the statement again.
     pub const TABLE_LOCKED: SqlState = SqlState(*b"40L03");
-    /// A row that was to be locked may have changed its key. The SQL layer runs the statement again.
-    pub const ROW_MOVED: SqlState = SqlState(*b"40L04");
+    /// A row that was to be locked has changed too much to be checked again. The SQL layer runs the statement again.
+    pub const ROW_CHANGED: SqlState = SqlState(*b"40L04");
     /// A prepared statement would return other columns than it was described with. Clients see `0A000`.
     pub const RESULT_CHANGED: SqlState = SqlState(*b"0AL01");
     /// An owner declined a one-row statement, and saved nothing. The SQL layer runs it in the session.

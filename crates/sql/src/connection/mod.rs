@@ -272,7 +272,8 @@ impl Connection {
         {
             // Its reads take leases, so this is how it meets what PostgreSQL calls a serialization failure.
             error = error!(SERIALIZATION_FAILURE, "could not serialize access: {}", error.message);
-        } else if matches!(error.state, SqlState::CONTENDED | SqlState::TABLE_LOCKED | SqlState::ROW_MOVED) {
+        } else if matches!(error.state, SqlState::CONTENDED | SqlState::TABLE_LOCKED | SqlState::ROW_CHANGED)
+        {
             error.state = SqlState::SERIALIZATION_FAILURE;
         } else if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(error = ?error.message, "a statement met an internal error");

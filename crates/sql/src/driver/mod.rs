@@ -6,6 +6,7 @@
 mod restart;
 mod statement;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_catalog::Catalog;
@@ -42,7 +43,8 @@ pub struct Attempt {
     pub ended_in: Option<Context>,
     /// Why the attempt before it was given up.
     pub follows: Option<Restart>,
-    pub was_outrun: bool,
+    /// The stages that earlier attempts left out, and then needed.
+    pub reached: BTreeSet<usize>,
 }
 
 /// Which leases a write may put off, for [`lg_txn::Session::take_owed`] or the commit to take.

@@ -32,8 +32,8 @@ pub enum Unit {
 pub enum Restart {
     /// The row's owner would not run it.
     Declined,
-    /// A row may have changed its key, and only a new search can find it.
-    RowMoved,
+    /// A row may have changed its key, so that only a new search can find it, or now needs a stage that was left out.
+    RowChanged,
     /// `LOCK TABLE` has overtaken what it read, or drew from sequences.
     TableLocked,
     StalePlan,
@@ -58,7 +58,7 @@ impl Restart {
     fn of(error: &Error, level: Isolation) -> Option<Restart> {
         Some(match error.state {
             SqlState::TOO_COSTLY => Restart::Declined,
-            SqlState::ROW_MOVED => Restart::RowMoved,
+            SqlState::ROW_CHANGED => Restart::RowChanged,
             SqlState::TABLE_LOCKED => Restart::TableLocked,
             SqlState::STALE_PLAN => Restart::StalePlan,
             SqlState::CONTENDED => Restart::Contended,
@@ -78,7 +78,7 @@ impl Restart {
 
     /// Whether a path has asked for it, having leases that the next attempt will want too.
     pub(super) fn is_from_path(self) -> bool {
-        matches!(self, Restart::Declined | Restart::RowMoved | Restart::TableLocked)
+        matches!(self, Restart::Declined | Restart::RowChanged | Restart::TableLocked)
     }
 }
 
@@ -105,7 +105,7 @@ impl Retries {
             _ if acted => None,
             (Unit::Batch, Restart::Deadlock) => whole,
             (Unit::Batch, _) => whole.or(Some(Undo::Attempt)),
-            (Unit::Script, Restart::LostLease | Restart::RowMoved) => whole,
+            (Unit::Script, Restart::LostLease | Restart::RowChanged) => whole,
             (Unit::Script, _) | (_, Restart::Refused) => None,
             (_, Restart::Deadlock) => whole.filter(|_| alone),
             _ if cause.is_from_path() => own.or(whole),
@@ -135,7 +135,7 @@ impl Retries {
             session.restart_transaction().await;
         }
         self.mark.restore(session);
-        let Attempt { alone, is_first, catalog, wrote, .. } = std::mem::take(&mut session.progress);
+        let Attempt { alone, is_first, catalog, reached, wrote, .. } = std::mem::take(&mut session.progress);
         let meanings = session.meanings.take();
         match (cause, &catalog) {
             (Restart::LostLease, _) if undo == Undo::Transaction => session.txn.note_second_try(),
@@ -152,14 +152,14 @@ impl Retries {
             }
             _ => {}
         }
-        session.progress = Attempt { alone, is_first, catalog, follows: Some(cause), ..Attempt::default() };
-        session.progress.was_outrun = cause == Restart::StalePlan;
+        session.progress =
+            Attempt { alone, is_first, catalog, reached, follows: Some(cause), ..Attempt::default() };
         Ok(())
     }
 }
 
 /// All that an attempt can change in its session without having `acted`, as it was before the first.
-pub struct Mark {
+struct Mark {
     /// Keeping old rows has a price, so a statement that has written starts again only with its transaction.
     writes: Option<lg_txn::Savepoint>,
     rows_written: usize,
@@ -199,15 +199,5 @@ impl Mark {
         session.settings = self.settings.clone();
         session.sequences.return_to(&self.sequences);
         session.notices.truncate(self.notices);
-    }
-}
-
-impl Session {
-    pub fn bookmark(&mut self) -> Mark {
-        Mark::of(self, false)
-    }
-
-    pub fn return_to(&mut self, mark: &Mark) {
-        mark.restore(self);
     }
 }

@@ -19,8 +19,8 @@ use crate::program::{Ask, Lock, Lookup, Recheck, Target};
 use crate::session::Session;
 
 /// Rows are known only by their keys, so one that has moved can be found only by a new search.
-pub(super) fn row_may_have_moved() -> Error {
-    error!(ROW_MOVED, "could not serialize access due to a concurrent change of a row's key")
+fn row_may_have_moved() -> Error {
+    error!(ROW_CHANGED, "could not serialize access due to a concurrent change of a row's key")
 }
 
 impl Session {

@@ -7,16 +7,15 @@ use std::sync::Arc;
 use lg_query::plan::expr::only_row;
 use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
-use lg_txn::{Isolation, table_was_locked};
+use lg_txn::Isolation;
 use lg_types::{Error, Result, Timestamp};
 use lg_value::Value;
 
-pub(super) use self::dry_run::conflict_if_reached;
-use self::dry_run::{Places, leave_out, reached_stage};
-use super::lock::row_may_have_moved;
+use self::dry_run::{Places, leave_out};
 use super::query::Seen;
 use super::{ALL, Arguments, Output, Values};
 use crate::call;
+use crate::driver::Restart;
 use crate::program::{Body, Program, Shown, Stage, StageResult};
 use crate::session::Session;
 
@@ -50,16 +49,14 @@ impl Session {
         self.txn.rely_since(Some(self.sequences.drawn_since.unwrap_or(now)));
     }
 
-    /// Starts again if a row may have moved or has reached a stage that was left out, or `LOCK TABLE` has overtaken
-    /// it. It keeps its leases, so fewer can do that each time.
+    /// The general path, which can run any program.
     pub(super) async fn run_in_batches(
         &mut self,
         program: &Program,
         arguments: &Arguments,
     ) -> Result<Output> {
         self.txn.note_further_reads();
-        let bookmark = self.bookmark();
-        if self.progress.was_outrun {
+        if self.progress.follows == Some(Restart::StalePlan) {
             // Others may go on to lease all rows, and only a lone statement can run again if two such deadlock.
             let is_alone = self.progress.alone;
             for body in
@@ -68,48 +65,30 @@ impl Session {
                 Box::pin(self.meet_table_locks(body)).await?;
             }
         }
-        let mut unreached = None;
-        loop {
-            if !program.sources.is_empty() && program.writes_rows() {
-                Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
-            }
-            let mut execution = self.execution(arguments);
-            let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
-            self.lookups = unstaged.is_some().then(Vec::new);
-            self.rely_from(execution.began);
-            let mut result = if program.stages.is_empty() && program.shown.is_empty() {
-                self.run_body(&program.body, &execution).await
-            } else {
-                Box::pin(self.run_stages(program, &mut unreached, &mut execution)).await
-            };
-            if result.is_ok() {
-                result = self.meet_table_locks(&program.body).await.and(result);
-            }
-            self.txn.rely_since(None);
-            if let (Some(lookups), Some(unstaged), Ok(output)) = (self.lookups.take(), unstaged, &mut result)
-                && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
-            {
-                output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
-            }
-            match result {
-                Err(error) if self.progress.acted || self.progress.wrote => {
-                    return Err(conflict_if_reached(error));
-                }
-                Err(error)
-                    if reached_stage(&error)
-                        .zip(unreached.as_mut())
-                        .is_some_and(|(place, all)| all.remove(&place)) =>
-                {
-                    self.return_to(&bookmark)
-                }
-                Err(error) if error == row_may_have_moved() => self.return_to(&bookmark),
-                Err(error) if error == table_was_locked() => {
-                    self.return_to(&bookmark);
-                    self.sequences.draw_afresh();
-                }
-                result => return result,
-            }
+        if !program.sources.is_empty() && program.writes_rows() {
+            Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
         }
+        let mut execution = self.execution(arguments);
+        let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
+        self.lookups = unstaged.is_some().then(Vec::new);
+        self.rely_from(execution.began);
+        let mut result = if program.stages.is_empty() && program.shown.is_empty() {
+            self.run_body(&program.body, &execution).await
+        } else {
+            Box::pin(self.run_stages(program, &mut execution))
+                .await
+                .map_err(|error| self.conflict_if_reached(error))
+        };
+        if result.is_ok() {
+            result = self.meet_table_locks(&program.body).await.and(result);
+        }
+        self.txn.rely_since(None);
+        if let (Some(lookups), Some(unstaged), Ok(output)) = (self.lookups.take(), unstaged, &mut result)
+            && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
+        {
+            output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
+        }
+        result
     }
 
     /// It may have found no row to lease only because the holder of a `LOCK TABLE` has yet to commit.
@@ -137,17 +116,11 @@ impl Session {
         self.check_shown(before, execution).await.map(|()| written)
     }
 
-    /// `unreached` is `None` before the first try.
-    async fn run_stages(
-        &mut self,
-        program: &Program,
-        unreached: &mut Option<Places>,
-        execution: &mut Execution,
-    ) -> Result<Output> {
-        if let (Some(dry_run), None) = (&program.dry_run, &unreached) {
-            *unreached = Some(Box::pin(self.unreached_stages(program, dry_run, execution)).await?);
-        }
-        let unreached = unreached.get_or_insert_default();
+    async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
+        let unreached = &match &program.dry_run {
+            Some(dry_run) => Box::pin(self.unreached_stages(program, dry_run, execution)).await?,
+            None => Places::new(),
+        };
         let stages = program.stages.iter().enumerate().filter(|(place, _)| !unreached.contains(place));
         let stages = Vec::from_iter(stages.map(|(_, stage)| stage));
         let bodies = Vec::from_iter(stages.iter().map(|stage| &stage.body).chain([&program.body]));

@@ -15,7 +15,6 @@ use super::head::Head;
 use super::lookup::Cursor;
 use super::query::{Route, Seen, Writes};
 use super::skip::SPARE_CANDIDATES;
-use super::stages::conflict_if_reached;
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Pipeline, Recheck, Source, Step, Target};
@@ -158,7 +157,10 @@ impl Session {
     /// At most `wanted` rows, or `None` at the end. The batch before that may be empty.
     pub async fn next_rows(&mut self, stream: &mut Stream, wanted: usize) -> Result<Option<Vec<Values>>> {
         match self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await {
-            Err(error) => Err(self.txn.cause_of(conflict_if_reached(error)).await),
+            Err(error) => {
+                let error = self.conflict_if_reached(error);
+                Err(self.txn.cause_of(error).await)
+            }
             rows => self.confirm_views(stream.meanings.as_deref()).await.and(rows),
         }
     }

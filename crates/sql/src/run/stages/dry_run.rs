@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, Result, SqlState};
 
 use super::{Execution, keep_failure, keep_rows, wanted_of};
 use crate::program::{Body, DryRun, Pipeline, Program, Stage, StageResult};
@@ -27,19 +27,8 @@ fn left_out(place: usize) -> Error {
 }
 
 /// The place of the stage that `error` stands for.
-pub(super) fn reached_stage(error: &Error) -> Option<usize> {
+fn reached_stage(error: &Error) -> Option<usize> {
     error.message.strip_prefix(LEFT_OUT)?.parse().ok()
-}
-
-/// For a run that is too far along to start again.
-pub(in crate::run) fn conflict_if_reached(error: Error) -> Error {
-    match reached_stage(&error) {
-        Some(_) => error!(
-            SERIALIZATION_FAILURE,
-            "could not serialize access: after a concurrent change, a row needs a locking subquery"
-        ),
-        None => error,
-    }
 }
 
 pub(super) fn leave_out(program: &Program, places: &Places, execution: &mut Execution) -> Result<()> {
@@ -84,6 +73,17 @@ impl Drop for Unleased<'_> {
 }
 
 impl Session {
+    /// If `error` stands for a stage that was left out, the next attempt does not leave that out.
+    pub(in crate::run) fn conflict_if_reached(&mut self, error: Error) -> Error {
+        let Some(place) = reached_stage(&error) else { return error };
+        let is_news = self.progress.reached.insert(place);
+        let state = if is_news { SqlState::ROW_CHANGED } else { SqlState::SERIALIZATION_FAILURE };
+        Error::new(
+            state,
+            "could not serialize access: after a concurrent change, a row needs a locking subquery",
+        )
+    }
+
     /// If there are any, `execution` sees what the dry run saw.
     pub(super) async fn unreached_stages(
         &mut self,
@@ -106,8 +106,9 @@ impl Session {
 
     async fn run_dry(&mut self, program: &Program, dry_run: &DryRun, dry: &mut Execution) -> Result<Places> {
         let stages = &program.stages;
-        let mut unreached: Places =
-            (0..stages.len()).filter(|&place| stages[place].may_be_left_out()).collect();
+        let is_left_out =
+            |place: &usize| stages[*place].may_be_left_out() && !self.progress.reached.contains(place);
+        let mut unreached: Places = (0..stages.len()).filter(is_left_out).collect();
         leave_out(program, &unreached, dry)?;
         let mut waiting = Vec::from_iter((0..=stages.len()).rev().filter(|place| !unreached.contains(place)));
         while let Some(place) = waiting.pop().filter(|_| !unreached.is_empty()) {
