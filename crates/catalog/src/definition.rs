@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Oid, ROW_ID, SCHEMA, Table};
+use crate::{Catalog, Entry, Oid, ROW_ID, SCHEMA, Table};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Definition {
     pub parts: Vec<Part>,
     /// The names of columns and `WITH` queries that a query relies on. Nothing may come to capture one.
@@ -26,22 +27,15 @@ pub enum Part {
     /// In a check: the position of one of its table's columns.
     Column(usize),
     /// The string of a `regclass` constant.
-    Name(Object),
+    Name(Oid),
     /// An item of `FROM`, with its alias.
     Read(Read),
 }
 
-/// A table, view, sequence or index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Object {
-    pub oid: Oid,
-    /// What it was called then, which is the first place to look.
-    pub name: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Read {
-    pub object: Object,
+    pub relation: Oid,
     /// What the query calls it.
     pub alias: String,
     /// The position of each column that it had, and what the query calls that.
@@ -59,7 +53,7 @@ impl Definition {
     }
 
     /// The default of a serial or identity column.
-    pub fn next_value_of(sequence: Object) -> Definition {
+    pub fn next_value_of(sequence: Oid) -> Definition {
         let parts =
             vec![Part::Text("nextval(".into()), Part::Name(sequence), Part::Text("::regclass)".into())];
         Definition { parts, ..Definition::default() }
@@ -75,7 +69,7 @@ impl Definition {
         let spell = |part: &Part| match part {
             Part::Text(text) => text.clone(),
             Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
-            Part::Name(object) => quote_literal(&relation_sql(object.name_in(catalog), false)),
+            Part::Name(oid) => quote_literal(&relation_sql(name_in(catalog, *oid), false)),
             Part::Read(read) => self.read_sql(read, catalog, &mut newcomers),
         };
         self.parts.iter().map(spell).collect()
@@ -83,9 +77,9 @@ impl Definition {
 
     /// Aliases make the relation look as it did.
     fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut Newcomers) -> String {
-        let name = read.object.name_in(catalog);
+        let name = name_in(catalog, read.relation);
         let (relation, alias) = (relation_sql(name, self.words.contains(name)), quoted(&read.alias));
-        let today = catalog.columns(name);
+        let today = catalog.columns(read.relation);
         if self.sealed && !today.iter().map(|own| own.0).eq(read.columns.iter().map(|own| own.0)) {
             let column = |(position, called): &(usize, String)| {
                 let own = today.iter().find(|own| own.0 == *position && read.used.contains(position));
@@ -113,9 +107,9 @@ impl Definition {
     }
 
     /// All that it reads or names.
-    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+    pub fn relations(&self) -> impl Iterator<Item = Oid> {
         self.parts.iter().filter_map(|part| match part {
-            Part::Name(object) | Part::Read(Read { object, .. }) => Some(object),
+            Part::Name(relation) | Part::Read(Read { relation, .. }) => Some(*relation),
             Part::Text(_) | Part::Column(_) => None,
         })
     }
@@ -123,13 +117,13 @@ impl Definition {
     /// Whether `catalog` has every relation, column and key that it depends on.
     pub fn is_whole(&self, catalog: &Catalog) -> bool {
         let has_parts = |read: &Read| {
-            catalog.tables.get(read.object.name_in(catalog)).is_none_or(|table| {
+            catalog.entry(read.relation).and_then(Entry::table).is_none_or(|table| {
                 let mut used = read.used.iter().map(|&position| &table.columns[position]);
                 used.all(|column| !column.hidden || column.name == ROW_ID)
                     && read.key.is_none_or(|oid| table.primary_key.as_ref().is_some_and(|key| key.oid == oid))
             })
         };
-        self.objects().all(|object| object.find(catalog).is_some()) && self.reads().all(has_parts)
+        self.relations().all(|oid| catalog.name_of(oid).is_some()) && self.reads().all(has_parts)
     }
 }
 
@@ -149,22 +143,24 @@ impl Newcomers {
         let free = || {
             names.find(|name| !words.contains(name) && self.given.insert(name.clone())).unwrap_or_default()
         };
-        self.names.entry((read.object.oid, read.alias.clone(), position)).or_insert_with(free).clone()
+        self.names.entry((read.relation, read.alias.clone(), position)).or_insert_with(free).clone()
     }
 }
 
-impl Object {
-    fn find<'a>(&'a self, catalog: &'a Catalog) -> Option<&'a str> {
-        if catalog.oid(&self.name) == Some(self.oid) {
-            return Some(&self.name);
+impl Catalog {
+    /// The columns that `*` stands for in a table or view, with their positions.
+    pub fn columns(&self, relation: Oid) -> Vec<(usize, &str)> {
+        match self.entry(relation) {
+            Some(Entry::Table(table)) => table.visible().map(|(at, column)| (at, &*column.name)).collect(),
+            Some(Entry::View(view)) => view.columns.iter().map(|(name, _)| &**name).enumerate().collect(),
+            _ => Vec::new(),
         }
-        catalog.name_of(self.oid)
     }
+}
 
-    /// Its name today. Nothing is dropped while a definition depends on it.
-    pub fn name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {
-        self.find(catalog).unwrap_or_default()
-    }
+/// Nothing is dropped while a definition depends on it.
+fn name_in(catalog: &Catalog, relation: Oid) -> &str {
+    catalog.name_of(relation).unwrap_or_default()
 }
 
 /// With its schema if a system table could have the name, or if the query uses it for something else.

@@ -1,27 +1,34 @@
 //! What the database contains: tables, indexes, views, sequences and roles.
 //!
-//! These are plain definitions. The SQL layer stores them as rows of `TableId::CATALOG` and hands out
-//! immutable copies. There is one database and one schema, `public`.
+//! These are plain definitions, which `lg_catalog_store` keeps as rows of `TableId::CATALOG`. An object is its number.
+//! Its name only leads to that, through `names.rs`. There is one database and one schema, `public`.
+//!
+//! A copy of a [`Catalog`] shares all that it has not changed. So copying one, changing it and comparing the two cost
+//! what the change does, however many tables there are.
 
 mod definition;
-mod labels;
+mod entry;
+mod names;
 mod role;
 mod table;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use lg_types::{Error, Result, error};
-use lg_value::Type;
-use serde::{Deserialize, Serialize};
+use imbl::ordmap::DiffItem;
+use imbl::{OrdMap, OrdSet};
+use lg_types::TableId;
 
-pub use definition::{Definition, Object, Part, Read, name_list, type_sql};
-pub use labels::{Collation, Labels};
-pub use role::{Access, PUBLIC, Privilege, Role};
-pub use table::{Check, Column, Identity, Index, IndexKind, PrimaryKey, Table};
+pub use definition::{Definition, Part, Read, name_list, type_sql};
+pub use entry::{Entry, Sequence, View};
+pub use names::{Relation, no_such_relation};
+pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
+pub use table::{Check, Collation, Column, Identity, Index, IndexKind, PrimaryKey, Table};
 
 pub const DATABASE: &str = "leasegrid";
 pub const SCHEMA: &str = "public";
+pub const SCHEMA_OID: Oid = 2200;
 
 /// The hidden key of a table that has no primary key.
 pub const ROW_ID: &str = "leasegrid_rowid";
@@ -32,115 +39,122 @@ pub type Oid = u32;
 /// The first number that PostgreSQL leaves to users' objects.
 pub const FIRST_OID: Oid = 16384;
 
+pub const MAX_NAME_BYTES: usize = 63;
+
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     /// Rises with every committed change.
     pub version: u64,
-    pub tables: BTreeMap<String, Arc<Table>>,
-    pub views: BTreeMap<String, Arc<View>>,
-    pub sequences: BTreeMap<String, Arc<Sequence>>,
-    pub roles: BTreeMap<String, Arc<Role>>,
+    entries: OrdMap<Oid, Entry>,
+    // The rest is worked out from `entries`.
+    names: names::Names,
+    /// The table of each index and constraint.
+    parts: OrdMap<Oid, Oid>,
+    /// The table that each storage belongs to.
+    storage: OrdMap<TableId, Oid>,
+    /// An object, and an entry that needs it.
+    needs: OrdSet<(Oid, Oid)>,
+    bytes: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct View {
+/// What one entry was, and what it is.
+#[derive(Clone, Copy)]
+pub struct Change<'a> {
     pub oid: Oid,
-    pub name: String,
-    /// Its output is `columns`.
-    pub query: Definition,
-    pub columns: Vec<(String, Type)>,
-    pub access: Access,
-    /// How often its query was replaced. That is stored beside the rest, where older formats have nothing.
-    #[serde(skip)]
-    pub version: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sequence {
-    pub oid: Oid,
-    pub name: String,
-    pub ty: Type,
-    pub start: i64,
-    pub increment: i64,
-    pub min: i64,
-    pub max: i64,
-    /// How many values a session takes at a time.
-    pub cache: i64,
-    /// Names the row that counts. A restart takes a new one, which begins at `first`.
-    pub counter: u64,
-    pub first: i64,
-    /// The table and the column position that it is dropped with.
-    pub owned_by: Option<(Oid, usize)>,
-    pub access: Access,
-}
-
-impl View {
-    /// The tables and views that its query reads, each once.
-    pub fn reads<'a>(&'a self, catalog: &'a Catalog) -> BTreeSet<&'a str> {
-        self.query.reads().map(|read| read.object.name_in(catalog)).collect()
-    }
+    pub old: Option<&'a Entry>,
+    pub new: Option<&'a Entry>,
 }
 
 impl Catalog {
-    pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
-        self.tables.get(name).ok_or_else(|| no_such_relation(name))
+    /// That of a new cluster.
+    pub fn initial() -> Catalog {
+        let mut catalog = Catalog::default();
+        catalog.put(Role::admin());
+        catalog
     }
 
-    /// The table that has this index, or this primary key.
-    pub fn table_with_index(&self, name: &str) -> Option<&Arc<Table>> {
-        self.tables.values().find(|table| {
-            table.indexes.iter().any(|index| index.name == name)
-                || table.primary_key.as_ref().is_some_and(|key| key.name == name)
+    pub fn entry(&self, oid: Oid) -> Option<&Entry> {
+        self.entries.get(&oid)
+    }
+
+    /// In the order in which they were made.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// The entry that has this number, or an index or constraint that has.
+    pub fn entry_with(&self, oid: Oid) -> Option<&Entry> {
+        self.entry(*self.parts.get(&oid).unwrap_or(&oid))
+    }
+
+    /// The table whose rows are in `storage`, or one of whose indexes is.
+    pub fn table_in(&self, storage: TableId) -> Option<&std::sync::Arc<Table>> {
+        self.entry(*self.storage.get(&storage)?)?.table()
+    }
+
+    /// Of tables and indexes together.
+    pub fn storage_count(&self) -> usize {
+        self.storage.len()
+    }
+
+    /// The entries that read, name or belong to this object.
+    pub fn dependents(&self, oid: Oid) -> impl Iterator<Item = &Entry> {
+        self.needs.range((oid, 0)..=(oid, Oid::MAX)).filter_map(|(_, dependent)| self.entry(*dependent))
+    }
+
+    /// About how much memory the relations' definitions take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes the place of the entry with its number, whatever that was called. Its names must be free, or about to be.
+    pub fn put(&mut self, entry: impl Into<Entry>) {
+        let entry = entry.into();
+        let oid = entry.oid();
+        self.remove(oid);
+        self.names.add(&entry);
+        self.parts.extend(entry.parts().map(|part| (part, oid)));
+        self.storage.extend(entry.storage().map(|id| (id, oid)));
+        self.needs.extend(entry.needs().into_iter().map(|needed| (needed, oid)));
+        self.bytes += entry.bytes();
+        self.entries.insert(oid, entry);
+    }
+
+    pub fn remove(&mut self, oid: Oid) {
+        let Some(entry) = self.entries.remove(&oid) else { return };
+        self.names.remove(&entry);
+        entry.parts().for_each(|part| _ = self.parts.remove(&part));
+        entry.storage().for_each(|id| _ = self.storage.remove(&id));
+        entry.needs().into_iter().for_each(|needed| _ = self.needs.remove(&(needed, oid)));
+        self.bytes -= entry.bytes();
+    }
+
+    /// What has been put or removed on the way to `new`, even if it was put as it had been.
+    pub fn edits<'a>(&'a self, new: &'a Catalog) -> impl Iterator<Item = Change<'a>> {
+        self.entries.diff(&new.entries).map(|item| match item {
+            DiffItem::Add(&oid, new) => Change { oid, old: None, new: Some(new) },
+            DiffItem::Update { old: (&oid, old), new: (_, new) } => {
+                Change { oid, old: Some(old), new: Some(new) }
+            }
+            DiffItem::Remove(&oid, old) => Change { oid, old: Some(old), new: None },
         })
     }
 
-    /// Tables, views, sequences and indexes share one set of names.
-    pub fn has_relation(&self, name: &str) -> bool {
-        self.oid(name).is_some()
+    /// Those of the [`Catalog::edits`] that made a difference.
+    pub fn changes<'a>(&'a self, new: &'a Catalog) -> impl Iterator<Item = Change<'a>> {
+        self.edits(new).filter(|edit| !edit.old.zip(edit.new).is_some_and(|(old, new)| old.is_like(new)))
     }
 
-    /// Of a table, view, sequence or index.
-    pub fn oid(&self, name: &str) -> Option<Oid> {
-        let table = self.tables.get(name).map(|table| table.oid);
-        let view = || self.views.get(name).map(|view| view.oid);
-        let sequence = || self.sequences.get(name).map(|sequence| sequence.oid);
-        let index = || self.indexes().find(|(_, own)| *own == name).map(|(oid, _)| oid);
-        table.or_else(view).or_else(sequence).or_else(index)
-    }
-
-    /// The opposite of [`Catalog::oid`]. It searches the whole catalog.
-    pub fn name_of(&self, oid: Oid) -> Option<&str> {
-        let tables = self.tables.values().map(|own| (own.oid, &*own.name));
-        let views = self.views.values().map(|own| (own.oid, &*own.name));
-        let sequences = self.sequences.values().map(|own| (own.oid, &*own.name));
-        let mut all = tables.chain(views).chain(sequences).chain(self.indexes());
-        all.find(|own| own.0 == oid).map(|own| own.1)
-    }
-
-    fn indexes(&self) -> impl Iterator<Item = (Oid, &str)> {
-        self.tables.values().flat_map(|table| {
-            let key = table.primary_key.iter().map(|key| (key.oid, &*key.name));
-            key.chain(table.indexes.iter().map(|index| (index.oid, &*index.name)))
-        })
-    }
-
-    /// The columns that `*` stands for in a table or view, with their positions.
-    pub fn columns(&self, name: &str) -> Vec<(usize, &str)> {
-        match (self.tables.get(name), self.views.get(name)) {
-            (Some(table), _) => table.visible().map(|(at, column)| (at, &*column.name)).collect(),
-            (_, Some(view)) => view.columns.iter().map(|(name, _)| &**name).enumerate().collect(),
-            _ => Vec::new(),
-        }
-    }
-
-    /// Who may use this table, view or sequence.
-    pub fn access(&self, name: &str) -> Option<&Access> {
-        let table = self.tables.get(name).map(|table| &table.access);
-        let view = || self.views.get(name).map(|view| &view.access);
-        table.or_else(view).or_else(|| self.sequences.get(name).map(|sequence| &sequence.access))
+    /// The entries that depend on something which has been changed or dropped since `earlier`.
+    pub fn affected_since(&self, earlier: &Catalog) -> Vec<&Entry> {
+        let changed = earlier.edits(self).filter_map(|edit| edit.old);
+        let objects = changed.flat_map(|old| old.parts().chain([old.oid()]));
+        let affected = BTreeSet::from_iter(objects.flat_map(|oid| self.dependents(oid)).map(Entry::oid));
+        affected.into_iter().filter_map(|oid| self.entry(oid)).collect()
     }
 }
 
-pub fn no_such_relation(name: &str) -> Error {
-    error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+/// A field that has its default is not stored, so that a new field needs no new format.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }

@@ -5,12 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Oid, no_such_relation};
+use crate::{Catalog, Entry, Oid, no_such_relation};
+
+/// The role that a new cluster has. It is not stored: its password is one of the cluster's secrets.
+pub const ADMIN: &str = "leasegrid";
 
 /// The grantee that stands for every role.
 pub const PUBLIC: &str = "public";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Role {
     pub oid: Oid,
     pub name: String,
@@ -37,6 +41,7 @@ pub enum Privilege {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Access {
     pub owner: String,
     grants: BTreeMap<String, BTreeSet<Privilege>>,
@@ -44,6 +49,12 @@ pub struct Access {
 
 /// Among the grants, the key of what has been revoked from the owner. No role has this name.
 const WAIVED: &str = "";
+
+impl Role {
+    pub(crate) fn admin() -> Role {
+        Role { oid: 10, name: ADMIN.into(), superuser: true, login: true, create: true, ..Role::default() }
+    }
+}
 
 impl Access {
     pub fn owned_by(owner: &str) -> Access {
@@ -83,8 +94,18 @@ impl Access {
 }
 
 impl Catalog {
+    /// Who may use this table, view or sequence.
+    pub fn access(&self, name: &str) -> Option<&Access> {
+        self.named(name)?.access()
+    }
+
+    /// A relation that `role` owns or has a privilege on.
+    pub fn relation_naming(&self, role: &str) -> Option<&Entry> {
+        self.entries().find(|entry| entry.access().is_some_and(|access| access.names(role)))
+    }
+
     pub fn is_superuser(&self, role: &str) -> bool {
-        self.roles.get(role).is_some_and(|role| role.superuser)
+        self.role(role).is_some_and(|role| role.superuser)
     }
 
     /// Whether `role` is `other`, or a member of it through any chain. Membership has no cycles.
@@ -95,7 +116,7 @@ impl Catalog {
             if next == other {
                 return true;
             }
-            let groups = self.roles.get(next).into_iter().flat_map(|role| &role.member_of);
+            let groups = self.role(next).into_iter().flat_map(|role| &role.member_of);
             open.extend(groups.map(String::as_str).filter(|group| seen.insert(*group)));
         }
         false
@@ -110,27 +131,24 @@ impl Catalog {
     }
 
     pub fn may_create(&self, role: &str) -> bool {
-        self.is_superuser(role)
-            || self.roles.values().any(|other| other.create && self.is_member(role, &other.name))
+        self.is_superuser(role) || self.roles().any(|other| other.create && self.is_member(role, &other.name))
     }
 
     /// Whether it may change any relation's definition, which `TRUNCATE` does too.
     pub fn may_define(&self, role: &str) -> bool {
-        let of_views = self.views.values().map(|view| &view.access);
-        let of_tables = self.tables.values().map(|table| &table.access);
-        let mut all =
-            of_views.chain(of_tables).chain(self.sequences.values().map(|sequence| &sequence.access));
         self.may_create(role)
-            || self.tables.keys().any(|name| self.check_privilege(role, name, Privilege::Truncate).is_ok())
-            || all.any(|access| self.is_member(role, &access.owner))
+            || self.entries().filter_map(Entry::access).any(|access| self.is_member(role, &access.owner))
+            || self.tables().any(|table| self.allows(role, &table.access, Privilege::Truncate))
     }
 
     /// Whether it may write the rows of any table.
     pub fn may_write(&self, role: &str) -> bool {
         let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Truncate];
-        let may = |name: &String| writes.iter().any(|&write| self.check_privilege(role, name, write).is_ok());
-        let owns_one = self.tables.values().any(|table| self.is_member(role, &table.access.owner));
-        self.may_create(role) || owns_one || self.tables.keys().any(may)
+        let may = |access: &Access| {
+            self.is_member(role, &access.owner)
+                || writes.iter().any(|&write| self.allows(role, access, write))
+        };
+        self.may_create(role) || self.tables().any(|table| may(&table.access))
     }
 
     /// Others than the owner need `UPDATE`, as for any lease.
@@ -146,13 +164,17 @@ impl Catalog {
 
     pub fn check_privilege(&self, role: &str, relation: &str, privilege: Privilege) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
+        match self.allows(role, access, privilege) {
+            true => Ok(()),
+            false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for relation {relation}")),
+        }
+    }
+
+    pub fn allows(&self, role: &str, access: &Access, privilege: Privilege) -> bool {
         let granted = |(grantee, privileges): (&str, &BTreeSet<Privilege>)| {
             privileges.contains(&privilege) && (grantee == PUBLIC || self.is_member(role, grantee))
         };
         let as_owner = self.is_member(role, &access.owner) && access.waived().all(|own| own != privilege);
-        if self.is_superuser(role) || as_owner || access.grants().any(granted) {
-            return Ok(());
-        }
-        Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for relation {relation}"))
+        self.is_superuser(role) || as_owner || access.grants().any(granted)
     }
 }

@@ -4,9 +4,10 @@ use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Definition, Labels, Object, Oid, ROW_ID};
+use crate::{Access, Catalog, Definition, Oid, ROW_ID, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Table {
     pub oid: Oid,
     pub name: String,
@@ -23,22 +24,31 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub require_lease: bool,
     pub access: Access,
-    /// Stored after the rest, where older formats have nothing.
-    #[serde(skip)]
-    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Column {
     pub name: String,
     pub ty: Type,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub not_null: bool,
+    /// Of that constraint, if it was given one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub not_null_name: Option<String>,
+    /// Releases up to 0.2.0 kept none, so that of a text column may be unknown.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub collation: Option<Collation>,
     /// For a serial or identity column, a call of `nextval`.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub default: Option<Definition>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub identity: Option<Identity>,
     /// Its value in rows that were written before it was added.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub missing: Value,
     /// Dropped, or the key of a table that has no primary key. SQL cannot name it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub hidden: bool,
 }
 
@@ -48,13 +58,24 @@ pub enum Identity {
     ByDefault,
 }
 
+/// All of these order text by its bytes. They only decide which later definitions are legal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Collation {
+    Default,
+    C,
+    Posix,
+    UcsBasic,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PrimaryKey {
     pub oid: Oid,
     pub name: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Index {
     pub oid: Oid,
     pub name: String,
@@ -73,6 +94,7 @@ pub enum IndexKind {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Check {
     pub oid: Oid,
     pub name: String,
@@ -82,6 +104,24 @@ pub struct Check {
 }
 
 impl Table {
+    /// It has no columns, storage or owner yet.
+    pub fn new(oid: Oid, name: String) -> Table {
+        let (columns, key, primary_key, indexes, checks, require_lease, access) = Default::default();
+        Table {
+            oid,
+            name,
+            id: TableId(0),
+            version: 1,
+            columns,
+            key,
+            primary_key,
+            indexes,
+            checks,
+            require_lease,
+            access,
+        }
+    }
+
     pub fn layout(&self) -> Layout {
         let stored =
             |column: &Column| lg_value::Column { ty: column.ty.clone(), missing: column.missing.clone() };
@@ -108,6 +148,17 @@ impl Table {
         columns.iter().map(|&column| self.columns[column].name.as_str()).collect::<Vec<_>>().join(", ")
     }
 
+    /// With their numbers. The primary key counts as an index.
+    pub fn index_names(&self) -> impl Iterator<Item = (Oid, &str)> {
+        let key = self.primary_key.iter().map(|key| (key.oid, &*key.name));
+        key.chain(self.indexes.iter().map(|index| (index.oid, &*index.name)))
+    }
+
+    /// The column whose `NOT NULL` has this name.
+    pub fn not_null_named(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.not_null_name.as_deref() == Some(name))
+    }
+
     pub fn key_name(&self) -> &str {
         self.primary_key.as_ref().map_or(ROW_ID, |key| &key.name)
     }
@@ -125,14 +176,35 @@ impl Table {
 }
 
 impl Column {
+    pub fn new(name: String, ty: Type) -> Column {
+        let (not_null, not_null_name, collation, default, identity, missing, hidden) = Default::default();
+        Column { name, ty, not_null, not_null_name, collation, default, identity, missing, hidden }
+    }
+
     /// It is, or was, the key of a table without a primary key.
     pub fn is_row_id(&self) -> bool {
         self.hidden && self.name.starts_with(ROW_ID)
     }
 
     /// The sequence that numbers it, if it is an identity column.
-    pub fn identity_sequence(&self) -> Option<&Object> {
-        self.identity.and(self.default.as_ref())?.objects().next()
+    pub fn identity_sequence(&self) -> Option<Oid> {
+        self.identity.and(self.default.as_ref())?.relations().next()
+    }
+}
+
+impl Collation {
+    pub fn named(name: &str) -> Option<Collation> {
+        use Collation::*;
+        [Default, C, Posix, UcsBasic].into_iter().find(|own| own.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Collation::Default => "default",
+            Collation::C => "C",
+            Collation::Posix => "POSIX",
+            Collation::UcsBasic => "ucs_basic",
+        }
     }
 }
 
@@ -144,6 +216,10 @@ impl Check {
 }
 
 impl Index {
+    pub fn new(oid: Oid, name: String, id: TableId, columns: Vec<usize>, kind: IndexKind) -> Index {
+        Index { oid, name, id, columns, kind }
+    }
+
     pub fn is_unique(&self) -> bool {
         self.kind != IndexKind::Plain
     }

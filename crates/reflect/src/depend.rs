@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_catalog::{Catalog, Definition, IndexKind, Oid, Part, Table};
+use lg_catalog::{Catalog, Definition, Entry, IndexKind, Oid, Part, Table};
 
 use crate::objects::*;
 use crate::{Rows, row};
@@ -28,13 +28,13 @@ fn column(table: &Table, position: usize) -> Address {
 /// The columns and keys that it uses of a table. Any other relation counts as a whole.
 fn needs(catalog: &Catalog, definition: &Definition) -> Vec<Address> {
     let of_part = |part: &Part| match part {
-        Part::Name(object) => vec![relation(object.oid)],
-        Part::Read(read) => match catalog.tables.get(read.object.name_in(catalog)) {
+        Part::Name(oid) => vec![relation(*oid)],
+        Part::Read(read) => match catalog.entry(read.relation).and_then(Entry::table) {
             Some(table) if !read.used.is_empty() => {
                 let columns = read.used.iter().map(|&at| column(table, at));
                 columns.chain(read.key.map(|key| (PG_CONSTRAINT_OID, key, 0))).collect()
             }
-            _ => vec![relation(read.object.oid)],
+            _ => vec![relation(read.relation)],
         },
         Part::Text(_) | Part::Column(_) => Vec::new(),
     };
@@ -50,11 +50,10 @@ pub fn rows(catalog: &Catalog) -> Rows {
     for own in relations(catalog).filter(|own| !matches!(own.kind, Kind::Index(_))) {
         add(relation(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, PUBLIC_OID, 0)]);
     }
-    for sequence in catalog.sequences.values() {
+    for sequence in catalog.sequences() {
         let Some((oid, position)) = sequence.owned_by else { continue };
-        let Some(table) = catalog.tables.values().find(|table| table.oid == oid) else { continue };
-        let is_identity =
-            table.columns[position].identity_sequence().is_some_and(|own| own.oid == sequence.oid);
+        let Some(table) = catalog.entry(oid).and_then(Entry::table) else { continue };
+        let is_identity = table.columns[position].identity_sequence() == Some(sequence.oid);
         let kind = if is_identity { INTERNAL } else { AUTOMATIC };
         add(relation(sequence.oid), kind, vec![column(table, position)]);
     }
@@ -67,7 +66,7 @@ pub fn rows(catalog: &Catalog) -> Rows {
             add(relation(index.oid), AUTOMATIC, columns(index.table, index.columns));
         }
     }
-    for (table, check) in catalog.tables.values().flat_map(|own| own.checks.iter().map(move |c| (own, c))) {
+    for (table, check) in catalog.tables().flat_map(|own| own.checks.iter().map(move |c| (own, c))) {
         let (constraint, named) = ((PG_CONSTRAINT_OID, check.oid, 0), columns(table, &check.columns));
         add(constraint, NORMAL, [named.clone(), needs(catalog, &check.condition)].concat());
         add(constraint, AUTOMATIC, if named.is_empty() { vec![relation(table.oid)] } else { named });
@@ -77,7 +76,7 @@ pub fn rows(catalog: &Catalog) -> Rows {
         add(own, AUTOMATIC, vec![column(default.table, default.position)]);
         add(own, NORMAL, needs(catalog, default.value));
     }
-    for view in catalog.views.values() {
+    for view in catalog.views() {
         let rule = (PG_REWRITE_OID, rule_oid(view), 0);
         add(rule, INTERNAL, vec![relation(view.oid)]);
         add(rule, NORMAL, needs(catalog, &view.query));

@@ -1,7 +1,7 @@
 //! Functions that read the catalog, and the look-ups behind `regclass` and its kin.
 
 use lg_bind::Argument;
-use lg_catalog::{Catalog, Oid, Privilege, SCHEMA, no_such_relation};
+use lg_catalog::{Catalog, Entry, Oid, Privilege, SCHEMA, no_such_relation};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
@@ -23,7 +23,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     }),
     ("pg_get_expr", "text oid | bool", Type::Text, |c| Ok(c.args[0].clone())),
     ("pg_get_userbyid", "oid", Type::Name, |c| {
-        let role = c.catalog.roles.values().find(|role| role.oid == c.oid());
+        let role = c.catalog.entry(c.oid()).and_then(Entry::role);
         Ok(role.map_or_else(|| format!("unknown (OID={})", c.oid()), |role| role.name.clone()).into())
     }),
     ("pg_get_indexdef", "oid | int4 bool", Type::Text, |c| {
@@ -34,17 +34,22 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
                 .get((n - 1) as usize)
                 .map_or(String::new(), |&at| quote_identifier(&index.table.columns[at].name)),
         };
-        Ok(indexes(c.catalog).find(|index| index.oid == c.oid()).map(describe).into())
+        Ok(c.table()
+            .and_then(|table| indexes_of(table).find(|index| index.oid == c.oid()))
+            .map(describe)
+            .into())
     }),
     ("pg_get_constraintdef", "oid | bool", Type::Text, |c| {
-        Ok(constraints(c.catalog).find(|own| own.oid == c.oid()).map(|own| own.definition()).into())
+        let found =
+            c.table().and_then(|table| constraints_of(c.catalog, table).find(|own| own.oid == c.oid()));
+        Ok(found.map(|own| own.definition()).into())
     }),
     ("pg_get_viewdef", "text | bool", Type::Text, |c| {
-        let view = c.catalog.views.get(&c.relation(0)?);
+        let view = c.catalog.view(&c.relation(0)?);
         Ok(view.map(|view| format!(" {};", view.query.sql(c.catalog))).into())
     }),
     ("pg_get_ruledef", "oid | bool", Type::Text, |c| {
-        let view = c.catalog.views.values().find(|view| rule_oid(view) == c.oid());
+        let view = c.catalog.views().find(|view| rule_oid(view) == c.oid());
         let rule = |view: &lg_catalog::View| {
             let (name, query) = (quote_identifier(&view.name), view.query.sql(c.catalog));
             format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {SCHEMA}.{name} DO INSTEAD  {query};")
@@ -52,9 +57,8 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Ok(view.map(|view| rule(view)).into())
     }),
     ("pg_get_serial_sequence", "text text", Type::Text, |c| {
-        let name = split_name(c.text(0)).1;
-        if c.catalog.views.get(&name).is_some_and(|view| view.columns.iter().any(|(own, _)| own == c.text(1)))
-        {
+        let name = c.relation(0)?;
+        if c.catalog.view(&name).is_some_and(|view| view.columns.iter().any(|(own, _)| own == c.text(1))) {
             return Ok(Value::Null);
         }
         let table = c.catalog.table(&name)?;
@@ -152,6 +156,11 @@ impl Call<'_> {
         self.args[0].as_int().unwrap_or(0) as Oid
     }
 
+    /// The table that the first argument is the number of, or of whose index or constraint it is.
+    fn table(&self) -> Option<&lg_catalog::Table> {
+        Some(self.catalog.entry_with(self.oid())?.table()?)
+    }
+
     fn text(&self, index: usize) -> &str {
         self.args[index].as_str().unwrap_or("")
     }
@@ -162,57 +171,55 @@ impl Call<'_> {
             return Ok(self.catalog.name_of(oid).unwrap_or_default().into());
         }
         let name = split_name(self.text(index)).1;
-        let exists = self.catalog.has_relation(&name) || is_system_relation(self.text(index));
-        if exists { Ok(name) } else { Err(no_such_relation(&name)) }
+        self.relation_named(self.text(index)).map(|_| name.clone()).ok_or_else(|| no_such_relation(&name))
     }
 
-    /// Every object that a reference of this type can name, with its schema.
-    fn objects(&self, kind: &str) -> Vec<(Oid, &str, &str)> {
+    /// `pg_catalog` is searched first.
+    fn relation_named(&self, text: &str) -> Option<Oid> {
+        let written = lg_syntax::qualified_name(text).ok()?;
+        let system = system_relations().find(|own| Some(own.1) == written.builtin());
+        system.map(|own| own.0).or_else(|| self.catalog.oid(&written.relation().ok()?))
+    }
+
+    /// Every object that a reference of this type can name, but for relations and types.
+    fn objects(&self, kind: &str) -> Vec<(Oid, &str)> {
         match kind {
-            "regclass" => {
-                let system = system_relations().map(|(oid, name)| (oid, crate::PG_CATALOG, name));
-                system
-                    .chain(relations(self.catalog).map(|relation| (relation.oid, SCHEMA, relation.name)))
-                    .collect()
-            }
-            "regnamespace" => NAMESPACES.iter().map(|&(oid, name)| (oid, "", name)).collect(),
-            "regrole" => self.catalog.roles.values().map(|role| (role.oid, "", &*role.name)).collect(),
-            _ => vec![(ARRAY_IN.0, crate::PG_CATALOG, ARRAY_IN.1)],
+            "regnamespace" => NAMESPACES.into(),
+            "regrole" => self.catalog.roles().map(|role| (role.oid, &*role.name)).collect(),
+            _ => vec![ARRAY_IN],
         }
     }
 
     fn by_name(&self, kind: &str) -> Option<Value> {
-        if kind == "regtype" {
-            let written = lg_syntax::type_name(self.text(0)).ok()?;
-            return self.by_number(kind, lg_bind::data_type(&written).ok()?.oid());
-        }
-        let (schema, name) = split_name(self.text(0));
-        let found = self
-            .objects(kind)
-            .into_iter()
-            .find(|own| own.2 == name && schema.as_ref().is_none_or(|schema| schema == own.1));
-        found.map(|(oid, _, name)| self.reference(kind, oid, name))
+        let oid = match kind {
+            "regtype" => lg_bind::data_type(&lg_syntax::type_name(self.text(0)).ok()?).ok()?.oid(),
+            "regclass" => self.relation_named(self.text(0))?,
+            _ => {
+                let written = lg_syntax::qualified_name(self.text(0)).ok()?;
+                let name = if kind == "regproc" { written.builtin() } else { written.bare() };
+                self.objects(kind).into_iter().find(|own| Some(own.1) == name)?.0
+            }
+        };
+        self.by_number(kind, oid)
     }
 
     /// Whether it is a user's relation, with the name of one in `pg_catalog`.
     fn is_hidden(&self, oid: Oid) -> bool {
-        system_relations().any(|(_, name)| self.catalog.oid(name) == Some(oid))
-    }
-
-    fn reference(&self, kind: &str, oid: Oid, name: &str) -> Value {
-        match quote_identifier(name) {
-            name if kind == "regclass" && self.is_hidden(oid) => {
-                Value::reference(oid, &format!("{SCHEMA}.{name}"))
-            }
-            name => Value::reference(oid, &name),
-        }
+        self.catalog.name_of(oid).is_some_and(|name| system_relations().any(|own| own.1 == name))
     }
 
     fn by_number(&self, kind: &str, oid: Oid) -> Option<Value> {
-        Some(match kind {
-            "regtype" => Value::reference(oid, &Type::from_oid(oid)?.to_string()),
-            _ => self.reference(kind, oid, self.objects(kind).into_iter().find(|own| own.0 == oid)?.2),
-        })
+        let numbered = |own: (Oid, &str)| (own.0 == oid).then(|| quote_identifier(own.1));
+        let shown = match kind {
+            "regtype" => Type::from_oid(oid)?.to_string(),
+            "regclass" => match self.catalog.name_of(oid).map(quote_identifier) {
+                Some(name) if self.is_hidden(oid) => format!("{SCHEMA}.{name}"),
+                Some(name) => name,
+                None => system_relations().find_map(numbered)?,
+            },
+            _ => self.objects(kind).into_iter().find_map(numbered)?,
+        };
+        Some(Value::reference(oid, &shown))
     }
 }
 

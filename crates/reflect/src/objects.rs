@@ -3,14 +3,14 @@
 use std::sync::LazyLock;
 
 use lg_catalog::{
-    Catalog, Collation, Column, Definition, Identity, IndexKind, Oid, SCHEMA, Sequence, Table, View,
+    Catalog, Collation, Column, Definition, Entry, Identity, IndexKind, Oid, SCHEMA, Sequence, Table, View,
 };
 use lg_value::{Type, Value, quote_identifier};
 
 use crate::{INFORMATION_SCHEMA, PG_CATALOG};
 
 pub const PG_CATALOG_OID: Oid = 11;
-pub const PUBLIC_OID: Oid = 2200;
+pub const PUBLIC_OID: Oid = lg_catalog::SCHEMA_OID;
 pub const NAMESPACES: [(Oid, &str); 4] =
     [(PG_CATALOG_OID, PG_CATALOG), (PUBLIC_OID, SCHEMA), (13000, INFORMATION_SCHEMA), (13001, "leasegrid")];
 
@@ -104,7 +104,7 @@ pub struct ColumnDefault<'a> {
 
 /// An identity column has none.
 pub fn defaults(catalog: &Catalog) -> impl Iterator<Item = ColumnDefault<'_>> {
-    let columns = catalog.tables.values().flat_map(|table| table.visible().map(move |own| (table, own)));
+    let columns = catalog.tables().flat_map(|table| table.visible().map(move |own| (table, own)));
     (FIRST_DEFAULT..).zip(columns).filter_map(|(oid, (table, (position, column)))| {
         let value = column.default.as_ref().filter(|_| column.identity.is_none())?;
         Some(ColumnDefault { oid, table, position, value })
@@ -116,10 +116,10 @@ pub fn rule_oid(view: &View) -> Oid {
 }
 
 pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
-    catalog.tables.values().flat_map(|table| indexes_of(table))
+    catalog.tables().flat_map(|table| indexes_of(table))
 }
 
-fn indexes_of(table: &Table) -> impl Iterator<Item = Index<'_>> {
+pub fn indexes_of(table: &Table) -> impl Iterator<Item = Index<'_>> {
     let index = |oid, name, columns, primary, kind| Index { oid, name, table, columns, primary, kind };
     let primary = table
         .primary_key
@@ -145,29 +145,22 @@ pub fn keys(table: &Table) -> impl Iterator<Item = Constraint<'_>> {
 }
 
 pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
-    let keys = catalog.tables.values().flat_map(|table| keys(table));
-    keys.chain(catalog.tables.values().flat_map(move |table| {
-        table.checks.iter().map(move |check| {
-            let condition = Some(check.sql(catalog, table));
-            Constraint {
-                oid: check.oid,
-                name: &check.name,
-                table,
-                columns: &check.columns,
-                kind: "CHECK",
-                condition,
-            }
-        })
+    catalog.tables().flat_map(|table| constraints_of(catalog, table))
+}
+
+pub fn constraints_of<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = Constraint<'a>> {
+    keys(table).chain(table.checks.iter().map(move |check| {
+        let (name, columns, condition) = (&*check.name, &*check.columns, Some(check.sql(catalog, table)));
+        Constraint { oid: check.oid, name, table, columns, kind: "CHECK", condition }
     }))
 }
 
 pub fn relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
     let relation = |oid, name, owner, kind| Relation { oid, name, owner, kind };
-    let tables =
-        catalog.tables.values().map(move |t| relation(t.oid, &t.name, &t.access.owner, Kind::Table(t)));
-    let views = catalog.views.values().map(move |v| relation(v.oid, &v.name, &v.access.owner, Kind::View(v)));
+    let tables = catalog.tables().map(move |t| relation(t.oid, &t.name, &t.access.owner, Kind::Table(t)));
+    let views = catalog.views().map(move |v| relation(v.oid, &v.name, &v.access.owner, Kind::View(v)));
     let sequences =
-        catalog.sequences.values().map(move |s| relation(s.oid, &s.name, &s.access.owner, Kind::Sequence));
+        catalog.sequences().map(move |s| relation(s.oid, &s.name, &s.access.owner, Kind::Sequence));
     let indexes =
         indexes(catalog).map(move |i| relation(i.oid, i.name, &i.table.access.owner, Kind::Index(i)));
     tables.chain(views).chain(sequences).chain(indexes)
@@ -176,14 +169,17 @@ pub fn relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
 /// The sequence behind a serial or identity column.
 pub fn sequence_of<'a>(catalog: &'a Catalog, table: &Table, position: usize) -> Option<&'a Sequence> {
     let found = match table.columns[position].identity_sequence() {
-        Some(sequence) => catalog.sequences.get(sequence.name_in(catalog)),
-        None => catalog.sequences.values().find(|sequence| sequence.owned_by == Some((table.oid, position))),
+        Some(sequence) => catalog.entry(sequence).and_then(Entry::sequence),
+        None => {
+            let owned = catalog.dependents(table.oid).filter_map(Entry::sequence);
+            owned.filter(|own| own.owned_by == Some((table.oid, position))).min_by_key(|own| &own.name)
+        }
     };
     found.map(|sequence| &**sequence)
 }
 
 pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
-    catalog.roles.get(name).map_or(0, |role| role.oid)
+    catalog.role(name).map_or(0, |role| role.oid)
 }
 
 pub fn numbers(table: &Table, positions: &[usize]) -> Vec<Value> {
@@ -207,9 +203,8 @@ impl<'a> Relation<'a> {
             (1..).zip(columns).map(attribute).collect()
         };
         let of_table = |table: &'a Table, position: usize, number| {
-            let (own, collation) =
-                (&table.columns[position], table.labels.collations.get(&position).copied());
-            Attribute { number, name: &own.name, ty: &own.ty, stored: Some(own), collation }
+            let own = &table.columns[position];
+            Attribute { number, name: &own.name, ty: &own.ty, stored: Some(own), collation: own.collation }
         };
         match self.kind {
             Kind::Table(table) => {

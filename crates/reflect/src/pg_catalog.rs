@@ -92,7 +92,7 @@ pub static TABLES: &[Table] = &[
          indislive bool=t, indisreplident bool=f, indexprs text, indpred text",
         |catalog| {
             let describe = |i: Index| {
-                let (count, collations) = (i.columns.len() as i64, &i.table.labels.collations);
+                let count = i.columns.len() as i64;
                 let each = |number: &dyn Fn(usize, &Type) -> Oid| {
                     Vec::from_iter(
                         i.columns.iter().map(|&at| Value::from(number(at, &i.table.columns[at].ty))),
@@ -108,7 +108,7 @@ pub static TABLES: &[Table] = &[
                     numbers(i.table, i.columns),
                     each(&|_, _| 0),
                     each(&|_, ty| class_of(ty)),
-                    each(&|at, ty| collation(ty, collations.get(&at).copied()))
+                    each(&|at, ty| collation(ty, i.table.columns[at].collation))
                 ]
             };
             indexes(catalog).map(describe).collect()
@@ -141,8 +141,7 @@ pub static TABLES: &[Table] = &[
         "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool=f",
         |catalog| {
             catalog
-                .sequences
-                .values()
+                .sequences()
                 .map(|s| row![s.oid, s.ty.oid(), s.start, s.increment, s.max, s.min, s.cache])
                 .collect()
         },
@@ -159,8 +158,7 @@ pub static TABLES: &[Table] = &[
          rolbypassrls bool=f, rolconfig text[]",
         |catalog| {
             catalog
-                .roles
-                .values()
+                .roles()
                 .map(|role| row![role.oid, &*role.name, role.superuser, role.superuser, role.login])
                 .collect()
         },
@@ -170,8 +168,7 @@ pub static TABLES: &[Table] = &[
         "usesysid oid, usename name, usesuper bool, usecreatedb bool=f, passwd text=********",
         |catalog| {
             catalog
-                .roles
-                .values()
+                .roles()
                 .filter(|role| role.login)
                 .map(|role| row![role.oid, &*role.name, role.superuser])
                 .collect()
@@ -181,8 +178,7 @@ pub static TABLES: &[Table] = &[
         "pg_auth_members",
         "roleid oid, member oid, grantor oid, admin_option bool=f, inherit_option bool=t, set_option bool=f",
         |catalog| {
-            let pairs =
-                catalog.roles.values().flat_map(|role| role.member_of.iter().map(|group| (group, role.oid)));
+            let pairs = catalog.roles().flat_map(|role| role.member_of.iter().map(|group| (group, role.oid)));
             pairs
                 .map(|(group, member)| row![role_oid(catalog, group), member, first_role(catalog).oid])
                 .collect()
@@ -204,16 +200,14 @@ pub static TABLES: &[Table] = &[
         "schemaname name, tablename name, tableowner name, hasindexes bool, tablespace name",
         |catalog| {
             catalog
-                .tables
-                .values()
+                .tables()
                 .map(|table| row![SCHEMA, &*table.name, &*table.access.owner, has_index(table)])
                 .collect()
         },
     ),
     table("pg_views", "schemaname name, viewname name, viewowner name, definition text", |catalog| {
         catalog
-            .views
-            .values()
+            .views()
             .map(|view| row![SCHEMA, &*view.name, &*view.access.owner, view.query.sql(catalog)])
             .collect()
     }),
@@ -246,7 +240,7 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_rewrite",
         "oid oid, ev_class oid, rulename name=_RETURN, ev_type char=1, ev_enabled char=O, is_instead bool=t",
-        |catalog| catalog.views.values().map(|view| row![rule_oid(view), view.oid]).collect(),
+        |catalog| catalog.views().map(|view| row![rule_oid(view), view.oid]).collect(),
     ),
     empty(
         "pg_proc",
@@ -273,7 +267,7 @@ pub static TABLES: &[Table] = &[
 
 /// The role that was made with the cluster owns what nobody created.
 fn first_role(catalog: &Catalog) -> &lg_catalog::Role {
-    catalog.roles.values().min_by_key(|role| role.oid).expect("the administrator cannot be dropped")
+    catalog.roles().min_by_key(|role| role.oid).expect("the administrator cannot be dropped")
 }
 
 fn all_relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
@@ -368,7 +362,7 @@ fn grants(catalog: &Catalog, relation: &Relation) -> Option<Vec<Value>> {
 
 fn schema_grants(catalog: &Catalog) -> Vec<Value> {
     let owner = &first_role(catalog).name;
-    let creators = catalog.roles.values().filter(|role| role.create && !role.superuser);
+    let creators = catalog.roles().filter(|role| role.create && !role.superuser);
     let usual = [grant(owner, "UC", owner), grant(lg_catalog::PUBLIC, "U", owner)];
     usual.into_iter().chain(creators.map(|role| grant(&role.name, "C", owner))).collect()
 }

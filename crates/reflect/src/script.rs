@@ -36,20 +36,19 @@ pub struct TableColumns {
 impl Script {
     pub(crate) fn of(catalog: &Catalog) -> Script {
         let mut script = Script::default();
-        catalog.roles.values().for_each(|role| script.role(role));
-        let columns = catalog.tables.values().flat_map(|table| &table.columns);
-        let identities: BTreeSet<_> =
-            columns.filter_map(Column::identity_sequence).map(|own| own.oid).collect();
-        for sequence in catalog.sequences.values() {
+        catalog.roles().for_each(|role| script.role(role));
+        let columns = catalog.tables().flat_map(|table| &table.columns);
+        let identities: BTreeSet<_> = columns.filter_map(Column::identity_sequence).collect();
+        for sequence in catalog.sequences() {
             script.sequence(catalog, sequence, identities.contains(&sequence.oid));
         }
-        catalog.tables.values().for_each(|table| script.table(catalog, table));
+        catalog.tables().for_each(|table| script.table(catalog, table));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
         script.before_rows.extend(plain.map(|index| index.definition()));
         let mut done = BTreeSet::new();
-        catalog.views.values().for_each(|view| script.view(catalog, view, &mut done));
-        script.before_rows.extend(catalog.views.values().filter_map(|view| view_again(catalog, view)));
-        script.before_rows.extend(catalog.tables.values().filter_map(|table| expressions(catalog, table)));
+        catalog.views().for_each(|view| script.view(catalog, view, &mut done));
+        script.before_rows.extend(catalog.views().filter_map(|view| view_again(catalog, view)));
+        script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
         script
     }
 
@@ -90,11 +89,8 @@ impl Script {
 
     fn sequence(&mut self, catalog: &Catalog, sequence: &Sequence, is_identity: bool) {
         let owner = sequence.owned_by.and_then(|(oid, position)| {
-            catalog
-                .tables
-                .values()
-                .find(|table| table.oid == oid)
-                .map(|table| (quoted(&table.name), &table.columns[position]))
+            let table = catalog.entry(oid)?.table()?;
+            Some((quoted(&table.name), &table.columns[position]))
         });
         let name = quoted(&sequence.name);
         self.sequences.push((name.clone(), quote_literal(&name)));
@@ -118,13 +114,8 @@ impl Script {
                 Some(format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {})", options(sequence)))
             });
             let not_null = if column.not_null { " NOT NULL" } else { "" };
-            let collation =
-                table.labels.collations.get(&position).map(|own| format!(" COLLATE \"{}\"", own.name()));
-            let name = table
-                .labels
-                .not_null_names
-                .get(&position)
-                .map(|name| format!(" CONSTRAINT {}", quoted(name)));
+            let collation = column.collation.map(|own| format!(" COLLATE \"{}\"", own.name()));
+            let name = column.not_null_name.as_ref().map(|name| format!(" CONSTRAINT {}", quoted(name)));
             format!(
                 "{} {}{}{not_null}",
                 quoted(&column.name),
@@ -149,7 +140,7 @@ impl Script {
     /// Once, and after the views that it reads.
     fn view(&mut self, catalog: &Catalog, view: &View, done: &mut BTreeSet<lg_catalog::Oid>) {
         if done.insert(view.oid) {
-            let inner = view.reads(catalog).into_iter().filter_map(|name| catalog.views.get(name));
+            let inner = view.reads(catalog).into_iter().filter_map(|name| catalog.view(name));
             inner.for_each(|inner| self.view(catalog, inner, done));
             self.relation("VIEW", &view.name, view_body(catalog, view), &view.access);
         }

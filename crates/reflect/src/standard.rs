@@ -20,16 +20,14 @@ pub static TABLES: &[Table] = &[
         "tables",
         "table_catalog name, table_schema name, table_name name, table_type varchar",
         |catalog| {
-            let tables = catalog.tables.keys().map(|name| named(name, row!["BASE TABLE"]));
-            tables.chain(catalog.views.keys().map(|name| named(name, row!["VIEW"]))).collect()
+            let tables = catalog.tables().map(|table| named(&table.name, row!["BASE TABLE"]));
+            tables.chain(catalog.views().map(|view| named(&view.name, row!["VIEW"]))).collect()
         },
     ),
     table(
         "views",
         "table_catalog name, table_schema name, table_name name, view_definition varchar, is_updatable varchar=NO",
-        |catalog| {
-            catalog.views.values().map(|view| named(&view.name, row![view.query.sql(catalog)])).collect()
-        },
+        |catalog| catalog.views().map(|view| named(&view.name, row![view.query.sql(catalog)])).collect(),
     ),
     table(
         "columns",
@@ -53,7 +51,7 @@ pub static TABLES: &[Table] = &[
                 let numbers = [s.start, s.min, s.max, s.increment].map(|n| n.to_string().into());
                 named(&s.name, [&row![s.ty.to_string()][..], &numbers].concat())
             };
-            catalog.sequences.values().map(|sequence| describe(sequence)).collect()
+            catalog.sequences().map(|sequence| describe(sequence)).collect()
         },
     ),
     table(

@@ -1,4 +1,4 @@
-//! SQL on every node: sessions, the catalog, and the statements that need no query engine.
+//! SQL on every node: sessions, changes to the catalog, and the statements that need no query engine.
 //!
 //! A statement passes through `connection` (the protocol), `statement` (parsed, bound and cached), `program` (how
 //! its plan runs), `driver` (its phases and restarts) and `run` (rows, leases and writes). Transactions
@@ -14,8 +14,6 @@ mod ddl;
 mod driver;
 mod heading;
 mod heavy;
-mod intents;
-mod inventory;
 mod last_run;
 mod program;
 mod resolve;
@@ -23,18 +21,14 @@ mod run;
 mod server;
 mod session;
 mod settings;
-mod spare;
 mod statement;
-mod store;
 mod syntax;
 mod system;
-mod trust;
 mod watch;
 
 pub use heavy::in_connection;
-pub use inventory::{Inventory, SpareCopy, Storage};
+pub use lg_catalog::ADMIN;
+use lg_catalog_store as store;
+pub use lg_catalog_store::{SpareCopy, Storage};
 pub use lg_wire::Tls;
-pub use server::{Config, Server, start};
-
-/// The role that a new cluster has. Its password is one of the cluster's secrets.
-pub const ADMIN: &str = "leasegrid";
+pub use server::{Config, Inventory, Server, start};

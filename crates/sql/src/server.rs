@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_catalog::DATABASE;
+use lg_catalog_store::{Spare, Store};
 use lg_mux::Net;
 use lg_query::Engine;
 use lg_shard::Disk;
@@ -24,12 +25,11 @@ use crate::ADMIN;
 use crate::activity::{Sender, Sessions, Signal};
 use crate::connection::Connection;
 use crate::heavy::Venue;
-use crate::inventory::Inventory;
 use crate::last_run::LastRun;
+use crate::run::Hints;
 use crate::session::Session;
 use crate::settings::Settings;
-use crate::spare::Spare;
-use crate::store::Store;
+use crate::statement::Plans;
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -70,7 +70,8 @@ pub struct Node {
     pub control: Arc<dyn Control>,
     pub gateway: Arc<Gateway>,
     pub engine: Arc<Engine>,
-    pub store: Arc<Store>,
+    pub store: Arc<Store<Plans>>,
+    pub hints: Hints,
     pub spare: Arc<Spare>,
     pub sessions: Sessions,
     /// For sessions and logins together.
@@ -83,6 +84,8 @@ pub struct Node {
     logins: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
+pub type Inventory = lg_catalog_store::Inventory<Plans>;
+
 pub struct Server {
     node: Arc<Node>,
     accepting: JoinHandle<()>,
@@ -91,7 +94,8 @@ pub struct Server {
 /// Serves SQL on the current runtime.
 pub fn start(config: Config) -> Server {
     let Config { host, net, control, gateway, engine, disk, listener, home, admin_password, tls } = config;
-    let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
+    let store = Store::start(gateway.clone(), crate::resolve::upgrade);
+    let (hints, sessions, admin_verifier, logins) = Default::default();
     let spare = Spare::start(gateway.clone(), control.clone(), net.clone(), disk);
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
@@ -104,6 +108,7 @@ pub fn start(config: Config) -> Server {
         gateway,
         engine,
         store,
+        hints,
         spare,
         sessions,
         max_sockets,
@@ -123,7 +128,8 @@ pub fn start(config: Config) -> Server {
 
 impl Server {
     pub fn inventory(&self) -> Inventory {
-        Inventory(self.node.clone())
+        let Node { store, spare, control, .. } = &*self.node;
+        Inventory { store: store.clone(), spare: spare.clone(), control: control.clone() }
     }
 
     pub fn connections(&self) -> usize {
@@ -255,7 +261,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     if name != ADMIN {
         node.store.try_refresh().await?;
     }
-    let find_role = || node.store.known().catalog.roles.get(name).cloned();
+    let find_role = || node.store.known().catalog.role(name).cloned();
     let verifier = match find_role().and_then(|role| role.verifier.clone()) {
         _ if name == ADMIN => node.admin_verifier().await,
         Some(verifier) => verifier,

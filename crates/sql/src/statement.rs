@@ -201,12 +201,12 @@ impl Plans {
 /// A view reads with its owner's privileges.
 fn check_readable(catalog: &Catalog, role: &str, relation: &str) -> Result<()> {
     catalog.check_privilege(role, relation, Privilege::Select)?;
-    let Some(view) = catalog.views.get(relation) else { return Ok(()) };
+    let Some(view) = catalog.view(relation) else { return Ok(()) };
     view.reads(catalog).iter().try_for_each(|inner| check_readable(catalog, &view.access.owner, inner))
 }
 
 fn check_copyable(catalog: &Catalog, written: &ast::Name) -> Result<()> {
-    let is_no_table = |name: String| catalog.has_relation(&name) && !catalog.tables.contains_key(&name);
+    let is_no_table = |name: String| catalog.has_relation(&name) && catalog.table(&name).is_err();
     if written.relation().is_ok_and(is_no_table) && !Vocabulary::beside(catalog).is_system_table(written) {
         return Err(error!(WRONG_OBJECT_TYPE, "cannot copy from \"{written}\", which is not a table")
             .with_detail("Use COPY (SELECT ..) TO."));
@@ -477,7 +477,7 @@ impl Session {
         let origins = if self.transaction.draft.is_some() { Vec::new() } else { bound.origins.clone() };
         let params = bound.params.clone();
         let own = bound.columns.clone().map(|columns| Arc::new(Heading { columns, origins }));
-        let reads_views = bound.relations.iter().any(|name| catalog.views.contains_key(name));
+        let reads_views = bound.relations.iter().any(|name| catalog.view(name).is_some());
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
         let columns = match purpose {
             Purpose::Send => own.clone(),

@@ -112,7 +112,7 @@ impl Names {
 
 /// The changes to the catalog that may be undone, though some may never have committed.
 pub fn describe_changes(spare: &lg_sql::SpareCopy) -> Vec<String> {
-    let line = |(kind, name): &(&str, String)| match *kind {
+    let line = |(kind, name): &(String, String)| match kind.as_str() {
         "role" => format!("role {name:?}: the latest changes to it, its password or the roles granted to it"),
         _ => format!("{kind} {name:?}: the latest changes to its definition or its grants"),
     };

@@ -29,10 +29,10 @@ enum Derived {
 }
 
 impl Derived {
-    fn declared(collation: Option<&Collation>) -> Derived {
+    fn declared(collation: Option<Collation>) -> Derived {
         match collation {
             Some(Collation::Default) => Derived::Default,
-            other => other.copied().map_or(Derived::Unknown, Derived::Implicit),
+            other => other.map_or(Derived::Unknown, Derived::Implicit),
         }
     }
 
@@ -86,8 +86,8 @@ fn collations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Option<Col
     for op in &ops {
         match op {
             Op::Scan(scan) => {
-                let declared = &binder.tables[scan.table].labels.collations;
-                let derived = |position| Derived::declared(declared.get(position));
+                let stored = &binder.tables[scan.table].columns;
+                let derived = |position: &usize| Derived::declared(stored[*position].collation);
                 columns.extend(scan.columns.iter().map(|(column, position)| (column.id, derived(position))));
             }
             Op::Aggregate(aggregate) => {

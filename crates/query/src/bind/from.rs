@@ -243,12 +243,12 @@ impl Binder<'_> {
             if catalog.has_relation(&name) && !self.in_view && !self.relations.contains(&name) {
                 self.relations.push(name.clone());
             }
-            if let Some(table) = catalog.tables.get(&name) {
+            if let Ok(table) = catalog.table(&name) {
                 let item = self.table_as(table, &name);
                 self.note_table(written, table, &item.fields);
                 return Ok(item);
             }
-            if let Some(view) = catalog.views.get(&name) {
+            if let Some(view) = catalog.view(&name) {
                 self.note_relation(written, None);
                 return self.without_notes(|binder| binder.view(view)).map(item);
             }

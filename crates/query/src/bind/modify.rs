@@ -25,7 +25,7 @@ impl<'a> Namespace<'a> {
             _ if self.is_system_table(written) => {
                 Err(Error::unsupported("writing or locking a system table"))
             }
-            Err(_) if catalog.views.contains_key(name) => {
+            Err(_) if catalog.view(name).is_some() => {
                 Err(Error::unsupported("writing or locking through a view"))
             }
             Err(_) if catalog.has_relation(name) => {

@@ -14,7 +14,7 @@ use crate::plan::{Aggregate, Column, Held, Id, Ids, Op, Plan, Reduce, Rooted, So
 /// As [`lg_bind::data_type`]. In PostgreSQL each table and view also names a type, which is refused here.
 pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     lg_bind::data_type(written).map_err(|cause| match written.name.relation() {
-        Ok(name) if catalog.tables.contains_key(&name) || catalog.views.contains_key(&name) => {
+        Ok(name) if catalog.table(&name).is_ok() || catalog.view(&name).is_some() => {
             Error::unsupported(format_args!("the row type of \"{name}\""))
         }
         _ => cause,

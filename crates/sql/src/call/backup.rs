@@ -44,7 +44,7 @@ impl Session {
     pub(super) async fn keep_snapshot(&mut self, earlier: &Value) -> Result<Value> {
         self.check_is_backup()?;
         let earlier = if let Value::Int(at) = earlier { Some(Timestamp(*at as u64)) } else { None };
-        let tables: Vec<_> = self.catalog().tables.values().map(|table| table.id).collect();
+        let tables: Vec<_> = self.catalog().tables().map(|table| table.id).collect();
         Ok(Value::Int(self.txn.portable_snapshot(earlier, &tables).await?.0 as i64))
     }
 

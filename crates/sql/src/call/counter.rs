@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use lg_catalog::{Catalog, Sequence};
+use lg_catalog::{Catalog, Entry, Sequence};
 use lg_txn::{Count, Locking, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, Timestamp, TxnId, error};
 use lg_value::{Row, Value};
@@ -183,7 +183,7 @@ impl Session {
         // The commit that retires a counter needs this lease, so from here on the answer stands.
         self.node.store.refresh().await?;
         self.follow_rights()?;
-        if self.catalog().sequences.values().all(|now| now.counter != sequence.counter) {
+        if self.catalog().sequences().all(|now| now.counter != sequence.counter) {
             return Ok(None);
         }
         let counter = store::number_in(counter.as_ref())?;
@@ -227,14 +227,13 @@ impl Session {
     /// Freezes the old counters of the sequences that this transaction has restarted since its catalog was `before`.
     pub async fn freeze_restarted(&mut self, before: &Catalog) -> Result<()> {
         let now = self.catalog();
-        for old in before.sequences.values() {
-            if now
-                .sequences
-                .get(&old.name)
-                .is_some_and(|new| new.oid == old.oid && new.counter != old.counter)
-            {
-                self.freeze_counter(old).await?;
-            }
+        let restarted = before.edits(&now).filter_map(|edit| {
+            edit.old?.sequence().filter(|old| {
+                edit.new.and_then(Entry::sequence).is_some_and(|new| new.counter != old.counter)
+            })
+        });
+        for old in Vec::from_iter(restarted) {
+            self.freeze_counter(old).await?;
         }
         Ok(())
     }

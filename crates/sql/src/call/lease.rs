@@ -28,7 +28,7 @@ const MAX_NAME_BYTES: usize = 256;
 /// The types of a table's key, if `table` is a literal that names one.
 pub(super) fn key_types(catalog: &Catalog, table: &Expr) -> Option<Vec<Type>> {
     let Kind::Const(Value::Text(name)) = &table.kind else { return None };
-    let table = catalog.tables.get(&*relation_in_text(name).ok()?)?;
+    let table = catalog.table(&relation_in_text(name).ok()?).ok()?;
     Some(table.key.iter().map(|&column| table.columns[column].ty.base()).collect())
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, FIRST_OID, Oid, Privilege, Sequence, Table};
+use lg_catalog::{Catalog, FIRST_OID, Oid, Privilege, Sequence};
 use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
@@ -95,7 +95,7 @@ impl Sequences {
     /// The same, after a plan from the catalog `planned` was stale. Whoever changed its table held all of it, as `LOCK TABLE`
     /// would. So only values of a sequence that is newer than the plan were surely drawn afterwards.
     pub fn draw_after(&mut self, planned: &Catalog, clock: &Clock) {
-        self.spare.retain(|spare| planned.sequences.get(&spare.sequence.name) != Some(&spare.sequence));
+        self.spare.retain(|spare| planned.sequence(&spare.sequence.name) != Some(&spare.sequence));
         self.drawn_since = (!self.spare.is_empty()).then(|| clock.now());
         self.forget_surplus();
     }
@@ -171,16 +171,12 @@ impl Session {
         self.confirm_catalog().await?;
         let (name, role) = (relation_in_text(name)?, self.role.clone());
         self.in_catalog(|catalog: &Arc<Catalog>| {
-            let sequence =
-                catalog.sequences.get(&*name).ok_or_else(|| lg_catalog::no_such_relation(&name))?;
+            let sequence = catalog.sequence(&name).ok_or_else(|| lg_catalog::no_such_relation(&name))?;
             let may = |relation: &str, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
             // Whoever may insert into a table may take values for its serial columns.
-            let inserts = |table: &Arc<Table>| {
-                sequence.owned_by.is_some_and(|(oid, _)| oid == table.oid)
-                    && may(&table.name, Privilege::Insert)
-            };
+            let inserts = |(oid, _)| catalog.name_of(oid).is_some_and(|table| may(table, Privilege::Insert));
             let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&name, privilege))
-                || privileges[0] == Privilege::Usage && catalog.tables.values().any(inserts);
+                || privileges[0] == Privilege::Usage && sequence.owned_by.is_some_and(inserts);
             if !allowed_otherwise {
                 catalog.check_privilege(&role, &name, privileges[0])?;
             }

@@ -1,6 +1,6 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key or column type copies the rows.
 
-use lg_catalog::{ROW_ID, Table};
+use lg_catalog::{Catalog, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
@@ -38,11 +38,11 @@ impl Editor<'_> {
                     }
             )
         };
-        let elsewhere = !self.catalog.tables.contains_key(name) && changes.iter().all(renames_or_tunes);
+        let elsewhere = self.catalog.table(name).is_err() && changes.iter().all(renames_or_tunes);
         refuse([(elsewhere, "ALTER TABLE on a view or sequence")])?;
         let mut ordered = Vec::from_iter(changes.iter().map(|change| (Pass::of(change, changes), change)));
         ordered.sort_by_key(|(pass, _)| *pass);
-        let mut table = self.lease_table(name).await?;
+        let (mut table, before) = (self.lease_table(name).await?, self.catalog.clone());
         // Its tablets have the new version, even if every change turns out to be skipped.
         self.put_table(&table);
         self.session.txn.bar_readers(table.id).await?;
@@ -58,12 +58,12 @@ impl Editor<'_> {
                     }
                     self.change_types(&mut table, changes).await?
                 }
-                Pass::Columns => self.add_columns(&mut table, changes).await?,
+                Pass::Columns => self.add_columns(&before, &mut table, changes).await?,
                 _ => {
                     for change in changes {
                         let key = table.key.clone();
                         self.change_table(&mut table, change).await?;
-                        self.finish_change(&mut table, &key, change).await?;
+                        self.finish_change(&before, &mut table, &key, change).await?;
                     }
                 }
             }
@@ -72,7 +72,14 @@ impl Editor<'_> {
     }
 
     /// Takes along whatever depends on something that `change` has dropped. Before it, the table had this `key`.
-    async fn finish_change(&mut self, table: &mut Table, key: &[usize], change: &Change) -> Result<()> {
+    /// `before` is the catalog as the statement found it.
+    async fn finish_change(
+        &mut self,
+        before: &Catalog,
+        table: &mut Table,
+        key: &[usize],
+        change: &Change,
+    ) -> Result<()> {
         self.put_table(table);
         let (what, cascade) = match change {
             Change::DropColumn { name, cascade, .. } => (format!("column {name}"), *cascade),
@@ -80,13 +87,18 @@ impl Editor<'_> {
             _ if table.key != key => (format!("column {ROW_ID}"), false),
             _ => return Ok(()),
         };
-        self.drop_dependents(&format!("{what} of table {}", table.name), cascade).await?;
+        self.drop_dependents(before, &format!("{what} of table {}", table.name), cascade).await?;
         table.clone_from(self.catalog.table(&table.name)?);
         Ok(())
     }
 
     /// A column's constraints come last, since they may name a later column.
-    async fn add_columns(&mut self, table: &mut Table, changes: impl Iterator<Item = &Change>) -> Result<()> {
+    async fn add_columns(
+        &mut self,
+        before: &Catalog,
+        table: &mut Table,
+        changes: impl Iterator<Item = &Change>,
+    ) -> Result<()> {
         let mut added = Vec::new();
         for change in changes {
             let Change::AddColumn { if_not_exists, column, constraints } = change else { continue };
@@ -101,7 +113,7 @@ impl Editor<'_> {
         for (change, constraint) in added {
             let key = table.key.clone();
             self.add_constraint(table, Declared::of(constraint)).await?;
-            self.finish_change(table, &key, change).await?;
+            self.finish_change(before, table, &key, change).await?;
         }
         Ok(())
     }
@@ -122,7 +134,7 @@ impl Editor<'_> {
                 self.alter_column(table, table.position(name)?, change).await?
             }
             Change::AddConstraint(constraint) => self.add_constraint(table, Declared::of(constraint)).await?,
-            Change::DropConstraint { name, .. } if let Some(position) = table.labels.not_null_named(name) => {
+            Change::DropConstraint { name, .. } if let Some(position) = table.not_null_named(name) => {
                 self.alter_column(table, position, &ColumnChange::DropNotNull).await?
             }
             Change::DropConstraint { name, if_exists, .. } => {
@@ -131,7 +143,7 @@ impl Editor<'_> {
             Change::RenameConstraint { name, to } => self.rename_constraint(table, name, to.clone())?,
             Change::Rename { to } => {
                 self.name_is_free(to, false)?;
-                self.catalog.tables.remove(&std::mem::replace(&mut table.name, to.clone()));
+                table.name.clone_from(to);
             }
             Change::SetOptions(options) => set_options(table, options)?,
             Change::SetOwner(owner) => {
@@ -169,7 +181,7 @@ impl Editor<'_> {
     async fn drop_column(&mut self, table: &mut Table, position: usize) -> Result<()> {
         self.drop_rules_of(table, position).await?;
         for sequence in self.sequences_of(table, Some(position)) {
-            self.catalog.sequences.remove(&sequence);
+            self.catalog.remove(sequence.oid);
         }
         hide_column(table, position);
         if table.key.contains(&position) {
@@ -219,10 +231,7 @@ impl Editor<'_> {
                     "column \"{}\" is in a primary key", column.name
                 ));
             }
-            ColumnChange::DropNotNull => {
-                column.not_null = false;
-                table.labels.not_null_names.remove(&position);
-            }
+            ColumnChange::DropNotNull => (column.not_null, column.not_null_name) = (false, None),
             ColumnChange::DropDefault => column.default = None,
             ColumnChange::SetDefault(value) => self.set_default(table, position, value)?,
         }
@@ -264,7 +273,7 @@ impl Editor<'_> {
         check_storable(&ty)?;
         self.check_unused_by_views(table, position)?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
-            let sequence = sequence.name_in(&self.catalog).to_owned();
+            let sequence = self.catalog.name_of(sequence).unwrap_or_default().to_owned();
             self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())]).await?;
         }
         let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);

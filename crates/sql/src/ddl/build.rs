@@ -150,7 +150,7 @@ impl Editor<'_> {
     /// Builds `indexes` of `table` if it can do so without holding writers, and then leases the catalog and the table.
     /// Otherwise it leaves them to [`Editor::build_index`].
     pub(super) async fn build_ahead(&mut self, table: Arc<Table>, indexes: &[Index]) -> Result<()> {
-        let is_changed = |draft: &super::Draft| draft.base.tables.get(&table.name) != Some(&table);
+        let is_changed = |draft: &super::Draft| draft.base.table(&table.name).ok() != Some(&table);
         let session = &mut self.session;
         if indexes.is_empty()
             || !session.may_fill()
@@ -207,7 +207,7 @@ impl Editor<'_> {
             }
         }
         // Rows that were given up after a loss are in nobody's list of changes.
-        let table = self.catalog.tables.values().find(|table| table.id == build.table.id).cloned();
+        let table = self.catalog.table_in(build.table.id).cloned();
         if !self.is_in_use(&table.unwrap_or(build.table.clone())).await {
             return Err(error!(STALE_PLAN, "the table was replaced"));
         }

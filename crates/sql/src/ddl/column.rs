@@ -1,12 +1,12 @@
 //! Column definitions, for `CREATE TABLE` and `ADD COLUMN`.
 
-use lg_catalog::{Collation, Column, Definition, Identity, Object, ROW_ID, Table};
+use lg_catalog::{Collation, Column, Definition, Identity, MAX_NAME_BYTES, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
 use lg_types::{Error, Result, error};
-use lg_value::{Expr, Type, Value};
+use lg_value::{Expr, Type};
 
 use super::constraint::check_unused;
-use super::{Editor, MAX_NAME_BYTES, check_name, free_name};
+use super::{Editor, check_name, free_name};
 use crate::system::Vocabulary;
 
 /// PostgreSQL's limit. Dropped columns count.
@@ -21,14 +21,10 @@ pub(super) fn check_storable(ty: &Type) -> Result<()> {
     }
 }
 
-fn blank(name: String, ty: Type) -> Column {
-    Column { name, ty, not_null: false, default: None, identity: None, missing: Value::Null, hidden: false }
-}
-
 /// Keys the table by a new hidden column.
 pub(super) fn row_id_column(table: &mut Table) {
     (table.primary_key, table.key) = (None, vec![table.columns.len()]);
-    table.columns.push(Column { hidden: true, ..blank(ROW_ID.into(), Type::Int8) });
+    table.columns.push(Column { hidden: true, ..Column::new(ROW_ID.into(), Type::Int8) });
 }
 
 /// The column keeps its place in stored rows.
@@ -38,9 +34,7 @@ pub(super) fn hide_column(table: &mut Table, position: usize) {
         true => format!("{ROW_ID}........{}", position + 1),
         false => format!("........pg.dropped.{}........", position + 1),
     };
-    *column = Column { hidden: true, ..blank(name, column.ty.clone()) };
-    table.labels.not_null_names.remove(&position);
-    table.labels.collations.remove(&position);
+    *column = Column { hidden: true, ..Column::new(name, column.ty.clone()) };
 }
 
 fn serial(ty: &ast::TypeName) -> Option<Type> {
@@ -54,11 +48,10 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
 
 /// Gives a column the collation of its type, if that has one.
 pub(super) fn reset_collation(table: &mut Table, position: usize) {
-    let (ty, collations) = (&table.columns[position].ty, &mut table.labels.collations);
-    match ty.element().unwrap_or(ty) {
-        Type::Name => collations.insert(position, Collation::C),
-        ty if ty.is_string() => collations.insert(position, Collation::Default),
-        _ => collations.remove(&position),
+    let column = &mut table.columns[position];
+    column.collation = match column.ty.element().unwrap_or(&column.ty) {
+        Type::Name => Some(Collation::C),
+        ty => ty.is_string().then_some(Collation::Default),
     };
 }
 
@@ -69,7 +62,7 @@ fn collate(table: &mut Table, position: usize, name: &ast::Name) -> Result<()> {
     if !ty.element().unwrap_or(ty).is_string() {
         return Err(error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
     }
-    table.labels.collations.insert(position, collation);
+    table.columns[position].collation = Some(collation);
     Ok(())
 }
 
@@ -94,7 +87,7 @@ impl Editor<'_> {
         if table.columns.len() >= MAX_COLUMNS {
             return Err(error!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns"));
         }
-        table.columns.push(blank(name, ty));
+        table.columns.push(Column::new(name, ty));
         Ok(())
     }
 
@@ -125,7 +118,7 @@ impl Editor<'_> {
             // Cut short as in PostgreSQL, since earlier releases took a name of any length here.
             let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
             check_unused(table, name)?;
-            table.labels.not_null_names.insert(position, name.into());
+            table.columns[position].not_null_name = Some(name.into());
         }
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;
@@ -191,9 +184,9 @@ impl Editor<'_> {
             free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name))
         });
         self.name_is_free(&name, false)?;
-        self.create_sequence(&name, options, Some((table, position)))?;
-        let (column, oid) = (&mut table.columns[position], self.catalog.sequences[&name].oid);
-        (column.not_null, column.default) = (true, Some(Definition::next_value_of(Object { oid, name })));
+        let oid = self.create_sequence(&name, options, Some((table, position)))?;
+        let column = &mut table.columns[position];
+        (column.not_null, column.default) = (true, Some(Definition::next_value_of(oid)));
         Ok(())
     }
 }

@@ -156,7 +156,7 @@ impl Editor<'_> {
         let (columns, is_key) = (declared.positions(table)?, kind == IndexKind::Constraint);
         let suffix = if is_key { "key" } else { "idx" };
         let name = self.index_name(table, declared.name, &declared.columns, suffix, is_key)?;
-        Ok(Index { oid: self.new_oid(), name, id: TableId(0), columns, kind })
+        Ok(Index::new(self.new_oid(), name, TableId(0), columns, kind))
     }
 
     /// For a statement that does nothing but build indexes. Its mistakes are left for it to find under its leases.
@@ -174,7 +174,7 @@ impl Editor<'_> {
             _ => return Ok(()),
         };
         self.read_catalog().await?;
-        let table = name.relation().ok().and_then(|name| self.catalog.tables.get(&name).cloned());
+        let table = name.relation().ok().and_then(|name| self.catalog.table(&name).ok().cloned());
         let Some(table) = table.filter(|table| self.check_owner(&table.name).is_ok()) else { return Ok(()) };
         let indexes = match declared {
             Some(own @ Declared { rule: Rule::Index(kind), .. }) => {
@@ -248,7 +248,8 @@ impl Editor<'_> {
         }
         let (missing, is_unused) = (table.no_such_constraint(old), check_unused(table, &new));
         let checks = table.checks.iter_mut().map(|check| &mut check.name);
-        let name = checks.chain(table.labels.not_null_names.values_mut()).find(|name| *name == old);
+        let not_nulls = table.columns.iter_mut().filter_map(|column| column.not_null_name.as_mut());
+        let name = checks.chain(not_nulls).find(|name| *name == old);
         let name = name.ok_or(missing)?;
         is_unused.map(|()| *name = new)
     }
@@ -276,7 +277,7 @@ impl Editor<'_> {
 /// No constraint of any kind has this name.
 pub(super) fn check_unused(table: &Table, name: &str) -> Result<()> {
     let is_of_check = table.checks.iter().any(|check| check.name == name);
-    if is_of_check || has_key_named(table, name) || table.labels.not_null_named(name).is_some() {
+    if is_of_check || has_key_named(table, name) || table.not_null_named(name).is_some() {
         return Err(error!(
             DUPLICATE_OBJECT,
             "constraint \"{name}\" for relation \"{}\" already exists", table.name

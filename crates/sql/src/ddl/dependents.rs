@@ -1,6 +1,6 @@
 //! What happens to views, defaults and checks when something that they name is dropped or changed.
 
-use lg_catalog::Table;
+use lg_catalog::{Catalog, Entry, Table};
 use lg_types::{Error, Result, error};
 
 use super::Editor;
@@ -11,23 +11,28 @@ pub(super) fn still_needed(name: &str, by: impl std::fmt::Display) -> Error {
 }
 
 impl Editor<'_> {
-    /// After `what` has been dropped: drops all that depended on it, or else fails.
-    pub(super) async fn drop_dependents(&mut self, what: &str, cascade: bool) -> Result<()> {
+    /// After `what`, which the catalog had `before`, has been dropped: drops all that depended on it, or else fails.
+    pub(super) async fn drop_dependents(
+        &mut self,
+        before: &Catalog,
+        what: &str,
+        cascade: bool,
+    ) -> Result<()> {
         let mut dropped = Vec::new();
         loop {
-            let views = self.catalog.views.values().filter(|view| !view.query.is_whole(&self.catalog));
-            let broken: Vec<_> = views.map(|view| view.name.clone()).collect();
+            let views = self.catalog.affected_since(before).into_iter().filter_map(Entry::view);
+            let broken: Vec<_> = views.filter(|view| !view.query.is_whole(&self.catalog)).cloned().collect();
             if broken.is_empty() {
                 break;
             }
             for view in broken {
-                self.catalog.views.remove(&view);
-                dropped.push(format!("view {view}"));
+                self.catalog.remove(view.oid);
+                dropped.push(format!("view {}", view.name));
             }
         }
         let mut tables = Vec::new();
-        for table in self.catalog.tables.values() {
-            let before = dropped.len();
+        for table in self.catalog.affected_since(before).into_iter().filter_map(Entry::table) {
+            let count = dropped.len();
             for column in &table.columns {
                 if column.default.as_ref().is_some_and(|default| !default.is_whole(&self.catalog)) {
                     let column_name = format!("column {} of table {}", column.name, table.name);
@@ -39,7 +44,7 @@ impl Editor<'_> {
             }
             let checks = table.checks.iter().filter(|check| !check.condition.is_whole(&self.catalog));
             dropped.extend(checks.map(|check| format!("constraint {} on table {}", check.name, table.name)));
-            tables.extend((dropped.len() > before).then(|| table.name.clone()));
+            tables.extend((dropped.len() > count).then(|| table.name.clone()));
         }
         if let Some(first) = dropped.first().filter(|_| !cascade) {
             return Err(still_needed(what, format_args!("The {first}")));
@@ -59,8 +64,13 @@ impl Editor<'_> {
 
     /// A new type would change what a view computes.
     pub(super) fn check_unused_by_views(&self, table: &Table, position: usize) -> Result<()> {
-        let uses = |read: &lg_catalog::Read| read.object.oid == table.oid && read.used.contains(&position);
-        match self.catalog.views.values().find(|view| view.query.reads().any(uses)) {
+        let uses = |read: &lg_catalog::Read| read.relation == table.oid && read.used.contains(&position);
+        match self
+            .catalog
+            .dependents(table.oid)
+            .filter_map(Entry::view)
+            .find(|view| view.query.reads().any(uses))
+        {
             Some(view) => Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view")
                 .with_detail(format!("The view {} uses {}.", view.name, table.columns[position].name))),
             None => Ok(()),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_catalog::IndexKind;
+use lg_catalog::{Entry, IndexKind};
 use lg_syntax::ast::{self, RelationKind};
 use lg_types::{Error, Result, SqlState, error};
 
@@ -30,27 +30,23 @@ impl Editor<'_> {
         for name in written {
             names.extend(self.existing(name, if_exists, absent)?);
         }
+        let before = self.catalog.clone();
         for name in &names {
-            match kind {
-                RelationKind::Table if self.catalog.tables.contains_key(name) => {
-                    self.drop_table(name).await?
-                }
-                RelationKind::View if self.catalog.views.contains_key(name) => {
+            match (kind, self.catalog.named(name).cloned()) {
+                (RelationKind::Table, Some(Entry::Table(_))) => self.drop_table(name).await?,
+                (RelationKind::View, Some(entry @ Entry::View(_)))
+                | (RelationKind::Sequence, Some(entry @ Entry::Sequence(_))) => {
                     self.check_owner(name)?;
-                    self.catalog.views.remove(name);
+                    self.catalog.remove(entry.oid());
                 }
-                RelationKind::Sequence if self.catalog.sequences.contains_key(name) => {
-                    self.check_owner(name)?;
-                    self.catalog.sequences.remove(name);
-                }
-                RelationKind::Index if let Some(table) = self.catalog.table_with_index(name) => {
+                (RelationKind::Index, _) if let Some(table) = self.catalog.table_with_index(name) => {
                     self.drop_named_index(table.name.clone(), name).await?
                 }
                 _ => return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a {noun}")),
             }
         }
         let what = format!("{noun} {}", Vec::from_iter(names).join(", "));
-        self.drop_dependents(&what, cascade).await.map(|()| tag)
+        self.drop_dependents(&before, &what, cascade).await.map(|()| tag)
     }
 
     async fn drop_table(&mut self, name: &str) -> Result<()> {
@@ -61,9 +57,9 @@ impl Editor<'_> {
             self.retire_index(&table, position).await?;
         }
         for sequence in self.sequences_of(&table, None) {
-            self.catalog.sequences.remove(&sequence);
+            self.catalog.remove(sequence.oid);
         }
-        self.catalog.tables.remove(name);
+        self.catalog.remove(table.oid);
         Ok(())
     }
 

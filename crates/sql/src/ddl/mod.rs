@@ -26,10 +26,10 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_catalog::{Access, Catalog, FIRST_OID, Oid, Role, no_such_relation};
+use lg_catalog::{Access, Catalog, Entry, FIRST_OID, MAX_NAME_BYTES, Oid, Role, no_such_relation};
 use lg_syntax::ast::{self, Define, RelationKind};
 use lg_txn::Wait;
-use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
+use lg_types::{Error, Result, SqlState, TableId, error};
 
 use self::build::Build;
 pub use self::fill::Fill;
@@ -41,8 +41,6 @@ use crate::settings::Isolation;
 use crate::store;
 use crate::syntax::{Admin, Grant, refuse};
 use crate::system::Vocabulary;
-
-const MAX_NAME_BYTES: usize = 63;
 
 /// How long a change that takes rights away waits for the lease on definitions. With that lease, its transaction
 /// cannot deadlock with another if it goes on to define something.
@@ -146,7 +144,7 @@ impl Session {
         if !is_powerless {
             editor.publish();
         } else if let Admin::AlterRole { name, .. } = admin {
-            editor.session.transaction.new_password = editor.catalog.roles.get(name).cloned();
+            editor.session.transaction.new_password = editor.catalog.role(name).cloned();
         }
         Ok(tag)
     }
@@ -157,7 +155,7 @@ impl Session {
         let mut editor = Editor { is_first: true, ..self.editor() };
         editor.lease_catalog().await?;
         editor.session.check_role(&editor.catalog)?;
-        editor.role(&changed.name)?.verifier.clone_from(&changed.verifier);
+        editor.change_role(&changed.name, |role| role.verifier.clone_from(&changed.verifier))?;
         editor.publish();
         Ok(())
     }
@@ -197,17 +195,7 @@ impl Session {
     }
 
     pub async fn commit_draft(&mut self, mut draft: Draft) -> Result<()> {
-        // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
-        // whatever exists by now and is not in the new catalog was dropped here or left by a node that died.
-        let named = storage_of(&draft.current);
-        let sweeps = draft.holds_definitions
-            && draft.current.version != draft.base.version
-            && self.nothing_is_guarded().await;
-        let mut unused = match sweeps {
-            true => Vec::from_iter(self.node.control.map().tables.keys().copied()),
-            false => storage_of(&draft.base).into_iter().chain(draft.created.iter().copied()).collect(),
-        };
-        unused.retain(|id| *id != TableId::CATALOG && !named.contains(id));
+        let unused = self.unused_storage(&draft).await;
         let result = match self.save_draft(&mut draft).await {
             Ok(()) => self.txn.commit().await,
             Err(error) => {
@@ -228,6 +216,27 @@ impl Session {
         result
     }
 
+    /// What can be destroyed once `draft` has committed.
+    async fn unused_storage(
+        &mut self,
+        Draft { base, current, created, holds_definitions }: &Draft,
+    ) -> Vec<TableId> {
+        let is_unused = |id: &TableId| *id != TableId::CATALOG && current.table_in(*id).is_none();
+        let replaced = base.edits(current).filter_map(|edit| edit.old).flat_map(Entry::storage);
+        let unused = Vec::from_iter(replaced.chain(created.iter().copied()).filter(is_unused));
+        // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
+        // whatever else exists by now and is not in the new catalog was left by a node that died.
+        let sweeps = *holds_definitions
+            && current.version != base.version
+            && self.node.control.map().tables.len() != 1 + current.storage_count() + unused.len()
+            && self.nothing_is_guarded().await;
+        if sweeps {
+            self.node.control.map().tables.keys().copied().filter(is_unused).collect()
+        } else {
+            unused
+        }
+    }
+
     async fn save_draft(&mut self, draft: &mut Draft) -> Result<()> {
         let wait = self.patience();
         draft.rebase(&self.node.store.lock_version(&mut self.txn, wait).await?)?;
@@ -238,11 +247,6 @@ impl Session {
         self.node.end_all_trust(&mut self.txn, &draft.base, &draft.current).await?;
         self.node.spare.intents.declare(draft.current.version, changed).await
     }
-}
-
-fn storage_of(catalog: &Catalog) -> HashSet<TableId> {
-    let tables = catalog.tables.values();
-    tables.flat_map(|table| table.indexes.iter().map(|index| index.id).chain([table.id])).collect()
 }
 
 fn check_name(name: &str) -> Result<()> {

@@ -1,7 +1,5 @@
 //! Roles, ownership, `GRANT` and `REVOKE`. None of these waits for a table's leases.
 
-use std::sync::Arc;
-
 use lg_catalog::{Access, PUBLIC, Privilege, Role, no_such_relation};
 use lg_types::{Error, Result, SqlState, error};
 
@@ -38,22 +36,29 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn role(&mut self, name: &str) -> Result<&mut Role> {
+    /// A role that may be changed.
+    fn role(&self, name: &str) -> Result<Role> {
         if name == ADMIN {
             return Err(Error::unsupported(format_args!("changing the role \"{ADMIN}\""))
                 .with_detail("Its password is in the cluster's secrets."));
         }
-        self.catalog.roles.get_mut(name).map(Arc::make_mut).ok_or_else(|| no_such_role(name))
+        self.catalog.role(name).map(|role| Role::clone(role)).ok_or_else(|| no_such_role(name))
     }
 
-    fn access(&mut self, relation: &str) -> Result<&mut Access> {
+    pub(super) fn change_role(&mut self, name: &str, change: impl FnOnce(&mut Role)) -> Result<()> {
+        let mut role = self.role(name)?;
+        change(&mut role);
+        self.catalog.put(role);
+        Ok(())
+    }
+
+    fn change_access(&mut self, relation: &str, change: impl FnOnce(&mut Access)) -> Result<()> {
         self.check_owner(relation)?;
-        let catalog = &mut self.catalog;
-        let table = catalog.tables.get_mut(relation).map(|table| &mut Arc::make_mut(table).access);
-        let view = catalog.views.get_mut(relation).map(|view| &mut Arc::make_mut(view).access);
-        let sequence =
-            catalog.sequences.get_mut(relation).map(|sequence| &mut Arc::make_mut(sequence).access);
-        table.or(view).or(sequence).ok_or_else(|| no_such_relation(relation))
+        let entry = self.catalog.named(relation).ok_or_else(|| no_such_relation(relation))?;
+        let mut access = entry.access().cloned().unwrap_or_default();
+        change(&mut access);
+        self.catalog.put(entry.with_access(access));
+        Ok(())
     }
 
     pub(super) fn create_role(&mut self, name: &str, options: &[RoleOption]) -> Result<()> {
@@ -61,11 +66,11 @@ impl Editor<'_> {
         check_name(name)?;
         if name == PUBLIC || name == NONE && !self.session.is_restoring()? {
             return Err(reserved(name));
-        } else if self.catalog.roles.contains_key(name) {
+        } else if self.catalog.role(name).is_some() {
             return Err(error!(DUPLICATE_OBJECT, "role \"{name}\" already exists"));
         }
         let role = Role { oid: self.new_oid(), name: name.into(), ..Role::default() };
-        self.catalog.roles.insert(name.into(), Arc::new(role));
+        self.catalog.put(role);
         self.alter_role(name, options)
     }
 
@@ -73,11 +78,11 @@ impl Editor<'_> {
         if *self.session.role != *name || !matches!(options, [RoleOption::Password(_)]) {
             self.check_superuser("change a role, other than by setting one's own password")?;
         }
-        self.role(name)?;
+        self.change_role(name, |_| {})?;
         for option in options {
             match option {
-                RoleOption::Superuser(on) => self.role(name)?.superuser = *on,
-                RoleOption::Login(on) => self.role(name)?.login = *on,
+                RoleOption::Superuser(on) => self.change_role(name, |role| role.superuser = *on)?,
+                RoleOption::Login(on) => self.change_role(name, |role| role.login = *on)?,
                 RoleOption::Password(Some(password))
                     if password.len() > MAX_PASSWORD_BYTES && !self.session.is_restoring()? =>
                 {
@@ -91,8 +96,9 @@ impl Editor<'_> {
                         .with_detail("Give the password itself, or its SCRAM-SHA-256 verifier."));
                 }
                 RoleOption::Password(password) => {
-                    self.role(name)?.verifier =
+                    let verifier =
                         password.as_deref().filter(|password| !password.is_empty()).map(lg_wire::verifier);
+                    self.change_role(name, |role| role.verifier = verifier)?;
                 }
                 RoleOption::InRoles(groups) => {
                     groups.iter().try_for_each(|group| self.set_membership(name, group, true))?
@@ -104,70 +110,65 @@ impl Editor<'_> {
 
     fn set_membership(&mut self, member: &str, group: &str, on: bool) -> Result<()> {
         self.check_superuser("grant or revoke a role")?;
-        self.catalog.roles.get(group).ok_or_else(|| no_such_role(group))?;
+        self.catalog.role(group).ok_or_else(|| no_such_role(group))?;
         if on && self.catalog.is_member(group, member) {
             return Err(error!(INVALID_GRANT, "role \"{group}\" is a member of role \"{member}\""));
         }
-        let groups = &mut self.role(member)?.member_of;
-        let _changed = if on { groups.insert(group.into()) } else { groups.remove(group) };
-        Ok(())
+        self.change_role(member, |Role { member_of, .. }| {
+            let _changed = if on { member_of.insert(group.into()) } else { member_of.remove(group) };
+        })
     }
 
     pub(super) fn drop_roles(&mut self, names: &[String], if_exists: bool) -> Result<()> {
         self.check_superuser("drop roles")?;
         for name in names {
-            if !self.catalog.roles.contains_key(name) {
+            if self.catalog.role(name).is_none() {
                 self.missing(no_such_role(name), if_exists)?;
                 continue;
             }
-            self.role(name)?;
-            let catalog = &mut self.catalog;
-            let names_it = |relation: &&String| catalog.access(relation).is_some_and(|own| own.names(name));
+            let role = self.role(name)?;
             if *name == *self.session.role {
                 return Err(still_needed(name, "This session"));
-            } else if let Some(relation) = catalog
-                .tables
-                .keys()
-                .chain(catalog.views.keys())
-                .chain(catalog.sequences.keys())
-                .find(names_it)
-            {
-                return Err(still_needed(name, format_args!("The owner or a privilege of {relation}")));
+            } else if let Some(relation) = self.catalog.relation_naming(name) {
+                return Err(still_needed(
+                    name,
+                    format_args!("The owner or a privilege of {}", relation.name()),
+                ));
             }
-            catalog.roles.remove(name);
-            for member in catalog.roles.values_mut().filter(|role| role.member_of.contains(name)) {
-                Arc::make_mut(member).member_of.remove(name);
+            self.catalog.remove(role.oid);
+            for member in self.catalog.clone().roles().filter(|role| role.member_of.contains(name)) {
+                self.change_role(&member.name, |member| _ = member.member_of.remove(name))?;
             }
         }
         Ok(())
     }
 
     pub(super) fn set_owner(&mut self, relation: &str, owner: &str) -> Result<()> {
-        self.catalog.roles.get(owner).ok_or_else(|| no_such_role(owner))?;
+        self.catalog.role(owner).ok_or_else(|| no_such_role(owner))?;
         if !self.catalog.acts_as(&self.session.role, owner) {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "must be a member of role \"{owner}\""));
         }
         let sequences =
-            self.catalog.tables.get(relation).map(|table| self.sequences_of(table, None)).unwrap_or_default();
-        for relation in sequences.iter().map(String::as_str).chain([relation]) {
-            self.access(relation)?.hand_over(owner);
+            self.catalog.table(relation).ok().map(|table| self.sequences_of(table, None)).unwrap_or_default();
+        for relation in sequences.iter().map(|sequence| &*sequence.name).chain([relation]) {
+            self.change_access(relation, |access| access.hand_over(owner))?;
         }
         Ok(())
     }
 
     pub(super) fn grant(&mut self, Grant { revoke, on, grantees }: &Grant) -> Result<()> {
         for grantee in grantees {
-            if grantee != PUBLIC && !self.catalog.roles.contains_key(grantee) {
+            if grantee != PUBLIC && self.catalog.role(grantee).is_none() {
                 return Err(no_such_role(grantee));
             }
             let (relations, privileges): (Vec<_>, &[Privilege]) = match on {
                 GrantOn::Relations(names, privileges) => (names.clone(), privileges),
-                GrantOn::AllTables(privileges) => (
-                    self.catalog.tables.keys().chain(self.catalog.views.keys()).cloned().collect(),
-                    privileges,
-                ),
+                GrantOn::AllTables(privileges) => {
+                    let tables = self.catalog.tables().map(|table| table.name.clone());
+                    (tables.chain(self.catalog.views().map(|view| view.name.clone())).collect(), privileges)
+                }
                 GrantOn::AllSequences(privileges) => {
-                    (self.catalog.sequences.keys().cloned().collect(), privileges)
+                    (self.catalog.sequences().map(|sequence| sequence.name.clone()).collect(), privileges)
                 }
                 GrantOn::Roles(groups) => {
                     groups.iter().try_for_each(|group| self.set_membership(grantee, group, !revoke))?;
@@ -177,14 +178,14 @@ impl Editor<'_> {
                     self.check_superuser("grant or revoke CREATE")?;
                     refuse([(grantee == PUBLIC && !revoke, "granting CREATE to PUBLIC")])?;
                     if grantee != PUBLIC {
-                        self.role(grantee)?.create = !revoke;
+                        self.change_role(grantee, |role| role.create = !revoke)?;
                     }
                     continue;
                 }
                 GrantOn::Entry => return refuse([(*revoke, "revoking CONNECT or USAGE (use NOLOGIN)")]),
             };
             for relation in relations {
-                self.access(&relation)?.set(grantee, privileges, !revoke);
+                self.change_access(&relation, |access| access.set(grantee, privileges, !revoke))?;
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Column, Sequence, Table, no_such_relation};
+use lg_catalog::{Column, Entry, Oid, Sequence, Table, no_such_relation};
 use lg_syntax::ast::SequenceOption;
 use lg_types::{Result, error};
 use lg_value::Type;
@@ -38,34 +38,25 @@ impl Editor<'_> {
         name: &str,
         options: &[SequenceOption],
         column: Option<(&Table, usize)>,
-    ) -> Result<()> {
+    ) -> Result<Oid> {
         let ty = column.map_or(Type::Int8, |(table, position)| table.columns[position].ty.clone());
         // 0.1.0 could change the type of an identity column, and leave its sequence as it was.
         let ty = if self.session.is_restoring()? && !holds_limits(&ty, options) { Type::Int8 } else { ty };
+        let oid = self.new_oid();
         let sequence = Sequence {
-            oid: self.new_oid(),
-            name: name.into(),
-            ty,
-            start: 1,
-            increment: 1,
-            min: 1,
-            max: i64::MAX,
-            cache: 1,
-            counter: 0,
-            first: 1,
             owned_by: column.map(|(table, position)| (table.oid, position)),
             access: lg_catalog::Access::owned_by(
                 column.map_or(&*self.session.role, |(table, _)| &table.access.owner),
             ),
+            ..Sequence::new(oid, name.into(), ty)
         };
-        self.put_sequence(sequence, options, true)
+        self.put_sequence(sequence, options, true).map(|_| oid)
     }
 
     pub(super) async fn alter_sequence(&mut self, name: &str, options: &[SequenceOption]) -> Result<()> {
         self.check_owner(name)?;
-        let old = self.catalog.sequences.get(name).ok_or_else(|| no_such_relation(name))?.clone();
-        self.put_sequence(Sequence::clone(&old), options, false)?;
-        let mut new = Sequence::clone(&self.catalog.sequences[name]);
+        let old = self.catalog.sequence(name).ok_or_else(|| no_such_relation(name))?.clone();
+        let mut new = self.put_sequence(Sequence::clone(&old), options, false)?;
         if new.counter != old.counter
             || (new.increment, new.min, new.max) == (old.increment, old.min, old.max)
         {
@@ -82,19 +73,25 @@ impl Editor<'_> {
         }
         (new.counter, new.first) = (self.session.node.host.random(), position.value);
         self.session.start_counter(&new, position).await?;
-        self.catalog.sequences.insert(new.name.clone(), Arc::new(new));
+        self.catalog.put(new);
         Ok(())
     }
 
-    fn put_sequence(&mut self, mut sequence: Sequence, options: &[SequenceOption], new: bool) -> Result<()> {
+    fn put_sequence(
+        &mut self,
+        mut sequence: Sequence,
+        options: &[SequenceOption],
+        new: bool,
+    ) -> Result<Sequence> {
         let (old_least, old_most) = range_of(&sequence.ty)?;
         let (mut min, mut max) = ((!new).then_some(sequence.min), (!new).then_some(sequence.max));
         let is_identity = |table: &Arc<Table>| {
-            table.columns.iter().filter_map(Column::identity_sequence).any(|own| own.oid == sequence.oid)
+            table.columns.iter().filter_map(Column::identity_sequence).any(|own| own == sequence.oid)
         };
         let moves = options.iter().any(|option| matches!(option, SequenceOption::OwnedBy(_)));
-        let moves_identity =
-            moves && (new && sequence.owned_by.is_some() || self.catalog.tables.values().any(is_identity));
+        let moves_identity = moves
+            && (new && sequence.owned_by.is_some()
+                || self.catalog.dependents(sequence.oid).filter_map(Entry::table).any(is_identity));
         refuse([(moves_identity, "OWNED BY for an identity column's sequence")])?;
         let (mut start, mut restart) = ((!new).then_some(sequence.start), new.then_some(None));
         for option in options {
@@ -149,14 +146,14 @@ impl Editor<'_> {
                 "a sequence must move, cache at least 1, and start between limits that fit its type"
             ));
         }
-        self.catalog.sequences.insert(sequence.name.clone(), Arc::new(sequence));
-        Ok(())
+        self.catalog.put(sequence.clone());
+        Ok(sequence)
     }
 
-    /// The names of the sequences that belong to one of the table's columns, or to any.
-    pub(super) fn sequences_of(&self, table: &Table, column: Option<usize>) -> Vec<String> {
-        let belongs = |(oid, position)| oid == table.oid && column.is_none_or(|column| column == position);
-        let owned = self.catalog.sequences.values().filter(|sequence| sequence.owned_by.is_some_and(belongs));
-        owned.map(|sequence| sequence.name.clone()).collect()
+    /// The sequences that belong to one of the table's columns, or to any.
+    pub(super) fn sequences_of(&self, table: &Table, column: Option<usize>) -> Vec<Arc<Sequence>> {
+        let belongs = |(_, position)| column.is_none_or(|column| column == position);
+        let owned = self.catalog.dependents(table.oid).filter_map(Entry::sequence);
+        owned.filter(|sequence| sequence.owned_by.is_some_and(belongs)).cloned().collect()
     }
 }

@@ -54,7 +54,7 @@ impl Session {
         }
         let mut all = self.transaction.draft.as_ref().map_or(Vec::new(), |draft| draft.created.clone());
         for storage in self.txn.tables_past_snapshot() {
-            match self.catalog().tables.values().find(|table| table.id == storage) {
+            match self.catalog().table_in(storage).filter(|table| table.id == storage) {
                 Some(table) => all.extend(table.indexes.iter().map(|index| index.id)),
                 None => all.push(storage),
             }
@@ -81,7 +81,7 @@ impl Session {
         let mut editor = self.begin_edit().await?;
         editor.session.pass_gate(&planned.name, Mode::Exclusive).await?;
         editor.read_catalog().await?;
-        if editor.catalog.tables.get(&planned.name).is_none_or(|table| **table != *planned) {
+        if editor.catalog.table(&planned.name).ok().is_none_or(|table| **table != *planned) {
             return Ok(None);
         }
         // Queueing behind another COPY would deadlock with its next batch.
@@ -127,7 +127,7 @@ impl Editor<'_> {
     }
 
     async fn lease_rows(&mut self, name: &str) -> Result<Table> {
-        if self.catalog.has_relation(name) && !self.catalog.tables.contains_key(name) {
+        if self.catalog.has_relation(name) && self.catalog.table(name).is_err() {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
         }
         let table = Table::clone(self.catalog.table(name)?);
@@ -146,7 +146,7 @@ impl Editor<'_> {
 
     pub(super) fn put_table(&mut self, table: &Table) {
         self.session.txn.set_layout(table.id, table.layout());
-        self.catalog.tables.insert(table.name.clone(), Arc::new(table.clone()));
+        self.catalog.put(table.clone());
     }
 
     /// It comes with a guard if the catalog is not leased yet.

@@ -2,7 +2,7 @@
 
 use lg_catalog::{Privilege, Table};
 use lg_syntax::ast;
-use lg_types::{Error, Result, TableId, error};
+use lg_types::{Error, Result, error};
 
 use super::Editor;
 use super::column::row_id_column;
@@ -47,24 +47,9 @@ impl Editor<'_> {
         if !self.may_create(&name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
-        let (oid, access, (columns, key, indexes, checks)) =
-            (self.new_oid(), self.own_access(), Default::default());
-        let mut table = Table {
-            oid,
-            name,
-            id: TableId(0),
-            version: 1,
-            columns,
-            key,
-            primary_key: None,
-            indexes,
-            checks,
-            require_lease: false,
-            access,
-            labels: Default::default(),
-        };
+        let mut table = Table { access: self.own_access(), ..Table::new(self.new_oid(), name) };
         // Its sequences and keys must not take its name.
-        self.catalog.tables.insert(table.name.clone(), table.clone().into());
+        self.catalog.put(table.clone());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
         if let Some(query) = &create.query {
@@ -96,8 +81,8 @@ impl Editor<'_> {
         for (name, ty) in bound.table_columns() {
             self.plain_column(&mut table, name, ty)?;
         }
-        let collations = Vocabulary::beside(&self.catalog).collations(query).into_iter().enumerate();
-        table.labels.collations.extend(collations.filter_map(|(position, own)| Some((position, own?))));
+        let collations = Vocabulary::beside(&self.catalog).collations(query);
+        table.columns.iter_mut().zip(collations).for_each(|(column, own)| column.collation = own);
         row_id_column(&mut table);
         // Its first rows are part of its creation.
         let require_lease = std::mem::take(&mut table.require_lease);
@@ -114,7 +99,7 @@ impl Editor<'_> {
         }
         self.session.keep_serial(&self.session.catalog(), meanings.as_deref()).await?;
         // The catalog may have changed meanwhile.
-        self.catalog.tables.remove(&table.name);
+        self.catalog.remove(table.oid);
         self.finish_fills().await?;
         if !self.may_create(&table.name, if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
@@ -135,7 +120,7 @@ impl Editor<'_> {
             self.put_table(&table);
             if restart_identity {
                 for sequence in self.sequences_of(&table, None) {
-                    self.alter_sequence(&sequence, &[ast::SequenceOption::Restart(None)]).await?;
+                    self.alter_sequence(&sequence.name, &[ast::SequenceOption::Restart(None)]).await?;
                 }
             }
         }

@@ -1,9 +1,8 @@
 //! `CREATE VIEW`.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use lg_catalog::{Definition, View};
+use lg_catalog::{Catalog, Definition, Entry, Oid, View};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::Type;
@@ -19,7 +18,7 @@ const MAX_DEPTH: usize = 32;
 impl Editor<'_> {
     pub(super) async fn create_view(&mut self, create: &ast::CreateView) -> Result<()> {
         let name = create.name.relation()?;
-        let old = self.catalog.views.get(&name).filter(|_| create.or_replace).cloned();
+        let old = self.catalog.view(&name).filter(|_| create.or_replace).cloned();
         if old.is_some() {
             self.check_owner(&name)?;
         } else if create.or_replace && self.catalog.has_relation(&name) {
@@ -51,30 +50,25 @@ impl Editor<'_> {
             }
             None => (self.new_oid(), self.own_access()),
         };
-        self.catalog.views.insert(
-            name.clone(),
-            Arc::new(View { oid, name: name.clone(), query, columns, access, version }),
-        );
-        self.check_view_depth(&name)?;
+        self.catalog.put(View { oid, name, query, columns, access, version });
+        self.check_view_depth(oid)?;
         if changes_precision {
-            self.update_precisions_above(name);
+            self.update_precisions_above(oid);
         }
         Ok(())
     }
 
     /// Has the views that read `changed`, directly or not, declare what they now return.
-    fn update_precisions_above(&mut self, changed: String) {
+    fn update_precisions_above(&mut self, changed: Oid) {
         let mut level = BTreeSet::from([changed]);
         while !level.is_empty() {
-            let is_above =
-                |view: &&Arc<View>| view.reads(&self.catalog).into_iter().any(|read| level.contains(read));
-            let above: Vec<_> = self.catalog.views.values().filter(is_above).cloned().collect();
-            level = above.iter().map(|view| view.name.clone()).collect();
-            for view in above {
-                let mut view = View::clone(&view);
+            level = views_above(&self.catalog, &level);
+            for oid in &level {
+                let Some(Entry::View(view)) = self.catalog.entry(*oid) else { continue };
+                let mut view = View::clone(view);
                 let outputs = self.outputs(&view.query).0;
                 view.columns.iter_mut().zip(outputs).for_each(|((_, ty), (_, now))| *ty = now);
-                self.catalog.views.insert(view.name.clone(), Arc::new(view));
+                self.catalog.put(view);
             }
         }
     }
@@ -107,24 +101,36 @@ impl Editor<'_> {
             .unwrap_or_default()
     }
 
-    /// `changed` may have come between others, so every view counts.
-    fn check_view_depth(&self, changed: &str) -> Result<()> {
-        let catalog = &self.catalog;
-        let below = |level: BTreeSet<&str>| -> BTreeSet<&str> {
-            let views = level.into_iter().filter_map(|name| catalog.views.get(name));
-            views.flat_map(|view| view.reads(catalog)).collect()
-        };
-        let (mut all, mut own) =
-            (catalog.views.keys().map(String::as_str).collect(), BTreeSet::from([changed]));
-        for _ in 0..=MAX_DEPTH {
-            (all, own) = (below(all), below(own));
-            if own.contains(changed) {
-                return Err(Error::unsupported("a view that reads itself"));
+    /// `changed` may have come between others, so those above it count too.
+    fn check_view_depth(&self, changed: Oid) -> Result<()> {
+        let mut depth = 0;
+        for next in [relations_below, views_above] {
+            let mut level = next(&self.catalog, &BTreeSet::from([changed]));
+            while !level.is_empty() && depth <= MAX_DEPTH {
+                if level.contains(&changed) {
+                    return Err(Error::unsupported("a view that reads itself"));
+                }
+                (level, depth) = (next(&self.catalog, &level), depth + 1);
             }
         }
-        match all.is_empty() {
+        match depth <= MAX_DEPTH {
             true => Ok(()),
             false => Err(error!(STATEMENT_TOO_COMPLEX, "views are nested more than {MAX_DEPTH} deep")),
         }
     }
+}
+
+/// What the views among `level` read.
+fn relations_below(catalog: &Catalog, level: &BTreeSet<Oid>) -> BTreeSet<Oid> {
+    let views = level.iter().filter_map(|oid| catalog.entry(*oid)?.view());
+    views.flat_map(|view| view.query.reads()).map(|read| read.relation).collect()
+}
+
+/// The views that read any of `level`.
+fn views_above(catalog: &Catalog, level: &BTreeSet<Oid>) -> BTreeSet<Oid> {
+    let views = level.iter().flat_map(|oid| catalog.dependents(*oid)).filter_map(Entry::view);
+    views
+        .filter(|view| view.query.reads().any(|read| level.contains(&read.relation)))
+        .map(|view| view.oid)
+        .collect()
 }

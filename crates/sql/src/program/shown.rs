@@ -28,7 +28,7 @@ pub struct Shown {
 impl Shown {
     /// A lease call finds its table in the present catalog, so it may have leased other rows than the plan has read.
     pub fn check_same_in(&self, catalog: &lg_catalog::Catalog) -> Result<()> {
-        match catalog.tables.get(&self.name) {
+        match catalog.table(&self.name).ok() {
             Some(now) if (now.id, now.version) == (self.table, self.layout.version) => Ok(()),
             _ => Err(lg_types::error!(
                 STALE_PLAN,

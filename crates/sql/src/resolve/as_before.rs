@@ -3,15 +3,12 @@
 //! One that depends on any is wrapped in [`AS_BEFORE`], under which the binder keeps those rules. Since that is
 //! part of its text, backups have it too.
 
-use std::sync::Arc;
-
 use lg_bind::AS_BEFORE;
-use lg_catalog::{Catalog, Definition, Table};
+use lg_catalog::{Catalog, Definition, Table, View};
 use lg_syntax::ast;
 use lg_value::Type;
 use lg_value::typing::Typer;
 
-use super::view::select_nulls;
 use super::{Origin, Resolver, text};
 use crate::system::Vocabulary;
 
@@ -70,31 +67,29 @@ fn with_whole_literals(default: &str) -> Option<String> {
     (!gaps.is_empty()).then(|| kept.map(|(_, character)| character).collect())
 }
 
-/// Done whenever such a catalog is read, alike on every node, until its next change saves it.
-pub fn upgrade_format_2(catalog: &mut Catalog) {
-    // A view cannot be bound on top of one that has yet to be wrapped, and needs only its columns.
-    let mut outlines = catalog.clone();
-    for view in outlines.views.values_mut().map(Arc::make_mut) {
-        view.query = Definition::text(select_nulls(&view.columns));
-    }
-    for (old, table) in outlines.tables.values().zip(catalog.tables.values_mut().map(Arc::make_mut)) {
-        for column in &mut table.columns {
-            if let Some(default) = &mut column.default {
-                if let Some(whole) = with_whole_literals(&default.sql(&outlines)) {
-                    *default = Definition::text(whole);
-                }
-                wrap(default, around_default(&outlines, &default.sql(&outlines), &column.ty));
+/// For a table of format 2.
+pub(super) fn wrap_table(old: &Table, catalog: &Catalog) -> Table {
+    let mut table = old.clone();
+    for column in &mut table.columns {
+        if let Some(default) = &mut column.default {
+            if let Some(whole) = with_whole_literals(&default.sql(catalog)) {
+                *default = Definition::text(whole);
             }
-        }
-        for check in &mut table.checks {
-            let wrapping = around_scalar(&outlines, &check.sql(&outlines, old), Some(old));
-            wrap(&mut check.condition, wrapping);
+            wrap(default, around_default(catalog, &default.sql(catalog), &column.ty));
         }
     }
-    for view in catalog.views.values_mut().map(Arc::make_mut) {
-        let wrapping = around_query(&outlines, &view.query.sql(&outlines));
-        wrap(&mut view.query, wrapping);
+    for check in &mut table.checks {
+        let wrapping = around_scalar(catalog, &check.sql(catalog, old), Some(old));
+        wrap(&mut check.condition, wrapping);
     }
+    table
+}
+
+/// For a view of format 2.
+pub(super) fn wrap_view(old: &View, catalog: &Catalog) -> View {
+    let mut view = old.clone();
+    wrap(&mut view.query, around_query(catalog, &old.query.sql(catalog)));
+    view
 }
 
 impl Resolver<'_> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lg_catalog::{Object, Part, no_such_relation, type_sql};
+use lg_catalog::{Part, no_such_relation, type_sql};
 use lg_syntax::ast::{self, Literal, Span, TypeName};
 use lg_types::{Error, Result};
 use lg_value::{Context, Type, Value, Zone, quote_literal};
@@ -170,8 +170,8 @@ impl Resolver<'_> {
             }
             Err(_) => relation_in_text(&literal.text).ok(),
         };
-        match name.and_then(|name| Some(Object { oid: self.catalog.oid(&name)?, name: name.into() })) {
-            Some(object) => edits.replace(literal.span, [Part::Name(object), text(cast)]),
+        match name.and_then(|name| self.catalog.oid(&name)) {
+            Some(oid) => edits.replace(literal.span, [Part::Name(oid), text(cast)]),
             None if self.is_stored() || lg_reflect::is_system_relation(&literal.text) => {
                 return Ok(false);
             }

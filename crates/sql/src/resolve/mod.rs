@@ -14,8 +14,7 @@ use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind};
 
-pub use as_before::upgrade_format_2;
-pub use upgrade::Format1;
+pub use upgrade::upgrade;
 
 use crate::syntax::refuse;
 use crate::system::Vocabulary;

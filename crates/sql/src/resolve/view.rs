@@ -1,6 +1,6 @@
 //! A view's query: its relations become holes, and its stars lists of columns.
 
-use lg_catalog::{Definition, Object, Part, Read, name_list, type_sql};
+use lg_catalog::{Definition, Part, Read, name_list, type_sql};
 use lg_query::{Found, Notes};
 use lg_syntax::ast::{self, Span};
 use lg_types::{Result, error};
@@ -93,14 +93,14 @@ impl Holes<'_> {
     fn read(&self, item: &ast::FromItem, name: &str, found: &Found) -> Option<Read> {
         let catalog = self.resolver.catalog;
         let mut columns: Vec<_> =
-            catalog.columns(name).into_iter().map(|(at, own)| (at, own.to_owned())).collect();
+            catalog.columns(catalog.oid(name)?).into_iter().map(|(at, own)| (at, own.to_owned())).collect();
         let given = item.alias.iter().flat_map(|alias| &alias.columns);
         columns.iter_mut().zip(given).for_each(|(column, given)| column.1.clone_from(given));
         let key =
-            catalog.tables.get(name).filter(|_| found.by_key).and_then(|table| table.primary_key.as_ref());
-        let of_view = catalog.views.contains_key(name);
+            catalog.table(name).ok().filter(|_| found.by_key).and_then(|table| table.primary_key.as_ref());
+        let of_view = catalog.view(name).is_some();
         Some(Read {
-            object: Object { oid: catalog.oid(name)?, name: name.into() },
+            relation: catalog.oid(name)?,
             alias: item.alias.as_ref().map_or(name, |alias| &alias.name).into(),
             used: if of_view { (0..columns.len()).collect() } else { found.used.clone() },
             columns,

@@ -1,7 +1,6 @@
 //! A holder must read every write that was saved before its grant, but a cursor keeps its older snapshot.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use lg_catalog::{Oid, Table};
 use lg_txn::{Extent, Isolation};
@@ -61,16 +60,14 @@ impl Session {
         let mut shown = lookups;
         shown.extend(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
         shown.retain(|shown| !locked.contains(&shown.table));
-        let is_read = |table: &&Arc<Table>| program.sources.iter().any(|source| source.id == table.id);
+        let catalog = self.catalog();
+        let read = program
+            .sources
+            .iter()
+            .filter_map(|source| catalog.table_in(source.id).filter(|own| own.id == source.id));
         let attached = shown.iter().flat_map(|shown| self.txn.attached_within(shown.table, &shown.keys));
         Ok(Box::new(Basis {
-            tables: self
-                .catalog()
-                .tables
-                .values()
-                .filter(is_read)
-                .map(|table| (table.oid, table.id))
-                .collect(),
+            tables: read.map(|table| (table.oid, table.id)).collect(),
             compared: users(&self.txn, attached).collect(),
             shown,
             to_compare: BTreeMap::new(),

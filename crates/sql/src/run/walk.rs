@@ -85,7 +85,7 @@ impl Trial<'_> {
     async fn by_unique(&mut self, walk: &Walk, index: &Index, entry: &Key) -> Tried<Page> {
         // Reading the wrong row would lease it.
         let may_guess = self.session.transaction.isolation() != Isolation::Serializable;
-        if may_guess && let Some(hint) = self.session.node.store.hints.get(index, entry) {
+        if may_guess && let Some(hint) = self.session.node.hints.get(index, entry) {
             let page = self.get(rows_of(&walk.table), vec![hint]).await?;
             if let [(_, row)] = &page[..] {
                 let values = index.columns.iter().map(|&column| walk.layout.get(row, column));
@@ -97,7 +97,7 @@ impl Trial<'_> {
         }
         let (entries, _) = self.read_whole(walk, vec![vec![Span::Key(entry.clone())]]).await?;
         let page = self.stored_rows(walk, entries).await?.pop().unwrap_or_default();
-        self.session.node.store.hints.set(index, entry, page.first().map(|(key, _)| key));
+        self.session.node.hints.set(index, entry, page.first().map(|(key, _)| key));
         Ok(page)
     }
 

@@ -43,13 +43,13 @@ impl Session {
         let mut known = std::mem::take(&mut self.leased);
         known.retain(|old| self.txn.is_attached_to(old.storage) || self.txn.has_missed_leases());
         for old in known {
-            let namesake = catalog.tables.get(&old.name);
+            let namesake = catalog.table(&old.name).ok();
             if let Some(same) = namesake.filter(|table| table.id == old.storage) {
                 self.note_leased(same);
                 continue;
             }
             let renamed =
-                catalog.tables.values().find(|table| Some(table.oid) == old.oid && table.name != old.name);
+                old.oid.and_then(|oid| catalog.entry(oid)?.table()).filter(|table| table.name != old.name);
             let mut heirs = Vec::new();
             for table in namesake.into_iter().chain(renamed) {
                 heirs.push(Heir { table: table.id, same_keys: key_of(table) == old.key });

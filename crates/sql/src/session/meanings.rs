@@ -24,8 +24,8 @@ enum Meaning {
 
 impl Meaning {
     fn of(name: &str, catalog: &Catalog) -> Option<Meaning> {
-        let table = catalog.tables.get(name).map(|table| Meaning::Table(table.oid, table.version));
-        table.or_else(|| catalog.views.get(name).map(|view| Meaning::View(view.oid, view.version)))
+        let table = catalog.table(name).ok().map(|table| Meaning::Table(table.oid, table.version));
+        table.or_else(|| catalog.view(name).map(|view| Meaning::View(view.oid, view.version)))
     }
 
     fn is_view(self) -> bool {
@@ -48,7 +48,7 @@ impl Meanings {
         );
         let mut names = Vec::from_iter(bound.relations.iter().map(String::as_str));
         while let Some(name) = names.pop() {
-            if let Some(view) = catalog.views.get(name)
+            if let Some(view) = catalog.view(name)
                 && by_name.insert(name.into(), Meaning::View(view.oid, view.version)).is_none()
             {
                 names.extend(view.reads(catalog));
@@ -134,13 +134,14 @@ impl Session {
             return Ok(());
         }
         self.txn.transaction_snapshot().await?;
-        if let Some((pinned, _)) = self.transaction.pinned.clone()
+        if let Some((pinned, rights_version)) = self.transaction.pinned.clone()
             && !self.transaction.has_catalog_of_snapshot
         {
             let is_latest = self.node.store.is_trusted() && self.node.store.is_current(&pinned);
             if !is_latest && store::read_version(&mut self.txn).await? > pinned.version {
-                let rows = store::read_definitions(&mut self.txn).await?;
-                let catalog = Arc::new(self.node.host.blocking(move || store::decode(&rows)).await?);
+                // With later rights mixed in, it is no version that changes could follow.
+                let old = if rights_version == pinned.version { pinned } else { Arc::default() };
+                let catalog = self.node.store.updated(&mut self.txn, &old).await?;
                 self.transaction.pinned = Some((catalog.clone(), catalog.version));
             }
             self.transaction.has_catalog_of_snapshot = true;

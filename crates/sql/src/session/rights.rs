@@ -3,23 +3,22 @@
 //! A node trusts its copy of the catalog for [`TRUST`] after each check. A change commits only when no node
 //! trusts its copy any more, and until it is over each statement checks. So all nodes change at the same moment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lg_catalog::{Access, Catalog, Oid};
+use lg_catalog::{Catalog, Change, Entry};
 use lg_mux::{Call, Lane};
 use lg_types::cluster::NodeState;
-use lg_types::{Error, HashMap, Result, SqlState, error};
+use lg_types::{Error, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Session;
 use crate::server::Node;
 use crate::statement::{Kind, Reliance, Statement};
-use crate::store;
-use crate::trust::TRUST;
+use crate::store::{self, TRUST};
 
 /// How long a change that only adds names waits for the nodes. One that is late looks a missing name up afresh.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -50,37 +49,31 @@ impl Call for Changed {
     type Reply = ();
 }
 
-/// Who may use each table, view and sequence.
-fn accesses(catalog: &Catalog) -> HashMap<Oid, &Access> {
-    let tables = catalog.tables.values().map(|table| (table.oid, &table.access));
-    let views = catalog.views.values().map(|view| (view.oid, &view.access));
-    let sequences = catalog.sequences.values().map(|sequence| (sequence.oid, &sequence.access));
-    tables.chain(views).chain(sequences).collect()
-}
-
 /// Whether every name in `old` means the same in `new`.
 fn only_adds(old: &Catalog, new: &Catalog) -> bool {
-    fn keeps<T: PartialEq>(old: &BTreeMap<String, Arc<T>>, new: &BTreeMap<String, Arc<T>>) -> bool {
-        old.iter().all(|(name, old)| new.get(name).is_some_and(|new| Arc::ptr_eq(old, new) || old == new))
-    }
-    keeps(&old.tables, &new.tables)
-        && keeps(&old.views, &new.views)
-        && keeps(&old.sequences, &new.sequences)
-        && keeps(&old.roles, &new.roles)
+    old.changes(new).all(|change| change.old.is_none())
 }
 
 /// The tables and views of `pinned`, under the roles and privileges of `latest`, and with its sequences.
 fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
-    let (roles, sequences, now) = (latest.roles.clone(), latest.sequences.clone(), accesses(latest));
-    let mut mixed = Catalog { roles, sequences, ..pinned.clone() };
-    for table in mixed.tables.values_mut() {
-        if let Some(access) = now.get(&table.oid).filter(|access| ***access != table.access) {
-            Arc::make_mut(table).access.clone_from(access);
+    let mut mixed = pinned.clone();
+    let is_pinned = |entry: &Entry| matches!(entry, Entry::Table(_) | Entry::View(_));
+    for Change { oid, old, new } in pinned.changes(latest) {
+        match (old, new) {
+            (Some(old), Some(new)) if is_pinned(old) => {
+                mixed.put(old.with_access(new.access().cloned().unwrap_or_default()))
+            }
+            // No tablet would refuse a view that has been dropped.
+            (Some(view @ Entry::View(_)), None) => mixed.put(view.with_access(Default::default())),
+            (Some(Entry::Table(_)), _) => {}
+            (_, Some(Entry::Sequence(new)))
+                if pinned.relation(&new.name).is_some_and(|own| is_pinned(own.entry)) =>
+            {
+                mixed.remove(oid)
+            }
+            (_, Some(new)) if !is_pinned(new) => mixed.put(new.clone()),
+            _ => mixed.remove(oid),
         }
-    }
-    for view in mixed.views.values_mut() {
-        // No tablet would refuse a view that has been dropped.
-        Arc::make_mut(view).access = now.get(&view.oid).copied().cloned().unwrap_or_default();
     }
     mixed
 }
@@ -220,7 +213,7 @@ impl Session {
 
     /// Privileges are granted to names, so a session may use its name only while that means its own role.
     pub fn check_role(&self, catalog: &Catalog) -> Result<()> {
-        match catalog.roles.get(&*self.role) {
+        match catalog.role(&self.role) {
             Some(role) if role.oid == self.activity.role_oid => Ok(()),
             _ => {
                 Err(error!(INSUFFICIENT_PRIVILEGE, "this session's role \"{}\" has been dropped", self.role))

@@ -136,10 +136,7 @@ pub fn micros_since_1970() -> i64 {
 
 /// Whether `storage` is of a table whose rows `role` could not hold by changing them.
 fn is_guest(catalog: &Catalog, role: &str, storage: TableId) -> bool {
-    let mut tables = catalog.tables.values();
-    let table =
-        tables.find(|table| table.id == storage || table.indexes.iter().any(|index| index.id == storage));
-    table.is_some_and(|table| {
+    catalog.table_in(storage).is_some_and(|table| {
         [Privilege::Update, Privilege::Delete]
             .iter()
             .all(|&right| catalog.check_privilege(role, &table.name, right).is_err())

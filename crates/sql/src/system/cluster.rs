@@ -25,7 +25,7 @@ impl Viewer {
     /// The name of each table and index, and whether this role may see its keys.
     fn storage(&self) -> BTreeMap<TableId, (&str, bool)> {
         let mut all = BTreeMap::from([(TableId::CATALOG, ("(catalog)", self.facts.superuser))]);
-        for table in self.catalog.tables.values() {
+        for table in self.catalog.tables() {
             let readable =
                 self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
             all.insert(table.id, (&table.name, readable));

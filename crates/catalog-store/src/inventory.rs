@@ -1,23 +1,28 @@
 //! What `accept-loss` needs of the catalog: storage that it names and the map lacks, and writing a lost one anew.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Sequence};
+use lg_catalog::{ADMIN, Catalog, Sequence};
 use lg_txn::{Locking, Reading, Table};
-use lg_types::cluster::ControlUnavailable;
+use lg_types::cluster::{Control, ControlUnavailable};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::Row;
 
-use crate::ADMIN;
-use crate::intents::Missed;
-use crate::server::Node;
-use crate::spare::{self, Definitions};
-use crate::store::{self, Section};
+use crate::changes::{is_forfeited, is_note};
+use crate::format::{encode, format_of};
+use crate::intents::{Missed, described_by};
+use crate::rows::{self, Definitions, Section, version_of};
+use crate::{Spare, Store};
 
 /// Takes the catalog past the versions, and so the oids, of any changes that its spare copy has missed.
 const VERSION_LEAP: u64 = 1 << 16;
 
-pub struct Inventory(pub(crate) Arc<Node>);
+pub struct Inventory<Plans> {
+    pub store: Arc<Store<Plans>>,
+    pub spare: Arc<Spare>,
+    pub control: Arc<dyn Control>,
+}
 
 pub struct Storage {
     pub id: TableId,
@@ -29,45 +34,43 @@ pub struct Storage {
 pub struct SpareCopy {
     pub storage: Vec<Storage>,
     /// The kind and name of each definition that was changed after the copy was made, or was about to be.
-    pub changed: Vec<(&'static str, String)>,
+    pub changed: BTreeSet<(String, String)>,
     /// Others may have been too.
     pub has_gaps: bool,
 }
 
-impl Inventory {
+impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
     /// What the latest spare copy of the catalog names, and what it may lack if those keys are `lost`.
     pub async fn spare(&self, lost: &[KeyRange]) -> Result<Option<SpareCopy>> {
-        let Some(rows) = self.0.spare.latest().await? else { return Ok(None) };
-        let catalog = self.decode(rows).await?;
-        let Missed { mut keys, has_gaps } = self.0.spare.intents.since(catalog.version).await?;
+        let Some(rows) = self.spare.latest().await? else { return Ok(None) };
+        let catalog = self.store.decode(rows).await?;
+        let Missed { keys, has_gaps } = self.spare.intents.since(catalog.version).await?;
         let is_lost = |key: &Key| lost.iter().any(|range| range.contains(key));
         // Without its version, what is left gives way to the copy too.
-        if !is_lost(&store::header("version", 0).0) {
-            keys.retain(is_lost);
-        }
-        let changed = keys.iter().filter_map(store::definition_at).collect();
+        let is_all_lost = is_lost(&rows::header("version", 0).0);
+        let missed = keys.iter().filter_map(described_by).filter(|(key, ..)| is_all_lost || is_lost(key));
+        let changed = missed.map(|(_, kind, name)| (kind, name)).collect();
         Ok(Some(SpareCopy { storage: storage(&catalog), changed, has_gaps }))
     }
 
-    async fn decode(&self, rows: Definitions) -> Result<Catalog> {
-        self.0.host.blocking(move || store::decode(&Vec::from_iter(rows))).await
-    }
-
     async fn may_be_lost(&self, key: &Key) -> Result<bool> {
-        store::is_forfeited(&mut self.0.gateway.session(ADMIN), key.clone()).await
+        is_forfeited(&mut self.store.gateway.session(ADMIN), key.clone()).await
     }
 
     /// The latest that can be had, given the rows that are `left`. The catalog must be locked.
     async fn definitions(&self, left: &Definitions) -> Result<Definitions> {
         let none = || error!(SYSTEM_ERROR, "no node has a spare copy of the catalog");
-        let spare = self.0.spare.latest().await?.ok_or_else(none)?;
-        if store::version_of(&spare)? >= store::version_of(left)? {
+        let mut spare = self.spare.latest().await?.ok_or_else(none)?;
+        if version_of(&spare)? >= version_of(left)? {
             return Ok(spare);
         }
         // Changes go on while their own rows can be written. So what is left stands, and the copy only fills gaps.
-        let counters = store::start_of(Section::Counters);
-        let mut rows =
-            Definitions::from_iter(left.range(..counters).map(|(key, row)| (key.clone(), row.clone())));
+        let counters = rows::start_of(Section::Counters);
+        let kept = left.range(..counters).filter(|(key, _)| !is_note(key));
+        let mut rows = Definitions::from_iter(kept.map(|(key, row)| (key.clone(), row.clone())));
+        if format_of(&spare)? < format_of(left)? {
+            spare = encode(&self.store.decode(spare).await?)?;
+        }
         for (key, row) in spare {
             if !rows.contains_key(&key) && self.may_be_lost(&key).await? {
                 rows.insert(key, row);
@@ -78,17 +81,17 @@ impl Inventory {
 
     /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
     pub async fn restore_catalog(&self) -> Result<Vec<String>> {
-        let (mut txn, mut tasks) = (self.0.gateway.session(ADMIN), Vec::new());
+        let (mut txn, mut tasks) = (self.store.gateway.session(ADMIN), Vec::new());
         let everything = vec![Span::Range(KeyRange::default())];
-        txn.lock(store::TABLE, everything, Locking::without_rows(Mode::Exclusive)).await?;
-        if txn.confirm_layout(store::INTACT).await.is_ok() {
+        txn.lock(rows::TABLE, everything, Locking::without_rows(Mode::Exclusive)).await?;
+        if txn.confirm_layout(rows::INTACT).await.is_ok() {
             return Ok(tasks);
         }
-        let mut left = txn.scan(store::TABLE, store::below(Section::Commits), Reading::default()).await?;
+        let mut left = txn.scan(rows::TABLE, rows::below(Section::Commits), Reading::default()).await?;
         let left = Definitions::from_iter(left.all().await?);
         let mut rows = self.definitions(&left).await?;
-        let catalog = self.decode(rows.clone()).await?;
-        for sequence in catalog.sequences.values() {
+        let catalog = self.store.decode(rows.clone()).await?;
+        for sequence in catalog.sequences() {
             let spent = spent_counter(sequence);
             if left.contains_key(&spent[0].0) || !self.may_be_lost(&spent[0].0).await? {
                 rows.extend(
@@ -102,7 +105,7 @@ impl Inventory {
                 ));
             }
         }
-        for table in catalog.tables.values() {
+        for table in catalog.tables() {
             let confirmed = txn.confirm_layout(Table::new(table.id, table.version)).await;
             if confirmed.is_err_and(|error| error.state == SqlState::STALE_PLAN) {
                 tasks.push(format!(
@@ -113,19 +116,19 @@ impl Inventory {
         }
         let version = catalog.version + VERSION_LEAP;
         rows.extend([
-            store::header("version", version as i64),
-            store::restore_row(self.0.host.clock.now().0 as i64),
+            rows::header("version", version as i64),
+            rows::restore_row(self.store.gateway.host.clock.now().0 as i64),
         ]);
-        spare::changes(&left, rows)
+        rows::differences(&left, rows)
             .into_iter()
-            .try_for_each(|(key, row)| txn.write(store::TABLE.id, key, row))?;
-        txn.set_layout(store::TABLE.id, store::layout());
+            .try_for_each(|(key, row)| txn.write(rows::TABLE.id, key, row))?;
+        txn.set_layout(rows::TABLE.id, rows::layout());
         txn.commit().await?;
         Ok(tasks)
     }
 
     pub async fn missing(&self) -> Result<Vec<Storage>> {
-        let Node { store, control, .. } = &*self.0;
+        let Inventory { store, control, .. } = self;
         let mut missing = storage(&*store.refresh().await?);
         let no_map =
             |ControlUnavailable| error!(SYSTEM_ERROR, "most voters cannot be reached from this node");
@@ -146,14 +149,14 @@ fn spent_counter(sequence: &Sequence) -> [(Key, Row); 2] {
     let last = if sequence.increment > 0 { sequence.max } else { sequence.min };
     let next = last.checked_add(sequence.increment).unwrap_or(last);
     [
-        store::numbered_row(Section::Counters, sequence.counter, next),
-        store::setting_row(sequence.counter, last, true),
+        rows::numbered_row(Section::Counters, sequence.counter, next),
+        rows::setting_row(sequence.counter, last, true),
     ]
 }
 
 fn storage(catalog: &Catalog) -> Vec<Storage> {
     let mut all = Vec::new();
-    for table in catalog.tables.values() {
+    for table in catalog.tables() {
         all.push(Storage { id: table.id, name: table.name.clone(), is_index: false });
         let indexes = table.indexes.iter();
         all.extend(indexes.map(|index| Storage { id: index.id, name: index.name.clone(), is_index: true }));

@@ -3,12 +3,12 @@
 //! The catalog is coded like any table, so three lost disks can take it, and then no other table could be read. So each
 //! node of its group also keeps the definitions whole, in a file (docs/formats/catalog.md).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use lg_catalog::ADMIN;
 use lg_mux::{Call, Lane, Net};
 use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
@@ -16,14 +16,14 @@ use lg_txn::Gateway;
 use lg_types::cluster::Control;
 use lg_types::release::formats;
 use lg_types::{Error, Key, NodeId, Result, SqlState, TableId, error};
-use lg_value::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::changes::{Update, read_since, read_version};
 use crate::intents::Intents;
-use crate::{ADMIN, store};
+use crate::rows::{Changes, Definitions, differences, header, version_in, version_of};
 
 const FILE: Chronicle = Chronicle::new("copies/catalog", formats::CATALOG_COPY.fixed() as u32);
 /// How long a change to the catalog waits for a slow disk.
@@ -35,9 +35,14 @@ const AFTER_FAILED_WRITE: Duration = Duration::from_secs(10);
 /// A node whose disk hangs stays up, and never answers.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
 
-/// The catalog's rows below its counters.
-pub type Definitions = BTreeMap<Key, Row>;
-type Changes = Vec<(Key, Option<Row>)>;
+/// What this run has made of the file.
+struct Written {
+    file: Chronicle,
+    version: u64,
+    frames: usize,
+    /// When the first change was added that has not been read back.
+    unverified_since: Option<Instant>,
+}
 
 /// Asks for the version of a node's copy, which is 0 if it has none.
 #[derive(Serialize, Deserialize)]
@@ -79,9 +84,7 @@ impl Spare {
         let this = spare.clone();
         spare.net.serve(move |_, WhichSpare, responder| {
             let this = this.clone();
-            tokio::spawn(async move {
-                responder.reply(&this.own().await.and_then(|own| store::version_of(&own)))
-            });
+            tokio::spawn(async move { responder.reply(&this.own().await.and_then(|own| version_of(&own))) });
         });
         let this = spare.clone();
         spare.net.serve(move |_, SendSpare, responder| {
@@ -116,11 +119,17 @@ impl Spare {
     }
 
     async fn keep_current(self: Arc<Self>, mut announced: mpsc::UnboundedReceiver<oneshot::Sender<()>>) {
-        let (mut file, mut written, mut waiters) = (FILE, 0, Vec::new());
+        let mut written = Written { file: FILE, version: 0, frames: 0, unverified_since: None };
+        let mut waiters = Vec::new();
         loop {
             let _ = timeout(RECHECK, announced.recv_many(&mut waiters, usize::MAX)).await;
-            let updated = if self.is_keeper() { self.update(&mut file, &mut written).await } else { Ok(()) };
+            let is_keeper = self.is_keeper();
+            let mut updated = if is_keeper { self.update(&mut written).await } else { Ok(()) };
             waiters.clear();
+            let is_due = written.unverified_since.is_some_and(|since| since.elapsed() >= RECHECK);
+            if is_keeper && is_due && updated.is_ok() {
+                updated = self.verify(&mut written).await;
+            }
             if let Err(error) = updated {
                 tracing::debug!(%error, "the spare copy of the catalog could not be brought up to date");
                 if error.state == SqlState::IO_ERROR {
@@ -131,30 +140,48 @@ impl Spare {
         }
     }
 
-    /// `written` is the version that this run has last written.
-    async fn update(&self, file: &mut Chronicle, written: &mut u64) -> Result<()> {
+    async fn update(&self, written: &mut Written) -> Result<()> {
         let mut txn = self.gateway.session(ADMIN);
-        if store::read_version(&mut txn).await? == *written {
+        if read_version(&mut txn).await? == written.version {
             return Ok(());
         }
-        let rows = Definitions::from_iter(store::read_definitions(&mut txn).await?);
-        let (version, appends) = (store::version_of(&rows)?, file.takes_changes());
-        let old = if appends { self.own().await? } else { Definitions::new() };
-        // The file may have been damaged since it was written.
-        let appends = appends && store::version_of(&old)? == *written;
-        let encode =
-            move || postcard::to_stdvec(&changes(&if appends { old } else { Definitions::new() }, rows));
-        let bytes = Bytes::from(self.gateway.host.blocking(encode).await.map_err(Error::internal)?);
-        let disk = &*self.disk;
-        let saved =
-            if appends { file.append(disk, &[bytes]).await } else { file.replace(disk, &bytes).await };
-        saved.map_err(|cause| error!(IO_ERROR, "{cause}"))?;
-        *written = version;
-        self.intents.forget_up_to(version).await.map_err(|cause| error!(IO_ERROR, "{cause}"))
+        let since = if written.file.takes_changes() { written.version } else { 0 };
+        let (changes, appends) = match read_since(&mut txn, since).await? {
+            Update::Changes(changes) => (changes, true),
+            Update::Whole(rows) => (differences(&Definitions::new(), rows), false),
+        };
+        let version = changes.iter().find(|(key, _)| *key == header("version", 0).0);
+        let version = version_in(version.and_then(|(_, row)| row.as_ref()))?;
+        let bytes = self
+            .gateway
+            .host
+            .blocking(move || postcard::to_stdvec(&changes))
+            .await
+            .map_err(Error::internal)?;
+        if appends {
+            written.file.append(&*self.disk, &[bytes.into()]).await.map_err(failed)?;
+            (written.version, written.frames) = (version, written.frames + 1);
+            written.unverified_since.get_or_insert_with(Instant::now);
+            return Ok(());
+        }
+        written.file.replace(&*self.disk, &bytes).await.map_err(failed)?;
+        (written.version, written.frames, written.unverified_since) = (version, 1, None);
+        self.intents.forget_up_to(version).await.map_err(failed)
+    }
+
+    /// Damage would hide the changes that were added after it. Looking reads the whole file, so no change waits for that.
+    async fn verify(&self, written: &mut Written) -> Result<()> {
+        let frames = FILE.read(&*self.disk).await.map_or(0, |frames| frames.len());
+        written.unverified_since = None;
+        if frames == written.frames {
+            return self.intents.forget_up_to(written.version).await.map_err(failed);
+        }
+        written.version = 0;
+        self.update(written).await
     }
 
     async fn own(&self) -> Result<Definitions> {
-        let frames = FILE.read(&*self.disk).await.map_err(|cause| error!(IO_ERROR, "{cause}"))?;
+        let frames = FILE.read(&*self.disk).await.map_err(failed)?;
         self.gateway.host.blocking(move || replay(&frames)).await.map_err(Error::internal)
     }
 }
@@ -185,13 +212,8 @@ pub async fn ask_live_nodes<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
     try_join_all(live.map(async |node| Ok((node, ask(net, node, request).await?)))).await
 }
 
-pub fn changes(old: &Definitions, new: Definitions) -> Changes {
-    let mut changes: Changes =
-        old.keys().filter(|key| !new.contains_key(*key)).map(|key| (key.clone(), None)).collect();
-    changes.extend(
-        new.into_iter().filter(|(key, row)| old.get(key) != Some(row)).map(|(key, row)| (key, Some(row))),
-    );
-    changes
+pub fn failed(cause: std::io::Error) -> Error {
+    error!(IO_ERROR, "{cause}")
 }
 
 fn replay(frames: &[Bytes]) -> postcard::Result<Definitions> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lg_catalog::Entry;
 use lg_mux::{Call, Lane, Net};
 use lg_shard::Disk;
 use lg_shard::coding::SHARDS;
@@ -17,11 +18,14 @@ use lg_shard::disk::Chronicle;
 use lg_types::cluster::Control;
 use lg_types::release::formats;
 use lg_types::{Key, Patience, Result, TableId, error};
+use lg_value::{Value, key};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{sleep, timeout};
 
-use crate::spare::ask_live_nodes;
+use crate::format::entry_key;
+use crate::older;
+use crate::spare::{ask_live_nodes, failed};
 
 /// Described in `docs/formats/catalog.md`.
 const FILE: Chronicle = Chronicle::new("copies/changes", formats::CHANGES_COPY.fixed() as u32);
@@ -29,8 +33,27 @@ const FILE: Chronicle = Chronicle::new("copies/changes", formats::CHANGES_COPY.f
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
-/// Keys of the catalog, each with the latest version that was to change it.
+/// What [`key_for`] makes, each with the latest version that was to change it.
 type Versions = BTreeMap<Key, u64>;
+
+/// The key of an entry's row, and then its kind and name, which nothing else could tell once that row is lost.
+pub fn key_for(entry: &Entry) -> Key {
+    let mut values = key::decode(&entry_key(entry.oid())).unwrap_or_default();
+    values.extend([entry.kind(), entry.name()].map(Value::from));
+    key::encode(&values)
+}
+
+/// The opposite: the key of the row, the kind and the name.
+pub fn described_by(noted: &Key) -> Option<(Key, String, String)> {
+    let values = key::decode(noted).ok()?;
+    let (kind, name) = match &values[..] {
+        [_, _, kind, name] => (kind.as_str()?, name),
+        // Noted before the catalog was converted.
+        [section, name] => (*older::KINDS.get(section.as_int()? as usize - 1)?, name),
+        _ => return None,
+    };
+    Some((key::encode(&values[..2]), kind.into(), name.as_str()?.into()))
+}
 
 #[derive(Serialize, Deserialize)]
 struct Note(Versions);
@@ -87,7 +110,6 @@ impl Intents {
     pub fn start(control: Arc<dyn Control>, net: Net, disk: Arc<dyn Disk>) -> Arc<Intents> {
         let (notes, patience) = Default::default();
         let intents = Arc::new(Intents { control, net, disk, notes, patience });
-        let failed = |cause| error!(IO_ERROR, "{cause}");
         let this = intents.clone();
         intents.net.serve(move |_, Note(versions), responder| {
             let this = this.clone();

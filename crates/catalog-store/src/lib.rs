@@ -1,0 +1,25 @@
+//! The catalog as rows of an ordinary table (docs/formats/catalog.md), and each node's copy of it.
+//!
+//! `rows` lays out that table, and `format` turns its rows into definitions. `changes` saves a change, and finds those
+//! that a copy lacks. `store` keeps a node's copy, for as long as `trust` allows. `spare`, `intents` and `inventory`
+//! are for when the table itself is lost.
+
+mod changes;
+mod format;
+mod intents;
+mod inventory;
+mod older;
+mod rows;
+mod spare;
+mod store;
+mod trust;
+
+pub use changes::{check_size, read_version, save};
+pub use inventory::{Inventory, SpareCopy, Storage};
+pub use older::Upgrade;
+pub use rows::{
+    DEFINITION, INTACT, NUMBER, Section, TABLE, number_in, numbered_row, restore_row, setting_row,
+};
+pub use spare::Spare;
+pub use store::{Known, Store, bar_trust};
+pub use trust::TRUST;

@@ -1,0 +1,203 @@
+//! What the catalog stores as one row: a table with all its parts, a view, a sequence or a role.
+//!
+//! Fields and variants are stored under their names (docs/formats/catalog.md), so none may be renamed. A new field
+//! has `#[serde(default, skip_serializing_if = "is_default")]`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lg_types::TableId;
+use lg_value::Type;
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Catalog, Definition, Oid, Role, Table};
+
+/// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    Table(Arc<Table>),
+    View(Arc<View>),
+    Sequence(Arc<Sequence>),
+    Role(Arc<Role>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct View {
+    pub oid: Oid,
+    pub name: String,
+    /// Its output is `columns`.
+    pub query: Definition,
+    pub columns: Vec<(String, Type)>,
+    pub access: Access,
+    /// How often its query was replaced.
+    pub version: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sequence {
+    pub oid: Oid,
+    pub name: String,
+    pub ty: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    /// How many values a session takes at a time.
+    pub cache: i64,
+    /// Names the row that counts. A restart takes a new one, which begins at `first`.
+    pub counter: u64,
+    pub first: i64,
+    /// The table and the column position that it is dropped with.
+    pub owned_by: Option<(Oid, usize)>,
+    pub access: Access,
+}
+
+impl View {
+    /// The tables and views that its query reads, each once.
+    pub fn reads<'a>(&'a self, catalog: &'a Catalog) -> BTreeSet<&'a str> {
+        self.query.reads().filter_map(|read| catalog.name_of(read.relation)).collect()
+    }
+}
+
+impl Sequence {
+    /// As `CREATE SEQUENCE` makes it, but for its owner and its counter.
+    pub fn new(oid: Oid, name: String, ty: Type) -> Sequence {
+        let (owned_by, access) = Default::default();
+        Sequence {
+            oid,
+            name,
+            ty,
+            start: 1,
+            increment: 1,
+            min: 1,
+            max: i64::MAX,
+            cache: 1,
+            counter: 0,
+            first: 1,
+            owned_by,
+            access,
+        }
+    }
+}
+
+/// Evaluates `$then` with the definition inside, whatever its kind.
+macro_rules! of_any {
+    ($entry:expr, $own:ident => $then:expr) => {
+        match $entry {
+            Entry::Table($own) => $then,
+            Entry::View($own) => $then,
+            Entry::Sequence($own) => $then,
+            Entry::Role($own) => $then,
+        }
+    };
+}
+
+macro_rules! kinds {
+    ($($kind:ident $getter:ident),*) => {
+        $(impl From<$kind> for Entry {
+            fn from(definition: $kind) -> Entry {
+                Entry::$kind(Arc::new(definition))
+            }
+        })*
+
+        impl Entry {
+            $(pub fn $getter(&self) -> Option<&Arc<$kind>> {
+                if let Entry::$kind(own) = self { Some(own) } else { None }
+            })*
+
+            /// For messages.
+            pub fn kind(&self) -> &'static str {
+                match self {
+                    $(Entry::$kind(_) => stringify!($getter),)*
+                }
+            }
+
+            pub fn is_like(&self, other: &Entry) -> bool {
+                match (self, other) {
+                    $((Entry::$kind(own), Entry::$kind(other)) => Arc::ptr_eq(own, other) || own == other,)*
+                    _ => false,
+                }
+            }
+        }
+    };
+}
+kinds!(Table table, View view, Sequence sequence, Role role);
+
+impl PartialEq for Entry {
+    fn eq(&self, other: &Entry) -> bool {
+        let address = |entry: &Entry| of_any!(entry, own => Arc::as_ptr(own).addr());
+        address(self) == address(other)
+    }
+}
+
+impl Entry {
+    pub fn oid(&self) -> Oid {
+        of_any!(self, own => own.oid)
+    }
+
+    pub fn name(&self) -> &str {
+        of_any!(self, own => &own.name)
+    }
+
+    /// Who may use it, if it is a relation.
+    pub fn access(&self) -> Option<&Access> {
+        match self {
+            Entry::Table(own) => Some(&own.access),
+            Entry::View(own) => Some(&own.access),
+            Entry::Sequence(own) => Some(&own.access),
+            Entry::Role(_) => None,
+        }
+    }
+
+    /// A role stays as it is.
+    pub fn with_access(&self, access: Access) -> Entry {
+        match self {
+            Entry::Table(own) => Table { access, ..Table::clone(own) }.into(),
+            Entry::View(own) => View { access, ..View::clone(own) }.into(),
+            Entry::Sequence(own) => Sequence { access, ..Sequence::clone(own) }.into(),
+            Entry::Role(_) => self.clone(),
+        }
+    }
+
+    /// Where a table's rows are, and the entries of each of its indexes.
+    pub fn storage(&self) -> impl Iterator<Item = TableId> {
+        let tables = self.table().into_iter();
+        tables.flat_map(|table| [table.id].into_iter().chain(table.indexes.iter().map(|index| index.id)))
+    }
+
+    /// The numbers of a table's indexes and constraints.
+    pub fn parts(&self) -> impl Iterator<Item = Oid> {
+        self.table().into_iter().flat_map(|table| {
+            table.index_names().map(|(oid, _)| oid).chain(table.checks.iter().map(|check| check.oid))
+        })
+    }
+
+    /// The relations that it reads, names or belongs to.
+    pub(crate) fn needs(&self) -> BTreeSet<Oid> {
+        match self {
+            Entry::Table(table) => {
+                let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
+                let checks = table.checks.iter().map(|check| &check.condition);
+                defaults.chain(checks).flat_map(Definition::relations).collect()
+            }
+            Entry::View(view) => view.query.relations().collect(),
+            Entry::Sequence(sequence) => sequence.owned_by.iter().map(|(table, _)| *table).collect(),
+            Entry::Role(_) => BTreeSet::new(),
+        }
+    }
+
+    /// Roles do not count, so that a full catalog keeps nobody from changing a password.
+    pub(crate) fn bytes(&self) -> usize {
+        // A column takes far more in memory than it does stored.
+        let columns = match self {
+            Entry::Table(table) => size_of_val(&table.columns[..]),
+            Entry::View(view) => size_of_val(&view.columns[..]),
+            Entry::Sequence(_) => 0,
+            Entry::Role(_) => return 0,
+        };
+        columns + postcard::serialize_with_flavor(self, Size::default()).expect("counting bytes cannot fail")
+    }
+}
