@@ -67,6 +67,28 @@ def test_a_subquery_that_would_miss_a_set_config_is_refused(url, form, call, sub
         rows(url, form.format(call, subquery))
 
 
+OWN_MARK = "set_config('app.n', n::text, true)"
+
+
+@pytest.mark.parametrize("call", [OWN_MARK, f"upper({OWN_MARK})", f"CASE WHEN n = 2 THEN {MARK} END"])
+def test_so_is_one_in_returning_that_would_see_another_row_s(url, call):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        rows(url, f"UPDATE cfg SET at = NULL RETURNING {call}, {MARKED}")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"UPDATE cfg SET at = NULL WHERE n = 2 RETURNING upper({OWN_MARK}), {MARKED}",
+        f"UPDATE cfg SET at = NULL RETURNING {MARK}, {MARKED}",
+        f"UPDATE cfg SET at = NULL RETURNING {OWN_MARK}, current_setting('app.n'), {LATEST}",
+        f"UPDATE cfg SET at = NULL RETURNING {OWN_MARK}, {TOKYO}, {LATEST}",
+    ],
+)
+def test_returning_is_answered_if_its_subquery_sees_the_right_setting(url, postgres_url, sql):
+    assert rows(url, sql) == rows(postgres_url, sql)
+
+
 @pytest.mark.parametrize("form", LATE_CALLS)
 @pytest.mark.parametrize(
     ("first", "second"),

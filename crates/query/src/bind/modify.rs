@@ -158,8 +158,9 @@ impl Binder<'_> {
         }
         let (later, mut calls) = (steps::adds(&self.level().steps), Vec::new());
         let (mut rest, mut recall) = (outputs.to_vec(), None);
+        let by_row = outputs.iter().any(|(_, output)| self.configures_by_row(output));
         // A row's calls must keep their order, so either all of them move or none does.
-        if rest.iter_mut().all(|(_, output)| self.take_calls(output, &later, &mut calls)) {
+        if rest.iter_mut().all(|(_, output)| self.take_calls(output, &later, by_row, &mut calls)) {
             outputs.swap_with_slice(&mut rest);
         } else {
             calls.clear();
@@ -183,18 +184,32 @@ impl Binder<'_> {
 
     /// Moves to `calls` the parts that call the session, so that each follows its own row's write. Says whether it
     /// could: they must read nothing of `later`, and act on no lease.
-    fn take_calls(&mut self, part: &mut Expr, later: &Ids, calls: &mut Vec<(Column, Expr)>) -> bool {
+    ///
+    /// If settings change `by_row`, each `set_config` is also left in place. It then refuses if a subquery saw another row's.
+    fn take_calls(
+        &mut self,
+        part: &mut Expr,
+        later: &Ids,
+        by_row: bool,
+        calls: &mut Vec<(Column, Expr)>,
+    ) -> bool {
         let is_call = |part: &Expr| matches!(part.kind, Kind::External(id) if id != expr::ONLY_ROW);
         if !part.any(&mut { is_call }) {
             return true;
         } else if !expr::reads(part, later) && self.system.effect_of(part) != Effect::Leases {
             let column = self.names.column("returning", part.ty.clone());
-            calls.push((column.clone(), std::mem::replace(part, column.expr())));
-            return true;
+            if !by_row || !self.configures(part) {
+                calls.push((column.clone(), std::mem::replace(part, column.expr())));
+                return true;
+            } else if self.is_set_config(part) && [0, 2].iter().all(|&at| !self.varies(&part.args[at])) {
+                calls.push((column.clone(), part.clone()));
+                part.args[1] = column.expr();
+                return true;
+            }
         }
         let branches = matches!(part.kind, Kind::Case | Kind::Switch | Kind::Coalesce | Kind::And | Kind::Or);
         !branches
             && !is_call(part)
-            && part.args.iter_mut().all(|argument| self.take_calls(argument, later, calls))
+            && part.args.iter_mut().all(|argument| self.take_calls(argument, later, by_row, calls))
     }
 }

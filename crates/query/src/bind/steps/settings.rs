@@ -56,12 +56,22 @@ impl Binder<'_> {
         has_one_row
     }
 
-    pub(super) fn is_set_config(&self, part: &Expr) -> bool {
+    pub(in crate::bind) fn is_set_config(&self, part: &Expr) -> bool {
         matches!(part.kind, Kind::External(id) if id != expr::ONLY_ROW && self.system.effect(id) == Effect::Configures)
     }
 
-    pub(super) fn configures(&self, whole: &Expr) -> bool {
+    pub(in crate::bind) fn configures(&self, whole: &Expr) -> bool {
         whole.any(&mut |part| self.is_set_config(part))
+    }
+
+    /// Whether the rows may leave different settings behind.
+    pub(in crate::bind) fn configures_by_row(&self, whole: &Expr) -> bool {
+        let is_branch =
+            matches!(whole.kind, Kind::And | Kind::Or | Kind::Case | Kind::Switch | Kind::Coalesce);
+        match self.is_set_config(whole) || is_branch {
+            true => self.configures(whole) && !self.is_same_for_all_rows(whole),
+            false => whole.args.iter().any(|arg| self.configures_by_row(arg)),
+        }
     }
 
     fn count_settings(&self, exprs: &[&mut Expr]) -> usize {
