@@ -3,10 +3,7 @@
 set -eu
 binary=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
-if [ -z "$binary" ]; then
-    cargo build --release --locked --target-dir target -p leasegrid
-    binary=target/release/leasegrid
-fi
+[ -n "$binary" ] || binary=$(dist/optimize.sh)
 
 name=leasegrid-$("$binary" --version | cut -d' ' -f2)-$(uname -m)-linux
 stage=target/dist/$name
