@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use indicatif::ProgressBar;
 use lg_client::Client;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -70,9 +71,12 @@ async fn back_to_back(job: Arc<Shared>, mut node: usize, record: watch::Sender<J
     }
 }
 
+/// Joins of each analyst in one timing.
+const TIMED: u32 = 3;
+
 /// The first join warms the caches and tells how much is shuffled; the next three are timed.
+/// It waits for nothing, so that the first trial still meets whatever loading has left to do.
 pub async fn alone(job: &Shared) -> Result<JoinsAlone> {
-    const TIMED: u32 = 3;
     let progress = progress_bar("joins alone", 1 + u64::from(TIMED));
     let mut client = job.connect(&mut 0).await?;
     set_workers(job, &mut client).await?;
@@ -82,6 +86,31 @@ pub async fn alone(job: &Shared) -> Result<JoinsAlone> {
         summary.into_iter().flat_map(str::split_whitespace).filter_map(|word| word.parse().ok());
     let (shuffled_bytes, wire_bytes, workers) = (figures.next(), figures.next(), figures.next());
     progress.inc(1);
+    let seconds = time_alone(job, &progress).await?;
+    progress.finish_and_clear();
+    Ok(JoinsAlone { seconds, shuffled_bytes, wire_bytes, workers })
+}
+
+/// Times the joins again after the trials, while the cluster settles. The quickest timing counts, the `first`
+/// included, so that neither loading nor the trials' newer rows flatter the speed beside updates.
+pub async fn settled(job: &Shared, first: JoinsAlone) -> Result<JoinsAlone> {
+    let (progress, mut timings) = (progress_bar("joins alone, again", 0), Vec::new());
+    while !has_settled(&timings) {
+        progress.inc_length(TIMED.into());
+        timings.push(time_alone(job, &progress).await?);
+    }
+    progress.finish_and_clear();
+    Ok(JoinsAlone { seconds: timings.into_iter().fold(first.seconds, f64::min), ..first })
+}
+
+/// Neither of the last two timings is 5% quicker than every one before them.
+fn has_settled(timings: &[f64]) -> bool {
+    let least = |timings: &[f64]| timings.iter().copied().fold(f64::INFINITY, f64::min);
+    timings.split_last_chunk::<2>().is_some_and(|(earlier, last)| least(last) >= 0.95 * least(earlier))
+}
+
+/// The mean, in seconds.
+async fn time_alone(job: &Shared, progress: &ProgressBar) -> Result<f64> {
     let analysts = (0..job.options.analysts as usize).map(async |mut node| {
         let (mut client, mut total) = (job.connect(&mut node).await?, Duration::ZERO);
         for _ in 0..TIMED {
@@ -90,10 +119,7 @@ pub async fn alone(job: &Shared) -> Result<JoinsAlone> {
         }
         anyhow::Ok(total / TIMED)
     });
-    let seconds =
-        (try_join_all(analysts).await?.iter().sum::<Duration>() / job.options.analysts).as_secs_f64();
-    progress.finish_and_clear();
-    Ok(JoinsAlone { seconds, shuffled_bytes, wire_bytes, workers })
+    Ok((try_join_all(analysts).await?.iter().sum::<Duration>() / job.options.analysts).as_secs_f64())
 }
 
 async fn set_workers(job: &Shared, client: &mut Client) -> lg_types::Result<()> {
@@ -132,4 +158,15 @@ pub fn scans_by_region(data: super::Tidewater) -> [u64; REGIONS as usize] {
     (1..=data.shipments)
         .for_each(|id| scans[data.region_of(data.customer_of(id)) as usize] += SCANS_PER_SHIPMENT);
     scans
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timing_goes_on_while_joins_get_quicker() {
+        let timings = [2.0, 2.1, 1.5, 1.2, 1.3, 1.19, 0.5];
+        assert_eq!((0..timings.len()).find(|&count| has_settled(&timings[..count])), Some(6));
+    }
 }

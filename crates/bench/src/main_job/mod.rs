@@ -180,6 +180,11 @@ impl MainJob {
         }
     }
 
+    /// Improves on [`MainJob::joins_alone`] once the trials are over, and the cluster can settle.
+    pub async fn joins_alone_again(&self, first: Option<JoinsAlone>) -> Result<Option<JoinsAlone>> {
+        OptionFuture::from(first.map(|first| analyst::settled(&self.0, first))).await.transpose()
+    }
+
     /// Offers `rate` leased updates a second; or, with `None`, keeps every connection busy.
     pub async fn trial(&self, rate: Option<u32>) -> Result<Trial> {
         let Options { warmup, seconds, .. } = self.0.options;
@@ -232,12 +237,13 @@ impl MainJob {
         Ok(trials)
     }
 
-    /// Checks the tables against everything that was acknowledged.
+    /// Checks the tables against everything that was acknowledged, and times the joins alone once more.
     pub async fn finish(&self, joins_alone: Option<JoinsAlone>, trials: Vec<Trial>) -> Result<Report> {
         let Shared { data, ledger, load_time, .. } = &*self.0;
         let mut client = self.0.connect(&mut 0).await?;
         ledger.audit(&mut client).await?;
         analyst::join(&self.0, &mut client).await?;
+        let joins_alone = self.joins_alone_again(joins_alone).await?;
         let load_seconds = load_time.map(|time| time.as_secs_f64());
         Ok(Report::new(*data, load_seconds, joins_alone, trials, ledger.wrong_answers()))
     }

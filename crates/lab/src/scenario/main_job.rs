@@ -18,7 +18,7 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     let trial = job.trial(Some(rate(options))).await?;
     meter.stop()?.report("", &options.layout.shape, report);
     describe(&trial, report);
-    if let Some((alone, loaded)) = alone.zip(trial.join_seconds) {
+    if let Some((alone, loaded)) = job.joins_alone_again(alone).await?.zip(trial.join_seconds) {
         report.figure("join_seconds_alone", alone.seconds);
         report.figure("join_speed_percent_of_alone", 100.0 * alone.seconds / loaded);
     }
