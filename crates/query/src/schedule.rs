@@ -2,10 +2,7 @@
 //!
 //! A query starts at normal priority, so a small one is answered promptly on any machine. Once it has had
 //! a few milliseconds, it moves to threads that get only what leases and writes leave over. If those find
-//! that nothing is left, it moves to threads with a low but certain share.
-//!
-//! It never moves back. A starved thread can take seconds to hand over the task that it holds, and a query
-//! that paid for that again and again might never end.
+//! that nothing is left, it moves to threads with a low but certain share, until there is time to spare again.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -17,24 +14,28 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use lg_memory::Work;
+use lg_threads::pools::{on_spare_time, thread_time};
 use lg_threads::times_run_and_queued;
 use lg_types::Host;
 use rustix::thread::gettid;
-use rustix::time::{ClockId, clock_gettime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// The processor time that a query may take on one node at normal priority.
 const PROMPT_TIME: Duration = Duration::from_millis(30);
-/// A thread that has waited this long for a core, and run for under a twentieth of that, shows that the
-/// machine is full. Queries that only wait for each other do not come near it.
+/// A thread that has waited this long for a core, and run for under a twentieth of that, is starved.
+/// Queries that only wait for each other do not come near it.
 const STALL: Duration = Duration::from_millis(500);
 const STALL_RATIO: u32 = 20;
-/// For this long, new queries do not try the background threads.
-const STAYS_FULL: Duration = Duration::from_secs(10);
 
 thread_local! {
-    /// When this thread last read its [`times_run_and_queued`], and what they were.
-    static LAST_READING: Cell<(Instant, [Duration; 2])> = Cell::new((Instant::now(), [Duration::ZERO; 2]));
+    static LAST_READING: Cell<Reading> = Cell::new(Reading { at: Instant::now(), times: [Duration::ZERO; 3] });
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Instant,
+    /// A thread's [`times_run_and_queued`], and how long all background threads had run.
+    times: [Duration; 3],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,17 +47,16 @@ enum Tier {
 
 pub struct Scheduler {
     host: Arc<Host>,
-    epoch: Instant,
-    /// In microseconds from the epoch.
-    full_until: AtomicU64,
+    is_machine_full: AtomicBool,
+    background_micros: AtomicU64,
     read_times: fn() -> Option<[Duration; 2]>,
+    on_spare_time: fn(Box<dyn FnOnce() + Send>) -> std::io::Result<()>,
 }
 
 /// The tasks of one query on one node, which change threads together.
 pub struct Tasks {
     scheduler: Arc<Scheduler>,
     spent_micros: AtomicU64,
-    is_on_reserve: AtomicBool,
     /// At the gateway it shares its session's account.
     work: Work,
 }
@@ -77,36 +77,40 @@ impl Scheduler {
     pub fn new(host: Arc<Host>) -> Arc<Scheduler> {
         Arc::new(Scheduler {
             host,
-            epoch: Instant::now(),
-            full_until: 0.into(),
+            is_machine_full: false.into(),
+            background_micros: 0.into(),
             read_times: || times_run_and_queued(gettid()).ok(),
+            on_spare_time,
         })
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
-        Arc::new(Tasks {
-            scheduler: self.clone(),
-            spent_micros: 0.into(),
-            is_on_reserve: false.into(),
-            work: Work::default(),
-        })
+        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into(), work: Work::default() })
     }
 
     /// Most of a starved thread's wait lies between its steps, where only the kernel can count it.
-    fn look_for_stall(&self, now: Instant) {
-        let (then, [ran_before, waited_before]) = LAST_READING.get();
-        if now.saturating_duration_since(then) > STALL
+    /// That thread may only be on the wrong core, so the machine is full only if the others starve too.
+    fn look_for_stall(self: &Arc<Self>) {
+        let (last, at) = (LAST_READING.get(), Instant::now());
+        if at - last.at > STALL
             && let Some([ran, waited]) = (self.read_times)()
         {
-            LAST_READING.set((now, [ran, waited]));
-            if waited - waited_before > STALL.max(STALL_RATIO * (ran - ran_before)) {
-                self.full_until.store(self.micros(now + STAYS_FULL), Relaxed);
+            let times = [ran, waited, Duration::from_micros(self.background_micros.load(Relaxed))];
+            LAST_READING.set(Reading { at, times });
+            let [ran, waited, all_ran] = [0, 1, 2].map(|kind| times[kind].saturating_sub(last.times[kind]));
+            if waited > STALL.max(STALL_RATIO * ran.max(all_ran / lg_threads::own_cores() as u32)) {
+                self.use_reserve_while_full();
             }
         }
     }
 
-    fn micros(&self, at: Instant) -> u64 {
-        at.saturating_duration_since(self.epoch).as_micros() as u64
+    fn use_reserve_while_full(self: &Arc<Self>) {
+        let scheduler = self.clone();
+        let leave = move || scheduler.is_machine_full.store(false, Relaxed);
+        if !self.is_machine_full.swap(true, Relaxed) && (self.on_spare_time)(Box::new(leave.clone())).is_err()
+        {
+            leave();
+        }
     }
 }
 
@@ -132,51 +136,50 @@ impl Tasks {
     }
 
     fn place(self: Arc<Self>, work: BoxFuture<'static, ()>) {
-        let (tier, host, mut work) = (self.tier(Instant::now()), &self.scheduler.host, Some(work));
+        let (tier, host, mut work) = (self.tier(), &self.scheduler.host, Some(work));
         let runtime = match tier {
             Tier::Prompt => host.prompt_runtime(),
             Tier::Background => host.background_runtime(),
             Tier::Reserve => host.reserve_runtime(),
         };
         runtime.spawn(poll_fn(move |cx| {
-            let now = Instant::now();
             if tier == Tier::Background {
-                self.scheduler.look_for_stall(now);
+                self.scheduler.look_for_stall();
             }
-            if let Some(work) = work.take_if(|_| self.tier(now) != tier) {
+            if let Some(work) = work.take_if(|_| self.tier() != tier) {
                 self.clone().place(work);
             }
-            let before = (tier == Tier::Prompt).then(thread_time);
+            let before = thread_time();
             let step = work.as_mut().map_or(Poll::Ready(()), |work| self.work.run(|| work.poll_unpin(cx)));
-            if let Some(before) = before {
-                self.spent_micros.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
-            }
+            let spent = match tier {
+                Tier::Background => &self.scheduler.background_micros,
+                Tier::Prompt | Tier::Reserve => &self.spent_micros,
+            };
+            spent.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
             step
         }));
     }
 
-    fn tier(&self, now: Instant) -> Tier {
+    fn tier(&self) -> Tier {
         if self.spent_micros.load(Relaxed) < PROMPT_TIME.as_micros() as u64 {
-            return Tier::Prompt;
+            Tier::Prompt
+        } else if self.scheduler.is_machine_full.load(Relaxed) {
+            Tier::Reserve
+        } else {
+            Tier::Background
         }
-        if self.scheduler.micros(now) < self.scheduler.full_until.load(Relaxed) {
-            self.is_on_reserve.store(true, Relaxed);
-        }
-        if self.is_on_reserve.load(Relaxed) { Tier::Reserve } else { Tier::Background }
     }
-}
-
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use lg_types::NodeId;
+    use parking_lot::Mutex;
 
     use super::*;
 
     static RUN_MILLIS: AtomicU64 = AtomicU64::new(1000);
+    static FOUND: Mutex<Option<Box<dyn FnOnce() + Send>>> = Mutex::new(None);
 
     /// Between two readings a thread waits for a second, and runs for `RUN_MILLIS`. It ran for an hour before.
     fn made_up_times() -> Option<[Duration; 2]> {
@@ -195,9 +198,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_query_leaves_the_prompt_threads_and_keeps_to_the_reserve_once_it_stalls() {
+    async fn a_query_leaves_the_prompt_threads_and_uses_the_reserve_only_while_all_starve() {
         let real = Arc::into_inner(Scheduler::new(Host::real(NodeId(1)))).unwrap();
-        let scheduler = Arc::new(Scheduler { read_times: made_up_times, ..real });
+        let on_spare_time = |found| {
+            *FOUND.lock() = Some(found);
+            Ok(())
+        };
+        let scheduler = Arc::new(Scheduler { read_times: made_up_times, on_spare_time, ..real });
         let ((done, names), shared) = (tokio::sync::oneshot::channel(), scheduler.clone());
         scheduler.tasks().spawn(async move {
             let mut names = vec![thread_after_steps(1).await];
@@ -205,6 +212,11 @@ mod tests {
             while thread_time() - start <= PROMPT_TIME {}
             names.push(thread_after_steps(3).await);
             RUN_MILLIS.store(1, Relaxed);
+            for _ in 0..6 {
+                // Meanwhile other threads run, for an hour.
+                shared.background_micros.fetch_add(3_600_000_000, Relaxed);
+                assert_eq!(thread_after_steps(1).await, "background");
+            }
             // A thread judges on its third step, and the task may wander over all of them.
             for _ in 0..3 * lg_threads::own_cores() {
                 if thread_after_steps(1).await != "background" {
@@ -212,13 +224,10 @@ mod tests {
                 }
             }
             names.push(thread_after_steps(0).await);
-            shared.full_until.store(0, Relaxed);
+            FOUND.lock().take().unwrap()();
             names.push(thread_after_steps(1).await);
             done.send(names).unwrap();
         });
-        assert_eq!(names.await.unwrap(), ["prompt", "background", "reserve", "reserve"]);
-        let next = scheduler.tasks();
-        next.skip_prompt_time();
-        assert_eq!(next.tier(Instant::now()), Tier::Background);
+        assert_eq!(names.await.unwrap(), ["prompt", "background", "reserve", "background"]);
     }
 }

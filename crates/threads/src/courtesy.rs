@@ -1,9 +1,9 @@
-//! Keeps threads of the idle class from holding up any other.
+//! Keeps the threads of large queries from holding up any other.
 //!
-//! The kernel owes such a thread a little time, and pays it when a busy thread's slice ends. It then does not look
-//! again until its next tick, up to 4 ms later, and several such threads can follow each other. So each has a timer
-//! whose signal makes it yield. The timer has run out by the time a thread is given a core that it had to wait for,
-//! so one that another thread wants gives it back at once.
+//! The kernel owes even a thread of the idle class a little time, and pays it when a busy thread's slice ends. It may
+//! then not look again until its next tick, up to 4 ms later, and several such threads can follow each other. So each
+//! has a timer whose signal makes it yield. The timer has run out by the time a thread is given a core that it had to
+//! wait for, so one that another thread wants gives it back at once.
 //!
 //! On a core that is always wanted it would then never run at all, and never reach the end of the step after which
 //! its task can move elsewhere. So a thread that has been starved keeps its turns for a while.
@@ -14,15 +14,18 @@ use std::time::{Duration, Instant};
 
 /// Each signal costs a few microseconds.
 const PERIOD: Duration = Duration::from_micros(1000);
+/// How long a thread outside the idle class may keep a core that another wants.
+pub const SLICE: Duration = Duration::from_micros(250);
 /// Nothing else here uses it, and without a handler it is ignored.
 const SIGNAL: libc::c_int = libc::SIGURG;
 
 /// A thread that has not run from one signal to the next for this long ignores so many of them.
 const STARVED: (Duration, u32) = (Duration::from_millis(500), 200);
 
-// None needs to be set up or dropped, so a signal's handler may use them.
 thread_local! {
-    static TIMER: Cell<Option<libc::timer_t>> = const { Cell::new(None) };
+    /// A thread that gets none is only ruder.
+    static TIMER: Option<Timer> = Timer::new();
+    /// It needs no setting up or dropping, so a signal's handler may use it.
     static TURNS: Cell<Option<Turns>> = const { Cell::new(None) };
 }
 
@@ -55,24 +58,48 @@ extern "C" fn give_way(_: libc::c_int) {
     }
 }
 
-/// Gives the calling thread its timer, which lasts as long as the process. A thread that gets none is only ruder.
-pub fn prepare() {
-    // SAFETY: all zeroes are a valid action and event, and each pointer is to a live value of the right type.
-    unsafe {
-        let (mut action, mut event): (libc::sigaction, libc::sigevent) = std::mem::zeroed();
-        (action.sa_sigaction, action.sa_flags) = (give_way as *const () as usize, libc::SA_RESTART);
-        libc::sigaction(SIGNAL, &raw const action, null_mut());
-        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, SIGNAL);
-        event.sigev_notify_thread_id = libc::gettid();
-        let mut timer = null_mut();
-        let is_made = libc::timer_create(libc::CLOCK_MONOTONIC, &raw mut event, &raw mut timer) == 0;
-        TIMER.set(is_made.then_some(timer));
+/// Signals the thread that made it.
+struct Timer(libc::timer_t);
+
+impl Timer {
+    fn new() -> Option<Timer> {
+        // SAFETY: all zeroes are a valid action and event, and each pointer is to a live value of the right type.
+        unsafe {
+            let (mut action, mut event): (libc::sigaction, libc::sigevent) = std::mem::zeroed();
+            (action.sa_sigaction, action.sa_flags) = (give_way as *const () as usize, libc::SA_RESTART);
+            libc::sigaction(SIGNAL, &raw const action, null_mut());
+            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, SIGNAL);
+            event.sigev_notify_thread_id = libc::gettid();
+            let mut timer = null_mut();
+            (libc::timer_create(libc::CLOCK_MONOTONIC, &raw mut event, &raw mut timer) == 0)
+                .then(|| Timer(timer))
+        }
+    }
+
+    fn repeat(&self, period: Duration) {
+        let period = libc::timespec { tv_sec: 0, tv_nsec: period.subsec_nanos().into() };
+        let times = libc::itimerspec { it_interval: period, it_value: period };
+        // SAFETY: the timer exists, and `times` is live.
+        unsafe { libc::timer_settime(self.0, 0, &raw const times, null_mut()) };
     }
 }
 
+impl Drop for Timer {
+    fn drop(&mut self) {
+        // SAFETY: the timer exists, and is not used again.
+        unsafe { libc::timer_delete(self.0) };
+    }
+}
+
+/// For a thread of the idle class.
 pub fn starts_work() {
     TURNS.set(Some(Turns::new(Instant::now())));
     set_period(PERIOD);
+}
+
+/// For a thread with a share of its own, which cannot starve, and which a waking thread need not preempt.
+pub fn starts_work_in_slices() {
+    set_period(SLICE);
 }
 
 pub fn stops_work() {
@@ -80,12 +107,7 @@ pub fn stops_work() {
 }
 
 fn set_period(period: Duration) {
-    let period = libc::timespec { tv_sec: 0, tv_nsec: period.subsec_nanos().into() };
-    let times = libc::itimerspec { it_interval: period, it_value: period };
-    if let Some(timer) = TIMER.get() {
-        // SAFETY: the timer is never deleted, and `times` is live.
-        unsafe { libc::timer_settime(timer, 0, &raw const times, null_mut()) };
-    }
+    TIMER.with(|timer| timer.iter().for_each(|timer| timer.repeat(period)));
 }
 
 #[cfg(test)]
@@ -100,6 +122,20 @@ mod tests {
             turns.to_keep == 0
         };
         gaps.iter().map(signal).collect()
+    }
+
+    #[test]
+    fn a_timer_ends_with_its_thread() {
+        let has_timer = |thread| {
+            std::fs::read_to_string("/proc/self/timers").unwrap().contains(&format!("/tid.{thread}\n"))
+        };
+        let work = move || {
+            starts_work();
+            let thread = rustix::thread::gettid();
+            assert!(has_timer(thread));
+            thread
+        };
+        assert!(!has_timer(std::thread::spawn(work).join().unwrap()));
     }
 
     #[test]

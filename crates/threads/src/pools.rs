@@ -1,15 +1,20 @@
 //! The threads for long work. Each pool starts on first use, so that an idle node costs little.
 
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::cores::{cores, own_cores, use_all_cores};
+use crate::cores::{cores, local_nodes, own_cores, use_all_cores};
 use crate::courtesy;
 
 const STACK_BYTES: usize = 16 << 20;
 /// For deeply nested statements. Untouched pages cost nothing.
 const STATEMENT_STACK_BYTES: usize = 64 << 20;
+/// An idle-class thread that gets the first of these within the second has found time to spare. On a full machine it
+/// gets one slice of 3 or 4 ms every few seconds.
+const PROBE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 /// Queries begin here, at normal priority.
 pub fn prompt() -> &'static Handle {
@@ -30,10 +35,41 @@ pub fn background() -> &'static Handle {
     .handle()
 }
 
-/// Large queries move here while nothing is left, and get a low share of the machine.
+/// Large queries move here while nothing is left, and get a low share of the machine, in short slices.
+/// It fills half the cores at most, so that [`on_spare_time`] can tell when the others are free.
 pub fn reserve() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
-    POOL.get_or_init(|| start("reserve", own_cores(), STACK_BYTES, lower_share)).handle()
+    POOL.get_or_init(|| {
+        let mut builder = builder("reserve", cores().div_ceil(2 * local_nodes()), STACK_BYTES, short_slices);
+        builder.on_thread_unpark(courtesy::starts_work_in_slices).on_thread_park(courtesy::stops_work);
+        builder.build().expect("the threads start")
+    })
+    .handle()
+}
+
+/// Calls `found` once a thread of the idle class gets a fair part of a core.
+pub fn on_spare_time(found: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    let probe = || {
+        let ([wanted, within], ran, began) = (PROBE, thread_time(), Instant::now());
+        courtesy::starts_work();
+        while thread_time() - ran < wanted && began.elapsed() < within {}
+        courtesy::stops_work();
+        began.elapsed() < within
+    };
+    let watch = move || {
+        lower_priority();
+        while !probe() {
+            // The kernel looks for a free core when a thread wakes.
+            std::thread::sleep(PROBE[0]);
+        }
+        found();
+    };
+    std::thread::Builder::new().name("probe".into()).spawn(watch).map(drop)
+}
+
+/// How long the calling thread has run.
+pub fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// For flushes, compaction and repair, which must keep up on a busy machine.
@@ -70,11 +106,28 @@ fn builder(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Bui
 /// Any waking thread of normal priority preempts this one at once.
 fn lower_priority() {
     use_all_cores();
-    courtesy::prepare();
     #[cfg(target_os = "linux")]
     // SAFETY: the call reads one valid struct and changes only the calling thread's scheduling.
     unsafe {
         libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
+    }
+}
+
+/// About a third of the share of a normal thread, which this one never preempts. Since Linux 6.12 the kernel must be
+/// told of the slices, or each yield would forfeit the rest of a long one.
+fn short_slices() {
+    use_all_cores();
+    #[cfg(target_os = "linux")]
+    // SAFETY: all zeroes are valid attributes, and the call changes only the calling thread's scheduling.
+    unsafe {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_BATCH as u32,
+            sched_nice: libc::nice(5),
+            sched_runtime: courtesy::SLICE.as_nanos() as u64,
+            ..std::mem::zeroed()
+        };
+        libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
     }
 }
 
@@ -98,6 +151,6 @@ mod tests {
         let class = || unsafe { libc::sched_getscheduler(0) };
         let (idle, reserve) = background().spawn(async move { (class(), reserve()) }).await.unwrap();
         let reserve = reserve.spawn(async move { class() }).await.unwrap();
-        assert_eq!([idle, reserve], [libc::SCHED_IDLE, class()]);
+        assert_eq!([idle, reserve], [libc::SCHED_IDLE, libc::SCHED_BATCH]);
     }
 }
