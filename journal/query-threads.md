@@ -35,3 +35,17 @@ Beside 64 busy loops on 32 cores, a join of 0.15 s then took 8.5 s, most of it t
 
 We kept the one-way move, which bounds a query to one stall on each node. A probe on an idle thread, to tell when to go back, was argued
 and not built: the reserve's own threads would starve it. A stall is now 500 ms, not 200, since the reserve does take cores from updates.
+
+## One starved thread moved everything
+
+Beside 15,000 updates a second, over 90% of the joins' processor time was spent on the reserve. One thread on a core that a serving thread kept busy was enough to send every
+query there for 10 s, where sessions and journals queued behind them. Forbidding the reserve cut the updates' p99 from 79 to 33 ms, but a query on a full machine would then never end.
+
+| Option | Verdict |
+|---|---|
+| A thread of normal priority that sleeps three quarters of the time | Argued. It is a sure share, but also a cap while cores stand idle |
+| **Judge by all background threads, and leave the reserve as soon as a probe finds spare time** | Chosen. A wrong verdict now lasts about 10 ms, so queries may move back |
+| **Yield every 0.25 ms on the reserve** | Chosen. The kernel is told of that slice, since a yield forfeits the rest of one |
+
+The reserve has half as many threads as the node's share of cores, so that it cannot itself starve the probe, and nice 5 in place of 10 to make up for that.
+The threads' timers also leaked: tokio starts its short-lived blocking threads with the same hook as its workers. A timer is now made on first use, and ends with its thread.

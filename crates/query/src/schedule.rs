@@ -224,6 +224,7 @@ mod tests {
                 }
             }
             names.push(thread_after_steps(0).await);
+            RUN_MILLIS.store(1000, Relaxed);
             FOUND.lock().take().unwrap()();
             names.push(thread_after_steps(1).await);
             done.send(names).unwrap();
