@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::channel::Trouble;
 use crate::remains::Recall;
-use crate::tail::Tail;
+use crate::tail::{Common, Tail};
 use crate::writer::{Actions, RequestId, Writer};
 use crate::{Delay, Lsn, Progress, Recovered, Superseded, Ticket};
 
@@ -167,7 +167,7 @@ impl Log {
     /// Stores check and raise `fences`. Use a higher token for a key only once the payloads with its
     /// lower ones, and the end of its last explicit lease, are saved.
     pub fn append(&self, payload: Bytes, fences: &[Fence]) -> Lsn {
-        self.change(|tail| tail.append(payload, fences))
+        self.change(|tail, _| tail.append(payload, fences))
     }
 
     /// [`Log::append`] for payloads that can be read end to end. If the last one came this way too, and has not
@@ -175,14 +175,14 @@ impl Log {
     ///
     /// `payload` is left empty, to be filled again.
     pub fn join(&self, payload: &mut Vec<u8>, header: usize, fences: &[Fence]) -> Lsn {
-        self.change(|tail| tail.join(payload, header, fences))
+        self.change(|tail, common| tail.join(payload, header, fences, common))
     }
 
     /// Appends a payload, such as a checkpoint, after which stores may forget the fences under `floor`.
     /// Its exceptions are the older leases that are live as of this payload. It must not pass the
     /// saved clock ceiling.
     pub fn append_with_floor(&self, payload: Bytes, floor: Floor) -> Lsn {
-        self.change(|tail| {
+        self.change(|tail, _| {
             let lsn = tail.append(payload, &[]);
             tail.propose_floor(&floor);
             lsn
@@ -191,18 +191,18 @@ impl Log {
 
     /// Asks for authority. All tickets that wait, of all this node's logs, share one round.
     pub fn confirm(&self) -> Ticket {
-        self.change(Tail::confirm)
+        self.change(|tail, _| tail.confirm())
     }
 
     /// Lets stores drop the payloads up to and including `through`, which a saved one has made needless.
     pub fn trim(&self, through: Lsn) {
-        self.change(|tail| tail.trim(through));
+        self.change(|tail, _| tail.trim(through));
     }
 
     /// Has the payloads so far taken even by stores whose memory is full. It is for those that must be saved before
     /// a log can be trimmed or dropped, and the caller bounds them.
     pub fn press(&self) {
-        self.change(Tail::press);
+        self.change(|tail, _| tail.press());
     }
 
     /// Payload bytes that are not yet saved. The caller bounds them.
@@ -212,12 +212,15 @@ impl Log {
 
     /// Tells stores to drop a log that never was and never will be in the map, as after a failed split.
     pub fn discard(self) {
-        let farewells = self.shared.writer.lock().discard(self.key);
+        let farewells = self.shared.writer.lock().discard(self.key, Instant::now());
         farewells.iter().for_each(|(to, request)| self.shared.net.notify(*to, Lane::Commit, request));
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
-        let result = change(self.shared.writer.lock().touch(self.key));
+    fn change<T>(&self, change: impl FnOnce(&mut Tail, &mut Common) -> T) -> T {
+        let mut writer = self.shared.writer.lock();
+        let (tail, common) = writer.touch(self.key);
+        let result = change(tail, common);
+        drop(writer);
         self.shared.poll_soon();
         result
     }

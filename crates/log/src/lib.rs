@@ -2,14 +2,16 @@
 //!
 //! Each epoch of each tablet has one log, on a group of six to eight stores. A record is coded 4+2,
 //! and is saved once its six shards are durable on six stores and every earlier record is saved. The
-//! other stores are spares, which take over the position of one that is late. The owner hears that a record
-//! is saved only once six stores durably know so, which lets a recovery tell a lost record from an unfinished one.
+//! other stores are spares, which take over the position of one that is late. A recovery must tell a lost record
+//! from an unfinished one. So the owner hears of a coded record only once six stores durably know that it is saved.
+//! A small one is sent whole instead, which spares that round, and each store later cuts it down to its shard.
 //!
 //! Two quorums overlap. An owner has authority when three stores say that its log is unsealed, or six
 //! take an append; a successor seals all but two. So once a successor has read the log, its
 //! predecessor can neither save nor confirm, however long it was paused and whatever its clock says.
 //!
 //! - `tail` is one log's unsaved records and who holds them; `health` is whether it can go on.
+//! - `rounds` chooses between whole and coded records.
 //! - `channel` judges one store, and `writer` batches all of a node's logs per store. None does I/O.
 //! - `handle` is the interface, and drives the writer.
 //! - `quorum` decides where a sealed log ends, from what `recover` has gathered.
@@ -22,6 +24,7 @@ mod quorum;
 mod record;
 mod recover;
 mod remains;
+mod rounds;
 mod tail;
 mod writer;
 
@@ -41,7 +44,7 @@ pub struct Ticket(pub u64);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Progress {
-    /// Every payload up to here is durable in six shards on six stores, and six stores know that.
+    /// Every payload up to here is durable in six shards on six stores, and six stores know that or have it whole.
     pub saved: Lsn,
     /// For every ticket up to here, the log was found unsealed after the ticket was taken.
     pub confirmed: Ticket,

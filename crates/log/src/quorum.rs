@@ -4,11 +4,14 @@
 //! on it, which takes six stores that know it to be saved. So none may know that, and fewer than six may be
 //! stores whose ignorance proves nothing. An owner of format 1 needed only the six shards, so its shards count too.
 //!
+//! One whole copy is enough to keep a record. With fewer than four it is kept only if the stores that lack it may have
+//! forgotten it, and even then is *doubtful*: its few holders may have missed the fence for which the others refused it.
+//!
 //! More than two of the restarted stores may have old disks. That is past the promise, so no store that is down is awaited
 //! for it. One that is up is, since it may be the only one that knows.
 
 use bytes::Bytes;
-use lg_shard::coding::{self, SHARDS};
+use lg_shard::coding::{self, DATA, SHARDS};
 use lg_shard::protocol::{Shard, Standing, unpack};
 use lg_types::NodeId;
 
@@ -36,7 +39,23 @@ pub(crate) enum Witness {
     Removed,
 }
 
-pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay> {
+/// How many stores may know more than they have said.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unsure {
+    /// With as many old disks as we allow for.
+    tolerated: usize,
+    /// If every restarted store has one.
+    at_worst: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Assembled {
+    pub recovered: Recovered,
+    /// Records, with their packed fences.
+    pub doubtful: Vec<(u64, Bytes)>,
+}
+
+pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Assembled, Delay> {
     let nodes = |which: fn(&Witness) -> bool| -> Vec<NodeId> {
         witnesses.iter().filter(|(_, witness)| which(witness)).map(|(node, _)| *node).collect()
     };
@@ -47,8 +66,10 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
     });
     let restarted =
         nodes(|witness| matches!(witness, Witness::Sealed(Holding { standing: Standing::Restarted, .. })));
-    let unsure = silent.len() + lost.len() + restarted.len().min(TOLERATED.saturating_sub(lost.len()));
-    let may_all_have_forgotten = silent.len() + lost.len() + restarted.len() >= SHARDS;
+    let unsure = Unsure {
+        tolerated: silent.len() + lost.len() + restarted.len().min(TOLERATED.saturating_sub(lost.len())),
+        at_worst: silent.len() + lost.len() + restarted.len(),
+    };
     let delay = if silent.is_empty() { Delay::Lost(lost) } else { Delay::Awaiting(silent) };
 
     let sealed = witnesses.iter().filter_map(|(_, witness)| match witness {
@@ -60,14 +81,14 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
     if holdings.len() + TOLERATED < witnesses.len() {
         return Err(delay);
     }
-    if may_all_have_forgotten && !expected.is_empty() {
+    if unsure.at_worst >= SHARDS && !expected.is_empty() {
         return Err(Delay::Awaiting(expected));
     }
     assemble(&holdings, unsure).ok_or(delay)
 }
 
-/// `None` if a record that may have been acted on is missing. `unsure` stores may know more than `holdings` say.
-pub(crate) fn assemble(holdings: &[&Holding], unsure: usize) -> Option<Recovered> {
+/// `None` if a record that may have been acted on is missing.
+pub(crate) fn assemble(holdings: &[&Holding], unsure: Unsure) -> Option<Assembled> {
     let trimmed = holdings.iter().map(|holding| holding.trimmed).max().unwrap_or(0);
     // A log enters the map only after its first record is saved.
     let mut saved = holdings.iter().map(|holding| holding.saved).fold(1, u64::max);
@@ -76,28 +97,43 @@ pub(crate) fn assemble(holdings: &[&Holding], unsure: usize) -> Option<Recovered
     shards.retain(|shard| shard.record > trimmed && usize::from(shard.position) < SHARDS);
     shards.sort_by_key(|shard| shard.record);
 
-    let (mut recovered, mut payload) = (Recovered::default(), Vec::new());
+    let (mut assembled, mut payload) = (Assembled::default(), Vec::new());
     let mut records = shards.chunk_by(|a, b| a.record == b.record);
     for record in trimmed + 1.. {
         let found = records.next().filter(|found| found[0].record == record).unwrap_or_default();
-        let mut distinct = [None; SHARDS];
-        found.iter().for_each(|shard| distinct[usize::from(shard.position)] = Some(shard.bytes));
+        let (mut distinct, mut whole) = ([None; SHARDS], None);
+        for (shard, (data, fences)) in found.iter().filter_map(|shard| Some((shard, shard.split()?))) {
+            distinct[usize::from(shard.position)] = Some(data);
+            whole = whole.or(shard.is_whole().then_some((data, fences)));
+        }
         let count = distinct.iter().flatten().count();
-        if count < coding::DATA || coding::decode(distinct, found[0].len as usize, &mut payload).is_err() {
-            let was_to_be_announced = found.iter().any(|shard| shard.flags & Shard::ANNOUNCED != 0);
-            if record <= saved || unsure + if was_to_be_announced { 0 } else { count } >= SHARDS {
-                return None;
+        match whole {
+            Some((data, _)) if record <= saved || count >= DATA => payload.extend_from_slice(data),
+            Some((data, fences)) if count + unsure.at_worst >= SHARDS => {
+                payload.extend_from_slice(data);
+                assembled
+                    .doubtful
+                    .extend((!fences.is_empty()).then(|| (record, Bytes::copy_from_slice(fences))));
             }
-            break;
+            None if count >= DATA
+                && coding::decode(distinct, found[0].len as usize, &mut payload).is_ok() => {}
+            _ => {
+                let was_to_be_announced = found.iter().any(|shard| shard.flags & Shard::ANNOUNCED != 0);
+                if record <= saved || unsure.tolerated + if was_to_be_announced { 0 } else { count } >= SHARDS
+                {
+                    return None;
+                }
+                break;
+            }
         }
         if found.iter().any(|shard| shard.flags & Shard::NEXT_IS_SAVED != 0) {
             saved = saved.max(record + 1);
         }
         if found[0].flags & Shard::CONTINUES == 0 {
-            recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
+            assembled.recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
         }
     }
-    Some(recovered)
+    Some(assembled)
 }
 
 #[cfg(test)]
@@ -120,7 +156,8 @@ mod tests {
             for (record, position) in
                 held.into_iter().filter_map(|(record, position)| Some((record, position?)))
             {
-                let bytes = coded.shard(position);
+                let is_whole = flags & Shard::WHOLE != 0;
+                let bytes = if is_whole { b"12345678" } else { coded.shard(position) };
                 pack(&Shard { record, position: position as u8, flags, len: 8, bytes }, &mut page);
             }
             let sealed = |standing| {
@@ -136,7 +173,8 @@ mod tests {
             };
             (NodeId(index as u16), witness)
         };
-        let payloads = decide(&stores.split(' ').enumerate().map(witness).collect::<Vec<_>>())?.payloads;
+        let payloads =
+            decide(&stores.split(' ').enumerate().map(witness).collect::<Vec<_>>())?.recovered.payloads;
         assert!(payloads.iter().all(|(_, payload)| payload == "12345678"));
         Ok(payloads.len())
     }
@@ -181,6 +219,15 @@ mod tests {
     fn a_log_does_not_end_inside_the_records_that_opened_it() {
         let flags = Shard::ANNOUNCED | Shard::NEXT_IS_SAVED;
         assert_eq!(recover_with(flags, "r0 r1 r2 r r r r r"), Err(Delay::Lost(Vec::new())));
+    }
+
+    #[test]
+    fn a_whole_record_is_kept_if_six_stores_may_have_had_it() {
+        let recover = |stores| recover_with(Shard::ANNOUNCED | Shard::WHOLE, stores);
+        assert_eq!(recover("r r r r r r5 r r"), Ok(2));
+        assert_eq!(recover("i0 i1 i2 l l l i i"), Ok(2));
+        assert_eq!(recover("? ? i2 i3 i4 i i i"), Ok(1));
+        assert_eq!(recover("r0 r1 r2 r3 r4 r5 l l"), Ok(2));
     }
 
     #[test]

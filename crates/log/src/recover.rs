@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use lg_mux::{Lane, Net};
-use lg_shard::protocol::{LogId, Origin, Page, Seal, Standing};
+use lg_shard::coding::PARITY;
+use lg_shard::protocol::{LogId, Origin, Page, Seal, Standing, Vet};
 use lg_types::Host;
 use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::quorum::{self, Holding, Witness};
+use crate::quorum::{self, Assembled, Holding, Unsure, Witness};
 use crate::remains::{Recall, Recalled};
 use crate::{Delay, Recovered, Superseded};
 
@@ -53,14 +54,18 @@ impl Recovery<'_> {
             if self.origin.is_superseded(self.id, &map) {
                 return Err(Superseded);
             }
-            if !is_report_due && fetches.len() > lg_shard::coding::PARITY {
+            if !is_report_due && fetches.len() > PARITY {
                 continue;
             }
             let witnesses = self.witnesses(&holdings, &map);
-            match self.host.blocking(move || quorum::decide(&witnesses)).await {
+            let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
+            let outcome = match self.host.blocking(move || quorum::decide(&witnesses)).await {
+                Ok(assembled) => self.vet(assembled, holdings.iter().flatten().count(), flowing).await,
+                Err(delay) => Err(delay),
+            };
+            match outcome {
                 Ok(recovered) => return Ok(recovered),
                 Err(delay) if is_report_due => {
-                    let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
                     if is_beyond_its_stores(&delay, &map)
                         && let Some(recovered) = self.recall(&map, flowing).await
                     {
@@ -88,6 +93,35 @@ impl Recovery<'_> {
         }
     }
 
+    /// Ends the log before the first doubtful record that any store calls stale. The fence that makes it so was saved on
+    /// six stores, so it is enough to hear from as many as were `sealed`, or from all but two.
+    async fn vet(&self, assembled: Assembled, sealed: usize, patience: Duration) -> Result<Recovered, Delay> {
+        let Assembled { mut recovered, doubtful } = assembled;
+        if doubtful.is_empty() {
+            return Ok(recovered);
+        }
+        let ask = |&Member { node, boot }| {
+            let reply =
+                self.net.call(node, Lane::Commit, &Vet { log: self.id, boot, records: doubtful.clone() });
+            async move { (node, timeout(patience, reply).await) }
+        };
+        let mut replies: FuturesUnordered<_> = self.members.iter().map(ask).collect();
+        let (mut wanted, mut silent) = (sealed.min(self.members.len() - PARITY), Vec::new());
+        while wanted > 0 {
+            match replies.next().await {
+                Some((_, Ok(Ok(None)))) => wanted -= 1,
+                Some((node, Ok(Ok(Some(stale))))) => {
+                    tracing::warn!(tablet = %self.id.tablet, "node {node} calls record {stale} of its log stale");
+                    recovered.payloads.retain(|(lsn, _)| lsn.0 < stale);
+                    wanted -= 1;
+                }
+                Some((node, _)) => silent.push(node),
+                None => return Err(Delay::Awaiting(silent)),
+            }
+        }
+        Ok(recovered)
+    }
+
     /// The log as its owner remembers it, if that still runs.
     async fn recall(&self, map: &ClusterMap, patience: Duration) -> Option<Recovered> {
         let owner = self.members.first().filter(|owner| map.is_live(**owner))?.node;
@@ -99,7 +133,8 @@ impl Recovery<'_> {
             after = through;
             if through == saved {
                 let whole = Holding { standing: Standing::Intact, saved, trimmed, pages };
-                return self.host.blocking(move || quorum::assemble(&[&whole], 0)).await;
+                let assembled = self.host.blocking(move || quorum::assemble(&[&whole], Unsure::default()));
+                return Some(assembled.await?.recovered);
             }
         }
     }

@@ -10,15 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use lg_mux::Call;
-use lg_shard::coding::DATA;
-use lg_shard::protocol::{LogId, pack};
+use lg_shard::protocol::{LogId, pack, shards_after};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
 
 /// For all of a node's logs, which its tablets flush at about this size.
 const MAX_BYTES: usize = 32 << 20;
-const PAGE_BYTES: usize = 256 << 10;
+/// Each chunk is one page of a recall.
+const CHUNK_BYTES: usize = 64 << 10;
 
 /// Asks a log's former owner for its records after this one.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub(crate) struct Recall(pub LogId, pub u64);
 pub(crate) struct Recalled {
     pub trimmed: u64,
     pub saved: u64,
-    /// The packed data shards of the records up to `through`.
+    /// The records up to `through`, as packed whole shards.
     pub shards: Bytes,
     pub through: u64,
 }
@@ -40,8 +40,9 @@ impl Call for Recall {
 }
 
 pub(crate) struct Remains {
-    /// The packed data shards of the last records, up to `saved`.
-    records: VecDeque<Vec<u8>>,
+    /// The records after `dropped`, as packed whole shards. Each chunk has the number of its last.
+    chunks: VecDeque<(u64, Vec<u8>)>,
+    dropped: u64,
     saved: u64,
     trimmed: u64,
     node_bytes: Arc<AtomicUsize>,
@@ -49,45 +50,57 @@ pub(crate) struct Remains {
 
 impl Remains {
     pub fn new(node_bytes: Arc<AtomicUsize>) -> Remains {
-        Remains { records: VecDeque::new(), saved: 0, trimmed: 0, node_bytes }
+        Remains { chunks: VecDeque::new(), dropped: 0, saved: 0, trimmed: 0, node_bytes }
     }
 
     /// Takes the next record that was saved. If there is no room, the copy is of no use until a trim passes it.
-    pub fn add(&mut self, mut record: Record) {
+    pub fn add(&mut self, record: &Record) {
         self.saved += 1;
-        if self.node_bytes.load(Relaxed) + record.bytes() > MAX_BYTES {
-            return self.keep_last(0);
+        if self.node_bytes.load(Relaxed) + record.payload().len() > MAX_BYTES {
+            return self.drop_through(self.saved);
         }
-        let mut shards = Vec::with_capacity(record.bytes() + 16 * DATA);
-        (0..DATA as u8).for_each(|position| pack(&record.shard(self.saved, position), &mut shards));
-        self.node_bytes.fetch_add(shards.capacity(), Relaxed);
-        self.records.push_back(shards);
+        // Room for its header too, or the chunk would double.
+        let bytes = record.payload().len() + 32;
+        if self.chunks.back().is_none_or(|(_, chunk)| chunk.len() + bytes > CHUNK_BYTES) {
+            // A log that has filled one chunk will fill the next.
+            let room = if self.chunks.is_empty() { bytes } else { bytes.max(CHUNK_BYTES) };
+            self.chunks.push_back((0, Vec::with_capacity(room)));
+        }
+        let (last, chunk) = self.chunks.back_mut().expect("there is one");
+        let before = chunk.len();
+        pack(&record.whole(self.saved), chunk);
+        *last = self.saved;
+        self.node_bytes.fetch_add(chunk.len() - before, Relaxed);
     }
 
     pub fn trim(&mut self, through: u64) {
         self.trimmed = through;
-        self.keep_last(self.saved.saturating_sub(through) as usize);
+        self.drop_through(through);
+        if let Some((_, chunk)) = self.chunks.front_mut() {
+            let before = chunk.len();
+            *chunk = shards_after(through, chunk);
+            self.node_bytes.fetch_sub(before - chunk.len(), Relaxed);
+        }
     }
 
-    fn keep_last(&mut self, count: usize) {
-        let dropped = self.records.drain(..self.records.len().saturating_sub(count));
-        self.node_bytes.fetch_sub(dropped.map(|shards| shards.capacity()).sum(), Relaxed);
+    fn drop_through(&mut self, through: u64) {
+        while let Some((_, chunk)) = self.chunks.pop_front_if(|(last, _)| *last <= through) {
+            self.node_bytes.fetch_sub(chunk.len(), Relaxed);
+        }
+        self.dropped = self.dropped.max(through);
     }
 
     pub fn page(&self, after: u64) -> Option<Recalled> {
         let Remains { saved, trimmed, .. } = *self;
-        (trimmed + self.records.len() as u64 == saved).then_some(())?;
-        let (mut shards, mut through) = (Vec::new(), after.clamp(trimmed, saved));
-        while through < saved && shards.len() < PAGE_BYTES {
-            shards.extend(&self.records[(through - trimmed) as usize]);
-            through += 1;
-        }
-        Some(Recalled { trimmed, saved, shards: shards.into(), through })
+        let next = self.chunks.iter().find(|(last, _)| *last > after);
+        let (through, shards) =
+            next.map_or((saved, Bytes::new()), |(last, chunk)| (*last, chunk.clone().into()));
+        (self.dropped <= trimmed).then_some(Recalled { trimmed, saved, shards, through })
     }
 }
 
 impl Drop for Remains {
     fn drop(&mut self) {
-        self.keep_last(0);
+        self.drop_through(self.saved);
     }
 }

@@ -4,7 +4,8 @@
 //! acknowledged, six distinct stores hold six distinct shards.
 //!
 //! That alone leaves no trace: with three of those shards gone, the record looks like one that a power cut
-//! caught halfway. So it is reported only once six stores have been told, by the next append or by an empty one.
+//! caught halfway. So a coded record is reported only once six stores have been told, by the next append or by an empty
+//! one. A record that its stores got whole needs no such round: any store that could have been told can give it back.
 
 use std::collections::VecDeque;
 
@@ -14,10 +15,12 @@ use lg_shard::protocol::{Append, LogId, Shard, pack};
 use lg_shard::{Fence, Floor};
 use lg_types::invariant;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use crate::channel::{Kind, Rank};
-use crate::record::Record;
+use crate::record::{Record, Spares};
 use crate::remains::Remains;
+use crate::rounds::Rounds;
 use crate::{Lsn, Ticket};
 
 /// A successor seals all but two stores, so any three include a sealed one.
@@ -31,8 +34,10 @@ pub(crate) struct Tail {
     /// The seat that each position is being sent to.
     senders: [usize; SHARDS],
     saved: u64,
-    /// Six stores durably know that the records up to here are saved.
+    /// For each record up to here, six stores durably know that it is saved, or have it whole.
     announced: u64,
+    /// The last saved record that stores must be told of.
+    last_coded: u64,
     /// The records that were there when the first one left. A log in the map has them, so no store need be told.
     opening: Option<u64>,
     unsaved: VecDeque<Record>,
@@ -84,10 +89,12 @@ pub(crate) enum Sent {
     Confirm(Ticket),
 }
 
-/// Buffers that outlive a request, so that building one allocates little.
+/// What all of a node's logs share.
 #[derive(Default)]
-pub(crate) struct Scratch {
-    fences: Vec<u8>,
+pub(crate) struct Common {
+    rounds: Rounds,
+    spares: Spares,
+    /// Outlives a request, so that building one allocates little.
     shards: Vec<u8>,
 }
 
@@ -105,6 +112,7 @@ impl Tail {
             senders: std::array::from_fn(|position| position),
             saved: 0,
             announced: 0,
+            last_coded: 0,
             opening: None,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
@@ -152,14 +160,20 @@ impl Tail {
     }
 
     /// See [`crate::Log::join`].
-    pub fn join(&mut self, payload: &mut Vec<u8>, header: usize, fences: &[Fence]) -> Lsn {
+    pub fn join(
+        &mut self,
+        payload: &mut Vec<u8>,
+        header: usize,
+        fences: &[Fence],
+        common: &mut Common,
+    ) -> Lsn {
         if !Record::is_small(payload, fences) {
             return self.append(std::mem::take(payload).into(), fences);
         }
         if self.unsaved.back_mut().is_some_and(|last| last.join(&payload[header..], fences)) {
             self.unsaved_bytes += payload.len() - header;
         } else {
-            let mut record = Record::open();
+            let mut record = common.spares.open();
             let fits = record.join(payload, fences);
             invariant!(fits, "a small payload did not fit an empty record");
             self.unsaved_bytes += payload.len();
@@ -204,15 +218,22 @@ impl Tail {
     /// Whether `seat` has yet to be sent one of the records up to `through`, or word that it is saved.
     fn owes(&self, seat: usize, through: u64) -> bool {
         let Seat { sent, saved_sent, .. } = self.seats[seat];
-        (sent.max(self.saved) < through || saved_sent.max(self.announced) < through.min(self.saved))
+        (sent.max(self.saved) < through || saved_sent.max(self.announced) < through.min(self.last_coded))
             && self.senders.contains(&seat)
     }
 
     /// Trims everything, saved or not.
-    pub fn discard(&mut self) {
-        (self.saved, self.unsaved, self.next_floor) = (self.last(), VecDeque::new(), None);
+    pub fn discard(&mut self, common: &mut Common) {
+        (self.saved, self.next_floor) = (self.last(), None);
+        self.abandon(common);
         self.announced = self.saved;
         self.trim(Lsn(self.saved));
+    }
+
+    /// Drops the unsaved records. Nothing may be sent or saved afterwards.
+    pub fn abandon(&mut self, common: &mut Common) {
+        let departures = self.unsaved.drain(..).filter_map(|record| record.departure);
+        departures.for_each(|departure| common.rounds.abandon(&departure));
     }
 
     pub fn confirm(&mut self) -> Ticket {
@@ -265,38 +286,44 @@ impl Tail {
         &mut self,
         seat: usize,
         limit: usize,
-        scratch: &mut Scratch,
+        common: &mut Common,
+        now: Instant,
         request: &mut Vec<u8>,
     ) -> Sent {
         let (last, position) = (self.last(), self.senders.iter().position(|&sender| sender == seat));
-        let (seat, Scratch { fences, shards }) = (&mut self.seats[seat], scratch);
-        fences.clear();
+        let (seat, Common { rounds, shards, .. }) = (&mut self.seats[seat], common);
         shards.clear();
         seat.sent = seat.sent.max(self.saved);
         while let Some(position) = position
             && seat.sent < last
-            && request.len() + fences.len() + shards.len() < limit
+            && request.len() + shards.len() < limit
         {
             let record = &mut self.unsaved[(seat.sent - self.saved) as usize];
             seat.sent += 1;
-            fences.extend_from_slice(&record.fences);
-            let mut shard = record.shard(seat.sent, position as u8);
-            if seat.sent < *self.opening.get_or_insert(last) {
-                shard.flags |= Shard::NEXT_IS_SAVED;
-            }
-            pack(&shard, shards);
+            let opening = *self.opening.get_or_insert(last);
+            record.depart(seat.sent > opening, rounds, now);
+            let flags = if seat.sent < opening { Shard::NEXT_IS_SAVED } else { 0 };
+            record.pack_shard(seat.sent, position as u8, flags, shards);
         }
         let Notice { version, trimmed, ref floor, floor_version } = self.notice;
         let floor = if seat.notice_sent < floor_version { &floor[..] } else { &[] };
         pack(
-            &Append { log: self.id, origin: &self.origin, saved: self.saved, trimmed, floor, fences, shards },
+            &Append {
+                log: self.id,
+                origin: &self.origin,
+                saved: self.saved,
+                trimmed,
+                floor,
+                fences: &[],
+                shards,
+            },
             request,
         );
         (seat.saved_sent, seat.notice_sent) = (self.saved, version);
         Sent::Append { term: seat.term, through: seat.sent, saved: self.saved, notice: version }
     }
 
-    pub fn succeeded(&mut self, seat: usize, sent: Sent) {
+    pub fn succeeded(&mut self, seat: usize, sent: Sent, common: &mut Common, now: Instant) {
         let (last, seat) = (self.last(), &mut self.seats[seat]);
         match sent {
             Sent::Append { term, through, saved, notice } => {
@@ -305,7 +332,7 @@ impl Tail {
                 if seat.term == term {
                     seat.durable = through;
                 }
-                self.advance_saved();
+                self.advance_saved(common, now);
                 self.advance_announced();
             }
             Sent::Confirm(ticket) => {
@@ -327,30 +354,41 @@ impl Tail {
         }
     }
 
-    fn advance_saved(&mut self) {
+    fn advance_saved(&mut self, common: &mut Common, now: Instant) {
         let mut durable = [self.saved; SHARDS];
         for (position, through) in self.seats.iter().filter_map(|seat| Some((seat.position?, seat.durable))) {
             durable[usize::from(position)] = through.max(durable[usize::from(position)]);
         }
         let saved = durable.into_iter().fold(u64::MAX, u64::min);
-        for record in self.unsaved.drain(..(saved - self.saved) as usize) {
-            self.unsaved_bytes -= record.bytes();
-            self.remains.add(record);
+        if saved == self.saved {
+            return;
+        }
+        for (number, record) in (self.saved + 1..).zip(self.unsaved.drain(..(saved - self.saved) as usize)) {
+            if record.is_coded() && Some(number) > self.opening {
+                self.last_coded = number;
+            }
+            record.departure.iter().for_each(|departure| common.rounds.saved(departure, now));
+            self.unsaved_bytes -= record.payload().len();
+            self.remains.add(&record);
+            common.spares.take_back(record);
         }
         let has_it = |seat: &&Seat| seat.position.is_some() && seat.durable >= saved;
         let stores = self.seats.iter().filter(has_it).count();
-        invariant!(
-            saved == self.saved || stores >= SHARDS,
-            "record {saved} counts as saved on {stores} stores"
-        );
+        invariant!(stores >= SHARDS, "record {saved} counts as saved on {stores} stores");
         self.saved = saved;
     }
 
     fn advance_announced(&mut self) {
-        let mut heard: SmallVec<[u64; 8]> = self.seats.iter().map(|seat| seat.saved_heard).collect();
-        heard.sort_unstable();
-        let by_six = heard.into_iter().nth_back(SHARDS - 1).unwrap_or(0);
-        self.announced = self.announced.max(by_six).max(self.saved.min(self.opening.unwrap_or(0)));
+        if self.announced < self.last_coded {
+            let mut heard: SmallVec<[u64; 8]> = self.seats.iter().map(|seat| seat.saved_heard).collect();
+            heard.sort_unstable();
+            let by_six = heard.into_iter().nth_back(SHARDS - 1).unwrap_or(0);
+            self.announced = self.announced.max(by_six).max(self.opening.unwrap_or(0));
+        }
+        // A whole record waits for every coded one before it, at which a recovery could end the log.
+        if self.announced >= self.last_coded {
+            self.announced = self.saved;
+        }
     }
 
     /// Whether every ticket will be confirmed if those who were asked answer.

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::channel::{Channel, Kind, Part, Patience, Rank, Trouble};
 use crate::health::Monitor;
 use crate::remains::{Recall, Recalled, Remains};
-use crate::tail::{Scratch, Seat, Tail};
+use crate::tail::{Common, Seat, Tail};
 use crate::{Health, Progress};
 
 /// With three in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
@@ -60,7 +60,7 @@ pub(crate) struct Writer {
     ranking_applied: u64,
     patience: [Patience; 2],
     next_scan: Option<Instant>,
-    scratch: Scratch,
+    common: Common,
 }
 
 /// One run of one store.
@@ -133,7 +133,8 @@ impl Writer {
 
     /// Returns the observer, which may own anything, so that the caller drops it outside its lock.
     pub fn remove(&mut self, key: u64, map: &ClusterMap) -> Option<Observer> {
-        let log = self.logs.remove(&key)?;
+        let mut log = self.logs.remove(&key)?;
+        log.tail.abandon(&mut self.common);
         for seat in &log.tail.seats {
             self.links[seat.link].logs -= 1;
             if self.links[seat.link].logs == 0 {
@@ -155,25 +156,25 @@ impl Writer {
     }
 
     /// The log, for a change that the next poll acts on.
-    pub fn touch(&mut self, key: u64) -> &mut Tail {
+    pub fn touch(&mut self, key: u64) -> (&mut Tail, &mut Common) {
         let log = self.logs.get_mut(&key).expect("a log lives as long as its handle");
         log.touch(key, &mut self.touched);
         if log.ranking != self.ranking && !log.tail.awaits(Kind::Append) && !log.monitor.has_ended() {
             log.ranking = self.ranking;
             log.tail.choose_best(|seat| self.links[seat.link].rank(Kind::Append));
         }
-        &mut log.tail
+        (&mut log.tail, &mut self.common)
     }
 
     /// A last request for each member. One that misses it drops the log when the map moves on.
-    pub fn discard(&mut self, key: u64) -> Vec<(NodeId, Appends)> {
+    pub fn discard(&mut self, key: u64, now: Instant) -> Vec<(NodeId, Appends)> {
         let log = self.logs.get_mut(&key).expect("a log lives as long as its handle");
         log.monitor.end("it was discarded".to_owned());
-        log.tail.discard();
+        log.tail.discard(&mut self.common);
         let (seats, tail) = (0..log.tail.seats.len(), &mut log.tail);
         let farewell = |seat: usize| {
             let (Member { node, boot }, mut appends) = (self.links[tail.seats[seat].link].member, Vec::new());
-            tail.pack_news(seat, 0, &mut self.scratch, &mut appends);
+            tail.pack_news(seat, 0, &mut self.common, now, &mut appends);
             (node, Appends { boot, presses: false, appends: appends.into() })
         };
         seats.map(farewell).collect()
@@ -210,7 +211,9 @@ impl Writer {
             log.touch(part.log, &mut self.touched);
             match refusals.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == index)) {
                 None => log.tail.failed(part.seat, kind),
-                Some(None) => log.tail.succeeded(part.seat, part.sent),
+                // A store that has refused one append may take the next, and so has a gap.
+                Some(None) if log.monitor.has_ended() => {}
+                Some(None) => log.tail.succeeded(part.seat, part.sent, &mut self.common, now),
                 Some(Some((_, refusal))) => {
                     if let Refusal::Fenced(_) = refusal {
                         tracing::error!(tablet = %log.tail.id().tablet, "node {node} refused a write: {refusal}");
@@ -258,7 +261,7 @@ impl Writer {
                     self.serial += 1;
                     let request = RequestId { link: key, kind, serial: self.serial };
                     let batch = Batch { to: link.member, request, now };
-                    batch.build(channel, &mut self.logs, &mut self.scratch, actions);
+                    batch.build(channel, &mut self.logs, &mut self.common, actions);
                 }
                 deadline = deadline.into_iter().chain(channel.deadline(&self.patience[kind as usize])).min();
             }
@@ -279,7 +282,7 @@ impl Batch {
         self,
         channel: &mut Channel,
         logs: &mut HashMap<u64, OwnedLog>,
-        scratch: &mut Scratch,
+        common: &mut Common,
         actions: &mut Actions,
     ) {
         let (kind, is_probe) = (self.request.kind, channel.wants_probe(self.now));
@@ -301,7 +304,8 @@ impl Batch {
                         tail.pack_news(
                             seat,
                             if has_records { REQUEST_BYTES } else { 0 },
-                            scratch,
+                            common,
+                            self.now,
                             &mut appends,
                         )
                     }

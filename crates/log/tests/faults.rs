@@ -6,6 +6,7 @@ mod memory;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use harness::fence;
 use lg_log::{Delay, Floor, Health, Superseded};
 use lg_shard::Disk;
@@ -14,6 +15,11 @@ use lg_types::cluster::{NodeState, TabletInfo};
 use lg_types::{Epoch, NodeId, TableId, TabletId, Token};
 use memory::{CONFIG, Cluster, SECOND, noise};
 use tokio::time::{Instant, sleep, timeout};
+
+/// Too long to be sent whole.
+fn large() -> Bytes {
+    noise(2, 17_000)
+}
 
 #[tokio::test(start_paused = true)]
 async fn spares_stand_in_for_a_paused_store_and_a_stalled_disk_within_milliseconds() {
@@ -111,8 +117,8 @@ async fn a_log_survives_three_lost_stores_in_its_owner_unless_it_was_too_long_to
             owned.log.trim(long);
             expected.clear();
         }
-        expected.push("last".into());
-        let last = owned.log.append("last".into(), &[]);
+        expected.push(large());
+        let last = owned.log.append(large(), &[]);
         owned.log.press();
         owned.until(|progress| progress.saved >= last).await.unwrap();
         for id in 2..=4 {
@@ -213,7 +219,7 @@ async fn a_run_that_could_write_nothing_is_not_mistaken_for_a_third_loss() {
     let owned = cluster.open(1).await;
     // Five shards arrive, and two of those are then wiped.
     (6..=8).for_each(|id| cluster.network.crash(NodeId(id)));
-    owned.log.append("unsaved".into(), &[]);
+    owned.log.append(large(), &[]);
     sleep(SECOND).await;
     for id in 1..=8 {
         cluster.restart(id, (id <= 2).then(Image::default)).await;
@@ -227,7 +233,7 @@ async fn a_store_answers_for_a_log_however_often_it_has_restarted_since() {
     let mut owned = cluster.open(1).await;
     owned.save("second".into(), &[]).await.unwrap();
     (4..=8).for_each(|id| cluster.network.crash(NodeId(id)));
-    owned.log.append("unsaved".into(), &[]);
+    owned.log.append(large(), &[]);
     sleep(SECOND).await;
     for _ in 0..300 {
         for id in 4..=8 {
@@ -242,17 +248,22 @@ async fn a_store_answers_for_a_log_however_often_it_has_restarted_since() {
 
 #[tokio::test(start_paused = true)]
 async fn three_old_disks_are_noticed_after_a_single_write() {
-    let mut cluster = Cluster::start(13, 8).await;
-    let mut owned = cluster.open(1).await;
-    sleep(SECOND).await;
-    let images = [1, 2, 3].map(|id| cluster.disk(id).image());
-    owned.save("second".into(), &[]).await.unwrap();
-    (1..=8).for_each(|id| cluster.network.crash(NodeId(id)));
-    (1..=8).for_each(|id| cluster.disk(id).crash());
-    for id in 1..=8 {
-        cluster.restart(id, images.get(usize::from(id) - 1).cloned()).await;
+    for payload in [large(), "small".into()] {
+        let mut cluster = Cluster::start(13, 8).await;
+        let mut owned = cluster.open(1).await;
+        sleep(SECOND).await;
+        let images = [1, 2, 3].map(|id| cluster.disk(id).image());
+        owned.save(payload.clone(), &[]).await.unwrap();
+        (1..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+        (1..=8).for_each(|id| cluster.disk(id).crash());
+        for id in 1..=8 {
+            cluster.restart(id, images.get(usize::from(id) - 1).cloned()).await;
+        }
+        match payload == large() {
+            true => assert!(matches!(cluster.delay(8).await, Delay::Lost(_))),
+            false => assert_eq!(cluster.recover(8).await, ["first", "small"]),
+        }
     }
-    assert!(matches!(cluster.delay(8).await, Delay::Lost(_)));
 }
 
 /// The stores that know of the write answer last.
@@ -264,7 +275,8 @@ async fn no_five_old_disks_hide_a_write_while_all_nodes_are_up() {
         let mut owned = cluster.open(1).await;
         sleep(SECOND).await;
         let images: Vec<_> = (1..=8).map(|id| cluster.disk(id).image()).collect();
-        owned.save("second".into(), &[]).await.unwrap();
+        let payload = if old % 2 == 0 { large() } else { "small".into() };
+        owned.save(payload.clone(), &[]).await.unwrap();
         (1..=8).for_each(|id| cluster.network.crash(NodeId(id)));
         (1..=8).for_each(|id| cluster.disk(id).crash());
         for (id, image) in (1..=8).zip(images) {
@@ -278,43 +290,67 @@ async fn no_five_old_disks_hide_a_write_while_all_nodes_are_up() {
         };
         let successor = (1..=8).find(|&id| is_old(id)).unwrap();
         if let (Ok(recovered), ()) = tokio::join!(timeout(SECOND, cluster.recover(successor)), resume) {
-            assert_eq!(recovered, ["first", "second"], "old disks {old:08b}");
+            assert_eq!(recovered, ["first".into(), payload], "old disks {old:08b}");
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_record_that_a_power_cut_caught_halfway_waits_for_no_node_that_is_away() {
-    let mut cluster = Cluster::start(15, 8).await;
-    let owned = cluster.open(1).await;
-    (4..=8).for_each(|id| cluster.network.crash(NodeId(id)));
-    owned.log.append("unsaved".into(), &[]);
-    sleep(SECOND).await;
-    for id in [1, 2, 3, 4, 7, 8] {
-        cluster.restart(id, None).await;
+    for (payload, expected) in [(large(), &["first"][..]), ("whole".into(), &["first", "whole"])] {
+        let mut cluster = Cluster::start(15, 8).await;
+        let owned = cluster.open(1).await;
+        (4..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+        owned.log.append(payload, &[fence(b"k", 1)]);
+        sleep(SECOND).await;
+        for id in [1, 2, 3, 4, 7, 8] {
+            cluster.restart(id, None).await;
+        }
+        (5..=6).for_each(|id| cluster.map.set_state(id, NodeState::Down));
+        assert_eq!(timeout(SECOND, cluster.recover(8)).await.unwrap(), expected);
     }
-    (5..=6).for_each(|id| cluster.map.set_state(id, NodeState::Down));
-    assert_eq!(timeout(SECOND, cluster.recover(8)).await.unwrap(), ["first"]);
+}
+
+/// The spare missed the higher token, and is the only store to take the write that the others refuse.
+#[tokio::test(start_paused = true)]
+async fn a_stale_write_that_only_a_spare_took_is_not_recovered() {
+    for (seed, is_power_cut) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut cluster = Cluster::start(seed, 8).await;
+        let mut owned = cluster.open(1).await;
+        owned.save("second".into(), &[fence(b"k", 34)]).await.unwrap();
+        cluster.network.crash(NodeId(5));
+        owned.save("third".into(), &[]).await.unwrap();
+        assert!(owned.save("stale".into(), &[fence(b"k", 33)]).await.is_err());
+        sleep(SECOND).await;
+        for id in (1..=8).filter(|_| is_power_cut) {
+            cluster.restart(id, None).await;
+        }
+        assert_eq!(cluster.recover(8).await, ["first", "second", "third"]);
+    }
 }
 
 /// The six that answer hold three shards, as they would if the record had never been saved.
 #[tokio::test(start_paused = true)]
 async fn a_record_that_looks_unsaved_may_be_on_the_nodes_that_are_away() {
-    let mut cluster = Cluster::start(14, 8).await;
-    let mut owned = cluster.open(1).await;
-    sleep(SECOND).await;
-    let old = cluster.disk(4).image();
-    // The spares, so that it is known where the shards go.
-    (7..=8).for_each(|id| cluster.network.crash(NodeId(id)));
-    owned.save("second".into(), &[]).await.unwrap();
-    (1..=6).for_each(|id| cluster.network.crash(NodeId(id)));
-    for id in [1, 2, 3, 4, 7, 8] {
-        cluster.restart(id, (id == 4).then(|| old.clone())).await;
+    for payload in [large(), "small".into()] {
+        let mut cluster = Cluster::start(14, 8).await;
+        let mut owned = cluster.open(1).await;
+        sleep(SECOND).await;
+        let old = cluster.disk(4).image();
+        // The spares, so that it is known where the shards go.
+        (7..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+        owned.save(payload.clone(), &[]).await.unwrap();
+        (1..=6).for_each(|id| cluster.network.crash(NodeId(id)));
+        for id in [1, 2, 3, 4, 7, 8] {
+            cluster.restart(id, (id == 4).then(|| old.clone())).await;
+        }
+        (5..=6).for_each(|id| cluster.map.set_state(id, NodeState::Down));
+        if payload == large() {
+            assert_eq!(cluster.delay(8).await, Delay::Awaiting([5, 6].map(NodeId).into()));
+            cluster.restart(5, None).await;
+        }
+        assert_eq!(cluster.recover(8).await, ["first".into(), payload]);
     }
-    (5..=6).for_each(|id| cluster.map.set_state(id, NodeState::Down));
-    assert_eq!(cluster.delay(8).await, Delay::Awaiting([5, 6].map(NodeId).into()));
-    cluster.restart(5, None).await;
-    assert_eq!(cluster.recover(8).await, ["first", "second"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -465,8 +501,12 @@ async fn no_request_waits_a_round_trip_for_the_one_before() {
     owned.until(|progress| progress.confirmed >= ticket).await.unwrap();
     assert!(start.elapsed() < ONE_ROUND, "confirmed after {:?}", start.elapsed());
     owned.until(|progress| progress.saved >= lsn).await.unwrap();
-    // One round for the shards, and one to say that they are all there.
-    assert!(start.elapsed() < 2 * ONE_ROUND, "saved after {:?}", start.elapsed());
+    assert!(start.elapsed() < ONE_ROUND, "saved after {:?}", start.elapsed());
+
+    // One round for a large record's shards, and one to say that they are all there. A small one behind it waits.
+    let (start, lsn) = (Instant::now(), [large(), "next".into()].map(|payload| log.append(payload, &[])));
+    owned.until(|progress| progress.saved >= lsn[0]).await.unwrap();
+    assert!(start.elapsed() >= 4 * ONE_WAY, "saved after {:?}", start.elapsed());
 }
 
 /// Stores stall and connections break at random, so positions change hands again and again. Then the

@@ -52,6 +52,7 @@ pub fn shard_len(len: usize) -> usize {
 }
 
 /// A payload cut in four, and its parity.
+#[derive(Default)]
 pub struct Coded {
     /// Each shard is padded to whole vectors, since the coder is slow on what is left over.
     padded: Vec<u8>,
@@ -60,17 +61,33 @@ pub struct Coded {
 
 impl Coded {
     pub fn new(payload: &[u8]) -> Coded {
+        let mut coded = Coded::default();
+        coded.fill(payload);
+        coded
+    }
+
+    /// One shard of `payload`. It codes only if it must, into this one's buffer.
+    pub fn shard_of<'a>(&'a mut self, payload: &'a [u8], position: usize) -> &'a [u8] {
+        let len = shard_len(payload.len());
+        payload.get(position * len..(position + 1) * len).filter(|_| position < DATA).unwrap_or_else(|| {
+            self.fill(payload);
+            self.shard(position)
+        })
+    }
+
+    fn fill(&mut self, payload: &[u8]) {
         let shard_len = shard_len(payload.len());
         let stride = shard_len.next_multiple_of(VECTOR_BYTES);
-        let mut padded = vec![0; stride * SHARDS];
-        let (data, parity) = padded.split_at_mut(stride * DATA);
+        self.padded.clear();
+        self.padded.resize(stride * SHARDS, 0);
+        let (data, parity) = self.padded.split_at_mut(stride * DATA);
         for (position, piece) in payload.chunks(shard_len.max(1)).enumerate() {
             data[position * stride..][..piece.len()].copy_from_slice(piece);
         }
         let data: [&[u8]; DATA] = std::array::from_fn(|position| &data[position * stride..][..stride]);
         let (first, second) = parity.split_at_mut(stride);
         CODER.encode(&data, &mut [first, second]).expect("the lengths are equal");
-        Coded { padded, shard_len }
+        self.shard_len = shard_len;
     }
 
     pub fn shard(&self, position: usize) -> &[u8] {
@@ -114,11 +131,13 @@ mod tests {
     #[test]
     fn parity_matches_an_independent_library_and_any_four_shards_decode() {
         let oracle = reed_solomon_erasure::galois_8::ReedSolomon::new(DATA, PARITY).unwrap();
+        let mut reused = Coded::default();
         for len in (0..600).chain([4096, 65_537]) {
             let payload = random(len);
             let coded = Coded::new(&payload);
             let all: [&[u8]; SHARDS] = std::array::from_fn(|position| coded.shard(position));
             assert!(len == 0 || oracle.verify(&all).unwrap());
+            (0..SHARDS).for_each(|position| assert_eq!(reused.shard_of(&payload, position), all[position]));
             for lost in pairs() {
                 let mut decoded = Vec::new();
                 decode(without(all, lost), len, &mut decoded).unwrap();

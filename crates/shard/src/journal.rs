@@ -196,9 +196,9 @@ mod tests {
     fn a_later_format_is_refused_by_name() {
         let frame = frame();
         let mut blocks = frame.blocks.to_vec();
-        blocks[12] = 3;
+        blocks[12] = 99;
         let checksum = crc32fast::hash(&blocks[8..HEADER_BYTES + frame.len]);
         blocks[4..8].copy_from_slice(&checksum.to_le_bytes());
-        assert!(Frame::parse(&blocks.into()).unwrap_err().to_string().contains("format 3"));
+        assert!(Frame::parse(&blocks.into()).unwrap_err().to_string().contains("format 99"));
     }
 }

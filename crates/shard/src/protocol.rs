@@ -9,6 +9,8 @@ use lg_types::cluster::{ClusterMap, TabletInfo};
 use lg_types::{BootId, Epoch, Key, KeyRange, TableId, TabletId, Token};
 use serde::{Deserialize, Serialize};
 
+use crate::coding::shard_len;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogId {
     pub tablet: TabletId,
@@ -66,17 +68,38 @@ pub struct Shard<'a> {
     pub flags: u8,
     /// The record's length before coding.
     pub len: u32,
+    /// Its data, and then the record's packed [`crate::Fence`]s until the store sheds them.
     #[serde(serialize_with = "as_bytes")]
     pub bytes: &'a [u8],
 }
 
-impl Shard<'_> {
+impl<'a> Shard<'a> {
     /// The payload goes on in the next record.
     pub const CONTINUES: u8 = 1;
-    /// Its owner acts on the record only once six stores know it to be saved. Shards from format 1 lack this.
+    /// Its owner acts on the record only once six stores know it to be saved, or have it whole. Shards from format 1 lack this.
     pub const ANNOUNCED: u8 = 2;
     /// The log enters the map only after the next record is saved too.
     pub const NEXT_IS_SAVED: u8 = 4;
+    /// The data is the whole record. The store cuts it down to its position once it knows the record to be saved.
+    pub const WHOLE: u8 = 8;
+
+    pub fn is_whole(&self) -> bool {
+        self.flags & Shard::WHOLE != 0
+    }
+
+    /// Its data and its fences, unless it is too short.
+    pub fn split(&self) -> Option<(&'a [u8], &'a [u8])> {
+        let len = self.len as usize;
+        self.bytes.split_at_checked(if self.is_whole() { len } else { shard_len(len) })
+    }
+
+    /// Packs it as if `fences` followed its bytes.
+    pub fn pack_with_fences(&self, fences: &[u8], list: &mut Vec<u8>) {
+        let Shard { record, position, flags, len, bytes } = *self;
+        pack(&(record, position, flags, len, bytes.len() + fences.len()), list);
+        list.extend_from_slice(bytes);
+        list.extend_from_slice(fences);
+    }
 }
 
 /// News of one log.
@@ -93,7 +116,7 @@ pub struct Append<'a> {
     /// A packed [`crate::Floor`], or nothing.
     #[serde(serialize_with = "as_bytes")]
     pub floor: &'a [u8],
-    /// Packed [`crate::Fence`]s, for all of `shards`.
+    /// Packed [`crate::Fence`]s, besides those in `shards`. Journals before format 4 have them all here.
     #[serde(serialize_with = "as_bytes")]
     pub fences: &'a [u8],
     /// Packed [`Shard`]s.
@@ -170,6 +193,16 @@ pub struct Page {
     pub next: Option<u32>,
 }
 
+/// Asks a store whether it would have refused records that a recovery found on only a few others.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vet {
+    pub log: LogId,
+    /// The run of the store that the epoch names.
+    pub boot: BootId,
+    /// Rising record numbers, each with its packed [`crate::Fence`]s.
+    pub records: Vec<(u64, Bytes)>,
+}
+
 /// What it means when a store lacks a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
@@ -197,6 +230,12 @@ impl Call for Seal {
     type Reply = Option<Page>;
 }
 
+impl Call for Vet {
+    const METHOD: u16 = 0x104;
+    /// The first that is stale.
+    type Reply = Option<u64>;
+}
+
 /// Adds a value to a packed list.
 pub fn pack(value: &impl Serialize, list: &mut Vec<u8>) {
     postcard::to_io(value, list).expect("plain data fits in memory");
@@ -211,6 +250,14 @@ pub fn unpack<'a, T: Deserialize<'a>>(mut list: &'a [u8]) -> impl Iterator<Item 
             value
         }))
     })
+}
+
+/// The packed shards of later records than this one.
+pub fn shards_after(record: u64, shards: &[u8]) -> Vec<u8> {
+    let mut kept = Vec::new();
+    let later = unpack::<Shard>(shards).flatten().filter(|shard| shard.record > record);
+    later.for_each(|shard| pack(&shard, &mut kept));
+    kept
 }
 
 /// Left to itself, serde would walk a slice one byte at a time.

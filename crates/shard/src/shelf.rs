@@ -11,10 +11,13 @@ use lg_types::{BootId, Epoch, HashMap, HashSet, TabletId, invariant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::coding::SHARDS;
 use crate::fence::Fences;
 use crate::journal::{Frame, Queue};
 use crate::open::OpenLogs;
-use crate::protocol::{Append, LogId, Origin, Page, Refusal, Seal, Shard, Standing, Unable, pack, unpack};
+use crate::protocol::{
+    Append, LogId, Origin, Page, Refusal, Seal, Shard, Standing, Unable, Vet, pack, unpack,
+};
 use crate::tail::Tail;
 use crate::{Fence, Floor};
 
@@ -88,6 +91,7 @@ impl Shelf {
         for log in shelf.tablets.values_mut().flat_map(|tablet| &mut tablet.logs) {
             log.sealed = true;
             log.tail.tidy(log.trimmed);
+            log.tail.shed(log.saved);
         }
         shelf.bytes = shelf.tablets.values().map(Tablet::bytes).sum();
         shelf.boots.insert(0, boot);
@@ -104,8 +108,8 @@ impl Shelf {
             Entry::Append(append) => {
                 let origin = decode(append.origin)?;
                 let tablet = self.tablets.entry(append.log.tablet).or_insert_with(|| Tablet::new(origin));
-                unpack(append.fences).try_for_each(|fence| fence.map(|fence| tablet.fences.raise(fence)))?;
-                tablet.hold(&append, last_record(append.shards)?, frame);
+                let contents = Contents::of(&append, |fence| tablet.fences.raise(fence))?;
+                tablet.hold(&append, contents, frame);
             }
             Entry::Fences { tablet, origin, floor, raised } => {
                 let tablet = self.tablets.entry(tablet).or_insert_with(|| Tablet::new(origin));
@@ -174,6 +178,19 @@ impl Shelf {
         let (shards, next) = log.tail.page(seal.page as usize, PAGE_BYTES);
         let next = next.map(|chunk| chunk as u32);
         Some(Page { boot, standing, saved: log.saved, trimmed: log.trimmed, shards: shards.into(), next })
+    }
+
+    /// The first of the records that this store would have refused. Later records and floors can outrank a sound one too.
+    /// But an owner sends those only once that is saved, and says so in the same append.
+    pub fn vet(&mut self, vet: &Vet) -> Option<u64> {
+        // A damaged journal may have kept a fence, and lost the word that came with it.
+        let tablet = self.tablets.get_mut(&vet.log.tablet).filter(|_| self.boots.contains(&vet.boot))?;
+        let saved = tablet.log(vet.log.epoch).map_or(0, |log| log.saved);
+        let mut is_stale = |fences| unpack(fences).flatten().any(|fence| !tablet.fences.allows(&fence));
+        vet.records
+            .iter()
+            .find(|(record, fences)| *record > saved && is_stale(fences))
+            .map(|(record, _)| *record)
     }
 
     /// Finds or adds a log, unless it is superseded.
@@ -275,27 +292,37 @@ impl Tablet {
     }
 
     fn append(&mut self, append: &Append, queue: &mut Queue) -> Result<Option<Refusal>, Unable> {
-        let last_record = last_record(append.shards)?;
         if !append.floor.is_empty() {
             self.fences.lift(decode(append.floor)?);
-            self.push_fences(append.log.tablet, queue);
         }
-        for fence in unpack::<Fence>(append.fences) {
-            let fence = fence?;
-            if !self.fences.allows(&fence) {
-                return Ok(Some(Refusal::Fenced(fence.token)));
-            }
-            self.fences.raise(fence);
+        let mut refusal = None;
+        let mut contents = Contents::of(append, |fence| match refusal {
+            None if self.fences.allows(&fence) => self.fences.raise(fence),
+            None => refusal = Some(Refusal::Fenced(fence.token)),
+            Some(_) => {}
+        })?;
+        // `saved` is kept even so, and goes before the floor: see [`Shelf::vet`].
+        let mut taken = Append { floor: &[], ..*append };
+        if refusal.is_some() {
+            (taken.fences, taken.shards, contents) = (&[], &[], Contents::default());
         }
         let is_open = self.log(append.log.epoch).is_some_and(|log| !log.sealed);
         invariant!(is_open, "{:?} took an append after its seal", append.log);
-        let frame = queue.push(&Entry::Append(Append { floor: &[], ..*append }));
-        self.hold(append, last_record, frame);
-        Ok(None)
+        let log = self.hold(&taken, contents, queue.push(&Entry::Append(taken)));
+        log.tail.shed(log.saved);
+        if !append.floor.is_empty() {
+            self.push_fences(append.log.tablet, queue);
+        }
+        Ok(refusal)
     }
 
-    fn hold(&mut self, append: &Append, last_record: u64, frame: u64) {
-        if !append.fences.is_empty() {
+    fn hold(
+        &mut self,
+        append: &Append,
+        Contents { last_record, has_fences }: Contents,
+        frame: u64,
+    ) -> &mut Log {
+        if has_fences {
             self.fences_frame = self.fences_frame.min(frame);
         }
         let log = self.log_or_new(append.log.epoch);
@@ -311,6 +338,7 @@ impl Tablet {
         if last_record > log.trimmed {
             log.tail.add(append.shards, last_record, frame);
         }
+        log
     }
 
     fn push_fences(&mut self, tablet: TabletId, queue: &mut Queue) {
@@ -356,8 +384,29 @@ impl Log {
     }
 }
 
-fn last_record(shards: &[u8]) -> Result<u64, Unable> {
-    unpack::<Shard>(shards).try_fold(0, |last, shard| Ok(shard?.record.max(last)))
+#[derive(Default)]
+struct Contents {
+    last_record: u64,
+    has_fences: bool,
+}
+
+impl Contents {
+    /// Shows `each` the append's fences, in order.
+    fn of(append: &Append, mut each: impl FnMut(Fence)) -> Result<Contents, Unable> {
+        let (mut last_record, mut has_fences) = (0, false);
+        let mut show = |fences: &[u8]| {
+            has_fences |= !fences.is_empty();
+            unpack(fences).try_for_each(|fence| fence.map(&mut each))
+        };
+        show(append.fences)?;
+        for shard in unpack::<Shard>(append.shards) {
+            let shard = shard?;
+            let parts = shard.split().filter(|_| usize::from(shard.position) < SHARDS);
+            show(parts.ok_or(Unable::Malformed)?.1)?;
+            last_record = shard.record.max(last_record);
+        }
+        Ok(Contents { last_record, has_fences })
+    }
 }
 
 fn decode<'a, T: Deserialize<'a>>(packed: &'a [u8]) -> Result<T, Unable> {

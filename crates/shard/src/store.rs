@@ -23,7 +23,7 @@ use crate::Disk;
 use crate::disk::BLOCK;
 use crate::journal::Queue;
 use crate::open::OpenLogs;
-use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, unpack};
+use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, Vet, unpack};
 use crate::ring::{Ring, Spares};
 use crate::scrub::{SCRUB_REST, Scrubber};
 use crate::shelf::Shelf;
@@ -167,6 +167,11 @@ impl Store {
                 let page = store.state().await.shelf.seal(&seal, &store.map.borrow());
                 responder.reply(&page);
             });
+        });
+        let store = shared.clone();
+        net.serve::<Vet>(move |_, vet, responder| {
+            let store = store.clone();
+            tokio::spawn(async move { responder.reply(&store.state().await.shelf.vet(&vet)) });
         });
         let disk = scrubber.disk.clone();
         tokio::spawn(shared.clone().sweep());

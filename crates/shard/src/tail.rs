@@ -2,18 +2,22 @@
 //!
 //! They stay in memory, since tails are short and a takeover wants them at once. They are packed into
 //! chunks, so that an append seldom allocates, and so that trimming and copying take few steps.
+//! A full chunk of saved records sheds all but this store's own shards.
 
 use std::collections::BTreeMap;
 
 use lg_threads::prefetch::Lines;
 
-use crate::protocol::{Shard, pack, unpack};
+use crate::coding::Coded;
+use crate::protocol::{Shard, pack, shards_after, unpack};
 
 const CHUNK_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Tail {
     full: Vec<Chunk>,
+    /// How many of those, from the first, have shed.
+    shed: usize,
     /// Apart from the others, which spares each append a wait for memory.
     open: Option<Chunk>,
     bytes: usize,
@@ -61,13 +65,23 @@ impl Tail {
         }
     }
 
+    /// Whoever is later shown these shards, a successor or the journal, must be shown `saved` with them. A store's word
+    /// that a record is saved is what stands in for its whole copy.
+    pub fn shed(&mut self, saved: u64) {
+        while let Some(chunk) = self.full.get_mut(self.shed).filter(|chunk| chunk.last_record <= saved) {
+            self.bytes -= chunk.shards.len();
+            chunk.shed();
+            self.bytes += chunk.shards.len();
+            self.shed += 1;
+        }
+    }
+
     pub fn trim(&mut self, through: u64) {
+        self.shed -= self.full[..self.shed].iter().filter(|chunk| chunk.last_record <= through).count();
         self.full.retain(|chunk| chunk.last_record > through);
         self.open.take_if(|chunk| chunk.last_record <= through);
         if let Some(first) = self.chunks_mut().next() {
-            let all = std::mem::take(&mut first.shards);
-            let kept = unpack::<Shard>(&all).flatten().filter(|shard| shard.record > through);
-            kept.for_each(|shard| pack(&shard, &mut first.shards));
+            first.shards = shards_after(through, &first.shards);
         }
         self.bytes = self.chunks().map(|chunk| chunk.shards.len()).sum();
     }
@@ -99,5 +113,18 @@ impl Tail {
             page.extend_from_slice(&chunk.shards);
         }
         (page, None)
+    }
+}
+
+impl Chunk {
+    fn shed(&mut self) {
+        let (mut kept, mut coded) = (Vec::with_capacity(self.shards.len() / 3), Coded::default());
+        for shard in unpack::<Shard>(&self.shards).flatten() {
+            let Some((data, _fences)) = shard.split() else { continue };
+            let bytes = if shard.is_whole() { coded.shard_of(data, shard.position.into()) } else { data };
+            pack(&Shard { flags: shard.flags & !Shard::WHOLE, bytes, ..shard }, &mut kept);
+        }
+        kept.shrink_to_fit();
+        self.shards = kept;
     }
 }

@@ -165,7 +165,7 @@ impl MemoryDisk {
         self.state.lock().least_sync_time = time;
     }
 
-    /// An overwrite takes this much longer for each of its blocks.
+    /// A write takes this much longer for each of its blocks.
     pub fn set_time_a_block(&self, time: Duration) {
         self.state.lock().time_a_block = time;
     }
@@ -286,6 +286,10 @@ impl Disk for MemoryDisk {
     }
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
+        let time = self.state.lock().time_a_block * (data.len() / BLOCK) as u32;
+        if !time.is_zero() {
+            tokio::time::sleep(time).await;
+        }
         let mut state = self.changing()?;
         if state.full && offset as usize + data.len() > state.files.get(name).map_or(0, File::room) {
             return Err(ErrorKind::StorageFull.into());
@@ -304,11 +308,7 @@ impl Disk for MemoryDisk {
 
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         assert!(offset.is_multiple_of(BLOCK as u64) && data.len().is_multiple_of(BLOCK));
-        let time = self.state.lock().time_a_block * (data.len() / BLOCK) as u32;
         self.write(name, offset, data).await?;
-        if !time.is_zero() {
-            tokio::time::sleep(time).await;
-        }
         self.sync(name).await
     }
 
