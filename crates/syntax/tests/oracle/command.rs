@@ -152,7 +152,9 @@ fn set(node: &mut Node) -> Read<Command> {
     let (name, local) = (node.text("name").to_lowercase(), node.flag("is_local"));
     Ok(match node.text("kind").as_str() {
         "VAR_SET_VALUE" => {
-            Command::Set { name, value: Some(node.all("args", values)?.concat().join(", ")), local }
+            let values = node.all("args", values)?.concat();
+            let value = if name == "search_path" { lg_catalog::name_list(values) } else { values.join(", ") };
+            Command::Set { name, value: Some(value), local }
         }
         "VAR_SET_DEFAULT" => Command::Set { name, value: None, local },
         "VAR_SET_MULTI" => {
