@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-use crate::changes::{Update, read_since, read_version};
+use crate::changes::{Update, read_since, read_version, read_whole};
 use crate::intents::Intents;
 use crate::rows::{Changes, Definitions, differences, header, version_in, version_of};
 
@@ -145,28 +145,35 @@ impl Spare {
         if read_version(&mut txn).await? == written.version {
             return Ok(());
         }
-        let since = if written.file.takes_changes() { written.version } else { 0 };
-        let (changes, appends) = match read_since(&mut txn, since).await? {
-            Update::Changes(changes) => (changes, true),
-            Update::Whole(rows) => (differences(&Definitions::new(), rows), false),
+        let whole = match read_since(&mut txn, written.version).await? {
+            Update::Whole(rows) => rows,
+            Update::Changes(changes) if written.file.takes_changes() => {
+                return self.append(written, changes).await;
+            }
+            Update::Changes(changes) => match self.own().await.unwrap_or_default() {
+                own if version_of(&own)? == written.version => with_changes(own, changes),
+                _damaged => read_whole(&mut txn).await?,
+            },
         };
-        let version = changes.iter().find(|(key, _)| *key == header("version", 0).0);
-        let version = version_in(version.and_then(|(_, row)| row.as_ref()))?;
-        let bytes = self
-            .gateway
-            .host
-            .blocking(move || postcard::to_stdvec(&changes))
-            .await
-            .map_err(Error::internal)?;
-        if appends {
-            written.file.append(&*self.disk, &[bytes.into()]).await.map_err(failed)?;
-            (written.version, written.frames) = (version, written.frames + 1);
-            written.unverified_since.get_or_insert_with(Instant::now);
-            return Ok(());
-        }
+        let version = version_of(&whole)?;
+        let bytes = self.encode(differences(&Definitions::new(), whole)).await?;
         written.file.replace(&*self.disk, &bytes).await.map_err(failed)?;
         (written.version, written.frames, written.unverified_since) = (version, 1, None);
         self.intents.forget_up_to(version).await.map_err(failed)
+    }
+
+    async fn append(&self, written: &mut Written, changes: Changes) -> Result<()> {
+        let version = changes.iter().find(|(key, _)| *key == header("version", 0).0);
+        let version = version_in(version.and_then(|(_, row)| row.as_ref()))?;
+        let bytes = self.encode(changes).await?;
+        written.file.append(&*self.disk, &[bytes.into()]).await.map_err(failed)?;
+        (written.version, written.frames) = (version, written.frames + 1);
+        written.unverified_since.get_or_insert_with(Instant::now);
+        Ok(())
+    }
+
+    async fn encode(&self, changes: Changes) -> Result<Vec<u8>> {
+        self.gateway.host.blocking(move || postcard::to_stdvec(&changes)).await.map_err(Error::internal)
     }
 
     /// Damage would hide the changes that were added after it. Looking reads the whole file, so no change waits for that.
@@ -216,15 +223,18 @@ pub fn failed(cause: std::io::Error) -> Error {
     error!(IO_ERROR, "{cause}")
 }
 
-fn replay(frames: &[Bytes]) -> postcard::Result<Definitions> {
-    let mut rows = Definitions::new();
-    for frame in frames {
-        for (key, row) in postcard::from_bytes::<Changes>(frame)? {
-            match row {
-                Some(row) => rows.insert(key, row),
-                None => rows.remove(&key),
-            };
-        }
+fn with_changes(mut rows: Definitions, changes: Changes) -> Definitions {
+    for (key, row) in changes {
+        match row {
+            Some(row) => rows.insert(key, row),
+            None => rows.remove(&key),
+        };
     }
-    Ok(rows)
+    rows
+}
+
+fn replay(frames: &[Bytes]) -> postcard::Result<Definitions> {
+    frames
+        .iter()
+        .try_fold(Definitions::new(), |rows, frame| Ok(with_changes(rows, postcard::from_bytes(frame)?)))
 }
