@@ -22,7 +22,7 @@ pub struct Campaign {
     first: u64,
     #[arg(long, default_value_t = 1000)]
     count: u64,
-    /// One lasting trouble in place of the mixed faults.
+    /// One lasting trouble in place of the mixed faults, or an upgrade among them.
     #[arg(long)]
     ordeal: Option<Ordeal>,
     /// Only one log and its stores, under worse faults.

@@ -6,7 +6,7 @@
 //! - `world` gives each `node` a runtime of its own, and steps them together.
 //! - `workload` runs clients against a `table` of registers, and records their `history`.
 //! - `faults` and `membership` break things; `run` then heals them and demands progress.
-//! - An `ordeal` is one lasting trouble instead, under which clients must still be served.
+//! - An `ordeal` is one lasting trouble instead, under which clients must still be served. An `upgrade` joins the faults.
 //! - `log_alone` runs one log without the rest, so that more disks can fail than a cluster survives.
 //! - `check` judges the history, one promise to a file, and `clocks` the cluster's time.
 
@@ -27,6 +27,7 @@ mod ordeal;
 mod run;
 mod table;
 mod trace;
+mod upgrade;
 mod workload;
 mod world;
 
@@ -49,7 +50,7 @@ enum Command {
 #[derive(clap::Args)]
 struct Seed {
     seed: u64,
-    /// One lasting trouble in place of the mixed faults.
+    /// One lasting trouble in place of the mixed faults, or an upgrade among them.
     #[arg(long)]
     ordeal: Option<ordeal::Ordeal>,
     /// Only one log and its stores, under worse faults.

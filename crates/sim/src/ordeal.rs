@@ -25,12 +25,14 @@ const FIRST_STALLS: Duration = Duration::from_millis(200);
 const LONGEST_STALL: Duration = Duration::from_millis(1500);
 const TAKEOVER: Duration = Duration::from_millis(900);
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Ordeal {
     /// Some nodes cannot reach some others, one way or both, and at least one node reaches all
     PartialPartition,
     /// Some nodes, or all, get a core ever more seldom, until they stall for over a second at a time
     Starvation,
+    /// Under the mixed faults, nodes go to the next release, back and forward again, and the cluster is finalized
+    Upgrade,
 }
 
 impl Ordeal {
@@ -44,6 +46,7 @@ impl Ordeal {
         match self {
             Ordeal::PartialPartition => partial_partition(world, workload),
             Ordeal::Starvation => starvation(world, workload),
+            Ordeal::Upgrade => unreachable!("it runs among the mixed faults"),
         }
     }
 }

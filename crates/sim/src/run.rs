@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use lg_shard::disk::Image;
 use lg_types::cluster::{Control, NodePlan, NodeState};
+use lg_types::release::REHEARSAL;
 use lg_types::{NodeId, SqlState};
 use tokio::task::JoinHandle;
 
@@ -16,6 +17,7 @@ use crate::node::Services;
 use crate::ordeal::Ordeal;
 use crate::table::Register;
 use crate::trace::{ALARMS, NOW};
+use crate::upgrade::{self, Upgrade};
 use crate::workload::{self, Temper, Workload};
 use crate::world::World;
 
@@ -41,6 +43,7 @@ pub struct Report {
 struct Run {
     world: World,
     faults: Faults,
+    upgrade: Upgrade,
     clients: Vec<JoinHandle<()>>,
     /// Nodes that nobody restarts.
     dead: Vec<NodeId>,
@@ -48,7 +51,10 @@ struct Run {
 
 pub fn run(seed: u64, ordeal: Option<Ordeal>) -> Report {
     let mut world = World::new(seed);
+    let is_upgrade = ordeal == Some(Ordeal::Upgrade);
+    let ordeal = ordeal.filter(|_| !is_upgrade);
     let mut run = Run {
+        upgrade: if is_upgrade { Upgrade::draw(&mut world) } else { Upgrade::default() },
         faults: Faults::draw(&mut world, ordeal.is_some()),
         world,
         clients: Vec::new(),
@@ -73,9 +79,9 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>) -> Report {
     if progress.is_err() {
         run.world.describe();
     }
-    let wrong_time = run.faults.time.check(&mut run.world, run.faults.struck.len());
+    let wrong_time = run.faults.time.check(&mut run.world, run.faults.struck.len() + run.upgrade.restarts);
     let conditions = Conditions {
-        is_calm: run.faults.struck.is_empty() && ordeal.is_none(),
+        is_calm: run.faults.struck.is_empty() && ordeal.is_none() && !is_upgrade,
         clocks_keep_pace: run.faults.clocks_kept_pace(),
         handovers: &run.world.handovers,
     };
@@ -109,11 +115,15 @@ impl Run {
                 self.world.rng.choice([1500, 2500, 2500, 4000, 9000]).unwrap_or_default(),
             );
         let slack = if self.faults.enabled.contains(&Fault::Merge) { SLACK } else { Duration::ZERO };
-        let end =
+        let mut end =
             end + if self.faults.enabled.contains(&Fault::LongOutage) { OUTAGE } else { Duration::ZERO };
         while NOW.get() < self.faults.quiet_until.max(end + slack) && ALARMS.with_borrow(Vec::is_empty) {
             workload.set_slack(NOW.get() > end);
             self.faults.step(&mut self.world);
+            if self.upgrade.is_under_way() {
+                self.upgrade.step(&mut self.world);
+                end = end.max(NOW.get() + RETRY);
+            }
             self.world.nodes().into_iter().for_each(|node| self.start_clients(node, workload));
             self.world.step();
         }
@@ -251,6 +261,7 @@ impl Run {
                 && !self.dead.contains(&node)
                 && !is_removed(&self.world, node)
             {
+                upgrade::install_if_final(&mut self.world, node);
                 self.world.start(node);
             }
         }
@@ -266,6 +277,7 @@ impl Run {
             ("faults", self.faults.struck.len()),
             ("splits", map.tablets().count().saturating_sub(map.tables.len())),
             ("merges", self.world.merges),
+            ("finalized", usize::from(map.active == REHEARSAL)),
             ("removals", self.world.removals),
             ("loads", count(&|op| op.kind == Kind::Load && op.succeeded().is_some())),
             ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),

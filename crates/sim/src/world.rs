@@ -9,15 +9,16 @@ use std::time::Duration;
 use lg_mux::MemoryNetwork;
 use lg_shard::MemoryDisk;
 use lg_types::cluster::{ClusterMap, TabletInfo};
+use lg_types::release::Release;
 use lg_types::{Host, NodeId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::clocks::DateError;
-use crate::membership;
 use crate::node::{self, Services, Sizes};
 use crate::trace::{NODE, NOW};
+use crate::{membership, upgrade};
 
 /// From one node to another.
 pub type Link = (NodeId, NodeId);
@@ -46,6 +47,8 @@ pub struct Machine {
     pub speed: u32,
     /// Takes the place of its own for a while.
     pub foreign_disk: Option<Arc<MemoryDisk>>,
+    /// What its next process runs.
+    pub release: Release,
     pub process: Option<Process>,
 }
 
@@ -74,6 +77,7 @@ impl World {
             date_error: DateError::default(),
             speed: 1,
             foreign_disk: None,
+            release: Release::own(),
             process: None,
         };
         let machines = (0..sizes.nodes).map(machine).collect();
@@ -119,7 +123,8 @@ impl World {
         let wall_time = self.machine(node).date_error.date();
         let (host, net) = (Host::simulated(node, wall_time, self.rng.u64(..)), self.network.start(node));
         let (sender, services) = watch::channel(None);
-        let Machine { disk, foreign_disk, .. } = self.machine(node);
+        let Machine { disk, foreign_disk, release, .. } = self.machine(node);
+        let host = host.running(release.clone());
         let disk = foreign_disk.as_ref().unwrap_or(disk).clone();
         let life = node::run(host.clone(), net, disk, self.sizes.clone(), sender);
         let main = runtime.spawn(async {
@@ -205,6 +210,7 @@ impl World {
             let is_merged =
                 |new: &&Arc<TabletInfo>| before.tablets_in(new.table, &new.range).nth(1).is_some();
             self.merges += map.tablets().filter(is_merged).count();
+            upgrade::check(self, &map);
             membership::discard_removed(self, &before, &map);
         }
     }
