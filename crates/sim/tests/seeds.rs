@@ -10,6 +10,10 @@ fn simulate(arguments: &[&str]) -> String {
     text.lines().last().unwrap().to_owned()
 }
 
+fn total_of(name: &str, totals: &str) -> u64 {
+    totals.split(' ').find_map(|word| word.strip_prefix(name)).unwrap().parse().unwrap()
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let totals = simulate(&["run", "--count", "200"]);
@@ -22,8 +26,7 @@ fn the_first_seeds_keep_every_promise() {
         ("succeeded=", 40_000),
         ("unknown=", 1000),
     ] {
-        let count: u64 = totals.split(' ').find_map(|word| word.strip_prefix(name)).unwrap().parse().unwrap();
-        assert!(count >= least, "the seeds reached too little to mean much: {totals}");
+        assert!(total_of(name, &totals) >= least, "the seeds reached too little to mean much: {totals}");
     }
 }
 
@@ -35,6 +38,12 @@ fn a_partial_partition_settles_and_mends() {
 #[test]
 fn starved_nodes_are_not_taken_for_dead() {
     simulate(&["run", "--count", "4", "--ordeal", "starvation"]);
+}
+
+#[test]
+fn an_upgrade_among_faults_keeps_every_promise() {
+    let totals = simulate(&["run", "--count", "40", "--ordeal", "upgrade"]);
+    assert!((5..35).contains(&total_of("finalized=", &totals)), "too few end each way: {totals}");
 }
 
 #[test]
