@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use lg_tls::Stream;
 use lg_types::SqlState;
 use lg_types::release::Release;
 use lg_types::{Error, Result, error, release};
@@ -19,7 +20,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio_postgres::config::{Config, Host, SslMode};
 
-use crate::{Client, Socket, broken};
+use crate::{Client, broken};
 
 const KEEPALIVE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,7 +82,8 @@ impl Client {
 
     async fn connect_within_time(url: &Url, is_cluster: bool) -> Result<Client> {
         let connecting = async {
-            let ((socket, certificate), (input, output, prepared)) = (open(url).await?, Default::default());
+            let (socket, (input, output, prepared)) = (open(url).await?, Default::default());
+            let certificate = socket.peer_certificate().cloned();
             let mut client = Client { socket, input, output, prepared, patience: None };
             client.log_in(&url.config, certificate.as_deref(), is_cluster).await?;
             if is_cluster {
@@ -127,8 +129,7 @@ async fn dial(url: &Url) -> Result<TcpStream> {
     Err(failure)
 }
 
-/// With the server's certificate, if it is encrypted.
-async fn open(url: &Url) -> Result<(Box<dyn Socket>, Option<CertificateDer<'static>>)> {
+async fn open(url: &Url) -> Result<Stream> {
     let mut socket = dial(url).await?;
     socket.set_nodelay(true).map_err(broken)?;
     // A machine that loses power closes nothing, and an answer from it would be awaited for ever.
@@ -137,23 +138,18 @@ async fn open(url: &Url) -> Result<(Box<dyn Socket>, Option<CertificateDer<'stat
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).map_err(broken)?;
     let mode = url.config.get_ssl_mode();
     if mode == SslMode::Disable {
-        return Ok((Box::new(socket), None));
+        return Ok(Stream::plain(socket));
     }
     let mut request = BytesMut::new();
     frontend::ssl_request(&mut request);
     socket.write_all(&request).await.map_err(broken)?;
     match (socket.read_u8().await.map_err(broken)?, mode) {
         (b'S', _) => {}
-        (_, SslMode::Prefer) => return Ok((Box::new(socket), None)),
+        (_, SslMode::Prefer) => return Ok(Stream::plain(socket)),
         _ => return Err(broken("the server does not offer TLS")),
     }
     let name = ServerName::try_from(url.host.clone()).map_err(broken)?;
-    let socket = tokio_rustls::TlsConnector::from(tls_with_any_certificate()?)
-        .connect(name, socket)
-        .await
-        .map_err(broken)?;
-    let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-    Ok((Box::new(socket), certificate))
+    Stream::connect(socket, tls_with_any_certificate()?, name).await.map_err(broken)
 }
 
 /// libpq's `sslmode=prefer` and `require`. The server must hold its certificate's key, but the caller has yet to

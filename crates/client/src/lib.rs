@@ -9,25 +9,25 @@ mod login;
 mod row;
 
 use std::fmt::{Display, Write};
+use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use lg_threads::crowd::{self, Stage};
+use lg_threads::prefetch::Lines;
+use lg_tls::Stream;
 use lg_types::{Error, Result, SqlState, error};
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
 pub use connect::{Url, tls_with_any_certificate};
 pub use row::Row;
 
-trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
-
 pub struct Client {
-    socket: Box<dyn Socket>,
+    socket: Stream,
     input: BytesMut,
     output: BytesMut,
     /// Statements by their text. A position is the name that the server knows one by.
@@ -129,6 +129,11 @@ impl Client {
         self.answer_with(take).await
     }
 
+    /// Where the state lies that each statement needs.
+    pub fn state(&self) -> Vec<Lines> {
+        self.socket.tls().map(Lines::of).into_iter().collect()
+    }
+
     async fn answer(&mut self) -> Result<Answer> {
         self.answer_with(|_| Ok(())).await
     }
@@ -151,8 +156,9 @@ impl Client {
 
     async fn flush(&mut self) -> Result<()> {
         crowd::reach(Stage::Send).await;
-        self.socket.write_all_buf(&mut self.output).await.map_err(broken)?;
-        self.socket.flush().await.map_err(broken)
+        self.socket.write_all(&self.output).await.map_err(broken)?;
+        self.output.clear();
+        Ok(())
     }
 
     async fn receive(&mut self) -> Result<Message> {
@@ -160,16 +166,22 @@ impl Client {
             if let Some(message) = Message::parse(&mut self.input).map_err(broken)? {
                 return Ok(message);
             }
-            self.input.reserve(8 << 10);
+            if self.input.is_empty() {
+                // By the time that the answer comes, this buffer would have left the caches.
+                self.input = BytesMut::new();
+            }
             crowd::resume_by_reading();
-            let reading = self.socket.read_buf(&mut self.input);
+            let reading = poll_fn(|context| {
+                self.socket.poll_read(context, |bytes| self.input.extend_from_slice(bytes))
+            });
             let read = match self.patience {
                 Some(limit) => tokio::time::timeout(limit, reading).await.map_err(|_| broken(NO_ANSWER))?,
                 None => reading.await,
             };
-            if read.map_err(broken)? == 0 {
-                return Err(broken("the server closed the connection"));
-            }
+            read.map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof => broken("the server closed the connection"),
+                _ => broken(error),
+            })?;
             crowd::reach(Stage::Run).await;
         }
     }

@@ -4,7 +4,6 @@
 //! place and a [`Writer`] builds replies in one buffer, so a Bind, Execute and Sync that arrive together cost
 //! one read and one write.
 
-mod encryption;
 mod login;
 mod message;
 mod reader;

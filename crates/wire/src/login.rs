@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lg_tls::Stream;
 use lg_types::{Error, Result, error};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use rustls::pki_types::pem::PemObject;
@@ -9,7 +10,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::encryption::Encryption;
 use crate::message::Fields;
 use crate::{MAX_MESSAGE_BYTES, Socket, Writer, broken, scram, violation};
 
@@ -24,7 +24,7 @@ const MAX_LOGIN_BYTES: usize = 10_000;
 /// The certificate that clients are shown.
 #[derive(Clone)]
 pub struct Tls {
-    pub(crate) config: Arc<rustls::ServerConfig>,
+    config: Arc<rustls::ServerConfig>,
     /// Binds a login to that certificate, which defeats a man in the middle even if the client does not
     /// verify it.
     scram: ScramServerAuth,
@@ -89,11 +89,11 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
     let encrypted = asks(&packet, TLS_REQUEST);
     let mut socket = if encrypted {
         socket.write_u8(b'S').await.map_err(broken)?;
-        let mut socket = Socket::new(socket, Some(Encryption::new(tls.config.clone())?.into()));
+        let mut socket = Socket::new(Stream::accept(socket, tls.config.clone()).map_err(broken)?);
         packet = read_encrypted_packet(&mut socket).await;
         socket
     } else {
-        Socket::new(socket, None)
+        Socket::new(Stream::plain(socket))
     };
     if let Some(key) =
         packet.as_ref().ok().and_then(|packet| packet.strip_prefix(&CANCEL_REQUEST.to_be_bytes()))

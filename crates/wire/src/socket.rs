@@ -1,21 +1,14 @@
-//! A client's connection, with or without TLS.
-//!
-//! It keeps no buffer between requests. Among hundreds of sessions, a session's own has left the caches by the
-//! time of its next request, while the allocator's most recently freed block has not.
+//! A client's connection: frames in, replies out, and a watch for its end.
 
 use std::future::poll_fn;
-use std::io;
-use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use lg_tls::Stream;
 use lg_types::{Error, Result};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use crate::encryption::{Encryption, Then};
 use crate::{Frame, Reader, Writer, broken};
 
 /// How far a client's pipeline is read ahead of the running statement.
@@ -30,16 +23,9 @@ const COPY_PROBE: &[u8] = b"N\0\0\0\x2bSDEBUG\0VDEBUG\0C00000\0MCOPY is waiting\
 /// How long a client that is not being read goes between probes.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// As much as one TLS record holds.
-const READ_BYTES: usize = 16 << 10;
-
-/// How much is encrypted ahead of a client that is not reading.
-const ENCRYPT_BYTES: usize = 64 << 10;
-
 /// Dropping any of its futures loses nothing.
 pub struct Socket {
-    stream: TcpStream,
-    tls: Option<Box<Encryption>>,
+    stream: Stream,
     pub reader: Reader,
     pub is_copying_in: bool,
     /// Runs while the client is not being read.
@@ -50,10 +36,9 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn new(stream: TcpStream, tls: Option<Box<Encryption>>) -> Socket {
+    pub(crate) fn new(stream: Stream) -> Socket {
         Socket {
             stream,
-            tls,
             reader: Reader::default(),
             is_copying_in: false,
             next_probe: None,
@@ -107,52 +92,19 @@ impl Socket {
 
     fn poll_more(&mut self, context: &mut Context) -> Poll<Result<()>> {
         self.next_probe = None;
-        // A client that is not reading may still have something to say, so this does not wait.
-        let _ = self.poll_records(context)?;
-        if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
-            return Poll::Ready(Err(closed()));
-        }
-        let mut room = [MaybeUninit::uninit(); READ_BYTES];
-        let mut bytes = ReadBuf::uninit(&mut room);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut bytes)).map_err(broken)?;
-        match (bytes.filled_mut(), &mut self.tls) {
-            ([], _) => return Poll::Ready(Err(closed())),
-            (bytes, None) => self.reader.feed(bytes),
-            (bytes, Some(tls)) => tls.advance(bytes, &mut self.reader, Then::Wait),
-        }
-        Poll::Ready(Ok(()))
-    }
-
-    /// Sends all that is already encrypted.
-    fn poll_records(&mut self, context: &mut Context) -> Poll<Result<()>> {
-        let Some(tls) = &mut self.tls else { return Poll::Ready(Ok(())) };
-        let mut sent = Poll::Ready(());
-        while !tls.unsent.is_empty() && sent.is_ready() {
-            sent = poll_write(&mut self.stream, context, &tls.unsent)?.map(|count| {
-                tls.unsent = tls.unsent[count..].into();
-            });
-        }
-        tls.failure.clone().map_or(sent.map(Ok), |failure| Poll::Ready(Err(failure)))
+        self.stream.poll_read(context, |bytes| self.reader.feed(bytes)).map_err(broken)
     }
 
     /// Sends all that must come before a writer's next bytes.
     fn poll_probe(&mut self, context: &mut Context) -> Poll<Result<()>> {
         loop {
-            ready!(self.poll_records(context))?;
+            ready!(self.stream.poll_flush(context)).map_err(broken)?;
             if self.unsent_probe.is_empty() {
                 return Poll::Ready(Ok(()));
             }
-            let count = ready!(self.poll_some(context, self.unsent_probe))?;
+            let count = ready!(self.stream.poll_write(context, self.unsent_probe)).map_err(broken)?;
             self.unsent_probe = &self.unsent_probe[count..];
         }
-    }
-
-    /// Sends or encrypts the first of `bytes`, and counts them.
-    fn poll_some(&mut self, context: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
-        let Some(tls) = &mut self.tls else { return poll_write(&mut self.stream, context, bytes) };
-        let bytes = &bytes[..bytes.len().min(ENCRYPT_BYTES)];
-        tls.advance(&mut [], &mut self.reader, Then::Send(bytes));
-        Poll::Ready(Ok(bytes.len()))
     }
 
     /// Pending while the client is not reading.
@@ -162,7 +114,7 @@ impl Socket {
             if writer.unsent().is_empty() {
                 return Poll::Ready(Ok(()));
             }
-            let count = ready!(self.poll_some(context, writer.unsent()))?;
+            let count = ready!(self.stream.poll_write(context, writer.unsent())).map_err(broken)?;
             writer.advance(count);
             (self.is_sending, self.next_probe) = (!writer.unsent().is_empty(), None);
         }
@@ -172,37 +124,23 @@ impl Socket {
         poll_fn(|context| self.poll_send(context, writer)).await
     }
 
-    /// Sends what is left and ends the stream, which over TLS takes a message of its own.
+    /// Sends what is left and ends the stream.
     pub async fn close(&mut self, writer: &mut Writer) -> Result<()> {
         self.send(writer).await?;
-        if let Some(tls) = &mut self.tls {
-            tls.advance(&mut [], &mut self.reader, Then::Close);
-            self.send(writer).await?;
-        }
-        self.stream.shutdown().await.map_err(broken)
+        self.stream.close().await.map_err(broken)
     }
 
     /// The state that it keeps elsewhere in memory.
     pub fn tls(&self) -> Option<&impl Sized> {
-        self.tls.as_deref()
+        self.stream.tls()
     }
-}
-
-fn closed() -> Error {
-    broken("it was closed")
-}
-
-fn poll_write(stream: &mut TcpStream, context: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
-    Pin::new(stream).poll_write(context, bytes).map(|written| match written {
-        Ok(0) => Err(broken(io::ErrorKind::WriteZero)),
-        written => written.map_err(broken),
-    })
 }
 
 #[cfg(test)]
 mod tests {
     use lg_types::SqlState;
-    use tokio::net::TcpListener;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -210,7 +148,7 @@ mod tests {
     async fn frames_survive_any_cutting_and_a_watch_for_the_end() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut socket = Socket::new(listener.accept().await.unwrap().0, None);
+        let mut socket = Socket::new(Stream::plain(listener.accept().await.unwrap().0));
         let bodies = [vec![], vec![1; 3], vec![2; 5000], vec![3; 900]];
         let mut bytes = Vec::new();
         bodies.iter().for_each(|body| crate::framed(&mut bytes, b'd', |out| out.extend(body)));

@@ -212,7 +212,8 @@ impl Pool {
     async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
         let (crowd, connections) = (Crowd::default(), clients.len());
         for (node, client) in clients {
-            crowd.add(Box::pin(self.clone().serve(node, client, pace)), Vec::new());
+            let state = client.state();
+            crowd.add(Box::pin(self.clone().serve(node, client, pace)), state);
         }
         let serving = spawn_local(async move { crowd.run().await });
         if let Pace::Open(updates) = pace {

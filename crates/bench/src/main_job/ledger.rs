@@ -3,10 +3,11 @@
 //! An update writes back the version that it read, plus one. So two holders at once, a stale read or a
 //! lost write each show as one version acknowledged twice, or as a version that falls.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use foldhash::HashMap;
 use lg_client::Client;
 use lg_types::Result;
 use parking_lot::Mutex;
@@ -233,7 +234,7 @@ impl Ledger {
             let bounds = self.hub(id);
             self.check_between(&format!("hub {id}'s counter"), found, bounds.low(), bounds.high());
         }
-        let mut saved = HashMap::<u64, u64>::new();
+        let mut saved = HashMap::<u64, u64>::default();
         for row in client.run("SELECT id, version FROM bench_shipments WHERE version > 0").await?.rows {
             let id = row.get(0)?;
             self.check(saved.insert(id, row.get(1)?).is_none(), || format!("duplicate row: shipment {id}"));

@@ -1,18 +1,18 @@
-//! Carries one client's bytes through rustls, with no buffer that outlasts a request.
-//!
-//! The usual stream keeps 4 KiB for each connection, which has left the caches by the time of the next request.
+//! Carries one connection's bytes through rustls. Its usual stream would keep 4 KiB for each.
 
+use std::io;
 use std::sync::Arc;
 
-use lg_types::{Error, Result};
-use rustls::ServerConfig;
-use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
+use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{
-    ConnectionState, EncodeError, EncodeTlsData, EncryptError, InsufficientSizeError, UnbufferedStatus,
-    WriteTraffic,
+    ConnectionState, EncodeError, EncodeTlsData, EncryptError, InsufficientSizeError,
+    UnbufferedConnectionCommon, UnbufferedStatus, WriteTraffic,
 };
+use rustls::{ClientConfig, CommonState, Error, ServerConfig};
 
-use crate::{Reader, broken};
+use crate::invalid;
 
 /// The longest handshake message that rustls takes, with room for the records that carry it.
 const MAX_PARTIAL_BYTES: usize = 80 << 10;
@@ -20,16 +20,27 @@ const MAX_PARTIAL_BYTES: usize = 80 << 10;
 /// More than any cipher adds to one record.
 const RECORD_OVERHEAD: usize = 64;
 
-pub struct Encryption {
-    session: UnbufferedServerConnection,
+type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// rustls has this method for either side, but no trait for it.
+type Step<Side> =
+    for<'c, 'i> fn(&'c mut UnbufferedConnectionCommon<Side>, &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Side>;
+
+enum Side {
+    Client(UnbufferedClientConnection),
+    Server(UnbufferedServerConnection),
+}
+
+pub(crate) struct Session {
+    side: Side,
     /// The start of a record or handshake message.
     partial: Vec<u8>,
     /// Records that the socket has yet to take.
-    pub(crate) unsent: Vec<u8>,
-    /// The client has said that it will send no more.
-    pub(crate) is_closed: bool,
+    pub unsent: Vec<u8>,
+    /// The peer has said that it will send no more.
+    pub is_closed: bool,
     /// After one, rustls must not be used again.
-    pub(crate) failure: Option<Error>,
+    pub failure: Option<Error>,
 }
 
 /// What to do once all that has arrived is handled.
@@ -40,15 +51,45 @@ pub(crate) enum Then<'a> {
     Close,
 }
 
-impl Encryption {
-    /// The handshake runs as bytes arrive.
-    pub(crate) fn new(config: Arc<ServerConfig>) -> Result<Encryption> {
-        let session = UnbufferedServerConnection::new(config).map_err(broken)?;
-        Ok(Encryption { session, partial: Vec::new(), unsent: Vec::new(), is_closed: false, failure: None })
+impl Session {
+    pub fn server(config: Arc<ServerConfig>) -> io::Result<Session> {
+        UnbufferedServerConnection::new(config).map(Side::Server).map(Session::new).map_err(invalid)
     }
 
-    /// Decrypts `arrived` into `reader`, and adds any answer to `unsent`. An error is left in `failure`.
-    pub(crate) fn advance(&mut self, arrived: &mut [u8], reader: &mut Reader, then: Then) {
+    /// Its first message is in `unsent`.
+    pub fn client(config: Arc<ClientConfig>, name: ServerName<'static>) -> io::Result<Session> {
+        let client = UnbufferedClientConnection::new(config, name).map_err(invalid)?;
+        let mut session = Session::new(Side::Client(client));
+        session.send(Then::Wait);
+        Ok(session)
+    }
+
+    fn new(side: Side) -> Session {
+        Session { side, partial: Vec::new(), unsent: Vec::new(), is_closed: false, failure: None }
+    }
+
+    fn state(&self) -> &CommonState {
+        match &self.side {
+            Side::Client(client) => client,
+            Side::Server(server) => server,
+        }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.state().is_handshaking()
+    }
+
+    pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
+        self.state().peer_certificates()
+    }
+
+    /// Every whole record was decrypted as it arrived, so nothing can be read meanwhile.
+    pub fn send(&mut self, then: Then) {
+        self.advance(&mut [], &mut |_| {}, then);
+    }
+
+    /// Decrypts `arrived` for `take`, and adds any answer to `unsent`. An error is left in `failure`.
+    pub fn advance(&mut self, arrived: &mut [u8], take: &mut dyn FnMut(&[u8]), then: Then) {
         if self.failure.is_some() {
             return;
         }
@@ -60,52 +101,70 @@ impl Encryption {
                 &mut joined[..]
             }
         };
-        match self.process(incoming, reader, then) {
+        let mut turn = Turn { take, then, unsent: &mut self.unsent, is_closed: &mut self.is_closed };
+        let used = match &mut self.side {
+            Side::Client(client) => turn.run(client, |side, bytes| side.process_tls_records(bytes), incoming),
+            Side::Server(server) => turn.run(server, |side, bytes| side.process_tls_records(bytes), incoming),
+        };
+        match used {
             Ok(used) if incoming.len() - used <= MAX_PARTIAL_BYTES => self.partial = incoming[used..].into(),
-            Ok(_) => self.failure = Some(broken("a TLS handshake message is too long")),
+            Ok(_) => self.failure = Some(Error::General("a TLS handshake message is too long".into())),
             Err(error) => self.failure = Some(error),
         }
     }
+}
 
+/// One call of [`Session::advance`].
+struct Turn<'a> {
+    take: &'a mut dyn FnMut(&[u8]),
+    then: Then<'a>,
+    unsent: &'a mut Vec<u8>,
+    is_closed: &'a mut bool,
+}
+
+impl Turn<'_> {
     /// Returns how much of `incoming` is done with.
-    fn process(&mut self, incoming: &mut [u8], reader: &mut Reader, then: Then) -> Result<usize> {
+    fn run<S>(
+        &mut self,
+        side: &mut UnbufferedConnectionCommon<S>,
+        step: Step<S>,
+        incoming: &mut [u8],
+    ) -> Result<usize> {
         let mut used = 0;
         loop {
-            let UnbufferedStatus { discard, state } = self.session.process_tls_records(&mut incoming[used..]);
+            let UnbufferedStatus { discard, state } = step(side, &mut incoming[used..]);
             used += discard;
-            match (state, then) {
+            match (state, self.then) {
                 (Ok(ConnectionState::ReadTraffic(mut traffic)), _) => {
-                    while let Some(record) = traffic.next_record() {
-                        let record = record.map_err(broken)?;
+                    while let Some(record) = traffic.next_record().transpose()? {
                         used += record.discard;
-                        reader.feed(record.payload);
+                        (self.take)(record.payload);
                     }
                 }
-                (Ok(ConnectionState::WriteTraffic(traffic)), _) => {
-                    return encrypt(traffic, then, &mut self.unsent).map(|()| used);
+                (Ok(ConnectionState::WriteTraffic(traffic)), then) => {
+                    return encrypt(traffic, then, self.unsent).map(|()| used);
                 }
-                (Ok(ConnectionState::EncodeTlsData(record)), _) => encode(record, &mut self.unsent)?,
+                (Ok(ConnectionState::EncodeTlsData(record)), _) => encode(record, self.unsent)?,
                 // Nothing can overtake what is in `unsent`, so it is as good as sent.
                 (Ok(ConnectionState::TransmitTlsData(records)), _) => records.done(),
-                (Ok(ConnectionState::PeerClosed), _) => self.is_closed = true,
+                (Ok(ConnectionState::PeerClosed), _) => *self.is_closed = true,
                 (Ok(_), Then::Wait) => return Ok(used),
-                (Ok(_), _) => return Err(broken("TLS is not established")),
+                (Ok(_), _) => return Err(Error::HandshakeNotComplete),
                 (Err(cause), _) => {
-                    // The alert that tells the client why.
-                    while self.session.wants_write()
-                        && let Ok(ConnectionState::EncodeTlsData(alert)) =
-                            self.session.process_tls_records(&mut []).state
+                    // The alert that tells the peer why.
+                    while side.wants_write()
+                        && let Ok(ConnectionState::EncodeTlsData(alert)) = step(side, &mut []).state
                     {
-                        encode(alert, &mut self.unsent)?;
+                        encode(alert, self.unsent)?;
                     }
-                    return Err(broken(cause));
+                    return Err(cause);
                 }
             }
         }
     }
 }
 
-fn encrypt(mut traffic: WriteTraffic<ServerConnectionData>, then: Then, out: &mut Vec<u8>) -> Result<()> {
+fn encrypt<S>(mut traffic: WriteTraffic<S>, then: Then, out: &mut Vec<u8>) -> Result<()> {
     let guess = match then {
         Then::Wait => return Ok(()),
         Then::Send(bytes) => bytes.len() + RECORD_OVERHEAD * bytes.len().div_ceil(16 << 10),
@@ -118,15 +177,15 @@ fn encrypt(mut traffic: WriteTraffic<ServerConnectionData>, then: Then, out: &mu
         };
         match written {
             Err(EncryptError::InsufficientSize(needed)) => Ok(Err(needed)),
-            written => written.map(Ok).map_err(broken),
+            written => written.map(Ok).map_err(|error| Error::General(error.to_string())),
         }
     })
 }
 
-fn encode(mut record: EncodeTlsData<ServerConnectionData>, out: &mut Vec<u8>) -> Result<()> {
+fn encode<S>(mut record: EncodeTlsData<S>, out: &mut Vec<u8>) -> Result<()> {
     append(out, 0, |room| match record.encode(room) {
         Err(EncodeError::InsufficientSize(needed)) => Ok(Err(needed)),
-        written => written.map(Ok).map_err(broken),
+        written => written.map(Ok).map_err(|error| Error::General(error.to_string())),
     })
 }
 
@@ -153,31 +212,41 @@ fn append(
 mod tests {
     use std::io::{Read, Write};
 
-    use rustls::{ClientConfig, ClientConnection, RootCertStore, SupportedProtocolVersion, version};
+    use rustls::pki_types::PrivatePkcs8KeyDer;
+    use rustls::{ClientConnection, RootCertStore, SupportedProtocolVersion, version};
 
     use super::*;
-    use crate::Tls;
 
     struct Pair {
         client: ClientConnection,
-        server: Encryption,
-        reader: Reader,
+        server: Session,
+        received: Vec<u8>,
     }
 
     impl Pair {
         fn new(version: &'static SupportedProtocolVersion, protocol: &[u8]) -> Pair {
             let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-            let tls = Tls::from_pem(&made.cert.pem(), &made.signing_key.serialize_pem()).unwrap();
+            #[expect(deprecated, reason = "ring has no post-quantum algorithms")]
+            let provider = Arc::new(rustls::crypto::ring::default_provider());
+            let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
+            let server =
+                ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+            let mut server = server
+                .unwrap()
+                .with_no_client_auth()
+                .with_single_cert(vec![made.cert.der().clone()], key.into())
+                .unwrap();
+            server.alpn_protocols = vec![b"postgresql".into()];
             let mut roots = RootCertStore::empty();
             roots.add(made.cert.der().clone()).unwrap();
-            let mut config = ClientConfig::builder_with_provider(tls.config.crypto_provider().clone())
+            let mut config = ClientConfig::builder_with_provider(provider)
                 .with_protocol_versions(&[version])
                 .unwrap()
                 .with_root_certificates(roots)
                 .with_no_client_auth();
             config.alpn_protocols = vec![protocol.into()];
             let client = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
-            Pair { client, server: Encryption::new(tls.config).unwrap(), reader: Reader::default() }
+            Pair { client, server: Session::server(server.into()).unwrap(), received: Vec::new() }
         }
 
         fn sent_by_client(&mut self) -> Vec<u8> {
@@ -191,7 +260,7 @@ mod tests {
             let mut read = Vec::new();
             while self.client.wants_write() || !self.server.unsent.is_empty() {
                 for piece in self.sent_by_client().chunks_mut(cut) {
-                    self.server.advance(piece, &mut self.reader, Then::Wait);
+                    self.server.advance(piece, &mut |bytes| self.received.extend(bytes), Then::Wait);
                 }
                 let mut answer = &std::mem::take(&mut self.server.unsent)[..];
                 while !answer.is_empty() {
@@ -214,8 +283,8 @@ mod tests {
             for _ in 0..3 {
                 pair.client.writer().write_all(&text).unwrap();
                 pair.settle(cut).unwrap();
-                assert_eq!(pair.reader.take(pair.reader.unread_bytes()), text);
-                pair.server.advance(&mut [], &mut pair.reader, Then::Send(&text));
+                assert_eq!(std::mem::take(&mut pair.received), text);
+                pair.server.send(Then::Send(&text));
                 assert_eq!(pair.settle(cut).unwrap(), text);
                 if *version == version::TLS13 {
                     pair.client.refresh_traffic_keys().unwrap();
@@ -224,7 +293,7 @@ mod tests {
             assert!(!pair.server.is_closed);
             pair.client.send_close_notify();
             pair.settle(cut).unwrap();
-            pair.server.advance(&mut [], &mut pair.reader, Then::Close);
+            pair.server.send(Then::Close);
             pair.settle(cut).unwrap();
             assert!(pair.server.is_closed && pair.server.failure.is_none() && pair.server.partial.is_empty());
             assert!(pair.client.process_new_packets().unwrap().peer_has_closed());
@@ -240,8 +309,8 @@ mod tests {
         let mut damaged = whole.clone();
         damaged[6] ^= 1;
         for record in [&mut damaged, &mut whole] {
-            pair.server.advance(record, &mut pair.reader, Then::Wait);
-            assert!(pair.server.failure.is_some() && pair.reader.unread_bytes() == 0);
+            pair.server.advance(record, &mut |bytes| pair.received.extend(bytes), Then::Wait);
+            assert!(pair.server.failure.is_some() && pair.received.is_empty());
         }
     }
 

@@ -1,0 +1,140 @@
+//! A TCP stream, with or without TLS, that keeps no buffer between requests.
+//!
+//! Among hundreds of connections, one's own buffer has left the caches by the time of its next request, while the
+//! stack and the allocator's most recently freed block have not.
+
+mod session;
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::session::{Session, Then};
+
+/// As much as one TLS record holds.
+const READ_BYTES: usize = 16 << 10;
+
+/// How much is encrypted ahead of a peer that is not reading.
+const ENCRYPT_BYTES: usize = 64 << 10;
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<Session>>,
+}
+
+impl Stream {
+    pub fn plain(socket: TcpStream) -> Stream {
+        Stream { socket, tls: None }
+    }
+
+    /// The handshake runs as bytes are read.
+    pub fn accept(socket: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
+        Ok(Stream { socket, tls: Some(Session::server(config)?.into()) })
+    }
+
+    /// Returns after the handshake. The server must not speak first.
+    pub async fn connect(
+        socket: TcpStream,
+        config: Arc<ClientConfig>,
+        name: ServerName<'static>,
+    ) -> io::Result<Stream> {
+        let mut stream = Stream { socket, tls: Some(Session::client(config, name)?.into()) };
+        while stream.tls.as_ref().is_some_and(|tls| tls.is_handshaking()) {
+            poll_fn(|context| stream.poll_read(context, |_| {})).await?;
+        }
+        Ok(stream)
+    }
+
+    pub fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.tls.as_ref()?.peer_certificates()?.first()
+    }
+
+    /// Reads once, and gives `take` whatever that yields, which may be nothing. The stream's end is an error.
+    pub fn poll_read(&mut self, context: &mut Context, mut take: impl FnMut(&[u8])) -> Poll<io::Result<()>> {
+        // A peer that is not reading may still have something to say, so this does not wait.
+        let _ = self.poll_flush(context)?;
+        if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
+            return Poll::Ready(Err(closed()));
+        }
+        let mut room = [MaybeUninit::uninit(); READ_BYTES];
+        let mut bytes = ReadBuf::uninit(&mut room);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut bytes))?;
+        match (bytes.filled_mut(), &mut self.tls) {
+            ([], _) => return Poll::Ready(Err(closed())),
+            (bytes, None) => take(bytes),
+            (bytes, Some(tls)) => tls.advance(bytes, &mut take, Then::Wait),
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Sends or encrypts the first of `bytes`, and counts them. Flush before the next write, and after the last.
+    pub fn poll_write(&mut self, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let Some(tls) = &mut self.tls else { return poll_send(&mut self.socket, context, bytes) };
+        let bytes = &bytes[..bytes.len().min(ENCRYPT_BYTES)];
+        tls.send(Then::Send(bytes));
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    /// Sends all that is already encrypted.
+    pub fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let Some(tls) = &mut self.tls else { return Poll::Ready(Ok(())) };
+        let mut sent = Poll::Ready(());
+        while !tls.unsent.is_empty() && sent.is_ready() {
+            sent = poll_send(&mut self.socket, context, &tls.unsent)?.map(|count| {
+                tls.unsent = tls.unsent[count..].into();
+            });
+        }
+        match &tls.failure {
+            Some(failure) => Poll::Ready(Err(invalid(failure.clone()))),
+            None => sent.map(Ok),
+        }
+    }
+
+    pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        poll_fn(|context| {
+            loop {
+                ready!(self.poll_flush(context))?;
+                if bytes.is_empty() {
+                    return Poll::Ready(Ok(()));
+                }
+                bytes = &bytes[ready!(self.poll_write(context, bytes))?..];
+            }
+        })
+        .await
+    }
+
+    /// Ends the stream, which over TLS takes a message of its own.
+    pub async fn close(&mut self) -> io::Result<()> {
+        self.tls.iter_mut().for_each(|tls| tls.send(Then::Close));
+        poll_fn(|context| self.poll_flush(context)).await?;
+        self.socket.shutdown().await
+    }
+
+    /// The state that it keeps elsewhere in memory.
+    pub fn tls(&self) -> Option<&impl Sized> {
+        self.tls.as_deref()
+    }
+}
+
+fn poll_send(socket: &mut TcpStream, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    Pin::new(socket).poll_write(context, bytes).map(|written| match written {
+        Ok(0) => Err(ErrorKind::WriteZero.into()),
+        written => written,
+    })
+}
+
+fn closed() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "it was closed")
+}
+
+fn invalid(cause: rustls::Error) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause)
+}
