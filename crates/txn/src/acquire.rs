@@ -16,12 +16,11 @@ use lg_types::{
 use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::attached::Lease;
 use crate::deadline::{Deadline, Overdue};
 use crate::explicit::{Errand, NO_ROWS, PART};
 use crate::footprint::normalize;
 use crate::holder::{Holder, await_owners};
-use crate::lost::lost;
+use crate::leases::{Lease, State, lost};
 use crate::once::Identity;
 use crate::outwait::{Outwait, is_outage};
 use crate::route::{Leg, Route};
@@ -76,9 +75,9 @@ impl Session {
                 "the leases to acquire overlap, or a range is empty"
             ));
         }
-        if terms.attach && self.attached.len() + sorted.len() > MAX_ATTACHED {
+        if terms.attach && self.leases.count() + sorted.len() > MAX_ATTACHED {
             return Err(error!(LIMIT_EXCEEDED, "a connection may hold at most {MAX_ATTACHED} leases"));
-        } else if terms.attach && self.attached.len() > FEW_ATTACHED {
+        } else if terms.attach && self.leases.count() > FEW_ATTACHED {
             lg_memory::check_holdings()?;
         }
         let mut wait = Wait::For(terms.wait);
@@ -116,36 +115,36 @@ impl Session {
         let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
         for (index, (span, token)) in sorted.iter().cloned().zip(tokens).enumerate() {
-            // The client counts on it again.
-            self.statement
-                .unreleased
-                .extend(self.txn.releases.remove(&token).map(|release| (token, release)));
-            if terms.attach {
-                let own = parts.get(index / PART).copied().unwrap_or(sole);
-                let user = users.get(&token).copied().unwrap_or(Some(own));
-                let sole_after = Lease::sole_after(self.attached.get(token), user.unwrap_or(own));
-                let (table, mode) = (table.id, terms.mode);
-                let lease = Lease { table, span, mode, token, user: own, sole_after, borrowed: false };
-                if user == Some(own) { self.attached.insert(lease) } else { self.attach_found(lease, user) }
-            } else if self.attached.get(token).is_none() {
-                self.attached.displace(table.id, &span);
-            }
+            let (own, held) =
+                (parts.get(index / PART).copied().unwrap_or(sole), self.txn.hold(table.id, token));
+            // One that another try was granted is taken over only at its first use, which an abandoned try never comes to.
+            let found = users.get(&token).copied().unwrap_or(Some(own));
+            let (sole_after, held_as) = (found.unwrap_or(own), held.and_then(|hold| hold.user));
+            let (user, state) = match found {
+                Some(user) if user == own => (own, State::Settled),
+                Some(user) => (held_as.unwrap_or(user), State::Unsettled),
+                None => (held_as.unwrap_or(own), State::Settling),
+            };
+            let lease = Lease {
+                table: table.id,
+                span,
+                mode: terms.mode,
+                token,
+                user,
+                sole_after,
+                borrowed: false,
+                state,
+            };
+            self.leases.granted(lease, terms, held.is_some());
         }
-        self.attached.lost.regain(table.id, &sorted);
+        self.leases.regain(table.id, &sorted);
         Ok(in_given_order)
-    }
-
-    /// It is taken over from its present `user` only at its first use, which an abandoned try never comes to.
-    fn attach_found(&mut self, lease: Lease, user: Option<RequestId>) {
-        let held = self.txn.hold(lease.table, lease.token).and_then(|hold| hold.user);
-        self.attached.insert(Lease { user: held.or(user).unwrap_or(lease.user), ..lease });
-        self.attached.unsettled.insert(lease.token, user.is_none());
     }
 
     /// A change to a table's definition would wait for the connection's own leases on it.
     pub async fn refuse_any_attached(&self, table: TableId) -> Result<()> {
         let all = Span::Range(KeyRange::default());
-        match self.attached.overlapping(table, &all).next() {
+        match self.leases.overlapping(table, &all).next() {
             Some(lease) if self.is_usable(lease).await? => Err(error!(
                 NOT_IN_PREREQUISITE_STATE,
                 "this connection must release its leases on the table before changing it"
@@ -156,7 +155,7 @@ impl Session {
     }
 
     fn may_hold(&self, table: TableId, span: &Span) -> bool {
-        self.txn.tables.contains_key(&table) || self.attached.overlapping(table, span).next().is_some()
+        self.txn.tables.contains_key(&table) || self.leases.overlapping(table, span).next().is_some()
     }
 
     /// Waiting for a lease of one's own would never end well.
@@ -172,7 +171,7 @@ impl Session {
                 return Err(refuse("a transaction lease"));
             }
         }
-        let mut own: Vec<_> = spans.iter().flat_map(|span| self.attached.overlapping(table, span)).collect();
+        let mut own: Vec<_> = spans.iter().flat_map(|span| self.leases.overlapping(table, span)).collect();
         if !own.is_empty() {
             let found = Box::pin(self.find_named(table, spans, terms)).await?;
             let found: HashSet<_> = found.iter().map(|found| found.token).collect();

@@ -9,9 +9,9 @@ use lg_tablet::protocol::{Applied, Apply, Count, Hold, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId};
 use lg_value::Change;
 
-use crate::attached::Asker;
 use crate::deadline::{Deadline, Overdue};
 use crate::holder::Holder;
+use crate::leases::Asker;
 use crate::lock::write_under_shared_lease;
 use crate::once::Identity;
 use crate::route::{Route, unknown};
@@ -36,37 +36,37 @@ impl Session {
     ) -> Result<Applied> {
         let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
         let key = spans[0].start();
-        self.attached.check_not_lost(table.id, &spans)?;
         let _place = tokio::select! {
             biased;
             place = self.admit_within(table, Some(key), &mut wait) => place?,
             cause = &mut cancel => return Err(cause),
         };
-        if !self.attached.unsettled.is_empty() || self.has_ranges() {
+        if !self.leases.are_plain() {
             tokio::select! {
                 biased;
                 checked = Box::pin(self.check_fences(table.id, &spans)) => checked?,
                 cause = &mut cancel => return Err(cause),
             }
         }
-        let lease = self.attached.at(table.id, key);
+        let lease = self.leases.at(table.id, key);
         if lease.is_some_and(|lease| lease.mode == Mode::Shared) {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
-        let asking = Asking { asker: self.asker(), under, wait, relies_since: self.statement.relies_since };
-        let apply = pin!(self.gateway.apply(table, key, change, asking, cancel));
-        let applied = self.attached.guard(token.as_slice(), apply).await?;
+        let asking = Asking { asker: self.asker(), under, wait, relies_since: self.relies_since };
+        self.leases.begin_write(token.as_slice());
+        let applied = self.gateway.apply(table, key, change, asking, cancel).await;
+        let applied = self.leases.end_write(token.as_slice(), applied)?;
         if let Some(token) = token.filter(|_| change.plan.releases && applied.affected) {
-            self.attached.forget(token);
+            self.leases.forget(token);
         }
         Ok(applied)
     }
 
     /// Whether releasing `token`, or else all attached leases, would end just a lease of this one key.
     pub fn would_release_only(&self, table: TableId, key: &Key, token: Option<Token>) -> bool {
-        let is_named = |own| token.map_or(self.attached.len() == 1, |token| token == own);
-        let lease = self.attached.at(table, key).filter(|_| self.attached.lost.is_empty());
+        let is_named = |own| token.map_or(self.leases.count() == 1, |token| token == own);
+        let lease = self.leases.at(table, key).filter(|_| self.leases.are_plain());
         lease.is_some_and(|lease| matches!(lease.span, Span::Key(_)) && is_named(lease.token))
     }
 }

@@ -61,7 +61,7 @@ impl Session {
             claims.keys.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
             claims.keys.dedup_by(|next, kept| next.0 == kept.0);
             claims.table = self.as_saved(claims.table)?;
-            if self.is_attached_to(claims.table.id) {
+            if self.leases.has_any_in(claims.table.id) {
                 Box::pin(self.claim_under_leases(&mut claims, wait, &mut occupied)).await?;
             }
             self.leave_out_known(&mut claims, &mut occupied);
@@ -79,7 +79,6 @@ impl Session {
         }
         // With a lease in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
         let relies_since = self
-            .statement
             .relies_since
             .filter(|_| !first_table.is_some_and(|id| later.is_empty() || self.keeps_lock_out(id)));
         for Claims { table, rivals, keys } in later {
@@ -95,7 +94,7 @@ impl Session {
     pub async fn take_owed(&mut self, wait: Wait) -> Result<()> {
         let since =
             self.txn.tables.values().filter_map(|footprint| footprint.owed.as_ref()?.relies_since).min();
-        let outer = std::mem::replace(&mut self.statement.relies_since, since);
+        let outer = std::mem::replace(&mut self.relies_since, since);
         let owed = self.txn.tables.values_mut().filter_map(|footprint| footprint.owed.take());
         let claims = |owed: Box<Owed>| Claims {
             table: owed.table,
@@ -119,9 +118,9 @@ impl Session {
         let table = claims.table;
         let spans =
             |keys: &[(Key, bool)]| keys.iter().map(|(key, _)| Span::Key(key.clone())).collect::<Vec<_>>();
-        self.attached.check_not_lost(table.id, &spans(&claims.keys))?;
+        self.leases.check_not_lost(table.id, &spans(&claims.keys))?;
         let leased: Vec<_> =
-            claims.keys.extract_if(.., |(key, _)| self.acts_under_lease(table.id, key)).collect();
+            claims.keys.extract_if(.., |(key, _)| self.leases.at(table.id, key).is_some()).collect();
         if !leased.is_empty() {
             let locking = Locking { to_fill: true, ..Locking::new(Mode::Exclusive, wait) };
             let rows = self.lock(table, spans(&leased), locking).await?.rows;

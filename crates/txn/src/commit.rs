@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::footprint::Footprint;
 use crate::holder::{Holder, await_owners};
-use crate::lost::lost;
+use crate::leases::lost;
 use crate::once::Identity;
 use crate::route::{Leg, PATIENCE, Retry, Route, reaching, unknown};
 use crate::session::Transaction;

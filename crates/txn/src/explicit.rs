@@ -9,11 +9,10 @@ use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, ReleaseLoc
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, Token, error};
 use tokio::time::{Instant, sleep};
 
-use crate::attached::Lease;
 use crate::few::FewMap;
 use crate::footprint::normalize;
 use crate::gateway::TICK;
-use crate::lost::{Heir, lost};
+use crate::leases::{Lease, lost};
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -56,7 +55,7 @@ pub(crate) type ByTable = BTreeMap<TableId, Vec<(Span, Token)>>;
 impl Session {
     /// Fails with `LEASE_LOST` if the lease has ended.
     pub async fn renew(&mut self, name: LeaseName) -> Result<()> {
-        if self.attached.lost.has(name.token()) {
+        if self.leases.has_lost(name.token()) {
             return Err(lost(&[name.token()]));
         }
         let (table, span, token) = self.resolve(name)?;
@@ -71,7 +70,7 @@ impl Session {
             answers = join_all(all.iter().map(|(table, leases)| self.ask_about(*table, leases, Errand::Renew))) => answers,
             never = self.repeat_renewals(&all) => match never {},
         };
-        let (mut renewed, mut ended) = (0, Vec::from_iter(self.attached.lost.tokens()));
+        let (mut renewed, mut ended) = (0, Vec::from_iter(self.leases.lost_tokens()));
         for (leases, live) in all.values().zip(answers) {
             let live = live?;
             renewed += live.len() as u64;
@@ -98,37 +97,10 @@ impl Session {
         }
     }
 
-    /// Forgets the attached leases without ending them, as when a pool resets the connection.
-    pub fn detach_all(&mut self) {
-        self.attached = Default::default();
-    }
-
-    /// Whether the connection has an attached lease in `table`, live or not.
-    pub fn is_attached_to(&self, table: TableId) -> bool {
-        self.attached.overlapping(table, &Span::Range(KeyRange::default())).next().is_some()
-            || self.attached.lost.has_keys_in(table)
-    }
-
-    /// Whether a write of this key would carry an explicit lease's token.
-    pub fn acts_under_lease(&self, table: TableId, key: &Key) -> bool {
-        self.attached.at(table, key).is_some()
-    }
-
-    /// Whether the connection has an attached range, under which [`Session::apply`] is not enough.
-    pub fn has_ranges(&self) -> bool {
-        self.attached.ranges > 0
-    }
-
     /// Notes a read of `key` that was answered from its lease's grant.
     pub fn read_from_grant(&mut self, table: Table, key: &Key) {
-        let under = self.attached.at(table.id, key).map(Lease::hold);
+        let under = self.leases.at(table.id, key).map(Lease::hold);
         self.acted_under(table, under.as_slice());
-    }
-
-    /// Call when other storage has taken the place of `table`, which has ended every lease there. The
-    /// connection then refuses the keys of its attached leases in each of `heirs`.
-    pub fn pass_leases_on(&mut self, table: TableId, heirs: &[Heir]) {
-        self.attached.pass_on(table, heirs);
     }
 
     /// Ends every explicit lease that overlaps `span`, whoever holds it. `false` if there was none.
@@ -152,7 +124,7 @@ impl Session {
     pub(crate) fn resolve(&self, name: LeaseName) -> Result<(TableId, Span, Token)> {
         match name {
             LeaseName::Keyed(table, key, token) => Ok((table, Span::Key(key), token)),
-            LeaseName::Token(token) => match self.attached.get(token) {
+            LeaseName::Token(token) => match self.leases.get(token) {
                 Some(lease) => Ok((lease.table, lease.span.clone(), token)),
                 None => Err(error!(UNDEFINED_OBJECT, "this connection has no lease with token {token}")
                     .with_detail("Through a pool, or after reconnecting, name the table and key as well.")),
@@ -162,7 +134,7 @@ impl Session {
 
     pub(crate) fn all_attached(&self) -> ByTable {
         let mut all = ByTable::new();
-        for lease in self.attached.iter() {
+        for lease in self.leases.iter() {
             all.entry(lease.table).or_default().push((lease.span.clone(), lease.token));
         }
         all

@@ -2,13 +2,12 @@
 
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Hold, Read, Use, Used};
-use lg_types::{Error, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
+use lg_types::{Error, Key, KeyRange, RequestId, Result, Span, SqlState, TableId, Token};
 use tokio::task::yield_now;
 
-use crate::attached::Lease;
 use crate::explicit::{Errand, NO_ROWS, SIDE_BY_SIDE, references};
 use crate::footprint::clip;
-use crate::lost::lost;
+use crate::leases::{Lease, State, lost};
 use crate::once::Identity;
 use crate::route::{Leg, Route, reaching};
 use crate::{Session, Table};
@@ -27,11 +26,9 @@ async fn notice_hang_up() {
 impl Session {
     /// Call before reading or locking `spans`, which are sorted. Their owners check the rest.
     pub(crate) async fn check_fences(&mut self, table: TableId, spans: &[Span]) -> Result<()> {
-        if !self.attached.unsettled.is_empty() {
+        if !self.leases.are_plain() {
             Box::pin(self.settle(table)).await?;
-        }
-        self.attached.check_not_lost(table, spans)?;
-        if self.has_ranges() || !self.txn.beside.is_empty() {
+            self.leases.check_not_lost(table, spans)?;
             Box::pin(self.check_whole(table, spans)).await?;
         }
         Ok(())
@@ -39,12 +36,12 @@ impl Session {
 
     /// Each tablet ends its part of a range by itself. The map cannot say that there is just one, as it may be old.
     async fn check_whole(&self, table: TableId, spans: &[Span]) -> Result<()> {
-        let leases = spans.iter().flat_map(|span| self.attached.overlapping(table, span));
+        let leases = spans.iter().flat_map(|span| self.leases.overlapping(table, span));
         let mut ranges: Vec<_> = leases.filter(|lease| lease.is_range()).map(Lease::hold).collect();
         ranges.dedup();
         let is_met =
             |lease: &&Lease| lease.table == table && !reaching(spans, &lease.span.to_range()).is_empty();
-        let beside = self.txn.beside.iter().filter(is_met).map(|lease| vec![lease.hold()]);
+        let beside = self.leases.beside.iter().filter(is_met).map(|lease| vec![lease.hold()]);
         let lists: Vec<_> = beside.chain([ranges]).collect();
         try_join_all(lists.iter().map(|holds| self.check_holds(table, holds))).await.map(drop)
     }
@@ -78,31 +75,23 @@ impl Session {
 
     /// Makes this transaction act under the lease, in place of its earlier user.
     pub async fn use_lease(&mut self, table: TableId, key: Key, token: Token) -> Result<()> {
-        if self.attached.lost.has(token) {
+        if self.leases.has_lost(token) {
             return Err(lost(&[token]));
         }
         // What it has read and written so far is good only if no other user has come between.
         if let Some(hold) = self.txn.hold(table, token).filter(|hold| hold.span.contains(&key)) {
             return self.check_holds(table, std::slice::from_ref(hold)).await;
         }
-        let former = match self.attached.get(token) {
-            Some(own) if !Box::pin(self.is_usable(own)).await? => Some(own.clone()),
-            _ => None,
+        let was_lent = match self.leases.get(token) {
+            Some(own) => !Box::pin(self.is_usable(own)).await?,
+            None => false,
         };
         let (user, Used { span, mode, replaced }) = self.become_user(table, Span::Key(key), token).await?;
-        self.statement.taken_over.push((table, span.clone()));
-        let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
-        let sole_after = Lease::sole_after(self.attached.get(token), replaced.unwrap_or(user));
-        let lease = Lease { table, span, mode, token, user, sole_after, borrowed };
+        let (sole_after, borrowed) =
+            (replaced.unwrap_or(user), self.leases.get(token).is_none_or(|own| own.borrowed));
+        let lease = Lease { table, span, mode, token, user, sole_after, borrowed, state: State::Settled };
         self.acted_under(Table::system(table), &[lease.hold()]);
-        let shares = |own: &Lease| own.token != token && (own.mode, mode) == (Mode::Shared, Mode::Shared);
-        if self.attached.overlapping(table, &lease.span).any(shares) {
-            self.txn.beside.push(lease);
-        } else {
-            self.statement.former.extend(former);
-            self.txn.borrowed.extend(borrowed.then_some(token));
-            self.attached.insert(lease);
-        }
+        self.leases.taken_over(lease, was_lent);
         Ok(())
     }
 
@@ -154,25 +143,23 @@ impl Session {
     /// Shuts out earlier writes that may still be on their way, by becoming their leases' next user. Otherwise one
     /// could land between a later read and its write, and be overwritten unseen.
     pub(crate) async fn settle(&mut self, table: TableId) -> Result<()> {
-        let unsettled = self.attached.unsettled.keys().filter_map(|&token| self.attached.get(token));
         // A transaction stays the user that it began as.
         let is_due = |lease: &&Lease| lease.table == table && self.txn.hold(table, lease.token).is_none();
-        let due: Vec<_> = unsettled.filter(is_due).cloned().collect();
+        let due: Vec<_> = self.leases.unsettled().filter(is_due).cloned().collect();
         // If it fails, the statement that it is for has done nothing.
         let route = Route { acts: false, ..Route::acting(table) };
         for leases in due.chunks(SIDE_BY_SIDE) {
             let checks = leases.iter().map(|lease| async {
-                let has_begun = self.attached.unsettled.get(&lease.token) == Some(&true);
-                Ok::<_, Error>(has_begun || self.is_usable(lease).await?)
+                Ok::<_, Error>(lease.state == State::Settling || self.is_usable(lease).await?)
             });
             let mut takers = Vec::new();
             for (lease, is_ours) in leases.iter().zip(try_join_all(checks).await?) {
                 if is_ours {
-                    self.attached.unsettled.insert(lease.token, true);
+                    self.leases.set_state(lease.token, State::Settling);
                     takers.push((lease, Identity::new(&self.gateway)));
                 } else {
                     // One that has ended, or passed to another user, already refuses them.
-                    self.attached.unsettled.remove(&lease.token);
+                    self.leases.set_state(lease.token, State::Settled);
                 }
             }
             let takings = takers
@@ -184,7 +171,11 @@ impl Session {
                     Err(error) if !says_ended(&error) && error.state != SqlState::CONTENDED => {
                         return Err(error);
                     }
-                    _ => self.attached.insert(Lease { user: identity.once.id, ..lease.clone() }),
+                    _ => self.leases.attach(Lease {
+                        user: identity.once.id,
+                        state: State::Settled,
+                        ..lease.clone()
+                    }),
                 }
             }
         }

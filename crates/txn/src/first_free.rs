@@ -22,10 +22,7 @@ pub struct Candidates<'a> {
 impl Session {
     /// Whether [`Session::lock_first`] may be used. It knows nothing of explicit leases and snapshots.
     pub fn can_lock_first(&self) -> bool {
-        self.txn.isolation == Isolation::ReadCommitted
-            && self.attached.len() == 0
-            && self.attached.unsettled.is_empty()
-            && self.attached.lost.is_empty()
+        self.txn.isolation == Isolation::ReadCommitted && self.leases.count() == 0 && self.leases.are_plain()
     }
 
     /// Leases up to `count` candidates in one request, and returns for each that it came to whether it is now held.

@@ -16,11 +16,11 @@ use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId}
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use crate::attached::Asker;
 use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
 use crate::giving_way::{GivesWay, gave_way};
+use crate::leases::Asker;
 use crate::local::{PerThread, Thread};
 use crate::route::Leg;
 use crate::{Gateway, Table};

@@ -138,7 +138,7 @@ impl Session {
         let footprint = self.txn.tables.get(&table.id);
         let (mut wanted, mut too_weak) = (Vec::new(), false);
         for span in spans {
-            self.attached.cut(table.id, span, |piece, lease| {
+            self.leases.cut(table.id, span, |piece, lease| {
                 let held = footprint.filter(|footprint| footprint.holds(&piece, locking.mode));
                 let known = held.and_then(|footprint| match &piece {
                     Span::Key(key) => footprint.known(key),

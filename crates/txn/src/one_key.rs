@@ -22,11 +22,7 @@ fn only_row(mut page: Page) -> Option<Option<Row>> {
 
 impl Session {
     fn is_plain(&self, table: Table) -> bool {
-        self.isolation_for(table) == Isolation::ReadCommitted
-            && self.attached.unsettled.is_empty()
-            && self.attached.lost.is_empty()
-            && !self.has_ranges()
-            && self.txn.beside.is_empty()
+        self.isolation_for(table) == Isolation::ReadCommitted && self.leases.are_plain()
     }
 
     pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {
@@ -43,7 +39,7 @@ impl Session {
 
     async fn read_key(&mut self, table: Table, key: &Key) -> Result<Page> {
         let _place = self.admit(table, Some(key)).await?;
-        let (route, lease) = (Route::reading(self.as_saved(table)?), self.attached.at(table.id, key));
+        let (route, lease) = (Route::reading(self.as_saved(table)?), self.leases.at(table.id, key));
         let read = self.gateway.ask(route, key, |tablet| Read {
             spans: vec![Span::Key(key.clone())],
             at: None,
@@ -58,7 +54,7 @@ impl Session {
 
     /// [`Session::lock`] for a caller that wants one key's row. A key that is skipped has none.
     pub async fn lock_key(&mut self, table: Table, key: &Key, locking: Locking) -> Result<Option<Row>> {
-        if self.is_plain(table) && locking.wait != Wait::Skip && self.attached.at(table.id, key).is_none() {
+        if self.is_plain(table) && locking.wait != Wait::Skip && self.leases.at(table.id, key).is_none() {
             let (table, span) = (self.as_saved(table)?, Span::Key(key.clone()));
             if !self.txn.tables.get(&table.id).is_some_and(|own| own.holds(&span, locking.mode)) {
                 self.take_key(table, span, locking).await?;

@@ -246,7 +246,7 @@ impl Session {
     /// Call before reading through an index of `table`. An old snapshot may lack the entry of a row that an explicit
     /// lease promises to show, so no key of the table would be read and checked.
     pub async fn check_before_index(&mut self, table: Table) -> Result<()> {
-        if self.isolation_for(table) == Isolation::RepeatableRead && self.attached_leases() > 0 {
+        if self.isolation_for(table) == Isolation::RepeatableRead && self.leases.count() > 0 {
             let snapshot = self.transaction_snapshot().await?;
             Box::pin(self.check_leased_keys(table, &[Span::Range(KeyRange::default())], &snapshot)).await?;
         }
@@ -258,7 +258,7 @@ impl Session {
     async fn check_leased_keys(&mut self, table: Table, spans: &[Span], snapshot: &Snapshot) -> Result<()> {
         let mut leased = Vec::new();
         for span in spans {
-            self.attached.cut(table.id, span, |piece, lease| leased.extend(lease.map(|_| piece)));
+            self.leases.cut(table.id, span, |piece, lease| leased.extend(lease.map(|_| piece)));
         }
         self.check_unchanged(table, leased, snapshot).await
     }
@@ -325,7 +325,7 @@ impl Session {
 
     /// Without a snapshot each page shows the latest rows, which is consistent only under leases.
     pub(crate) fn start_scan(&self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
-        let leases = spans.iter().flat_map(|span| self.attached.overlapping(table.id, span));
+        let leases = spans.iter().flat_map(|span| self.leases.overlapping(table.id, span));
         let mut under: Vec<_> = leases.map(|lease| lease.hold()).collect();
         under.dedup();
         let footprint = self.txn.tables.get(&table.id).filter(|footprint| !footprint.writes.is_empty());

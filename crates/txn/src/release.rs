@@ -7,71 +7,31 @@
 use futures::future::join_all;
 use lg_types::{Result, Span, TableId, Timestamp, Token};
 
-use crate::attached::Lease;
 use crate::explicit::{Errand, SIDE_BY_SIDE};
-use crate::lost::Lost;
 use crate::outwait::{Outwait, is_outage};
-use crate::session::Transaction;
 use crate::{LeaseName, Session};
 
-/// A release that waits for its transaction's end.
-pub(crate) struct Deferred {
-    /// `None` for a lease that is known to have ended.
-    pub lease: Option<(TableId, Span)>,
-    pub only_if_saved: bool,
-}
-
-/// What the running statement's releases may have changed.
-#[derive(Default)]
-pub(crate) struct Released {
-    leases: Vec<Lease>,
-    deferred: Vec<Token>,
-    /// As it was before the first.
-    lost: Option<Lost>,
-}
-
-impl Released {
-    fn note<'a>(&mut self, lost: &Lost, leases: impl IntoIterator<Item = &'a Lease>) {
-        self.lost.get_or_insert_with(|| lost.clone());
-        self.leases.extend(leases.into_iter().filter(|lease| !lease.borrowed).cloned());
-    }
-}
-
 impl Session {
-    /// Their statement has failed, so the client may go on as the holder. Owners refuse the leases that did end.
-    pub(crate) fn take_back(&mut self, Released { leases, deferred, lost }: Released) {
-        deferred.iter().for_each(|token| _ = self.txn.releases.remove(token));
-        self.attached.lost.restore(lost.unwrap_or_default());
-        for lease in leases {
-            if self.attached.overlapping(lease.table, &lease.span).next().is_none() {
-                self.attached.insert(lease);
-            } else if self.attached.get(lease.token).is_none() {
-                self.attached.lost.add(lease.table, lease.span, lease.token);
-            }
-        }
-    }
-
     /// Whether the lease was live.
     pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
-        self.statement.released.note(&self.attached.lost, self.attached.get(name.token()));
-        if self.attached.lost.has(name.token()) {
-            if self.statement.writes {
+        if self.leases.has_lost(name.token()) {
+            if self.leases.statement_writes() {
                 self.defer(name.token(), None);
             } else {
-                self.attached.forget(name.token());
+                self.leases.released(name.token());
             }
             return Ok(false);
         }
         let (table, named, token) = self.resolve(name)?;
         // A key that the lease does not cover names nothing, and must not lift its fence.
-        let attached = self.attached.get(token).filter(|lease| lease.table == table).map(|lease| &lease.span);
+        let attached = self.leases.get(token).filter(|lease| lease.table == table).map(|lease| &lease.span);
         let held = self.txn.hold(table, token).map(|hold| &hold.span);
         let own = attached.or(held).filter(|whole| whole.covers(&named)).cloned();
         let span = own.clone().unwrap_or(named);
         if !self.must_defer(table, token) {
             let live = self.release_counting(table, &[(span, token)]).await?;
             if own.is_some() {
-                self.attached.forget(token);
+                self.leases.released(token);
             }
             return Ok(live > 0);
         }
@@ -83,13 +43,11 @@ impl Session {
     /// Releases all attached leases, and counts those that were live.
     pub async fn release_all(&mut self) -> Result<u64> {
         let mut released = 0;
-        // A write makes this call for each of its rows.
-        if std::mem::replace(&mut self.statement.has_released_all, self.statement.writes) {
+        if !self.leases.begin_release_all() {
             return Ok(0);
-        } else if self.statement.writes {
-            self.check_has_any_to_release()?;
+        } else if self.leases.statement_writes() {
+            self.leases.check_has_any_to_release()?;
         }
-        self.statement.released.note(&self.attached.lost, self.attached.iter());
         for (table, leases) in self.all_attached() {
             let (later, now): (Vec<_>, Vec<_>) =
                 leases.into_iter().partition(|&(_, token)| self.must_defer(table, token));
@@ -101,46 +59,27 @@ impl Session {
                 }
             }
             released += self.release_counting(table, &now).await?;
-            now.into_iter().for_each(|(_, token)| self.attached.forget(token));
+            now.into_iter().for_each(|(_, token)| self.leases.released(token));
         }
-        if self.statement.writes {
-            self.attached.lost.tokens().into_iter().for_each(|token| _ = self.defer(token, None));
+        if self.leases.statement_writes() {
+            self.leases.lost_tokens().into_iter().for_each(|token| _ = self.defer(token, None));
         } else {
-            (self.attached.lost, self.attached.missed) = Default::default();
+            self.leases.refuse_nothing();
         }
         Ok(released)
     }
 
     fn must_defer(&self, table: TableId, token: Token) -> bool {
-        self.statement.writes || self.txn.hold(table, token).is_some()
+        self.leases.statement_writes() || self.txn.hold(table, token).is_some()
     }
 
     /// `false` if the transaction has released the lease before.
     fn defer(&mut self, token: Token, lease: Option<(TableId, Span)>) -> bool {
-        let only_if_saved = self.statement.writes;
-        if let Some(earlier) = self.txn.releases.get_mut(&token) {
-            earlier.only_if_saved &= only_if_saved;
-            return false;
+        let is_new = self.leases.defer(token, lease);
+        if is_new {
+            self.txn.note_release(token);
         }
-        self.statement.released.deferred.push(token);
-        self.txn.add_release(token, Deferred { lease, only_if_saved });
-        true
-    }
-
-    /// Forgets the leases that end with a transaction, and returns those that their owners must be told of.
-    pub(crate) fn releases_due(&mut self, txn: &Transaction, saved: bool) -> Vec<(TableId, Span, Token)> {
-        for &token in &txn.borrowed {
-            // It may have been acquired again by its name.
-            if self.attached.get(token).is_none_or(|lease| lease.borrowed) {
-                self.attached.forget(token);
-            }
-        }
-        let mut due = Vec::new();
-        for (&token, release) in txn.releases.iter().filter(|(_, release)| saved || !release.only_if_saved) {
-            self.attached.forget(token);
-            due.extend(release.lease.clone().map(|(table, span)| (table, span, token)));
-        }
-        due
+        is_new
     }
 
     /// The transaction is over, so nobody could act on a failure. Releases that meet an outage go on behind its back.

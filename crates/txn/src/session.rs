@@ -1,6 +1,5 @@
 //! One connection's transaction: its life, its buffered writes and its savepoints.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use lg_tablet::protocol::{Hold, Vouch, Wait};
@@ -8,15 +7,13 @@ use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, er
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
 
-use crate::attached::{Attached, Lease};
 use crate::few::FewMap;
 use crate::footprint::Footprint;
 use crate::giving_way::GivesWay;
 use crate::holder::Holder;
+use crate::leases::{Asker, Leases};
 use crate::read::concurrent_update;
-use crate::release::Deferred;
 use crate::route::Route;
-use crate::statement::Statement;
 use crate::{Gateway, Snapshot, Table};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
@@ -46,9 +43,10 @@ pub struct Session {
     pub patience: Wait,
     /// See [`Session::note_second_try`].
     pub(crate) tried_again: Timestamp,
-    pub(crate) attached: Attached,
+    /// See [`Session::rely_since`].
+    pub(crate) relies_since: Option<Timestamp>,
+    pub leases: Leases,
     pub(crate) txn: Transaction,
-    pub(crate) statement: Statement,
 }
 
 #[derive(Default)]
@@ -69,10 +67,6 @@ pub(crate) struct Transaction {
     pub rekeyed: Timestamp,
     /// All its leases were still held after this time.
     pub whole_at: Timestamp,
-    pub borrowed: Vec<Token>,
-    /// Shared leases that it has borrowed, and that cannot be attached because they overlap one that is.
-    pub beside: Vec<Lease>,
-    pub releases: FewMap<Token, Deferred>,
     bytes: usize,
     /// Kept only once there is a savepoint.
     undo: Option<Vec<Undo>>,
@@ -90,16 +84,15 @@ pub struct Savepoint(usize);
 impl Gateway {
     /// Only `role` may use, renew or release the leases that the session acquires.
     pub fn session(self: &Arc<Self>, role: &str) -> Session {
-        let (attached, txn, statement) = Default::default();
         Session {
             gateway: self.clone(),
             role: role.into(),
             number: 0,
             patience: Wait::Forever,
             tried_again: Timestamp::MIN,
-            attached,
-            txn,
-            statement,
+            relies_since: None,
+            leases: Leases::default(),
+            txn: Transaction::default(),
         }
     }
 }
@@ -127,8 +120,8 @@ impl Session {
         !self.txn.tables.is_empty() || self.txn.holder.as_ref().is_some_and(Holder::has_failed)
     }
 
-    pub fn attached_leases(&self) -> usize {
-        self.attached.len()
+    pub(crate) fn asker(&self) -> Asker {
+        self.leases.asker(self.number, self.txn.holder.as_ref().map(|holder| holder.id))
     }
 
     /// Buffers a write, or a delete. The key must have been locked exclusively.
@@ -232,7 +225,7 @@ impl Session {
 
     /// Undoes the writes since `savepoint`. Leases stay until the transaction ends.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
-        let Transaction { undo: Some(undo), tables, releases, .. } = &mut self.txn else { return };
+        let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
         tables.values_mut().for_each(|footprint| footprint.owed = None);
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
             match step {
@@ -245,10 +238,7 @@ impl Session {
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout
                 }
-                Undo::Release(token) if releases.get(&token).is_some_and(|release| release.only_if_saved) => {
-                    releases.remove(&token);
-                }
-                Undo::Release(_) => {}
+                Undo::Release(token) => self.leases.undo_deferred(token),
             }
         }
     }
@@ -275,8 +265,10 @@ impl Session {
             Some(owed) => Box::pin(self.admit(owed.table, owed.keys.keys().next())).await?,
             None => None,
         };
-        let is_under_term = self.attached.len() > 0 || !under.is_empty();
-        self.attached.guard(&under, pin!(txn.commit(&self.gateway, is_under_term))).await
+        let is_under_term = self.leases.count() > 0 || !under.is_empty();
+        self.leases.begin_write(&under);
+        let saved = txn.commit(&self.gateway, is_under_term).await;
+        self.leases.end_write(&under, saved)
     }
 
     /// [`Session::commit`] for a statement outside a transaction block. It skips the last check of a
@@ -294,7 +286,7 @@ impl Session {
     }
 
     pub(crate) async fn end(&mut self, mut txn: Transaction, saved: bool) {
-        let releases = self.releases_due(&txn, saved);
+        let releases = self.leases.end_transaction(saved);
         let holder = txn.holder.take();
         drop(txn);
         if let Some(holder) = holder {
@@ -322,11 +314,8 @@ impl Transaction {
         self.tables.get(&table)?.explicit.get(&token)
     }
 
-    pub fn add_release(&mut self, token: Token, release: Deferred) {
-        self.releases.insert(token, release);
-        if let Some(undo) = &mut self.undo {
-            undo.push(Undo::Release(token));
-        }
+    pub fn note_release(&mut self, token: Token) {
+        self.undo.iter_mut().for_each(|undo| undo.push(Undo::Release(token)));
     }
 
     /// Makes room for one more row or lease.

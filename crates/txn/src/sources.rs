@@ -10,7 +10,7 @@ use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
 use lg_types::{Key, Mode, Result, Span, TableId};
 use tokio::time::sleep;
 
-use crate::attached::Asker;
+use crate::leases::Asker;
 use crate::route::Route;
 use crate::{Gateway, Session, Table};
 
@@ -43,7 +43,7 @@ impl Session {
             if read.is_some_and(|read| read.0 <= bar.token.0) {
                 continue;
             }
-            let (asker, has_explicit) = (self.asker(), self.attached.len() > 0);
+            let (asker, has_explicit) = (self.asker(), self.leases.count() > 0);
             let txn_counts = read.is_some() && self.holds_leases();
             let every = if has_explicit { LOOK_AGAIN } else { LOOK_AGAIN_RARELY };
             let turns = self.turns(table, &first, Mode::Shared, wait);

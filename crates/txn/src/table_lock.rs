@@ -28,7 +28,7 @@ impl Session {
     /// The running statement relies on what it has read or drawn since `time`. Until this is `None` again, it fails
     /// with [`table_was_locked`] if it is overtaken. It keeps the leases that it was granted.
     pub fn rely_since(&mut self, time: Option<Timestamp>) {
-        self.statement.relies_since = time;
+        self.relies_since = time;
     }
 
     /// The transaction has lost a lease, and starts again with the sequence values that it had. The change of owner
@@ -55,7 +55,7 @@ impl Session {
             own.keys.values().any(|held| held.mode == Mode::Exclusive)
                 || own.ranges.keys().any(|(mode, _)| *mode == Mode::Exclusive)
         };
-        match self.statement.writes {
+        match self.leases.statement_writes() {
             true => self.txn.tables.get(&table).is_some_and(has_exclusive),
             false => self.holds_any_in(table),
         }
@@ -76,7 +76,7 @@ impl Session {
     pub async fn meet_table_lock(&mut self, table: Table) -> Result<()> {
         let owes = self.txn.tables.get(&table.id).is_some_and(|own| own.owed.is_some());
         // A lock that waits for this connection's explicit lease must not be waited for.
-        if !owes && !self.keeps_lock_out(table.id) && !self.is_attached_to(table.id) {
+        if !owes && !self.keeps_lock_out(table.id) && !self.leases.has_any_in(table.id) {
             Box::pin(self.lease_empty_key(table, Mode::Shared)).await?;
         }
         Ok(())
@@ -98,7 +98,7 @@ impl Session {
 
     /// Ask before `grant` is recorded, and fail only afterwards.
     pub(crate) fn check_not_overtaken(&self, table: TableId, grant: &Grant) -> Result<()> {
-        let is_late = self.statement.relies_since.is_some_and(|since| grant.table_unlocked > since)
+        let is_late = self.relies_since.is_some_and(|since| grant.table_unlocked > since)
             && (grant.has_seen_table_lock || grant.table_unlocked > self.tried_again);
         if is_late && !self.keeps_lock_out(table) { Err(table_was_locked()) } else { Ok(()) }
     }

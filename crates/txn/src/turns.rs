@@ -8,10 +8,10 @@ use std::pin::pin;
 use lg_tablet::protocol::{AwaitTurn, Lock, Locked as Grant, Wait};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp};
 
-use crate::attached::Asker;
 use crate::deadline::Deadline;
 use crate::explicit::NO_ROWS;
 use crate::holder::Holder;
+use crate::leases::Asker;
 use crate::route::{Leg, Route};
 use crate::{Gateway, Session, Table};
 

@@ -68,7 +68,7 @@ impl Client {
             covered.iter().map(|registers| history.begin(kind.clone(), registers, None)).collect();
         let mut tokens = self.session.acquire(table, spans.clone(), terms).await;
         if terms.name.is_some() && (tokens.is_err() || self.rng.bool()) {
-            self.session.detach_all();
+            self.session.leases = Default::default();
             tokens = self.session.acquire(table, spans, terms).await;
         }
         let mut leases = Vec::new();

@@ -104,7 +104,7 @@ impl Client {
         }
         self.replace_receipts_now().await;
         let Some(new) = self.workload.shared.lock().receipts.filter(|new| *new != old) else { return };
-        self.session.pass_leases_on(old, &[Heir { table: new, same_keys: self.rng.bool() }]);
+        self.session.leases.pass_on(old, &[Heir { table: new, same_keys: self.rng.bool() }]);
         let op = self.workload.history.begin(Kind::StaleWrite, &[], None);
         let result = self.put(new, row).await;
         self.finish(op, result).await;

@@ -191,14 +191,14 @@ impl Session {
 
     pub(super) async fn acquire_one(&mut self, request: &Request) -> Result<Value> {
         if !self.progress.has_one_row {
-            self.txn.note_acquires_by_row();
+            self.txn.leases.note_acquires_by_row();
         }
         match self.acquire_all(std::slice::from_ref(request)).await {
             Err(silence) if lg_txn::went_unanswered(&silence) && request.is_try() => {
                 Err(error!(SYSTEM_ERROR, "{}", silence.message))
             }
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => {
-                self.txn.note_declined(request.terms()?.attach);
+                self.txn.leases.note_declined(request.terms()?.attach);
                 Ok(Value::Null)
             }
             tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),
@@ -223,12 +223,11 @@ impl Session {
         for request in requests {
             spans.push(request.span(&leased)?);
         }
-        self.txn.note_acquire(leased.id, &spans);
+        self.txn.leases.note_acquire(leased.id, &spans);
         let (table, terms, mut row) = (lg_txn::Table::new(leased.id, leased.version), first.terms()?, None);
         let key = self.granted.is_followed.then(|| spans[0].start().clone());
         let tokens =
             self.txn.acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row)).await?;
-        self.txn.note_tokens(&tokens, terms.name.is_some());
         if let Some((key, row)) = key.zip(row) {
             self.granted.keep(table, key, row);
         }
@@ -297,7 +296,7 @@ impl Session {
     }
 
     async fn on_all_leases(&mut self) -> &mut lg_txn::Session {
-        self.venue.heavy_if_rows(self.txn.attached_leases() / 4).await;
+        self.venue.heavy_if_rows(self.txn.leases.count() / 4).await;
         &mut self.txn
     }
 

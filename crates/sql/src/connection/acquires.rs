@@ -31,7 +31,7 @@ impl Connection {
                 };
             }
         }
-        self.session.txn.note_unfinished_acquires(count);
+        self.session.txn.leases.note_unfinished(count);
     }
 
     /// `frame` has failed, or is dropped after an error.

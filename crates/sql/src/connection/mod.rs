@@ -301,8 +301,8 @@ impl Connection {
     }
 
     async fn ready(&mut self) -> Result<()> {
-        if self.session.txn.has_missed_leases() && !Box::pin(self.client_is_ahead()).await {
-            self.session.txn.client_has_heard();
+        if self.session.txn.leases.has_missed() && !Box::pin(self.client_is_ahead()).await {
+            self.session.txn.leases.client_has_heard();
         }
         let (settings, transaction) = (&self.session.settings, &self.session.transaction);
         if !self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, settings)) {

@@ -155,7 +155,7 @@ impl Editor<'_> {
         if indexes.is_empty()
             || !session.may_fill()
             || session.transaction.draft.as_ref().is_some_and(is_changed)
-            || session.txn.is_attached_to(table.id)
+            || session.txn.leases.has_any_in(table.id)
             || !session.txn.unsaved_writes(table.id, &KeyRange::default()).is_empty()
             || !self.is_in_use(&table).await
         {

@@ -75,7 +75,7 @@ impl Session {
             Err(replaced) if replaced.state == SqlState::STALE_PLAN => false,
             empty => empty?,
         };
-        if !self.may_fill() || planned.require_lease || !empty || self.txn.is_attached_to(planned.id) {
+        if !self.may_fill() || planned.require_lease || !empty || self.txn.leases.has_any_in(planned.id) {
             return Ok(None);
         }
         let mut editor = self.begin_edit().await?;
@@ -132,7 +132,7 @@ impl Editor<'_> {
         }
         let table = Table::clone(self.catalog.table(name)?);
         self.session.follow_catalog(&self.session.catalog())?;
-        self.session.txn.check_none_missed(table.id)?;
+        self.session.txn.leases.check_not_missed(table.id, None)?;
         self.session.txn.refuse_any_attached(table.id).await?;
         self.lease_whole(table.id).await?;
         Ok(table)

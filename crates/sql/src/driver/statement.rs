@@ -140,7 +140,7 @@ impl Session {
             }
         }
         if program.writes_rows() {
-            self.txn.note_write();
+            self.txn.leases.note_write();
             if self.transaction.holds_tables {
                 for writing in Vec::from_iter(program.bodies().filter_map(Body::writing)) {
                     Box::pin(self.txn.tighten_table_lock(writing.stored.storage())).await?;
@@ -173,8 +173,7 @@ impl Session {
             && !self.progress.follows.is_some_and(Restart::is_from_path)
             && !planning.reads_views()
             && !self.settings.skips_fast_paths
-            && !self.txn.has_ranges()
-            && !self.txn.has_missed_leases();
+            && self.txn.leases.are_plain();
         Ok(is_allowed
             && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))
     }

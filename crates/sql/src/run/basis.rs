@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lg_catalog::{Oid, Table};
-use lg_txn::{Extent, Isolation};
-use lg_types::{HashMap, KeyRange, RequestId, Result, TableId, Token, error};
+use lg_txn::{Extent, Isolation, Lease};
+use lg_types::{HashMap, KeyRange, RequestId, Result, Span, TableId, Token, error};
 
 use super::{Arguments, Execution, Output};
 use crate::program::{Body, Program, Source};
@@ -65,10 +65,14 @@ impl Session {
             .sources
             .iter()
             .filter_map(|source| catalog.table_in(source.id).filter(|own| own.id == source.id));
-        let attached = shown.iter().flat_map(|shown| self.txn.attached_within(shown.table, &shown.keys));
+        let attached = shown.iter().flat_map(|shown| {
+            Vec::from_iter(
+                self.txn.leases.overlapping(shown.table, &Span::Range(shown.keys.clone())).map(user),
+            )
+        });
         Ok(Box::new(Basis {
             tables: read.map(|table| (table.oid, table.id)).collect(),
-            compared: users(&self.txn, attached).collect(),
+            compared: attached.collect(),
             shown,
             to_compare: BTreeMap::new(),
             outdated_for: Vec::new(),
@@ -80,9 +84,12 @@ impl Session {
         for basis in self.portals.bases() {
             let mut new = Vec::new();
             for &token in tokens {
-                match basis.compared.remove(&token).filter(|&last| !self.txn.was_lent_since(token, last)) {
-                    Some(last) => _ = basis.compared.insert(token, self.txn.user_of(token).unwrap_or(last)),
-                    None => new.push(token),
+                match (basis.compared.remove(&token), self.txn.leases.get(token)) {
+                    (Some(last), Some(lease)) if lease.sole_after <= last => {
+                        _ = basis.compared.insert(token, lease.user)
+                    }
+                    (Some(last), None) => _ = basis.compared.insert(token, last),
+                    _ => new.push(token),
                 }
             }
             match basis.tables.get(&table.oid) {
@@ -94,7 +101,7 @@ impl Session {
                 None => {}
             }
         }
-        if self.txn.statement_writes() { self.compare_held_cursors().await } else { Ok(()) }
+        if self.txn.leases.statement_writes() { self.compare_held_cursors().await } else { Ok(()) }
     }
 
     /// Call before a write, which a cursor that outlives its commit would take for another's.
@@ -110,7 +117,7 @@ impl Session {
         let has_rows = output.may_have_rows();
         let Some(basis) = output.basis.as_mut().filter(|_| has_rows) else { return Ok(()) };
         basis.compare(&mut self.txn).await?;
-        basis.outdated_for.iter().find(|&&token| self.txn.keeps(token)).map_or(Ok(()), |token| {
+        basis.outdated_for.iter().find(|&&token| self.txn.leases.keeps(token)).map_or(Ok(()), |token| {
             Err(error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access: keys of the lease with token {token} were written after this cursor was opened"
@@ -123,22 +130,21 @@ impl Basis {
     async fn compare(&mut self, txn: &mut lg_txn::Session) -> Result<()> {
         while let Some(mut next) = self.to_compare.first_entry() {
             // One that comes back is told of again. But a release may be rolled back without a word.
-            next.get_mut().retain(|&token| txn.is_attached(token));
-            let (kept, released): (Vec<_>, Vec<_>) = next.get().iter().partition(|&&token| txn.keeps(token));
+            next.get_mut().retain(|&token| txn.leases.get(token).is_some());
+            let (kept, released): (Vec<_>, Vec<_>) =
+                next.get().iter().partition(|&&token| txn.leases.keeps(token));
             for tokens in [kept, released] {
                 if txn.hides_write_under(*next.key(), &tokens, &self.shown).await? {
                     self.outdated_for.extend(tokens);
                 }
             }
-            self.compared.extend(users(txn, next.remove()));
+            self.compared
+                .extend(next.remove().into_iter().filter_map(|token| txn.leases.get(token)).map(user));
         }
         Ok(())
     }
 }
 
-fn users(
-    txn: &lg_txn::Session,
-    tokens: impl IntoIterator<Item = Token>,
-) -> impl Iterator<Item = (Token, RequestId)> {
-    tokens.into_iter().filter_map(|token| Some((token, txn.user_of(token)?)))
+fn user(lease: &Lease) -> (Token, RequestId) {
+    (lease.token, lease.user)
 }

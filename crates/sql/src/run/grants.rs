@@ -1,6 +1,5 @@
 //! A statement that acquires or takes over leases must not return or save what their last holders have since overwritten.
 
-use lg_txn::GrantCount;
 use lg_types::Result;
 
 use super::Execution;
@@ -26,11 +25,11 @@ impl Session {
     }
 
     /// Fails if its view hides a change to what it shows of a row that it was granted after its first `count`.
-    pub(super) async fn check_shown(&mut self, count: GrantCount, execution: &Execution) -> Result<()> {
+    pub(super) async fn check_shown(&mut self, count: usize, execution: &Execution) -> Result<()> {
         let Some(seen) = execution.seen.as_ref().filter(|_| !execution.shown.is_empty()) else {
             return Ok(());
         };
-        if self.txn.count_grants() != count {
+        if self.txn.leases.count_grants() != count {
             let catalog = self.catalog();
             execution.shown.iter().try_for_each(|shown| shown.check_same_in(&catalog))?;
         }

@@ -104,7 +104,7 @@ impl Session {
             Write::Delete => None,
         };
         // The layout is at hand, and the table's definition is not.
-        if stored.layout.require_lease || self.txn.has_missed_leases() {
+        if stored.layout.require_lease || self.txn.leases.has_missed() {
             self.check_write(&stored.table, &key)?;
         }
         self.buffer(stored.storage(), key, row)?;

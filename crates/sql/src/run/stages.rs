@@ -105,7 +105,7 @@ impl Session {
     }
 
     async fn run_body(&mut self, body: &Body, execution: &Execution) -> Result<Output> {
-        let before = self.txn.count_grants();
+        let before = self.txn.leases.count_grants();
         let written = match body {
             Body::Select(pipeline) => {
                 return self.select(pipeline, execution, execution.arguments.wanted).await;

@@ -366,7 +366,7 @@ impl Session {
                 Some(progress.candidates.drain(..most.min(progress.candidates.len())).collect())
             }
             (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
-                let (mut batch, before) = (Vec::new(), self.txn.count_grants());
+                let (mut batch, before) = (Vec::new(), self.txn.leases.count_grants());
                 for row in rows[*given..].iter().take(most) {
                     batch.push(self.evaluate_all(row, arguments.over(&[]), 1).await?);
                 }
@@ -414,7 +414,7 @@ impl Session {
             match &pipeline.steps[place] {
                 Step::Filter(condition) => rows = self.passing(condition, rows, &execution.arguments)?,
                 Step::Project(exprs) => {
-                    let before = self.txn.count_grants();
+                    let before = self.txn.leases.count_grants();
                     self.project(exprs, &mut rows, &execution.arguments).await?;
                     self.check_shown(before, execution).await?;
                 }

@@ -41,7 +41,7 @@ impl Session {
 
     pub(super) fn follow_leased_tables(&mut self, catalog: &Catalog) {
         let mut known = std::mem::take(&mut self.leased);
-        known.retain(|old| self.txn.is_attached_to(old.storage) || self.txn.has_missed_leases());
+        known.retain(|old| self.txn.leases.has_any_in(old.storage) || self.txn.leases.has_missed());
         for old in known {
             let namesake = catalog.table(&old.name).ok();
             if let Some(same) = namesake.filter(|table| table.id == old.storage) {
@@ -62,14 +62,14 @@ impl Session {
                 heirs.push(Heir { table: vacancy.storage, same_keys: true });
                 self.leased.push(vacancy);
             }
-            self.txn.pass_leases_on(storage, &heirs);
+            self.txn.leases.pass_on(storage, &heirs);
         }
     }
 
     /// Owners enforce `require_lease` as well, but not for a commit that also changes the table's definition.
     pub fn check_write(&self, table: &Table, key: &Key) -> Result<()> {
-        self.txn.check_not_missed(table.id, key)?;
-        match table.require_lease && !self.txn.acts_under_lease(table.id, key) {
+        self.txn.leases.check_not_missed(table.id, Some(key))?;
+        match table.require_lease && self.txn.leases.at(table.id, key).is_none() {
             true => Err(needs_lease(table)),
             false => Ok(()),
         }

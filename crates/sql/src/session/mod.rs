@@ -213,7 +213,7 @@ impl Session {
             return Err(Error::unsupported("EXECUTE of a COPY, DECLARE, FETCH, EXECUTE or empty statement"));
         }
         if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
-            self.txn.note_write();
+            self.txn.leases.note_write();
         }
         let bound = self.bind_named(name, given).await?;
         // The statement is then no transaction by itself, to be saved or started again without them.

@@ -182,7 +182,7 @@ impl Session {
     pub async fn begin_write(&mut self, command: &str) -> Result<()> {
         self.begin_work();
         self.check_writable(command)?;
-        self.txn.note_write();
+        self.txn.leases.note_write();
         self.confirm_rights().await?;
         self.settle_portals(false).await
     }

@@ -64,7 +64,7 @@ impl Session {
                 "CLOSE CURSOR ALL"
             }
             Command::DiscardAll if self.is_outside_block() => {
-                self.txn.detach_all();
+                self.txn.leases = Default::default();
                 self.portals.close_since(0);
                 self.statements.remove_named();
                 self.sequences.clear();

@@ -42,9 +42,8 @@ async fn an_acquire_that_fails_in_a_long_outage_is_given_back() {
 async fn a_statement_that_fails_while_cut_off_gives_its_lease_back_later() {
     let c = Cluster::start().await;
     let mut holder = c.gateway.session("test");
-    holder.note_acquire(TABLE, &[at(1)]);
-    let tokens = holder.acquire(SYSTEM, vec![at(1)], &for_a_day()).await.unwrap();
-    holder.note_tokens(&tokens, false);
+    holder.leases.note_acquire(TABLE, &[at(1)]);
+    holder.acquire(SYSTEM, vec![at(1)], &for_a_day()).await.unwrap();
     let (own, all) = (c.gateway.host.node, Vec::from_iter((1..=8).map(NodeId)));
     c.network.partition(&[own], &all);
     all.iter().for_each(|&node| c.network.break_connection(own, node));

@@ -313,7 +313,7 @@ async fn a_new_run_asks_a_tablet_before_it_releases_there() {
     c.network.crash(node);
     let mut session = start(node, leap);
     session.use_lease(TABLE, key(2), tokens[1]).await.unwrap();
-    assert!(session.acts_under_lease(TABLE, &key(2)));
+    assert!(session.leases.at(TABLE, &key(2)).is_some());
     c.network.crash(node);
     assert!(start(node, leap).release(LeaseName::Keyed(TABLE, key(2), tokens[1])).await.unwrap());
 }

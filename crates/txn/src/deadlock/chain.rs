@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::by_keys;
 use crate::Gateway;
-use crate::attached::Asker;
+use crate::leases::Asker;
 
 /// Asks a gateway under which names the connections wait that keep these.
 #[derive(Serialize, Deserialize)]
