@@ -86,7 +86,11 @@ impl Admission {
 impl Session {
     /// A request for several owners counts for its `first` key's.
     pub(crate) async fn admit(&self, table: Table, first: Option<&Key>) -> Result<Option<Place>> {
-        let is_new = table.version.is_some() && !self.holds_leases() && self.leases.count() == 0;
+        self.admit_as_new(table, first.filter(|_| !self.holds_leases())).await
+    }
+
+    pub(crate) async fn admit_as_new(&self, table: Table, first: Option<&Key>) -> Result<Option<Place>> {
+        let is_new = table.version.is_some() && self.leases.count() == 0;
         let Some(key) = first.filter(|_| is_new) else { return Ok(None) };
         self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await.map(Some)
     }

@@ -6,6 +6,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use lg_types::cluster::{ClusterMap, Control, TabletInfo};
 use lg_types::{Key, TableId};
@@ -15,6 +16,8 @@ use tokio::sync::watch;
 
 use crate::local::{PerThread, Thread};
 
+/// Nearly every request is answered within this, and so never needs a timer of its own.
+const PROMPT: Duration = Duration::from_secs(4);
 /// Bounds the time that one more takes to insert.
 const MAX_COPIED: usize = 4096;
 
@@ -32,6 +35,14 @@ struct View {
 struct Note {
     tablet: Arc<TabletInfo>,
     waker: Waker,
+    /// How often the list has been looked through for slow requests since.
+    age: u8,
+}
+
+impl Note {
+    fn is_slow(&self) -> bool {
+        self.age >= 2
+    }
 }
 
 impl Atlas {
@@ -42,7 +53,20 @@ impl Atlas {
             View { maps, map, copied: Vec::new(), waiting: Slab::new() }
         })));
         tokio::spawn(atlas.clone().wake_superseded(control.watch()));
+        tokio::spawn(atlas.clone().wake_slow());
         atlas
+    }
+
+    async fn wake_slow(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(PROMPT).await;
+            for view in self.0.all() {
+                for (_, note) in view.lock().waiting.iter_mut().filter(|(_, note)| !note.is_slow()) {
+                    note.age += 1;
+                    note.is_slow().then(|| note.waker.wake_by_ref());
+                }
+            }
+        }
     }
 
     async fn wake_superseded(self: Arc<Self>, mut maps: watch::Receiver<Arc<ClusterMap>>) {
@@ -68,7 +92,12 @@ impl Atlas {
 
     /// Ready once the tablet has another epoch.
     pub fn superseded<'a>(&'a self, tablet: &'a Arc<TabletInfo>) -> Superseded<'a> {
-        Superseded { view: self.0.of(Thread::current()), tablet, note: None }
+        Superseded { view: self.0.of(Thread::current()), tablet, note: None, or_slow: false }
+    }
+
+    /// The same, or once it has waited for one to two times [`PROMPT`].
+    pub fn superseded_or_slow<'a>(&'a self, tablet: &'a Arc<TabletInfo>) -> Superseded<'a> {
+        Superseded { view: self.0.of(Thread::current()), tablet, note: None, or_slow: true }
     }
 }
 
@@ -111,6 +140,7 @@ pub(crate) struct Superseded<'a> {
     view: &'a Mutex<View>,
     tablet: &'a Arc<TabletInfo>,
     note: Option<usize>,
+    or_slow: bool,
 }
 
 impl Future for Superseded<'_> {
@@ -119,13 +149,15 @@ impl Future for Superseded<'_> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         // The note is left under the same lock, so no change of the map can pass between the two.
         let mut view = latest(self.view);
-        if view.supersedes(self.tablet) {
+        if view.supersedes(self.tablet)
+            || self.or_slow && self.note.is_some_and(|note| view.waiting[note].is_slow())
+        {
             return Poll::Ready(());
         }
         match self.note {
             Some(note) => view.waiting[note].waker.clone_from(context.waker()),
             None => {
-                let note = Note { tablet: self.tablet.clone(), waker: context.waker().clone() };
+                let note = Note { tablet: self.tablet.clone(), waker: context.waker().clone(), age: 0 };
                 self.note = Some(view.waiting.insert(note));
             }
         }

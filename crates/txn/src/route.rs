@@ -6,11 +6,11 @@
 mod outage;
 mod parting;
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, try_join_all};
+use futures::future::{Either, select, try_join_all};
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request, Response, owner_is_full};
 use lg_types::cluster::TabletInfo;
@@ -305,24 +305,20 @@ impl Gateway {
             retry.progress();
         }
         let mut reply = pin!(reply);
-        let superseded = match retry.route.lane {
-            Lane::Lease => Either::Left(Box::pin(self.renewal_superseded(tablet))),
-            _ => Either::Right(self.atlas.superseded(tablet)),
-        };
-        let response = tokio::select! {
-            biased;
-            response = &mut reply => response,
-            // A paused owner never answers, and its connection stays up.
-            () = superseded => {
-                retry.progress();
-                if !retry.route.saves || self.atlas.has_table(tablet.table) {
-                    return Ok(None);
-                }
-                // There is no successor to ask.
-                let Ok(response) = Box::pin(timeout(LAST_WORD, reply)).await else { return Ok(None) };
-                response
-            }
-            error = self.outage(tablet, &mut retry.checks) => return Err(retry.unless_saved(error)),
+        let mut prompt = None;
+        if earlier.is_none()
+            && retry.route.lane != Lane::Lease
+            && let Either::Left((response, _)) =
+                select(reply.as_mut(), self.atlas.superseded_or_slow(tablet)).await
+        {
+            prompt = Some(response);
+        }
+        let response = match prompt {
+            Some(response) => response,
+            None => match Box::pin(self.late_answer(tablet, reply, retry)).await? {
+                Some(response) => response,
+                None => return Ok(None),
+            },
         };
         if !matches!(response, Err(NetError::Unreachable))
             && retry.resent.is_some_and(|resent| resent.elapsed() > SETTLED_IN)
@@ -358,6 +354,32 @@ impl Gateway {
             Err(Refusal::Failed(error)) => Err(error),
             Err(Refusal::Unable(error)) if is_only_copy => Err(error),
             Err(Refusal::Unable(error)) => Err(retry.unless_saved(error)),
+        }
+    }
+
+    /// `None` if the request is better sent again.
+    async fn late_answer<R>(
+        &self,
+        tablet: &Arc<TabletInfo>,
+        mut reply: Pin<&mut impl Future<Output = R>>,
+        retry: &mut Retry,
+    ) -> Result<Option<R>> {
+        let superseded = match retry.route.lane {
+            Lane::Lease => Either::Left(self.renewal_superseded(tablet)),
+            _ => Either::Right(self.atlas.superseded(tablet)),
+        };
+        let sent = retry.first_sent.unwrap_or_else(Instant::now);
+        tokio::select! {
+            biased;
+            response = &mut reply => Ok(Some(response)),
+            // A paused owner never answers, and its connection stays up.
+            () = superseded => {
+                retry.progress();
+                // If its table has gone, there is no successor to ask.
+                let has_last_word = retry.route.saves && !self.atlas.has_table(tablet.table);
+                Ok(if has_last_word { timeout(LAST_WORD, reply).await.ok() } else { None })
+            }
+            error = self.outage(tablet, sent, &mut retry.checks) => Err(retry.unless_saved(error)),
         }
     }
 

@@ -81,6 +81,15 @@ enum Undo {
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint(usize);
 
+/// Ends the transaction even if its commit is dropped. It is too large to move into that future.
+struct Ending<'a>(&'a mut Session);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        self.0.txn = Transaction::default();
+    }
+}
+
 impl Gateway {
     /// Only `role` may use, renew or release the leases that the session acquires.
     pub fn session(self: &Arc<Self>, role: &str) -> Session {
@@ -245,13 +254,16 @@ impl Session {
 
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
     pub async fn commit(&mut self) -> Result<()> {
-        let mut txn = std::mem::take(&mut self.txn);
-        let result = if txn.tables.is_empty() { Ok(()) } else { self.save(&mut txn).await };
-        self.end(txn, result.is_ok()).await;
+        let ending = Ending(self);
+        let result = if ending.0.txn.tables.is_empty() { Ok(()) } else { ending.0.save().await };
+        let holder = ending.0.txn.holder.take();
+        drop(ending);
+        self.end(holder, result.is_ok()).await;
         result
     }
 
-    async fn save(&mut self, txn: &mut Transaction) -> Result<()> {
+    async fn save(&mut self) -> Result<()> {
+        let txn = &self.txn;
         txn.holder.iter().try_for_each(Holder::stop_giving_way)?;
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
         let under: SmallVec<[Token; 2]> =
@@ -262,12 +274,12 @@ impl Session {
         // One that owes all its leases is new work.
         let owed = txn.tables.values().find_map(|own| own.owed.as_ref()).filter(|_| txn.holder.is_none());
         let _place = match owed {
-            Some(owed) => Box::pin(self.admit(owed.table, owed.keys.keys().next())).await?,
+            Some(owed) => Box::pin(self.admit_as_new(owed.table, owed.keys.keys().next())).await?,
             None => None,
         };
         let is_under_term = self.leases.count() > 0 || !under.is_empty();
         self.leases.begin_write(&under);
-        let saved = txn.commit(&self.gateway, is_under_term).await;
+        let saved = self.txn.commit(&self.gateway, is_under_term).await;
         self.leases.end_write(&under, saved)
     }
 
@@ -281,14 +293,12 @@ impl Session {
     }
 
     pub async fn rollback(&mut self) {
-        let txn = std::mem::take(&mut self.txn);
-        self.end(txn, false).await;
+        let holder = std::mem::take(&mut self.txn).holder;
+        self.end(holder, false).await;
     }
 
-    pub(crate) async fn end(&mut self, mut txn: Transaction, saved: bool) {
+    async fn end(&mut self, holder: Option<Holder>, saved: bool) {
         let releases = self.leases.end_transaction(saved);
-        let holder = txn.holder.take();
-        drop(txn);
         if let Some(holder) = holder {
             holder.end().await;
         }

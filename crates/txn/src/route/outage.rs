@@ -26,10 +26,10 @@ pub(crate) struct Checks {
 }
 
 impl Gateway {
-    /// Returns once the tablet has been out of service for too long.
-    pub(super) async fn outage(&self, tablet: &TabletInfo, checks: &mut Checks) -> Error {
+    /// Returns once the tablet has been out of service for too long, for a request that was first `sent` then.
+    pub(super) async fn outage(&self, tablet: &TabletInfo, sent: Instant, checks: &mut Checks) -> Error {
         loop {
-            sleep_until(*checks.next.get_or_insert_with(|| Instant::now() + FIRST_CHECK)).await;
+            sleep_until(*checks.next.get_or_insert(sent + FIRST_CHECK)).await;
             let (asked, report) = (Instant::now(), self.control.report_of(tablet).await);
             checks.next = Some(asked + CHECK_EVERY);
             let service = report.as_ref().map_or(Service::Stopped, |report| report.service);
