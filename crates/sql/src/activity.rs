@@ -235,13 +235,11 @@ impl Signal {
     }
 }
 
-impl Session {
-    pub async fn signal_backend(&mut self, pid: i64, terminate: bool) -> Result<bool> {
-        let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
-        let from = Sender::Role {
-            identity: self.activity.identity.clone(),
-            superuser: self.catalog().is_superuser(&self.role),
-        };
-        Signal { pid, terminate, from }.send(&self.node).await
-    }
+pub async fn signal_backend(session: &mut Session, pid: i64, terminate: bool) -> Result<bool> {
+    let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
+    let from = Sender::Role {
+        identity: session.activity.identity.clone(),
+        superuser: session.catalog().is_superuser(&session.role),
+    };
+    Signal { pid, terminate, from }.send(&session.node).await
 }

@@ -22,7 +22,7 @@ use crate::run::{Arguments, count_calls};
 use crate::session::{Meanings, Session};
 use crate::settings;
 use crate::syntax::{self, Command, CopyOption};
-use crate::system::Vocabulary;
+use crate::system::{Viewer, Vocabulary};
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// A plan takes at least this many times as much as its text.
@@ -410,7 +410,7 @@ impl Session {
         runs: bool,
     ) -> Result<(lg_query::Bound, Option<Arc<Meanings>>)> {
         self.venue.heavy().await;
-        let system = self.system();
+        let system = Viewer::of(self);
         let mut bound = system.namespace().query(query)?;
         // What an owner has revoked from itself counts when a view is read.
         bound.relations.retain(|relation| runs || !system.namespace().catalog.owns(&self.role, relation));
@@ -430,7 +430,7 @@ impl Session {
 
     /// The insert that `COPY FROM` amounts to, and the columns that its data must have.
     pub fn copy_from(&self, table: &ast::Name, columns: &[String]) -> Result<(Insert, Columns)> {
-        let system = self.system();
+        let system = Viewer::of(self);
         let (namespace, catalog) = (system.namespace(), system.namespace().catalog);
         let stored = namespace.table_to_write(table)?;
         catalog.check_privilege(&self.role, &stored.name, Privilege::Insert)?;
@@ -470,7 +470,7 @@ impl Session {
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
-        let (system, held_before) = (self.system(), lg_memory::held());
+        let (system, held_before) = (Viewer::of(self), lg_memory::held());
         let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
         // Drivers remember what a number stands for, and a change that is undone leaves its numbers to the next.
@@ -514,5 +514,21 @@ impl Session {
         };
         lg_memory::reserve(0)?;
         Ok(Statement::new(text, params, columns, Kind::Planned(planning)))
+    }
+
+    /// The indexes that disagree with its snapshot, which it keeps up but cannot read through. It has built them from
+    /// newer rows, or has filled a key of theirs or of their table that the snapshot still gives to another row.
+    pub fn unreadable_indexes(&self) -> Vec<TableId> {
+        if self.transaction.isolation() != lg_txn::Isolation::RepeatableRead {
+            return Vec::new();
+        }
+        let mut all = self.transaction.draft.as_ref().map_or(Vec::new(), |draft| draft.created.clone());
+        for storage in self.txn.tables_past_snapshot() {
+            match self.catalog().table_in(storage).filter(|table| table.id == storage) {
+                Some(table) => all.extend(table.indexes.iter().map(|index| index.id)),
+                None => all.push(storage),
+            }
+        }
+        all
     }
 }

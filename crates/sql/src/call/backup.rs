@@ -15,102 +15,100 @@ fn first_backup_row(note: &str) -> (Key, Row) {
     (key::encode(&values[..store::DEFINITION]), Row::encode(&values))
 }
 
-impl Session {
-    fn check_may_back_up(&self) -> Result<()> {
-        match self.catalog().is_superuser(&self.role) {
-            true => Ok(()),
-            false => Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may back up or restore a cluster")),
+fn check_may_back_up(session: &Session) -> Result<()> {
+    match session.catalog().is_superuser(&session.role) {
+        true => Ok(()),
+        false => Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may back up or restore a cluster")),
+    }
+}
+
+pub(super) fn cluster_id(session: &Session) -> Result<Value> {
+    check_may_back_up(session)?;
+    let id = session.node.control.map().cluster;
+    Ok(id.ok_or_else(|| error!(CANNOT_CONNECT_NOW, "the cluster has no id yet"))?.to_string().into())
+}
+
+fn check_is_backup(session: &Session) -> Result<()> {
+    check_may_back_up(session)?;
+    if session.transaction.isolation() != Isolation::RepeatableRead || !session.transaction.read_only {
+        return Err(error!(
+            NOT_IN_PREREQUISITE_STATE,
+            "a backup needs a read-only REPEATABLE READ transaction"
+        ));
+    }
+    Ok(())
+}
+
+/// See [`lg_txn::Session::portable_snapshot`].
+pub(super) async fn keep_snapshot(session: &mut Session, earlier: &Value) -> Result<Value> {
+    check_is_backup(session)?;
+    let earlier = if let Value::Int(at) = earlier { Some(Timestamp(*at as u64)) } else { None };
+    let tables: Vec<_> = session.catalog().tables().map(|table| table.id).collect();
+    Ok(Value::Int(session.txn.portable_snapshot(earlier, &tables).await?.0 as i64))
+}
+
+/// A text that changes whenever the table is emptied, replaced or altered.
+pub(super) fn storage_of(session: &Session, name: &str) -> Result<Value> {
+    check_may_back_up(session)?;
+    session.catalog().table(name).map(|table| format!("{} {}", table.id.0, table.version).into())
+}
+
+/// Limits the transaction's scans of a whole table to about `bytes` from the stored key `start` on, and returns
+/// the key at which they end.
+pub(super) async fn scan_piece(session: &mut Session, name: &str, start: &str, bytes: i64) -> Result<Value> {
+    check_is_backup(session)?;
+    let table = session.catalog().table(name).map(|table| lg_txn::Table::new(table.id, table.version))?;
+    let start = match Value::parse(start, &Type::Bytea, &Default::default())? {
+        Value::Bytes(start) => Key::from(&start[..]),
+        _ => Key::default(),
+    };
+    let end = session.node.control.map().tablet_at(table.id, &start).and_then(|own| own.range.end.clone());
+    let (mut piece, at) = (KeyRange { start, end }, session.txn.transaction_snapshot().await?.at());
+    let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at };
+    let parts = match session.node.gateway.ask_each(table, &piece, plan).await {
+        Err(stale) if stale.state == SqlState::STALE_PLAN => {
+            return Err(error!(SERIALIZATION_FAILURE, "the table was changed after the snapshot"));
         }
-    }
+        parts => parts?,
+    };
+    let mut left = bytes;
+    let is_last = |part: &lg_rows::ScanPart| {
+        left = left.saturating_sub_unsigned(part.bytes);
+        left <= 0
+    };
+    piece.end = parts.into_iter().flatten().find(is_last).map_or(piece.end, |last| last.range.end);
+    let end = piece.end.as_deref().map_or(Value::Null, |end| Value::Bytes(end.into()));
+    session.transaction.piece = Some((table.id, piece));
+    Ok(end)
+}
 
-    pub(super) fn cluster_id(&self) -> Result<Value> {
-        self.check_may_back_up()?;
-        let id = self.node.control.map().cluster;
-        Ok(id.ok_or_else(|| error!(CANNOT_CONNECT_NOW, "the cluster has no id yet"))?.to_string().into())
+/// What the first backup since the last restore noted, which is `note` if there was none. A restore gives no note.
+pub(super) async fn first_backup(session: &mut Session, note: Option<&str>) -> Result<Value> {
+    check_may_back_up(session)?;
+    session.check_writable("leasegrid_first_backup()")?;
+    session.node.store.initialize().await?;
+    let (key, row) = first_backup_row(note.unwrap_or_default());
+    let mut apart = session.node.gateway.session(&session.role);
+    let locking = Locking::new(Mode::Exclusive, Wait::Forever);
+    let found = apart.lock(store::TABLE, vec![Span::Key(key.clone())], locking).await?.rows;
+    if let (Some((_, row)), Some(_)) = (found.first(), note)
+        && let Some(Value::Bytes(first)) = row.get(store::DEFINITION)?
+    {
+        return Ok(lg_value::utf8(&first)?.into());
     }
+    apart.write(store::TABLE.id, key, note.map(|_| row))?;
+    apart.commit().await.map(|()| note.into())
+}
 
-    fn check_is_backup(&self) -> Result<()> {
-        self.check_may_back_up()?;
-        if self.transaction.isolation() != Isolation::RepeatableRead || !self.transaction.read_only {
-            return Err(error!(
-                NOT_IN_PREREQUISITE_STATE,
-                "a backup needs a read-only REPEATABLE READ transaction"
-            ));
-        }
-        Ok(())
-    }
-
-    /// See [`lg_txn::Session::portable_snapshot`].
-    pub(super) async fn keep_snapshot(&mut self, earlier: &Value) -> Result<Value> {
-        self.check_is_backup()?;
-        let earlier = if let Value::Int(at) = earlier { Some(Timestamp(*at as u64)) } else { None };
-        let tables: Vec<_> = self.catalog().tables().map(|table| table.id).collect();
-        Ok(Value::Int(self.txn.portable_snapshot(earlier, &tables).await?.0 as i64))
-    }
-
-    /// A text that changes whenever the table is emptied, replaced or altered.
-    pub(super) fn storage_of(&self, name: &str) -> Result<Value> {
-        self.check_may_back_up()?;
-        self.catalog().table(name).map(|table| format!("{} {}", table.id.0, table.version).into())
-    }
-
-    /// Limits the transaction's scans of a whole table to about `bytes` from the stored key `start` on, and returns
-    /// the key at which they end.
-    pub(super) async fn scan_piece(&mut self, name: &str, start: &str, bytes: i64) -> Result<Value> {
-        self.check_is_backup()?;
-        let table = self.catalog().table(name).map(|table| lg_txn::Table::new(table.id, table.version))?;
-        let start = match Value::parse(start, &Type::Bytea, &Default::default())? {
-            Value::Bytes(start) => Key::from(&start[..]),
-            _ => Key::default(),
-        };
-        let end = self.node.control.map().tablet_at(table.id, &start).and_then(|own| own.range.end.clone());
-        let (mut piece, at) = (KeyRange { start, end }, self.txn.transaction_snapshot().await?.at());
-        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at };
-        let parts = match self.node.gateway.ask_each(table, &piece, plan).await {
-            Err(stale) if stale.state == SqlState::STALE_PLAN => {
-                return Err(error!(SERIALIZATION_FAILURE, "the table was changed after the snapshot"));
-            }
-            parts => parts?,
-        };
-        let mut left = bytes;
-        let is_last = |part: &lg_rows::ScanPart| {
-            left = left.saturating_sub_unsigned(part.bytes);
-            left <= 0
-        };
-        piece.end = parts.into_iter().flatten().find(is_last).map_or(piece.end, |last| last.range.end);
-        let end = piece.end.as_deref().map_or(Value::Null, |end| Value::Bytes(end.into()));
-        self.transaction.piece = Some((table.id, piece));
-        Ok(end)
-    }
-
-    /// What the first backup since the last restore noted, which is `note` if there was none. A restore gives no note.
-    pub(super) async fn first_backup(&mut self, note: Option<&str>) -> Result<Value> {
-        self.check_may_back_up()?;
-        self.check_writable("leasegrid_first_backup()")?;
-        self.node.store.initialize().await?;
-        let (key, row) = first_backup_row(note.unwrap_or_default());
-        let mut apart = self.node.gateway.session(&self.role);
-        let locking = Locking::new(Mode::Exclusive, Wait::Forever);
-        let found = apart.lock(store::TABLE, vec![Span::Key(key.clone())], locking).await?.rows;
-        if let (Some((_, row)), Some(_)) = (found.first(), note)
-            && let Some(Value::Bytes(first)) = row.get(store::DEFINITION)?
-        {
-            return Ok(lg_value::utf8(&first)?.into());
-        }
-        apart.write(store::TABLE.id, key, note.map(|_| row))?;
-        apart.commit().await.map(|()| note.into())
-    }
-
-    /// Ids up to now may be another cluster's, whose records of commits are not here.
-    pub(super) async fn forget_aborts(&mut self) -> Result<()> {
-        self.check_may_back_up()?;
-        self.check_writable("leasegrid_forget_aborts()")?;
-        self.node.store.initialize().await?;
-        let mut apart = self.node.gateway.session(&self.role);
-        let spans = vec![Span::Key(store::restore_row(0).0)];
-        apart.lock(store::TABLE, spans, Locking::without_rows(Mode::Exclusive)).await?;
-        let (key, row) = store::restore_row(self.node.host.clock.now().0 as i64);
-        apart.write(store::TABLE.id, key, Some(row))?;
-        apart.commit().await
-    }
+/// Ids up to now may be another cluster's, whose records of commits are not here.
+pub(super) async fn forget_aborts(session: &mut Session) -> Result<()> {
+    check_may_back_up(session)?;
+    session.check_writable("leasegrid_forget_aborts()")?;
+    session.node.store.initialize().await?;
+    let mut apart = session.node.gateway.session(&session.role);
+    let spans = vec![Span::Key(store::restore_row(0).0)];
+    apart.lock(store::TABLE, spans, Locking::without_rows(Mode::Exclusive)).await?;
+    let (key, row) = store::restore_row(session.node.host.clock.now().0 as i64);
+    apart.write(store::TABLE.id, key, Some(row))?;
+    apart.commit().await
 }

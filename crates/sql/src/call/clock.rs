@@ -47,26 +47,24 @@ pub fn serve(node: &Arc<Node>) {
     });
 }
 
-impl Session {
-    /// Reads the clock, after lifting it to `floor`. `accept-loss` goes on from the clocks that survive, so
-    /// every live node is first told of a long leap.
-    pub(super) async fn raise_clock(&self, floor: i64) -> Result<i64> {
-        let (clock, floor) = (&self.node.host.clock, Timestamp(floor.max(0) as u64));
-        if !self.catalog().is_superuser(&self.role) {
-            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
-        } else if floor.is_near_the_end() {
-            return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
-        }
-        if floor > clock.pace().unwrap_or_default().plus(COVERED_LEAP) {
-            spread(&self.node, floor, usize::MAX).await?;
-        } else if floor > clock.now() {
-            spread(&self.node, clock.now(), ENOUGH_OTHERS).await?;
-        }
-        // Without a leader, the others follow within seconds.
-        let _ = self.node.control.leap(floor).await;
-        clock.observe(floor);
-        Ok(clock.now().0 as i64)
+/// Reads the clock, after lifting it to `floor`. `accept-loss` goes on from the clocks that survive, so
+/// every live node is first told of a long leap.
+pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
+    let (clock, floor) = (&session.node.host.clock, Timestamp(floor.max(0) as u64));
+    if !session.catalog().is_superuser(&session.role) {
+        return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
+    } else if floor.is_near_the_end() {
+        return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
     }
+    if floor > clock.pace().unwrap_or_default().plus(COVERED_LEAP) {
+        spread(&session.node, floor, usize::MAX).await?;
+    } else if floor > clock.now() {
+        spread(&session.node, clock.now(), ENOUGH_OTHERS).await?;
+    }
+    // Without a leader, the others follow within seconds.
+    let _ = session.node.control.leap(floor).await;
+    clock.observe(floor);
+    Ok(clock.now().0 as i64)
 }
 
 /// Returns once `enough` of the other live nodes have passed `time`, or all of them.

@@ -101,140 +101,146 @@ fn nothing_saved(error: Error) -> Error {
     }
 }
 
-impl Session {
-    fn apart(&self) -> lg_txn::Session {
-        let mut apart = self.node.gateway.session(&self.role);
-        apart.number = self.txn.number;
-        apart
-    }
+fn new_apart(session: &Session) -> lg_txn::Session {
+    let mut apart = session.node.gateway.session(&session.role);
+    apart.number = session.txn.number;
+    apart
+}
 
-    pub(super) async fn read_position(&self, sequence: &Sequence) -> Result<Position> {
-        let counter = self.count(sequence, 0).await?;
-        position(sequence, counter, self.apart().get(store::TABLE, setting_key(sequence)).await?.as_ref())
-    }
+pub(super) async fn read_position(session: &Session, sequence: &Sequence) -> Result<Position> {
+    let counter = count(session, sequence, 0).await?;
+    position(sequence, counter, new_apart(session).get(store::TABLE, setting_key(sequence)).await?.as_ref())
+}
 
-    /// Whether it is in use and no restart has frozen it. If not, this waits for the restart.
-    pub(super) async fn confirm_counter(&mut self, sequence: &Sequence) -> Result<bool> {
-        let row = self.apart().get(store::TABLE, row(sequence, 0).0).await?;
-        let frozen = row.map(|row| row.get(store::DEFINITION)).transpose()?;
-        let is_open = frozen.is_some_and(|flag| flag.is_none_or(|flag| flag.is_null()));
-        if !is_open {
-            Box::pin(self.open_counter(sequence)).await?;
+/// Whether it is in use and no restart has frozen it. If not, this waits for the restart.
+pub(super) async fn confirm_counter(session: &mut Session, sequence: &Sequence) -> Result<bool> {
+    let row = new_apart(session).get(store::TABLE, row(sequence, 0).0).await?;
+    let frozen = row.map(|row| row.get(store::DEFINITION)).transpose()?;
+    let is_open = frozen.is_some_and(|flag| flag.is_none_or(|flag| flag.is_null()));
+    if !is_open {
+        Box::pin(open_counter(session, sequence)).await?;
+    }
+    Ok(is_open)
+}
+
+/// Adds `step` to the counter, and returns the sum. After `None`, look the sequence up and try again.
+pub(super) async fn advance_counter(
+    session: &mut Session,
+    sequence: &Sequence,
+    step: i64,
+) -> Result<Option<i64>> {
+    let next = count(session, sequence, step).await?;
+    if next.is_none() {
+        Box::pin(open_counter(session, sequence)).await?;
+    }
+    Ok(next)
+}
+
+async fn count(session: &Session, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
+    session.node.gateway.count(store::TABLE, counting(sequence, step)).await
+}
+
+/// `None` is as above.
+pub(super) async fn set_counter(
+    session: &mut Session,
+    sequence: &Sequence,
+    to: Position,
+) -> Result<Option<()>> {
+    let Some((mut apart, _)) = hold_counter(session, sequence).await? else { return Ok(None) };
+    // Under the counter's lease, so that whoever outlasts these locks can draw only after this write, or stops it.
+    let created = session.transaction.draft.as_ref().map_or(&[][..], |draft| &draft.created);
+    Box::pin(session.txn.announce_table_locks(created)).await?;
+    write_position(&mut apart, sequence, to)?;
+    apart.commit().await.map(Some)
+}
+
+/// Gives out a value after which the counter would pass the range of a `bigint`. `None` is as above.
+pub(super) async fn take_at_edge(session: &mut Session, sequence: &Sequence) -> Result<Option<Option<i64>>> {
+    save_true_count(session, sequence).await?;
+    let Some((mut apart, now)) = hold_counter(session, sequence).await? else { return Ok(None) };
+    let Some(value) = now.next(sequence).filter(|next| (sequence.min..=sequence.max).contains(next)) else {
+        return Ok(Some(None));
+    };
+    write_position(&mut apart, sequence, Position { value, is_given: true })?;
+    apart.commit().await.map_err(nothing_saved).map(|()| Some(Some(value)))
+}
+
+/// Waits for any restart. Then makes or thaws the counter's row, if the sequence still counts with it.
+async fn open_counter(session: &mut Session, sequence: &Sequence) -> Result<()> {
+    match hold_counter(session, sequence).await? {
+        Some((mut apart, _)) => apart.commit().await.map_err(nothing_saved),
+        None => Ok(()),
+    }
+}
+
+/// As [`Session::open_counter`], in a transaction of its own that is left to commit.
+async fn hold_counter(
+    session: &mut Session,
+    sequence: &Sequence,
+) -> Result<Option<(lg_txn::Session, Position)>> {
+    let (mut apart, patience) = (new_apart(session), session.patience());
+    let shared = |wait| Locking { wait, ..Locking::without_rows(Mode::Shared) };
+    match apart.lock(store::TABLE, gate(sequence), shared(Wait::For(Duration::ZERO))).await {
+        Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
+            // The restart may come to wait for this transaction, which must then be seen to wait too.
+            let waiter = if session.txn.holds_leases() { &mut session.txn } else { &mut apart };
+            waiter.lock(store::TABLE, gate(sequence), shared(patience)).await?
         }
-        Ok(is_open)
+        passed => passed?,
+    };
+    let [counter, setting] = lease_rows(&mut apart, sequence).await?;
+    // The commit that retires a counter needs this lease, so from here on the answer stands.
+    session.node.store.refresh().await?;
+    session.follow_rights()?;
+    if session.catalog().sequences().all(|now| now.counter != sequence.counter) {
+        return Ok(None);
     }
+    let counter = store::number_in(counter.as_ref())?;
+    match counter.map(|counter| row(sequence, counter)) {
+        Some((key, thawed)) => apart.write(store::TABLE.id, key, Some(thawed))?,
+        None => write_position(&mut apart, sequence, Position { value: sequence.first, is_given: false })?,
+    }
+    Ok(Some((apart, position(sequence, counter, setting.as_ref())?)))
+}
 
-    /// Adds `step` to the counter, and returns the sum. After `None`, look the sequence up and try again.
-    pub(super) async fn advance_counter(&mut self, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
-        let next = self.count(sequence, step).await?;
-        if next.is_none() {
-            Box::pin(self.open_counter(sequence)).await?;
-        }
-        Ok(next)
-    }
+/// Any other write would leave its row ahead, and skip values.
+async fn save_true_count(session: &Session, sequence: &Sequence) -> Result<()> {
+    session.node.gateway.count(store::TABLE, Count { unit: 0, ..counting(sequence, 0) }).await.map(drop)
+}
 
-    async fn count(&self, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
-        self.node.gateway.count(store::TABLE, counting(sequence, step)).await
+/// Makes callers wait until this transaction ends, and returns where the counter has stopped.
+pub async fn freeze_counter(session: &mut Session, sequence: &Sequence) -> Result<Position> {
+    let locking = Locking { wait: session.patience(), ..Locking::without_rows(Mode::Exclusive) };
+    session.txn.lock(store::TABLE, gate(sequence), locking).await?;
+    save_true_count(session, sequence).await?;
+    let mut apart = new_apart(session);
+    let [counter, setting] = lease_rows(&mut apart, sequence).await?;
+    if let Some(mut values) = counter.as_ref().map(Row::decode).transpose()? {
+        values[store::DEFINITION] = Value::Bytes(Vec::new());
+        apart.write(store::TABLE.id, row(sequence, 0).0, Some(Row::encode(&values)))?;
     }
+    apart.commit().await.map_err(nothing_saved)?;
+    furthest_position(sequence, store::number_in(counter.as_ref())?, setting.as_ref())
+}
 
-    /// `None` is as above.
-    pub(super) async fn set_counter(&mut self, sequence: &Sequence, to: Position) -> Result<Option<()>> {
-        let Some((mut apart, _)) = self.hold_counter(sequence).await? else { return Ok(None) };
-        // Under the counter's lease, so that whoever outlasts these locks can draw only after this write, or stops it.
-        let created = self.transaction.draft.as_ref().map_or(&[][..], |draft| &draft.created);
-        Box::pin(self.txn.announce_table_locks(created)).await?;
-        write_position(&mut apart, sequence, to)?;
-        apart.commit().await.map(Some)
-    }
+/// For a counter that only this transaction knows of.
+pub async fn start_counter(session: &mut Session, sequence: &Sequence, at: Position) -> Result<()> {
+    let mut apart = new_apart(session);
+    lease_rows(&mut apart, sequence).await?;
+    write_position(&mut apart, sequence, at)?;
+    apart.commit().await.map_err(nothing_saved)
+}
 
-    /// Gives out a value after which the counter would pass the range of a `bigint`. `None` is as above.
-    pub(super) async fn take_at_edge(&mut self, sequence: &Sequence) -> Result<Option<Option<i64>>> {
-        self.save_true_count(sequence).await?;
-        let Some((mut apart, now)) = self.hold_counter(sequence).await? else { return Ok(None) };
-        let Some(value) = now.next(sequence).filter(|next| (sequence.min..=sequence.max).contains(next))
-        else {
-            return Ok(Some(None));
-        };
-        write_position(&mut apart, sequence, Position { value, is_given: true })?;
-        apart.commit().await.map_err(nothing_saved).map(|()| Some(Some(value)))
+/// Freezes the old counters of the sequences that this transaction has restarted since its catalog was `before`.
+pub async fn freeze_restarted(session: &mut Session, before: &Catalog) -> Result<()> {
+    let now = session.catalog();
+    let restarted = before.edits(&now).filter_map(|edit| {
+        edit.old?
+            .sequence()
+            .filter(|old| edit.new.and_then(Entry::sequence).is_some_and(|new| new.counter != old.counter))
+    });
+    for old in Vec::from_iter(restarted) {
+        freeze_counter(session, old).await?;
     }
-
-    /// Waits for any restart. Then makes or thaws the counter's row, if the sequence still counts with it.
-    async fn open_counter(&mut self, sequence: &Sequence) -> Result<()> {
-        match self.hold_counter(sequence).await? {
-            Some((mut apart, _)) => apart.commit().await.map_err(nothing_saved),
-            None => Ok(()),
-        }
-    }
-
-    /// As [`Session::open_counter`], in a transaction of its own that is left to commit.
-    async fn hold_counter(&mut self, sequence: &Sequence) -> Result<Option<(lg_txn::Session, Position)>> {
-        let (mut apart, patience) = (self.apart(), self.patience());
-        let shared = |wait| Locking { wait, ..Locking::without_rows(Mode::Shared) };
-        match apart.lock(store::TABLE, gate(sequence), shared(Wait::For(Duration::ZERO))).await {
-            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
-                // The restart may come to wait for this transaction, which must then be seen to wait too.
-                let waiter = if self.txn.holds_leases() { &mut self.txn } else { &mut apart };
-                waiter.lock(store::TABLE, gate(sequence), shared(patience)).await?
-            }
-            passed => passed?,
-        };
-        let [counter, setting] = lease_rows(&mut apart, sequence).await?;
-        // The commit that retires a counter needs this lease, so from here on the answer stands.
-        self.node.store.refresh().await?;
-        self.follow_rights()?;
-        if self.catalog().sequences().all(|now| now.counter != sequence.counter) {
-            return Ok(None);
-        }
-        let counter = store::number_in(counter.as_ref())?;
-        match counter.map(|counter| row(sequence, counter)) {
-            Some((key, thawed)) => apart.write(store::TABLE.id, key, Some(thawed))?,
-            None => {
-                write_position(&mut apart, sequence, Position { value: sequence.first, is_given: false })?
-            }
-        }
-        Ok(Some((apart, position(sequence, counter, setting.as_ref())?)))
-    }
-
-    /// Any other write would leave its row ahead, and skip values.
-    async fn save_true_count(&self, sequence: &Sequence) -> Result<()> {
-        self.node.gateway.count(store::TABLE, Count { unit: 0, ..counting(sequence, 0) }).await.map(drop)
-    }
-
-    /// Makes callers wait until this transaction ends, and returns where the counter has stopped.
-    pub async fn freeze_counter(&mut self, sequence: &Sequence) -> Result<Position> {
-        let locking = Locking { wait: self.patience(), ..Locking::without_rows(Mode::Exclusive) };
-        self.txn.lock(store::TABLE, gate(sequence), locking).await?;
-        self.save_true_count(sequence).await?;
-        let mut apart = self.apart();
-        let [counter, setting] = lease_rows(&mut apart, sequence).await?;
-        if let Some(mut values) = counter.as_ref().map(Row::decode).transpose()? {
-            values[store::DEFINITION] = Value::Bytes(Vec::new());
-            apart.write(store::TABLE.id, row(sequence, 0).0, Some(Row::encode(&values)))?;
-        }
-        apart.commit().await.map_err(nothing_saved)?;
-        furthest_position(sequence, store::number_in(counter.as_ref())?, setting.as_ref())
-    }
-
-    /// For a counter that only this transaction knows of.
-    pub async fn start_counter(&mut self, sequence: &Sequence, at: Position) -> Result<()> {
-        let mut apart = self.apart();
-        lease_rows(&mut apart, sequence).await?;
-        write_position(&mut apart, sequence, at)?;
-        apart.commit().await.map_err(nothing_saved)
-    }
-
-    /// Freezes the old counters of the sequences that this transaction has restarted since its catalog was `before`.
-    pub async fn freeze_restarted(&mut self, before: &Catalog) -> Result<()> {
-        let now = self.catalog();
-        let restarted = before.edits(&now).filter_map(|edit| {
-            edit.old?.sequence().filter(|old| {
-                edit.new.and_then(Entry::sequence).is_some_and(|new| new.counter != old.counter)
-            })
-        });
-        for old in Vec::from_iter(restarted) {
-            self.freeze_counter(old).await?;
-        }
-        Ok(())
-    }
+    Ok(())
 }

@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 
 use super::signature::TERMS;
 use super::{Call, Request};
+use crate::driver::Executor;
 use crate::run::check_key_size;
-use crate::session::Session;
 use crate::syntax::relation_in_text;
 
 const DEFAULT_TTL: Duration = Duration::from_secs(3);
@@ -171,34 +171,35 @@ impl Request {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// Leasing takes the right to update, since even a shared lease holds writers up.
     async fn leased_table(&mut self, name: &Value, privilege: Option<Privilege>) -> Result<Arc<Table>> {
         let name = relation_in_text(name.as_str().ok_or_else(|| null_argument("table"))?)?;
         let find = |catalog: &Arc<Catalog>| {
             let table = catalog.table(&name)?.clone();
-            privilege.map_or(Ok(()), |privilege| catalog.check_privilege(&self.role, &name, privilege))?;
+            privilege
+                .map_or(Ok(()), |privilege| catalog.check_privilege(&self.session.role, &name, privilege))?;
             Ok((catalog.clone(), table))
         };
-        let (catalog, table) = self.in_catalog(find).await?;
-        self.follow_catalog(&catalog)?;
+        let (catalog, table) = self.session.in_catalog(find).await?;
+        self.session.follow_catalog(&catalog)?;
         if table.primary_key.is_none() {
             return Err(error!(NOT_IN_PREREQUISITE_STATE, "table \"{name}\" has no primary key to lease by"));
         }
-        self.note_leased(&table);
+        self.session.leased.note(&table);
         Ok(table)
     }
 
     pub(super) async fn acquire_one(&mut self, request: &Request) -> Result<Value> {
-        if !self.progress.has_one_row {
-            self.txn.leases.note_acquires_by_row();
+        if !self.attempt.has_one_row {
+            self.session.txn.leases.note_acquires_by_row();
         }
         match self.acquire_all(std::slice::from_ref(request)).await {
             Err(silence) if lg_txn::went_unanswered(&silence) && request.is_try() => {
                 Err(error!(SYSTEM_ERROR, "{}", silence.message))
             }
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => {
-                self.txn.leases.note_declined(request.terms()?.attach);
+                self.session.txn.leases.note_declined(request.terms()?.attach);
                 Ok(Value::Null)
             }
             tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),
@@ -208,7 +209,7 @@ impl Session {
     /// Acquires all of these leases or none, and returns their tokens.
     pub async fn acquire_all(&mut self, requests: &[Request]) -> Result<Vec<Value>> {
         let Some(first) = requests.first() else { return Ok(Vec::new()) };
-        self.check_writable("lease_acquire()")?;
+        self.session.check_writable("lease_acquire()")?;
         let alike = |other: &Request| {
             other.args[0] == first.args[0] && other.args.last_chunk::<TERMS>() == first.args.last_chunk()
         };
@@ -217,28 +218,31 @@ impl Session {
                 "acquiring leases with different tables or terms in one statement",
             ));
         }
-        self.confirm_rights().await?;
+        self.session.confirm_rights().await?;
         let leased = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
         let mut spans = Vec::with_capacity(requests.len());
         for request in requests {
             spans.push(request.span(&leased)?);
         }
-        self.txn.leases.note_acquire(leased.id, &spans);
+        self.session.txn.leases.note_acquire(leased.id, &spans);
         let (table, terms, mut row) = (lg_txn::Table::new(leased.id, leased.version), first.terms()?, None);
-        let key = self.granted.is_followed.then(|| spans[0].start().clone());
-        let tokens =
-            self.txn.acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row)).await?;
+        let key = self.session.granted.is_followed.then(|| spans[0].start().clone());
+        let tokens = self
+            .session
+            .txn
+            .acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row))
+            .await?;
         if let Some((key, row)) = key.zip(row) {
-            self.granted.keep(table, key, row);
+            self.session.granted.keep(table, key, row);
         }
-        self.progress.acted = true;
+        self.attempt.acted = true;
         self.tell_portals(&leased, &tokens).await?;
         Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
     }
 
     /// Renews, releases or uses.
     pub(super) async fn act_on_lease(&mut self, request: &Request) -> Result<Value> {
-        let version = self.node.store.known().catalog.version;
+        let version = self.session.node.store.known().catalog.version;
         let result = self.act_on_named(request).await;
         let seems_ended = match &result {
             Ok(found) => *found == Value::Bool(false),
@@ -246,9 +250,9 @@ impl Session {
         };
         // An old catalog would have sent it to storage that the table has left.
         if seems_ended && request.args.len() > 1 {
-            Box::pin(self.node.store.try_refresh()).await?;
-            Box::pin(self.node.confirm_catalog()).await?;
-            if self.node.store.known().catalog.version != version {
+            Box::pin(self.session.node.store.try_refresh()).await?;
+            Box::pin(self.session.node.confirm_catalog()).await?;
+            if self.session.node.store.known().catalog.version != version {
                 return Box::pin(self.act_on_named(request)).await;
             }
         }
@@ -265,13 +269,13 @@ impl Session {
                 Some(LeaseName::Keyed(table.id, request.key(table, 1)?.0, token(own)?))
             }
         };
-        self.progress.acted = true;
+        self.attempt.acted = true;
         if request.call == Call::Renew {
-            self.venue.renews();
+            self.session.venue.renews();
         }
         match (request.call, name) {
-            (Call::Renew, Some(name)) => self.txn.renew(name).await.map(|()| Value::Bool(true)),
-            (Call::Release, Some(name)) => self.txn.release(name).await.map(Value::Bool),
+            (Call::Renew, Some(name)) => self.session.txn.renew(name).await.map(|()| Value::Bool(true)),
+            (Call::Release, Some(name)) => self.session.txn.release(name).await.map(Value::Bool),
             (Call::Renew, None) => {
                 self.on_all_leases().await.renew_all().await.map(|count| Value::Int(count as i64))
             }
@@ -279,13 +283,13 @@ impl Session {
                 self.on_all_leases().await.release_all().await.map(|count| Value::Int(count as i64))
             }
             (_, Some(LeaseName::Keyed(table, key, token))) => {
-                if self.progress.alone {
-                    self.warn(error!(
+                if self.attempt.alone {
+                    self.session.warn(error!(
                         NO_ACTIVE_TRANSACTION,
                         "lease_use() lasts for one transaction: use it after BEGIN"
                     ));
                 }
-                self.txn.use_lease(table, key, token).await?;
+                self.session.txn.use_lease(table, key, token).await?;
                 if let Some(table) = leased {
                     self.tell_portals(&table, &[token]).await?;
                 }
@@ -296,21 +300,21 @@ impl Session {
     }
 
     async fn on_all_leases(&mut self) -> &mut lg_txn::Session {
-        self.venue.heavy_if_rows(self.txn.leases.count() / 4).await;
-        &mut self.txn
+        self.session.venue.heavy_if_rows(self.session.txn.leases.count() / 4).await;
+        &mut self.session.txn
     }
 
     pub(super) async fn revoke(&mut self, request: &Request) -> Result<Value> {
-        self.check_writable("lease_revoke()")?;
-        self.confirm_catalog().await?;
+        self.session.check_writable("lease_revoke()")?;
+        self.session.confirm_catalog().await?;
         let table = self.leased_table(&request.args[0], None).await?;
-        if !self.catalog().acts_as(&self.role, &table.access.owner) {
+        if !self.session.catalog().acts_as(&self.session.role, &table.access.owner) {
             return Err(error!(
                 INSUFFICIENT_PRIVILEGE,
                 "only a superuser or the owner of \"{}\" may revoke its leases", table.name
             ));
         }
-        self.progress.acted = true;
-        self.txn.revoke(table.id, request.span(&table)?).await.map(Value::Bool)
+        self.attempt.acted = true;
+        self.session.txn.revoke(table.id, request.span(&table)?).await.map(Value::Bool)
     }
 }

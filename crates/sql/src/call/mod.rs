@@ -19,11 +19,11 @@ use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use clock::serve;
+pub use counter::{freeze_counter, freeze_restarted, start_counter};
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
 pub use signature::{bind, calls_to_recall_draws, intercept, row_id};
-
-use crate::session::Session;
+pub use status::record_commit;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -64,6 +64,7 @@ pub enum Call {
     Role,
     Pid,
 }
+use crate::driver::Executor;
 
 impl Call {
     fn effect(self) -> Effect {
@@ -128,14 +129,16 @@ impl Request {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// `rows_left` is how many times the statement expects to make this call.
     pub async fn call(&mut self, request: Request, rows_left: usize) -> Result<Value> {
         match request.call {
-            Call::RowId => Ok(Value::Int(self.node.host.clock.now().0 as i64)),
-            Call::NoteDraws => Ok(self.sequences.note_draws()),
-            Call::RecallDraws => Ok(self.sequences.recall_draws(&request.args)),
-            Call::NextValue if let Some(value) = self.next_reserved(&request.args) => Ok(value),
+            Call::RowId => Ok(Value::Int(self.session.node.host.clock.now().0 as i64)),
+            Call::NoteDraws => Ok(self.session.sequences.note_draws()),
+            Call::RecallDraws => Ok(self.session.sequences.recall_draws(&request.args)),
+            Call::NextValue if let Some(value) = self.session.sequences.next_reserved(&request.args) => {
+                Ok(value)
+            }
             Call::Acquire | Call::AcquireRange | Call::TryAcquire | Call::TryAcquireRange => {
                 Box::pin(self.acquire_one(&request)).await
             }
@@ -147,9 +150,9 @@ impl Session {
     /// Subqueries that are written after the call have already `used` some settings. NULL stands for any.
     fn set_config(&mut self, name: &str, value: Option<&str>, local: bool, used: &[Value]) -> Result<Value> {
         let is_used = used.iter().any(|own| own.as_str().is_none_or(|own| own.eq_ignore_ascii_case(name)));
-        let before = is_used.then(|| self.facts().setting(name).map(str::to_owned).ok());
-        self.set(name, value, local)?;
-        let after = self.facts().setting(name)?.to_owned();
+        let before = is_used.then(|| self.session.facts().setting(name).map(str::to_owned).ok());
+        self.session.set(name, value, local)?;
+        let after = self.session.facts().setting(name)?.to_owned();
         if before.is_some_and(|before| before.as_ref() != Some(&after)) {
             return Err(Error::unsupported(format_args!(
                 "changing {name} here for a subquery in the same list"
@@ -160,45 +163,62 @@ impl Session {
     }
 
     async fn call_rare(&mut self, request: Request, rows_left: usize) -> Result<Value> {
-        self.confirm_rights().await?;
+        self.session.confirm_rights().await?;
         match (request.call, &request.args[..]) {
             (Call::Revoke | Call::RevokeRange, _) => self.revoke(&request).await,
             (Call::SetConfig, [Value::Text(name), value, local, used @ ..]) => {
                 self.set_config(name, value.as_str(), *local == Value::Bool(true), used)
             }
-            (Call::FirstBackup, [note]) => self.first_backup(note.as_str()).await,
-            (Call::KeepSnapshot, [earlier]) => self.keep_snapshot(earlier).await,
+            (Call::FirstBackup, [note]) => backup::first_backup(self.session, note.as_str()).await,
+            (Call::KeepSnapshot, [earlier]) => backup::keep_snapshot(self.session, earlier).await,
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
-            (Call::NextValue, [Value::Text(name)]) => self.next_value(name, rows_left).await.map(Value::Int),
+            (Call::NextValue, [Value::Text(name)]) => {
+                sequence::next_value(self.session, name, rows_left).await.map(Value::Int)
+            }
             (Call::CurrentValue | Call::LastValue, name) => {
-                self.current_value(name.first().and_then(Value::as_str)).await.map(Value::Int)
+                sequence::current_value(self.session, name.first().and_then(Value::as_str))
+                    .await
+                    .map(Value::Int)
             }
-            (Call::SetValue, [Value::Text(name), Value::Int(value), called @ ..]) => self
-                .set_value(name, *value, called != [Value::Bool(false)])
-                .await
-                .map(|()| Value::Int(*value)),
-            (Call::SequenceEnd, [Value::Text(name)]) => self.last_value_given(name).await,
-            (Call::SequenceNext, [Value::Text(name)]) => self.value_to_come(name).await,
-            (Call::Clock, [Value::Int(floor)]) => self.raise_clock(*floor).await.map(Value::Int),
-            (Call::Storage, [Value::Text(name)]) => self.storage_of(name),
+            (Call::SetValue, [Value::Text(name), Value::Int(value), called @ ..]) => {
+                // A second try would take back values that others have been given since the first.
+                self.attempt.acted = true;
+                sequence::set_value(self.session, name, *value, called != [Value::Bool(false)])
+                    .await
+                    .map(|()| Value::Int(*value))
+            }
+            (Call::SequenceEnd, [Value::Text(name)]) => sequence::last_value_given(self.session, name).await,
+            (Call::SequenceNext, [Value::Text(name)]) => sequence::value_to_come(self.session, name).await,
+            (Call::Clock, [Value::Int(floor)]) => {
+                clock::raise_clock(self.session, *floor).await.map(Value::Int)
+            }
+            (Call::Storage, [Value::Text(name)]) => backup::storage_of(self.session, name),
             (Call::ScanPiece, [Value::Text(name), Value::Text(start), Value::Int(bytes)]) => {
-                self.scan_piece(name, start, *bytes).await
+                backup::scan_piece(self.session, name, start, *bytes).await
             }
-            (Call::ClusterId, _) => self.cluster_id(),
-            (Call::ForgetAborts, _) => self.forget_aborts().await.map(|()| Value::Text(String::new())),
-            (Call::TransactionId, _) => self.transaction_id().await.map(Value::Int),
-            (Call::TransactionIdIfAssigned, _) => Ok(self.transaction.id.map_or(Value::Null, Value::Int)),
-            (Call::TransactionStatus, [Value::Int(id)]) => self.transaction_status(*id).await,
+            (Call::ClusterId, _) => backup::cluster_id(self.session),
+            (Call::ForgetAborts, _) => {
+                backup::forget_aborts(self.session).await.map(|()| Value::Text(String::new()))
+            }
+            (Call::TransactionId, _) => status::transaction_id(self.session).await.map(Value::Int),
+            (Call::TransactionIdIfAssigned, _) => {
+                Ok(self.session.transaction.id.map_or(Value::Null, Value::Int))
+            }
+            (Call::TransactionStatus, [Value::Int(id)]) => {
+                status::transaction_status(self.session, *id).await
+            }
             (Call::Sleep, [Value::Float(seconds)]) => {
                 tokio::time::sleep(Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX))
                     .await;
                 Ok(Value::Text(String::new()))
             }
             (call @ (Call::Cancel | Call::Terminate), [Value::Int(pid)]) => {
-                self.progress.acted = true;
-                self.signal_backend(*pid, call == Call::Terminate).await.map(Value::Bool)
+                self.attempt.acted = true;
+                crate::activity::signal_backend(self.session, *pid, call == Call::Terminate)
+                    .await
+                    .map(Value::Bool)
             }
-            (call, args) => self.facts().tell(call, args),
+            (call, args) => self.session.facts().tell(call, args),
         }
     }
 }

@@ -8,7 +8,7 @@ use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
 
-use super::counter::Position;
+use super::counter::{self, Position};
 use crate::session::Session;
 use crate::syntax::relation_in_text;
 
@@ -160,17 +160,25 @@ impl Sequences {
     fn as_seen(&self) -> &Taken {
         self.seen.as_ref().unwrap_or(&self.taken)
     }
+
+    /// The next value, if this statement has already taken it from the sequence.
+    pub(super) fn next_reserved(&mut self, args: &[Value]) -> Option<Value> {
+        let last = &self.reserved.last()?.sequence;
+        (last.cache == 1 && relation_in_text(args[0].as_str()?).is_ok_and(|name| name == last.name))
+            .then(|| self.take())?
+            .map(Value::Int)
+    }
 }
 
 fn exhausted(sequence: &Sequence) -> Error {
     error!(SEQUENCE_EXHAUSTED, "nextval: reached the end of sequence \"{}\"", sequence.name)
 }
 
-impl Session {
-    async fn sequence(&mut self, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
-        self.confirm_catalog().await?;
-        let (name, role) = (relation_in_text(name)?, self.role.clone());
-        self.in_catalog(|catalog: &Arc<Catalog>| {
+async fn find(session: &mut Session, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
+    session.confirm_catalog().await?;
+    let (name, role) = (relation_in_text(name)?, session.role.clone());
+    session
+        .in_catalog(|catalog: &Arc<Catalog>| {
             let sequence = catalog.sequence(&name).ok_or_else(|| lg_catalog::no_such_relation(&name))?;
             let may = |relation: &str, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
             // Whoever may insert into a table may take values for its serial columns.
@@ -183,106 +191,92 @@ impl Session {
             Ok(sequence.clone())
         })
         .await
-    }
+}
 
-    /// The next value, if this statement has already taken it from the sequence.
-    pub(super) fn next_reserved(&mut self, args: &[Value]) -> Option<Value> {
-        let last = &self.sequences.reserved.last()?.sequence;
-        (last.cache == 1 && relation_in_text(args[0].as_str()?).is_ok_and(|name| name == last.name))
-            .then(|| self.sequences.take())?
-            .map(Value::Int)
-    }
-
-    pub(super) async fn next_value(&mut self, name: &str, rows_left: usize) -> Result<i64> {
-        self.check_writable("nextval()")?;
-        loop {
-            let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Update]).await?;
-            if let Some(kept) = self.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {
-                let is_confirmed =
-                    kept.is_confirmed || kept.left == 0 || self.confirm_counter(&sequence).await?;
-                self.sequences.reserved.push(Reserved { is_confirmed, ..kept });
-                if !is_confirmed {
-                    continue;
-                }
-                if let Some(value) = self.sequences.take() {
-                    return Ok(value);
-                }
-                self.sequences.reserved.pop();
+pub(super) async fn next_value(session: &mut Session, name: &str, rows_left: usize) -> Result<i64> {
+    session.check_writable("nextval()")?;
+    loop {
+        let sequence = find(session, name, &[Privilege::Usage, Privilege::Update]).await?;
+        if let Some(kept) = session.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {
+            let is_confirmed =
+                kept.is_confirmed || kept.left == 0 || counter::confirm_counter(session, &sequence).await?;
+            session.sequences.reserved.push(Reserved { is_confirmed, ..kept });
+            if !is_confirmed {
+                continue;
             }
-            if let Some(spare) = self.sequences.spare.pop_front_if(|spare| spare.sequence == sequence) {
-                return self.sequences.begin(spare).ok_or_else(|| exhausted(&sequence));
+            if let Some(value) = session.sequences.take() {
+                return Ok(value);
             }
-            let left = sequence.cache.max(rows_left as i64);
-            let (left, step) =
-                left.checked_mul(sequence.increment).map_or((1, sequence.increment), |step| (left, step));
-            self.sequences.drawn_since.get_or_insert_with(|| self.node.host.clock.now());
-            let taken = match self.advance_counter(&sequence, step).await {
-                Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => {
-                    let value = Box::pin(self.take_at_edge(&sequence)).await?;
-                    value
-                        .map(|value| value.ok_or_else(|| exhausted(&sequence)))
-                        .transpose()?
-                        .map(|value| (value, 1))
-                }
-                end => end?.map(|end| (end - step, left)),
-            };
-            if let Some((next, left)) = taken {
-                let reserved = Reserved { sequence: sequence.clone(), next, left, is_confirmed: true };
-                return self.sequences.begin(reserved).ok_or_else(|| exhausted(&sequence));
+            session.sequences.reserved.pop();
+        }
+        if let Some(spare) = session.sequences.spare.pop_front_if(|spare| spare.sequence == sequence) {
+            return session.sequences.begin(spare).ok_or_else(|| exhausted(&sequence));
+        }
+        let left = sequence.cache.max(rows_left as i64);
+        let (left, step) =
+            left.checked_mul(sequence.increment).map_or((1, sequence.increment), |step| (left, step));
+        session.sequences.drawn_since.get_or_insert_with(|| session.node.host.clock.now());
+        let taken = match counter::advance_counter(session, &sequence, step).await {
+            Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => {
+                let value = Box::pin(counter::take_at_edge(session, &sequence)).await?;
+                value
+                    .map(|value| value.ok_or_else(|| exhausted(&sequence)))
+                    .transpose()?
+                    .map(|value| (value, 1))
             }
+            end => end?.map(|end| (end - step, left)),
+        };
+        if let Some((next, left)) = taken {
+            let reserved = Reserved { sequence: sequence.clone(), next, left, is_confirmed: true };
+            return session.sequences.begin(reserved).ok_or_else(|| exhausted(&sequence));
         }
     }
+}
 
-    /// Of the named sequence, or else of the last one used.
-    pub(super) async fn current_value(&mut self, name: Option<&str>) -> Result<i64> {
-        let oid = match name {
-            Some(name) => Some(self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?.oid),
-            None => self.sequences.as_seen().last,
-        };
-        let own = self.sequences.as_seen().current.iter().find(|(sequence, _)| Some(*sequence) == oid);
-        own.map(|(_, value)| *value).ok_or_else(|| {
-            error!(
-                NOT_IN_PREREQUISITE_STATE,
-                "the sequence's current value is not yet defined in this session"
-            )
-        })
-    }
+/// Of the named sequence, or else of the last one used.
+pub(super) async fn current_value(session: &mut Session, name: Option<&str>) -> Result<i64> {
+    let oid = match name {
+        Some(name) => Some(find(session, name, &[Privilege::Usage, Privilege::Select]).await?.oid),
+        None => session.sequences.as_seen().last,
+    };
+    let own = session.sequences.as_seen().current.iter().find(|(sequence, _)| Some(*sequence) == oid);
+    own.map(|(_, value)| *value).ok_or_else(|| {
+        error!(NOT_IN_PREREQUISITE_STATE, "the sequence's current value is not yet defined in this session")
+    })
+}
 
-    /// The last value that any session has taken, or NULL.
-    pub(super) async fn last_value_given(&mut self, name: &str) -> Result<Value> {
-        let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?;
-        let Position { value, is_given } = self.read_position(&sequence).await?;
-        Ok(is_given.then_some(value).into())
-    }
+/// The last value that any session has taken, or NULL.
+pub(super) async fn last_value_given(session: &mut Session, name: &str) -> Result<Value> {
+    let sequence = find(session, name, &[Privilege::Usage, Privilege::Select]).await?;
+    let Position { value, is_given } = counter::read_position(session, &sequence).await?;
+    Ok(is_given.then_some(value).into())
+}
 
-    /// What it would give next, or NULL if it has run out. After a restart, the last value does not tell.
-    pub(super) async fn value_to_come(&mut self, name: &str) -> Result<Value> {
-        let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?;
-        let next = self.read_position(&sequence).await?.next(&sequence);
-        Ok(next.filter(|next| (sequence.min..=sequence.max).contains(next)).into())
-    }
+/// What it would give next, or NULL if it has run out. After a restart, the last value does not tell.
+pub(super) async fn value_to_come(session: &mut Session, name: &str) -> Result<Value> {
+    let sequence = find(session, name, &[Privilege::Usage, Privilege::Select]).await?;
+    let next = counter::read_position(session, &sequence).await?.next(&sequence);
+    Ok(next.filter(|next| (sequence.min..=sequence.max).contains(next)).into())
+}
 
-    pub(super) async fn set_value(&mut self, name: &str, value: i64, called: bool) -> Result<()> {
-        self.check_writable("setval()")?;
-        loop {
-            let sequence = self.sequence(name, &[Privilege::Update]).await?;
-            let (min, max) = (sequence.min, sequence.max);
-            if !(min..=max).contains(&value) {
-                return Err(error!(
-                    NUMERIC_OUT_OF_RANGE,
-                    "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
-                ));
+pub(super) async fn set_value(session: &mut Session, name: &str, value: i64, called: bool) -> Result<()> {
+    session.check_writable("setval()")?;
+    loop {
+        let sequence = find(session, name, &[Privilege::Update]).await?;
+        let (min, max) = (sequence.min, sequence.max);
+        if !(min..=max).contains(&value) {
+            return Err(error!(
+                NUMERIC_OUT_OF_RANGE,
+                "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
+            ));
+        }
+        if counter::set_counter(session, &sequence, Position { value, is_given: called }).await?.is_some() {
+            session.sequences.forget(&sequence);
+            session.sequences.spare.clear();
+            if called {
+                session.sequences.all_taken().for_each(|taken| taken.set(sequence.oid, value));
             }
-            // A second try would take back values that others have been given since the first.
-            self.progress.acted = true;
-            if self.set_counter(&sequence, Position { value, is_given: called }).await?.is_some() {
-                self.sequences.forget(&sequence);
-                self.sequences.spare.clear();
-                if called {
-                    self.sequences.all_taken().for_each(|taken| taken.set(sequence.oid, value));
-                }
-                return Ok(());
-            }
+            return Ok(());
         }
     }
 }

@@ -27,63 +27,61 @@ fn key(id: u64) -> lg_types::Key {
     store::numbered_row(Section::Commits, id, 0).0
 }
 
-impl Session {
-    pub(super) async fn transaction_id(&mut self) -> Result<i64> {
-        if let Some(id) = self.transaction.id {
-            return Ok(id);
-        }
-        self.node.store.initialize().await?;
-        let id = self.node.host.clock.now().0;
-        self.txn.lock(store::TABLE, vec![Span::Key(key(id))], Locking::without_rows(Mode::Exclusive)).await?;
-        if self.node.host.random().is_multiple_of(SWEEP_EVERY) {
-            let node = self.node.clone();
-            tokio::spawn(async move { sweep(&node).await });
-        }
-        Ok(*self.transaction.id.insert(id as i64))
+pub(super) async fn transaction_id(session: &mut Session) -> Result<i64> {
+    if let Some(id) = session.transaction.id {
+        return Ok(id);
     }
-
-    /// Done only at the commit, where no savepoint can undo it.
-    pub fn record_commit(&mut self, id: i64) -> Result<()> {
-        let (key, row) = store::numbered_row(Section::Commits, id as u64, 0);
-        self.txn.write(store::TABLE.id, key, Some(row))
+    session.node.store.initialize().await?;
+    let id = session.node.host.clock.now().0;
+    session.txn.lock(store::TABLE, vec![Span::Key(key(id))], Locking::without_rows(Mode::Exclusive)).await?;
+    if session.node.host.random().is_multiple_of(SWEEP_EVERY) {
+        let node = session.node.clone();
+        tokio::spawn(async move { sweep(&node).await });
     }
+    Ok(*session.transaction.id.insert(id as i64))
+}
 
-    pub(super) async fn transaction_status(&mut self, id: i64) -> Result<Value> {
-        let given = Timestamp(id.max(0) as u64);
-        let mut apart = self.node.gateway.session(&self.role);
-        let locking = Locking::new(Mode::Shared, Wait::For(Duration::ZERO));
-        let status = loop {
-            match apart.lock(store::TABLE, vec![Span::Key(key(given.0))], locking).await {
-                Ok(locked) => break if locked.rows.is_empty() { "aborted" } else { "committed" },
-                Err(refusal) if refusal.state == SqlState::LOCK_NOT_AVAILABLE => {
-                    // A read waits for an owner that is away, and for the decision on a commit that may be acknowledged.
-                    if apart.get(store::TABLE, key(given.0)).await?.is_some() {
-                        break "committed";
-                    } else if !went_unanswered(&refusal) {
-                        break "in progress";
-                    }
+/// Done only at the commit, where no savepoint can undo it.
+pub fn record_commit(session: &mut Session, id: i64) -> Result<()> {
+    let (key, row) = store::numbered_row(Section::Commits, id as u64, 0);
+    session.txn.write(store::TABLE.id, key, Some(row))
+}
+
+pub(super) async fn transaction_status(session: &mut Session, id: i64) -> Result<Value> {
+    let given = Timestamp(id.max(0) as u64);
+    let mut apart = session.node.gateway.session(&session.role);
+    let locking = Locking::new(Mode::Shared, Wait::For(Duration::ZERO));
+    let status = loop {
+        match apart.lock(store::TABLE, vec![Span::Key(key(given.0))], locking).await {
+            Ok(locked) => break if locked.rows.is_empty() { "aborted" } else { "committed" },
+            Err(refusal) if refusal.state == SqlState::LOCK_NOT_AVAILABLE => {
+                // A read waits for an owner that is away, and for the decision on a commit that may be acknowledged.
+                if apart.get(store::TABLE, key(given.0)).await?.is_some() {
+                    break "committed";
+                } else if !went_unanswered(&refusal) {
+                    break "in progress";
                 }
-                Err(error) => return Err(error),
             }
-        };
-        if status == "aborted" {
-            // Its row may have been lost with the catalog.
-            self.node.store.initialize().await?;
-            self.node.gateway.session(&self.role).get(store::INTACT, key(given.0)).await?;
+            Err(error) => return Err(error),
         }
-        // A backup has no records of commits.
-        let restore =
-            self.node.gateway.session(&self.role).get(store::TABLE, store::restore_row(0).0).await?;
-        let is_before_restore = store::number_in(restore.as_ref())?.is_some_and(|time| id <= time);
-        // Read only now that the row's owner has answered, so it is past that of any sweep which took the row.
-        let now = self.node.host.clock.now();
-        if given > now.plus(MARGIN) {
-            Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"))
-        } else if status == "aborted" && (is_before_restore || given < now.minus(REMEMBERED)) {
-            Ok(Value::Null)
-        } else {
-            Ok(Value::Text(status.into()))
-        }
+    };
+    if status == "aborted" {
+        // Its row may have been lost with the catalog.
+        session.node.store.initialize().await?;
+        session.node.gateway.session(&session.role).get(store::INTACT, key(given.0)).await?;
+    }
+    // A backup has no records of commits.
+    let restore =
+        session.node.gateway.session(&session.role).get(store::TABLE, store::restore_row(0).0).await?;
+    let is_before_restore = store::number_in(restore.as_ref())?.is_some_and(|time| id <= time);
+    // Read only now that the row's owner has answered, so it is past that of any sweep which took the row.
+    let now = session.node.host.clock.now();
+    if given > now.plus(MARGIN) {
+        Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"))
+    } else if status == "aborted" && (is_before_restore || given < now.minus(REMEMBERED)) {
+        Ok(Value::Null)
+    } else {
+        Ok(Value::Text(status.into()))
     }
 }
 

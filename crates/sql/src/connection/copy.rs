@@ -6,7 +6,7 @@ use lg_types::{Result, error};
 use lg_value::Value;
 use lg_wire::{Frame, Message, framed};
 
-use super::{Client, Connection, changed_definition, watch};
+use super::{Client, Connection, changed_definition, executor, watch};
 use crate::driver::{Restart, Unit, Work};
 use crate::program::{Columns, Insert};
 use crate::run::{Arguments, Count, Output, Values};
@@ -42,23 +42,23 @@ impl Work for Received {
     }
 
     async fn attempt(&mut self, connection: &mut Connection) -> Result<u64> {
-        if connection.session.progress.follows.take() == Some(Restart::StalePlan) {
+        if connection.attempt.follows.take() == Some(Restart::StalePlan) {
             self.insert = connection.plan_copy_again(&self.insert, &self.columns)?;
         }
-        let ((session, mut watch), count) = (connection.parts(), self.rows.len() as u64);
-        if session.is_restoring()? {
+        let ((mut executor, mut watch), count) = (connection.parts(), self.rows.len() as u64);
+        if executor.session.is_restoring()? {
             self.insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
         }
         // Until the first rows have their leases the table may change, as another load of it does. So those are kept.
-        let rows = if session.progress.wrote {
+        let rows = if executor.attempt.wrote {
             std::mem::take(&mut self.rows)
         } else {
             lg_memory::reserve(self.rows.iter().flatten().map(Value::bytes).sum())?;
-            session.rely_from(session.node.host.clock.now());
+            executor.rely_from(executor.session.node.host.clock.now());
             self.rows.clone()
         };
-        let inserted = watch.over(session.insert_given(&self.insert, rows, &self.arguments)).await;
-        session.txn.rely_since(None);
+        let inserted = watch.over(executor.insert_given(&self.insert, rows, &self.arguments)).await;
+        executor.session.txn.rely_since(None);
         inserted.inspect(|()| self.rows.clear()).map(|()| count)
     }
 }
@@ -73,7 +73,7 @@ impl Connection {
         self.session.transaction.check_not_failed()?;
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
-        self.session.begin_write("COPY FROM").await?;
+        executor!(self).begin_write("COPY FROM").await?;
         watch!(self).over(self.session.fix_snapshot()).await?;
         let (insert, columns) = self.plan_copy(table, columns)?;
         watch!(self).over(self.session.txn.tighten_table_lock(insert.writing.stored.storage())).await?;
@@ -90,7 +90,7 @@ impl Connection {
         let received =
             self.receive_rows(&mut reader, Received { insert, columns, arguments, rows: Vec::new() }).await;
         self.socket.is_copying_in = false;
-        received.map_err(|error| match self.session.progress.failed_row {
+        received.map_err(|error| match self.attempt.failed_row {
             Some(row) => reader.locate_row(error, row),
             None => error,
         })
@@ -99,7 +99,7 @@ impl Connection {
     fn plan_copy(&mut self, table: &Name, columns: &[String]) -> Result<(Insert, Columns)> {
         let catalog = self.session.catalog();
         self.session.follow_catalog(&catalog)?;
-        self.session.progress.catalog = Some(catalog);
+        self.attempt.catalog = Some(catalog);
         self.session.copy_from(table, columns)
     }
 
@@ -120,7 +120,7 @@ impl Connection {
             given_bytes += chunk.len();
             if is_load.is_none() && (given_bytes >= LOAD_BYTES || given.rows.len() >= LOAD_ROWS) {
                 let writing =
-                    watch!(self).over(self.session.begin_load(&given.insert.writing.stored.table)).await?;
+                    watch!(self).over(executor!(self).begin_load(&given.insert.writing.stored.table)).await?;
                 is_load = Some(writing.map(|writing| given.insert.writing = writing).is_some());
             }
             if is_load.is_some() && (given.rows.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
@@ -131,7 +131,7 @@ impl Connection {
         reader.finish(&mut given.rows)?;
         count += self.drive(&mut given).await?;
         if is_load == Some(true) {
-            watch!(self).over(self.session.finish_load(&given.insert.writing.stored.table)).await?;
+            watch!(self).over(executor!(self).finish_load(&given.insert.writing.stored.table)).await?;
         }
         Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
     }
@@ -179,7 +179,7 @@ impl Connection {
         let (mut output, columns) = (self.execute_apart(bound, last).await?, bound.own_columns());
         let options = Options::new(options, &columns, Direction::To)?;
         self.writer.copy_out(options.format == Format::Binary, columns.len());
-        let encoder = lg_copy::Writer::new(options, self.session.output_context());
+        let encoder = lg_copy::Writer::new(options, self.output_context());
         // Clients expect each text row in a message of its own, and the binary header with the first row.
         let (mut header, mut trailer) = (Vec::new(), Vec::new());
         encoder.header(&mut header);

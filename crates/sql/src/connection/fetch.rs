@@ -32,7 +32,7 @@ impl Connection {
         if !skip && formats.is_none() {
             describe(&mut self.writer, Some(columns), &cursor.formats);
         }
-        let (formats, context) = (formats.unwrap_or(&cursor.formats), self.session.output_context());
+        let (formats, context) = (formats.unwrap_or(&cursor.formats), self.output_context());
         let encode = |out: &mut Vec<u8>, row: &[Value]| {
             if !skip {
                 data_row(out, row, columns, formats, &context);

@@ -25,6 +25,7 @@ use tokio::time::{Instant, Sleep};
 
 pub use self::untold::Untold;
 use crate::activity::{self, Activity, is_fatal, shown};
+use crate::driver::{Attempt, Executor};
 use crate::heavy::LIGHT_BYTES;
 use crate::run::{Count, Output};
 use crate::session::{Block, Promise, Session, State};
@@ -37,6 +38,8 @@ pub struct Connection {
     socket: Socket,
     writer: Writer,
     session: Session,
+    /// That of the statement that is running.
+    attempt: Attempt,
     activity: Arc<Activity>,
     deadline: Deadline,
     /// One timer, moved for each wait, costs less than a new one each time.
@@ -74,7 +77,13 @@ macro_rules! watch {
         }
     };
 }
-use watch;
+
+macro_rules! executor {
+    ($connection:ident) => {
+        crate::driver::Executor { session: &mut $connection.session, attempt: &mut $connection.attempt }
+    };
+}
+use {executor, watch};
 
 fn declared_type(oid: u32) -> Result<Type> {
     match oid {
@@ -106,6 +115,7 @@ impl Connection {
             socket,
             writer,
             session,
+            attempt: Attempt::default(),
             activity,
             deadline,
             idle,
@@ -118,8 +128,8 @@ impl Connection {
         }
     }
 
-    pub fn parts(&mut self) -> (&mut Session, Watch<'_>) {
-        (&mut self.session, watch!(self))
+    pub fn parts(&mut self) -> (Executor<'_>, Watch<'_>) {
+        (executor!(self), watch!(self))
     }
 
     /// What each of its statements touches, wherever that lies.
@@ -323,7 +333,7 @@ impl Connection {
         }
         self.writer.ready(transaction.status());
         self.session.sequences.end_request();
-        self.session.progress.catalog = None;
+        self.attempt.catalog = None;
         crowd::reach(Stage::Send).await;
         self.flush().await?;
         self.session.venue.light().await;
@@ -342,7 +352,7 @@ impl Connection {
 
     fn start_statement(&mut self, text: Arc<str>) {
         self.session.venue.work().proceed(self.session.settings.statement_timeout);
-        (self.session.progress, self.session.meanings) = Default::default();
+        self.attempt = Attempt::default();
         self.activity.start(text);
         self.session.venue.starts_statement();
         if self.one_by_one == 0 {
@@ -355,7 +365,7 @@ impl Connection {
     async fn end_implicit(&mut self) -> Result<()> {
         match self.session.transaction.started && self.session.transaction.block == Block::None {
             true => {
-                self.session.prepare_commit(&mut watch!(self)).await?;
+                executor!(self).prepare_commit(&mut watch!(self)).await?;
                 Box::pin(self.session.commit()).await
             }
             false => Ok(()),

@@ -13,7 +13,7 @@ use lg_types::{HashMap, Result};
 use lg_value::Type;
 use lg_wire::{Formats, Step};
 
-use super::{Connection, results, watch};
+use super::{Connection, executor, results, watch};
 use crate::driver::{Later, Unit, Work};
 use crate::run::{Arguments, MAX_OWED, Output};
 use crate::session::State;
@@ -46,7 +46,7 @@ impl Work for Batch<'_> {
     }
 
     async fn attempt(&mut self, connection: &mut Connection) -> Result<Self::Done> {
-        match connection.session.progress.follows {
+        match connection.attempt.follows {
             None => connection.run_together(self.writes, self.is_whole).await.map(Some),
             Some(_) => Ok(None),
         }
@@ -129,22 +129,23 @@ impl Connection {
             (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
         for next in 1..=writes.len() {
             let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
-            self.session.begin_attempt(false);
-            (self.session.progress.later, self.session.progress.repeats) = (Later::All, write.repeats);
-            outputs.push(self.session.attempt_plan(&mut write.bound, &mut watch!(self)).await?);
+            executor!(self).begin_attempt(false);
+            (self.attempt.later, self.attempt.repeats) = (Later::All, write.repeats);
+            outputs.push(executor!(self).attempt_plan(&mut write.bound, &mut watch!(self)).await?);
             if next == leased
                 && let Kind::Planned(planning) = &write.bound.statement.kind
             {
                 let runs = rest.iter().map(arguments_of);
-                leased +=
-                    watch!(self).over(self.session.lease_ahead(&planning.program, runs, was_blank)).await?;
+                leased += watch!(self)
+                    .over(executor!(self).lease_ahead(&planning.program, runs, was_blank))
+                    .await?;
             }
             self.deadline = Deadline::after(limit);
             self.session.venue.work().set_timeout(limit);
             watch!(self).check()?;
         }
         if is_whole && self.session.transaction.rows_written <= MAX_OWED {
-            self.session.commit_before_rows().await?;
+            executor!(self).commit_before_rows().await?;
             self.deadline.commit();
         } else {
             let patience = self.session.patience();

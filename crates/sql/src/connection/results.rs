@@ -6,7 +6,7 @@ use lg_types::Result;
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
-use super::{Client, Connection, Untold, watch};
+use super::{Client, Connection, Untold, executor, watch};
 use crate::heading::Heading;
 use crate::run::{ALL, Count, Output};
 use crate::session::State;
@@ -84,12 +84,12 @@ impl Connection {
             Kind::Utility(Command::CopyFrom { table, columns, options }) => {
                 // A Sync that comes before the data ends nothing.
                 last &= describes;
-                watch!(self).over(Box::pin(self.session.compare_held_cursors())).await?;
+                watch!(self).over(Box::pin(executor!(self).compare_held_cursors())).await?;
                 Box::pin(self.copy_in(table, columns, options)).await?
             }
             Kind::Utility(Command::Execute { name, arguments }) => {
                 let mut named =
-                    watch!(self).over(Box::pin(self.session.bind_execute(name, arguments))).await?;
+                    watch!(self).over(Box::pin(executor!(self).bind_execute(name, arguments))).await?;
                 (bound.statement, named.arguments.is_left_open) = (named.statement.clone(), limit.is_some());
                 self.execute_apart(&mut named, last).await?
             }
@@ -163,7 +163,7 @@ impl Connection {
         formats: &Formats,
         limit: Option<u64>,
     ) -> Result<u64> {
-        let context = self.session.output_context();
+        let context = self.output_context();
         self.send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context)).await
     }
 
@@ -226,7 +226,7 @@ impl Connection {
 
     pub(super) async fn check_basis(&mut self, output: &mut Output) -> Result<()> {
         if output.basis.is_some() {
-            watch!(self).over(Box::pin(self.session.check_basis(output))).await?;
+            watch!(self).over(Box::pin(executor!(self).check_basis(output))).await?;
         }
         Ok(())
     }
@@ -235,7 +235,7 @@ impl Connection {
         let Some(stream) = &mut output.more else { return Ok(()) };
         self.session.venue.pause().await;
         watch!(self).check()?;
-        match watch!(self).over(self.session.next_rows(stream, wanted)).await? {
+        match watch!(self).over(executor!(self).next_rows(stream, wanted)).await? {
             Some(rows) => output.rows = rows.into(),
             None => output.more = None,
         }
@@ -246,5 +246,9 @@ impl Connection {
         self.session.venue.heavy().await;
         watch!(self).check()?;
         self.wait_until(Client::Reads, true).await
+    }
+
+    pub(super) fn output_context(&self) -> Context {
+        self.attempt.ended_in.unwrap_or_else(|| self.session.present_context())
     }
 }

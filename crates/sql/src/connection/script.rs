@@ -31,7 +31,7 @@ impl Work for Script<'_> {
         connection.writer.rewind(self.start);
         let mut repeatable = connection.session.transaction.is_idle();
         let result = connection.run_script(self.text, &mut repeatable, &mut self.done).await;
-        connection.session.progress.acted = !repeatable || !connection.writer.is_unsent(self.start);
+        connection.attempt.acted = !repeatable || !connection.writer.is_unsent(self.start);
         result
     }
 }
@@ -80,7 +80,7 @@ impl Connection {
                 matches!(bound.statement.kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
             let result = self.run(&mut bound, &Formats::TEXT, None, last).await.map(drop);
             // A lone statement has had its tries.
-            *repeatable &= !self.session.progress.acted && !self.session.progress.alone;
+            *repeatable &= !self.attempt.acted && !self.attempt.alone;
             result?;
             *done += 1;
             if !last {

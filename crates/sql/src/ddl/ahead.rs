@@ -34,33 +34,31 @@ impl Guard {
     }
 }
 
-impl Session {
-    /// Whether storage that the catalog does not name can only be garbage. It stays so until the transaction ends.
-    pub(super) async fn nothing_is_guarded(&mut self) -> bool {
-        let guards = KeyRange::with_prefix(key::encode([&Value::Int(Section::Guards as i64)]));
-        let locking = Locking { wait: Wait::For(Default::default()), ..Locking::without_rows(Mode::Shared) };
-        self.txn.lock(store::TABLE, vec![Span::Range(guards)], locking).await.is_ok()
-    }
+/// Whether storage that the catalog does not name can only be garbage. It stays so until the transaction ends.
+pub(super) async fn nothing_is_guarded(session: &mut Session) -> bool {
+    let guards = KeyRange::with_prefix(key::encode([&Value::Int(Section::Guards as i64)]));
+    let locking = Locking { wait: Wait::For(Default::default()), ..Locking::without_rows(Mode::Shared) };
+    session.txn.lock(store::TABLE, vec![Span::Range(guards)], locking).await.is_ok()
+}
 
-    /// A load holds its table, and will want the catalog. So a change to that table must not wait for it with the
-    /// catalog in hand. It waits here instead, in shared mode, for a lease that the load holds exclusively.
-    pub(super) async fn pass_gate(&mut self, table: &str, mode: Mode) -> Result<()> {
-        if self.transaction.draft.is_none() {
-            self.node.store.initialize().await?;
-            let locking = Locking { wait: self.patience(), ..Locking::without_rows(mode) };
-            self.txn.lock(store::TABLE, named(Section::Gates, table), locking).await?;
-        }
-        Ok(())
+/// A load holds its table, and will want the catalog. So a change to that table must not wait for it with the
+/// catalog in hand. It waits here instead, in shared mode, for a lease that the load holds exclusively.
+pub(super) async fn pass_gate(session: &mut Session, table: &str, mode: Mode) -> Result<()> {
+    if session.transaction.draft.is_none() {
+        session.node.store.initialize().await?;
+        let locking = Locking { wait: session.patience(), ..Locking::without_rows(mode) };
+        session.txn.lock(store::TABLE, named(Section::Gates, table), locking).await?;
     }
+    Ok(())
+}
 
-    pub(super) async fn pass_gates(&mut self, statement: &Define) -> Result<()> {
-        let catalog = self.catalog();
-        for name in changed_by(statement).iter().filter_map(|name| name.relation().ok()) {
-            let table = catalog.table_with_index(&name).map_or(&name, |table| &table.name);
-            self.pass_gate(table, Mode::Shared).await?;
-        }
-        Ok(())
+pub(super) async fn pass_gates(session: &mut Session, statement: &Define) -> Result<()> {
+    let catalog = session.catalog();
+    for name in changed_by(statement).iter().filter_map(|name| name.relation().ok()) {
+        let table = catalog.table_with_index(&name).map_or(&name, |table| &table.name);
+        pass_gate(session, table, Mode::Shared).await?;
     }
+    Ok(())
 }
 
 pub(super) fn changed_by(statement: &Define) -> &[Name] {

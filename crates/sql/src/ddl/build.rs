@@ -153,7 +153,7 @@ impl Editor<'_> {
         let is_changed = |draft: &super::Draft| draft.base.table(&table.name).ok() != Some(&table);
         let session = &mut self.session;
         if indexes.is_empty()
-            || !session.may_fill()
+            || !session.transaction.may_fill()
             || session.transaction.draft.as_ref().is_some_and(is_changed)
             || session.txn.leases.has_any_in(table.id)
             || !session.txn.unsaved_writes(table.id, &KeyRange::default()).is_empty()

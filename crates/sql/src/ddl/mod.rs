@@ -33,6 +33,7 @@ use lg_types::{Error, Result, SqlState, TableId, error};
 
 use self::build::Build;
 pub use self::fill::Fill;
+use crate::driver::{Attempt, Executor};
 use crate::resolve::{Origin, Resolver};
 use crate::run::Output;
 use crate::server::Node;
@@ -77,6 +78,7 @@ fn destroy(node: &Arc<Node>, storage: Vec<TableId>) {
 /// One statement's edit of the catalog.
 struct Editor<'a> {
     session: &'a mut Session,
+    attempt: &'a mut Attempt,
     catalog: Catalog,
     /// The draft's base when that was copied. The draft itself may be rebased while the statement runs.
     base: Option<Arc<Catalog>>,
@@ -86,27 +88,27 @@ struct Editor<'a> {
     built: Option<Build>,
 }
 
-impl Session {
+impl Executor<'_> {
     pub async fn define(&mut self, written: &Define) -> Result<Output> {
         let (statement, concurrently) = match written {
-            Define::Concurrently(_) if !self.is_outside_block() => {
+            Define::Concurrently(_) if !self.session.is_outside_block() => {
                 return Err(error!(ACTIVE_TRANSACTION, "CONCURRENTLY cannot run inside a transaction block"));
             }
             Define::Concurrently(plain) => (&**plain, true),
             plain => (plain, false),
         };
         let has_query = matches!(statement, Define::CreateTable(ast::CreateTable { query: Some(_), .. }));
-        if concurrently || self.progress.alone && !has_query {
+        if concurrently || self.attempt.alone && !has_query {
             // It shows no rows, so nothing is owed to a snapshot.
-            self.transaction.level = Isolation::ReadCommitted;
+            self.session.transaction.level = Isolation::ReadCommitted;
         }
         let mut editor = self.begin_edit().await?;
         if editor.is_powerless().await? {
             // It is refused, or finds nothing to do.
             return editor.apply(statement).await;
         }
-        editor.session.pass_gates(statement).await?;
-        if has_query && editor.session.may_fill() {
+        ahead::pass_gates(editor.session, statement).await?;
+        if has_query && editor.session.transaction.may_fill() {
             editor.read_catalog().await?;
         } else {
             if concurrently {
@@ -149,104 +151,92 @@ impl Session {
         Ok(tag)
     }
 
-    /// Gives its role the password of `changed`. Call just before the commit.
-    pub async fn save_password(&mut self, changed: &Role) -> Result<()> {
-        // No other definition is read, so the transaction's own catalog may be old.
-        let mut editor = Editor { is_first: true, ..self.editor() };
-        editor.lease_catalog().await?;
-        editor.session.check_role(&editor.catalog)?;
-        editor.change_role(&changed.name, |role| role.verifier.clone_from(&changed.verifier))?;
-        editor.publish();
-        Ok(())
-    }
-
-    /// Whether it loads a backup, whose definitions and rows were accepted once and must be again.
-    pub fn is_restoring(&self) -> Result<bool> {
-        if self.settings.restoring && !self.catalog().is_superuser(&self.role) {
-            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may use leasegrid.restoring"));
-        }
-        Ok(self.settings.restoring)
-    }
-
     /// Until [`Editor::lease_catalog`], its catalog is only a copy, and its edits are not kept.
     async fn begin_edit(&mut self) -> Result<Editor<'_>> {
         self.begin_edit_of(true).await
     }
 
     async fn begin_edit_of(&mut self, definitions: bool) -> Result<Editor<'_>> {
-        self.venue.heavy().await;
-        let is_first = self.transaction.is_blank();
+        self.session.venue.heavy().await;
+        let is_first = self.session.transaction.is_blank();
         // A failed statement may have left some.
-        self.transaction.fills.clear();
+        self.session.transaction.fills.clear();
         self.begin_write("a change to the catalog").await?;
-        let wait = self.patience();
+        let wait = self.session.patience();
         if let Some(draft) =
-            self.transaction.draft.as_mut().filter(|draft| definitions && !draft.holds_definitions)
+            self.session.transaction.draft.as_mut().filter(|draft| definitions && !draft.holds_definitions)
         {
-            self.node.store.lock_definitions(&mut self.txn, wait).await?;
+            self.session.node.store.lock_definitions(&mut self.session.txn, wait).await?;
             draft.holds_definitions = true;
         }
-        Ok(Editor { is_first, ..self.editor() })
+        Ok(Editor { is_first, ..Editor::new(self.session, self.attempt) })
     }
+}
 
-    fn editor(&mut self) -> Editor<'_> {
-        let base = self.transaction.draft.as_ref().map(|draft| draft.base.clone());
-        Editor { catalog: Catalog::clone(&self.catalog()), base, session: self, is_first: false, built: None }
-    }
+/// Gives its role the password of `changed`. Call just before the commit.
+pub async fn save_password(session: &mut Session, changed: &Role) -> Result<()> {
+    // No other definition is read, so the transaction's own catalog may be old.
+    let mut attempt = Attempt::default();
+    let mut editor = Editor { is_first: true, ..Editor::new(session, &mut attempt) };
+    editor.lease_catalog().await?;
+    editor.session.check_role(&editor.catalog)?;
+    editor.change_role(&changed.name, |role| role.verifier.clone_from(&changed.verifier))?;
+    editor.publish();
+    Ok(())
+}
 
-    pub async fn commit_draft(&mut self, mut draft: Draft) -> Result<()> {
-        let unused = self.unused_storage(&draft).await;
-        let result = match self.save_draft(&mut draft).await {
-            Ok(()) => self.txn.commit().await,
-            Err(error) => {
-                self.txn.rollback().await;
-                Err(error)
-            }
-        };
-        match &result {
-            Ok(()) => {
-                self.node.announce(&draft.base, &draft.current).await;
-                destroy(&self.node, unused);
-            }
-            Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
-                self.node.announce(&draft.base, &draft.current).await
-            }
-            Err(_) => draft.abandon(&self.node),
+pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()> {
+    let unused = unused_storage(session, &draft).await;
+    let result = match save_draft(session, &mut draft).await {
+        Ok(()) => session.txn.commit().await,
+        Err(error) => {
+            session.txn.rollback().await;
+            Err(error)
         }
-        result
-    }
-
-    /// What can be destroyed once `draft` has committed.
-    async fn unused_storage(
-        &mut self,
-        Draft { base, current, created, holds_definitions }: &Draft,
-    ) -> Vec<TableId> {
-        let is_unused = |id: &TableId| *id != TableId::CATALOG && current.table_in(*id).is_none();
-        let replaced = base.edits(current).filter_map(|edit| edit.old).flat_map(Entry::storage);
-        let unused = Vec::from_iter(replaced.chain(created.iter().copied()).filter(is_unused));
-        // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
-        // whatever else exists by now and is not in the new catalog was left by a node that died.
-        let sweeps = *holds_definitions
-            && current.version != base.version
-            && self.node.control.map().tables.len() != 1 + current.storage_count() + unused.len()
-            && self.nothing_is_guarded().await;
-        if sweeps {
-            self.node.control.map().tables.keys().copied().filter(is_unused).collect()
-        } else {
-            unused
+    };
+    match &result {
+        Ok(()) => {
+            session.node.announce(&draft.base, &draft.current).await;
+            destroy(&session.node, unused);
         }
-    }
-
-    async fn save_draft(&mut self, draft: &mut Draft) -> Result<()> {
-        let wait = self.patience();
-        draft.rebase(&self.node.store.lock_version(&mut self.txn, wait).await?)?;
-        if !matches!(self.is_restoring(), Ok(true)) {
-            store::check_size(&draft.base, &draft.current)?;
+        Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
+            session.node.announce(&draft.base, &draft.current).await
         }
-        let changed = store::save(&mut self.txn, &draft.base, &draft.current).await?;
-        self.node.end_all_trust(&mut self.txn, &draft.base, &draft.current).await?;
-        self.node.spare.intents.declare(draft.current.version, changed).await
+        Err(_) => draft.abandon(&session.node),
     }
+    result
+}
+
+/// What can be destroyed once `draft` has committed.
+async fn unused_storage(
+    session: &mut Session,
+    Draft { base, current, created, holds_definitions }: &Draft,
+) -> Vec<TableId> {
+    let is_unused = |id: &TableId| *id != TableId::CATALOG && current.table_in(*id).is_none();
+    let replaced = base.edits(current).filter_map(|edit| edit.old).flat_map(Entry::storage);
+    let unused = Vec::from_iter(replaced.chain(created.iter().copied()).filter(is_unused));
+    // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
+    // whatever else exists by now and is not in the new catalog was left by a node that died.
+    let sweeps = *holds_definitions
+        && current.version != base.version
+        && session.node.control.map().tables.len() != 1 + current.storage_count() + unused.len()
+        && ahead::nothing_is_guarded(session).await;
+    if sweeps {
+        session.node.control.map().tables.keys().copied().filter(is_unused).collect()
+    } else {
+        unused
+    }
+}
+
+async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> {
+    let wait = session.patience();
+    draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
+    if !matches!(session.is_restoring(), Ok(true)) {
+        store::check_size(&draft.base, &draft.current)?;
+    }
+    let changed = store::save(&mut session.txn, &draft.base, &draft.current).await?;
+    session.node.end_all_trust(&mut session.txn, &draft.base, &draft.current).await?;
+    session.node.spare.intents.declare(draft.current.version, changed).await
 }
 
 fn check_name(name: &str) -> Result<()> {
@@ -267,7 +257,23 @@ fn free_name(parts: &[&str], suffix: &str, taken: impl Fn(&str) -> bool) -> Stri
     (0..).map(numbered).find(|name| !taken(name)).unwrap_or_default()
 }
 
-impl Editor<'_> {
+impl<'a> Editor<'a> {
+    fn new(session: &'a mut Session, attempt: &'a mut Attempt) -> Editor<'a> {
+        let base = session.transaction.draft.as_ref().map(|draft| draft.base.clone());
+        Editor {
+            catalog: Catalog::clone(&session.catalog()),
+            base,
+            session,
+            attempt,
+            is_first: false,
+            built: None,
+        }
+    }
+
+    fn executor(&mut self) -> Executor<'_> {
+        Executor { session: self.session, attempt: self.attempt }
+    }
+
     /// Brings its copy up to date.
     async fn read_catalog(&mut self) -> Result<()> {
         if self.session.transaction.draft.is_none() {

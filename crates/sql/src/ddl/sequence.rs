@@ -8,6 +8,7 @@ use lg_types::{Result, error};
 use lg_value::Type;
 
 use super::Editor;
+use crate::call;
 use crate::syntax::refuse;
 
 fn range_of(ty: &Type) -> Result<(i64, i64)> {
@@ -63,7 +64,7 @@ impl Editor<'_> {
             return Ok(());
         }
         // The old counter is one old step ahead, or any way past an old limit.
-        let position = self.session.freeze_counter(&old).await?;
+        let position = call::freeze_counter(self.session, &old).await?;
         if !(new.min..=new.max).contains(&position.value) {
             let (value, min, max) = (position.value, new.min, new.max);
             return Err(error!(
@@ -72,7 +73,7 @@ impl Editor<'_> {
             ));
         }
         (new.counter, new.first) = (self.session.node.host.random(), position.value);
-        self.session.start_counter(&new, position).await?;
+        call::start_counter(self.session, &new, position).await?;
         self.catalog.put(new);
         Ok(())
     }

@@ -9,11 +9,12 @@ use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
 use lg_value::{Expr, Layout};
 
 use super::Editor;
-use super::ahead::Guard;
+use super::ahead::{self, Guard};
 use super::fill::{Fill, Unique};
+use crate::driver::Executor;
 use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values, index};
-use crate::session::{Session, needs_lease};
+use crate::session::needs_lease;
 use crate::system::Vocabulary;
 
 /// A table's latest rows, with the transaction's own writes, as its definition was when this began.
@@ -40,53 +41,43 @@ fn everything() -> Vec<Span> {
     vec![Span::Range(KeyRange::default())]
 }
 
-impl Session {
-    /// A snapshot that lasts the whole transaction would not show it the rows of its own fill.
-    pub(super) fn may_fill(&self) -> bool {
-        self.transaction.isolation() != lg_txn::Isolation::RepeatableRead
-    }
-
-    /// The indexes that disagree with its snapshot, which it keeps up but cannot read through. It has built them from
-    /// newer rows, or has filled a key of theirs or of their table that the snapshot still gives to another row.
-    pub fn unreadable_indexes(&self) -> Vec<TableId> {
-        if self.transaction.isolation() != lg_txn::Isolation::RepeatableRead {
-            return Vec::new();
-        }
-        let mut all = self.transaction.draft.as_ref().map_or(Vec::new(), |draft| draft.created.clone());
-        for storage in self.txn.tables_past_snapshot() {
-            match self.catalog().table_in(storage).filter(|table| table.id == storage) {
-                Some(table) => all.extend(table.indexes.iter().map(|index| index.id)),
-                None => all.push(storage),
-            }
-        }
-        all
-    }
-
+impl Executor<'_> {
     async fn is_empty(&mut self, table: &Table) -> Result<bool> {
         let first = Reading { limit: Some(1), ..Reading::default() };
-        Ok(self.txn.scan(lg_txn::Table::system(table.id), everything(), first).await?.all().await?.is_empty())
+        Ok(self
+            .session
+            .txn
+            .scan(lg_txn::Table::system(table.id), everything(), first)
+            .await?
+            .all()
+            .await?
+            .is_empty())
     }
 
     /// Moves an empty table to new storage, as `TRUNCATE` would, for a load that then calls
-    /// [`Session::finish_load`]. Returns how to write that storage, or `None` if the table has rows
+    /// [`Executor::finish_load`]. Returns how to write that storage, or `None` if the table has rows
     /// or other writers.
     pub async fn begin_load(&mut self, planned: &Table) -> Result<Option<Writing>> {
         let empty = match self.is_empty(planned).await {
             Err(replaced) if replaced.state == SqlState::STALE_PLAN => false,
             empty => empty?,
         };
-        if !self.may_fill() || planned.require_lease || !empty || self.txn.leases.has_any_in(planned.id) {
+        if !self.session.transaction.may_fill()
+            || planned.require_lease
+            || !empty
+            || self.session.txn.leases.has_any_in(planned.id)
+        {
             return Ok(None);
         }
         let mut editor = self.begin_edit().await?;
-        editor.session.pass_gate(&planned.name, Mode::Exclusive).await?;
+        ahead::pass_gate(editor.session, &planned.name, Mode::Exclusive).await?;
         editor.read_catalog().await?;
         if editor.catalog.table(&planned.name).ok().is_none_or(|table| **table != *planned) {
             return Ok(None);
         }
         // Queueing behind another COPY would deadlock with its next batch.
         let alone = editor.try_whole(planned.id, Wait::For(Duration::ZERO)).await?;
-        if !alone || !editor.session.is_empty(planned).await? {
+        if !alone || !editor.executor().is_empty(planned).await? {
             return Ok(None);
         }
         let old = editor.lease_table(&planned.name).await?;
@@ -96,7 +87,7 @@ impl Session {
     }
 
     pub async fn finish_load(&mut self, table: &Table) -> Result<()> {
-        let mut editor = self.editor();
+        let mut editor = Editor::new(self.session, self.attempt);
         editor.finish_fills().await?;
         // Nothing else of it can have changed under its lease.
         let access = editor.catalog.table(&table.name)?.access.clone();
@@ -172,7 +163,7 @@ impl Editor<'_> {
     /// New storage for `table` or one of its indexes, which this statement will write and then
     /// [`Editor::finish_fills`].
     pub(super) async fn storage_to_fill(&mut self, table: &Table, of: Option<&Index>) -> Result<TableId> {
-        if !self.session.may_fill() {
+        if !self.session.transaction.may_fill() {
             return self.new_storage(layout_of(table, of)).await;
         }
         let fill = self.start_fill(table, of).await?;
@@ -200,7 +191,7 @@ impl Editor<'_> {
     pub(super) async fn finish_fills(&mut self) -> Result<()> {
         let mut fills = std::mem::take(&mut self.session.transaction.fills);
         for fill in &mut fills {
-            fill.finish().await.inspect_err(|_| self.session.progress.failed_row = fill.failed_row)?;
+            fill.finish().await.inspect_err(|_| self.attempt.failed_row = fill.failed_row)?;
         }
         self.lease_catalog().await?;
         for mut fill in fills {
@@ -276,14 +267,14 @@ impl Editor<'_> {
                 for (column, value) in computed {
                     values.push((
                         *column,
-                        self.session.evaluate(value, arguments.over(&row), rows_left).await?,
+                        self.executor().evaluate(value, arguments.over(&row), rows_left).await?,
                     ));
                 }
                 values.into_iter().for_each(|(column, value)| row[column] = value);
                 dropped.iter().for_each(|&column| row[column] = lg_value::Value::Null);
                 edits.push(Edit { old: None, new: Some(row) });
             }
-            self.session.write(&writing, &edits, &arguments).await?;
+            self.executor().write(&writing, &edits, &arguments).await?;
         }
         let copies = table.indexes.iter().map(|index| index.id).chain([table.id]);
         self.session.txn.note_copy(old.id, rows.scan.newest, copies);
@@ -295,7 +286,7 @@ impl Editor<'_> {
         let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
         while let Some(page) = rows.next().await? {
             let edits: Vec<_> = page.into_iter().map(|(_, row)| Edit { old: None, new: Some(row) }).collect();
-            self.session.write_index(&writing, table.indexes.len() - 1, &edits, &arguments).await?;
+            self.executor().write_index(&writing, table.indexes.len() - 1, &edits, &arguments).await?;
         }
         self.finish_fills().await
     }
@@ -304,7 +295,7 @@ impl Editor<'_> {
     pub(super) async fn validate(&mut self, table: &Table) -> Result<()> {
         let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
         while let Some(page) = rows.next().await? {
-            page.iter().try_for_each(|(_, row)| self.session.check(&writing, row, &arguments))?;
+            page.iter().try_for_each(|(_, row)| self.executor().check(&writing, row, &arguments))?;
         }
         Ok(())
     }

@@ -90,9 +90,9 @@ impl Editor<'_> {
         let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
         let program = Program::new(bound, &self.session.unreadable_indexes())?.feeding(insert)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
-        self.session.meanings.clone_from(&meanings);
-        let output = self.session.run(&program, &arguments).await;
-        self.session.meanings = None;
+        self.attempt.meanings.clone_from(&meanings);
+        let output = self.executor().run(&program, &arguments).await;
+        self.attempt.meanings = None;
         let count: Count = output?.count;
         if program.bodies().any(|body| body.source().lock().is_some()) {
             self.session.confirm_views(meanings.as_deref()).await?;

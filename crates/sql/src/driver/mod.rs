@@ -3,6 +3,7 @@
 //! `statement` takes an attempt through its phases. The paths that it chooses among, in `run`, only find and buffer
 //! rows. One that cannot go on fails, and `restart` decides whether there is another attempt, and what is undone first.
 
+mod command;
 mod restart;
 mod statement;
 
@@ -17,6 +18,7 @@ pub use restart::{Restart, Unit};
 
 use self::restart::Retries;
 use crate::connection::Connection;
+use crate::session::{Meanings, Session};
 
 /// What one try at a statement relies on, and what it has done. The next begins with a new one.
 #[derive(Default)]
@@ -27,6 +29,10 @@ pub struct Attempt {
     is_first: bool,
     /// What it was planned from.
     pub catalog: Option<Arc<Catalog>>,
+    /// What no tablet would refuse of that, until it has its first rows.
+    pub meanings: Option<Arc<Meanings>>,
+    /// What it has read without a snapshot, if its client may take its rows later.
+    pub lookups: Option<Vec<lg_txn::Extent>>,
     pub wrote: bool,
     /// It did something that a rollback does not undo.
     pub acted: bool,
@@ -45,6 +51,12 @@ pub struct Attempt {
     pub follows: Option<Restart>,
     /// The stages that earlier attempts left out, and then needed.
     pub reached: BTreeSet<usize>,
+}
+
+/// An attempt at work in its session. All that reads or writes rows is a method of this.
+pub struct Executor<'a> {
+    pub session: &'a mut Session,
+    pub attempt: &'a mut Attempt,
 }
 
 /// Which leases a write may put off, for [`lg_txn::Session::take_owed`] or the commit to take.
@@ -69,14 +81,14 @@ pub trait Work {
 impl Connection {
     /// Makes attempts until one succeeds, or fails in a way that the client must hear of.
     pub async fn drive<W: Work>(&mut self, work: &mut W) -> Result<W::Done> {
-        let mut retries = Retries::begin(self.parts().0, work.unit());
+        let mut retries = Retries::begin(self.parts().0.session, work.unit());
         loop {
             let error = match work.attempt(self).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
-            let (session, mut watch) = self.parts();
-            Box::pin(retries.restart(error, session, &mut watch)).await?;
+            let (executor, mut watch) = self.parts();
+            Box::pin(retries.restart(error, executor, &mut watch)).await?;
         }
     }
 }

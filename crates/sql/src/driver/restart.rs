@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lg_types::{Error, Result, SqlState};
 
-use super::Attempt;
+use super::{Attempt, Executor};
 use crate::call::SequenceMark;
 use crate::session::{Session, Transaction};
 use crate::settings::{Isolation, Settings};
@@ -98,8 +98,8 @@ impl Retries {
         Retries { unit, count: 0, is_whole, mark: Mark::of(session, unit == Unit::Batch && !is_whole) }
     }
 
-    fn undo_for(&self, cause: Restart, session: &Session) -> Option<Undo> {
-        let Attempt { alone, wrote, acted, .. } = session.progress;
+    fn undo_for(&self, cause: Restart, session: &Session, attempt: &Attempt) -> Option<Undo> {
+        let Attempt { alone, wrote, acted, .. } = *attempt;
         let (whole, own) = (self.is_whole.then_some(Undo::Transaction), (!wrote).then_some(Undo::Attempt));
         match (self.unit, cause) {
             _ if acted => None,
@@ -120,14 +120,14 @@ impl Retries {
     pub async fn restart(
         &mut self,
         mut error: Error,
-        session: &mut Session,
+        Executor { session, attempt }: Executor<'_>,
         watch: &mut Watch<'_>,
     ) -> Result<()> {
         if !matches!(self.unit, Unit::Batch | Unit::Script) {
             error = watch.over(async { Ok(session.txn.cause_of(error).await) }).await?;
         }
         let Some(cause) = Restart::of(&error, self.mark.level) else { return Err(error) };
-        let Some(undo) = self.undo_for(cause, session) else { return Err(error) };
+        let Some(undo) = self.undo_for(cause, session, attempt) else { return Err(error) };
         self.count += usize::from(undo == Undo::Transaction || !cause.is_from_path());
         if self.count == MAX_TRIES {
             return Err(error);
@@ -135,8 +135,7 @@ impl Retries {
             session.restart_transaction().await;
         }
         self.mark.restore(session);
-        let Attempt { alone, is_first, catalog, reached, wrote, .. } = std::mem::take(&mut session.progress);
-        let meanings = session.meanings.take();
+        let Attempt { alone, is_first, catalog, meanings, reached, wrote, .. } = std::mem::take(attempt);
         match (cause, &catalog) {
             (Restart::LostLease, _) if undo == Undo::Transaction => session.txn.note_second_try(),
             (Restart::TableLocked, _) => session.sequences.draw_afresh(),
@@ -152,8 +151,7 @@ impl Retries {
             }
             _ => {}
         }
-        session.progress =
-            Attempt { alone, is_first, catalog, reached, follows: Some(cause), ..Attempt::default() };
+        *attempt = Attempt { alone, is_first, catalog, reached, follows: Some(cause), ..Attempt::default() };
         Ok(())
     }
 }

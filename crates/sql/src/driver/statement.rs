@@ -4,11 +4,11 @@ use std::pin::pin;
 
 use lg_types::{Error, Result};
 
-use super::{Attempt, Later, Restart, Unit, Work};
+use super::{Attempt, Executor, Later, Restart, Unit, Work};
 use crate::connection::Connection;
 use crate::program::{Body, Point};
 use crate::run::{Arguments, Count, Output};
-use crate::session::{Block, Session, may_meet_later_rows};
+use crate::session::{Block, may_meet_later_rows};
 use crate::settings::Isolation;
 use crate::statement::{Bound, Kind, Planning, Purpose, Reliance};
 use crate::syntax::{Command, TransactionControl};
@@ -17,22 +17,22 @@ use crate::watch::Watch;
 impl Connection {
     /// Runs a statement up to its first rows. With `last`, no other follows it in an implicit transaction.
     pub async fn execute_bound(&mut self, bound: &mut Bound<'_>, last: bool) -> Result<Output> {
-        let (session, mut watch) = self.parts();
-        session.begin_attempt(last && session.transaction.is_idle());
-        session.check_not_failed(bound.statement.command())?;
-        session.start_transaction();
+        let (mut executor, mut watch) = self.parts();
+        executor.begin_attempt(last && executor.session.transaction.is_idle());
+        executor.session.check_not_failed(bound.statement.command())?;
+        executor.session.start_transaction();
         match bound.statement.command() {
             None | Some(Command::Lock { .. } | Command::Define(_) | Command::Admin(_)) => {
-                session.node.store.mark_in_use();
+                executor.session.node.store.mark_in_use();
                 self.drive(bound).await
             }
             Some(Command::Transaction(control)) => {
                 if matches!(control, TransactionControl::Commit { .. }) {
-                    session.prepare_commit(&mut watch).await?;
+                    executor.prepare_commit(&mut watch).await?;
                 }
-                session.control(control).await
+                executor.session.control(control).await
             }
-            Some(command) => watch.over(Box::pin(session.checked_utility(command))).await,
+            Some(command) => watch.over(Box::pin(executor.checked_utility(command))).await,
         }
     }
 }
@@ -48,10 +48,10 @@ impl Work for Bound<'_> {
     }
 
     async fn attempt(&mut self, connection: &mut Connection) -> Result<Output> {
-        let (session, mut watch) = connection.parts();
+        let (mut executor, mut watch) = connection.parts();
         match self.statement.command() {
-            None => session.attempt_plan(self, &mut watch).await,
-            Some(command) => Box::pin(session.attempt_command(command, self.unit(), &mut watch)).await,
+            None => executor.attempt_plan(self, &mut watch).await,
+            Some(command) => Box::pin(executor.attempt_command(command, self.unit(), &mut watch)).await,
         }
     }
 }
@@ -66,15 +66,16 @@ impl Planning {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     pub fn begin_attempt(&mut self, alone: bool) {
-        self.progress = Attempt { alone, is_first: !self.transaction.has_run, ..Attempt::default() };
+        *self.attempt = Attempt { alone, is_first: !self.session.transaction.has_run, ..Attempt::default() };
     }
 
     pub async fn attempt_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
-        self.start_transaction();
-        let Attempt { alone, is_first, .. } = self.progress;
-        let pins_catalog = is_first && !alone && self.choose_isolation() == lg_txn::Isolation::RepeatableRead;
+        self.session.start_transaction();
+        let Attempt { alone, is_first, .. } = *self.attempt;
+        let pins_catalog =
+            is_first && !alone && self.session.choose_isolation() == lg_txn::Isolation::RepeatableRead;
         watch.over(self.check_plan(bound, pins_catalog)).await?;
         let (Kind::Planned(planning), arguments) = (&bound.statement.kind, &bound.arguments) else {
             return Err(Error::internal("a statement lost its plan"));
@@ -92,14 +93,14 @@ impl Session {
         watch.over(self.check_outcome(planning, &output)).await?;
         if alone && output.more.is_none() {
             self.commit_before_rows().await?;
-            if planning.writes().is_some() || self.progress.acted {
+            if planning.writes().is_some() || self.attempt.acted {
                 watch.deadline.commit();
             }
         } else if pins_catalog {
             // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.
-            watch.over(Box::pin(self.fix_snapshot_after(planning))).await?;
+            watch.over(Box::pin(self.session.fix_snapshot_after(planning, self.attempt.acted))).await?;
         }
-        self.meanings = None;
+        self.attempt.meanings = None;
         Ok(output)
     }
 
@@ -108,47 +109,47 @@ impl Session {
         let Kind::Planned(planning) = &bound.statement.kind else { return Ok(()) };
         if pins_catalog {
             // The transaction keeps this copy, so an old one would hide tables from it for good.
-            Box::pin(self.node.store.refresh()).await?;
-        } else if self.transaction.lacks_catalog_of_snapshot() && !self.progress.is_first {
+            Box::pin(self.session.node.store.refresh()).await?;
+        } else if self.session.transaction.lacks_catalog_of_snapshot() && !self.attempt.is_first {
             // Its first statement failed, and a savepoint has revived it.
-            Box::pin(self.fix_snapshot()).await?;
+            Box::pin(self.session.fix_snapshot()).await?;
         } else if planning.names_tables {
-            Box::pin(self.node.store.try_refresh()).await?;
+            Box::pin(self.session.node.store.try_refresh()).await?;
         }
-        if self.doubts(&bound.statement) || planning.reliance == Reliance::OnLatest {
-            Box::pin(self.check_for(&bound.statement)).await?;
+        if self.session.doubts(&bound.statement) || planning.reliance == Reliance::OnLatest {
+            Box::pin(self.session.check_for(&bound.statement)).await?;
         }
-        self.begin_work();
-        self.follow_rights()?;
-        while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.may_run(planning)) {
-            Box::pin(self.rebind(bound)).await?;
+        self.session.begin_work();
+        self.session.follow_rights()?;
+        while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.session.may_run(planning)) {
+            Box::pin(self.session.rebind(bound)).await?;
         }
-        bound.arguments.context = self.context();
+        bound.arguments.context = self.session.context();
         Ok(())
     }
 
     async fn prepare_to_run(&mut self, planning: &Planning, arguments: &Arguments) -> Result<()> {
         let Planning { program, catalog, meanings, .. } = planning;
-        self.follow_catalog(catalog)?;
+        self.session.follow_catalog(catalog)?;
         if let Some(command) = planning.writes() {
-            self.check_writable(command)?;
-            if self.portals.held_bases().next().is_some() {
+            self.session.check_writable(command)?;
+            if self.session.portals.held_bases().next().is_some() {
                 Box::pin(self.compare_held_cursors()).await?;
             }
-            if self.portals.would_see_writes() {
+            if self.session.portals.would_see_writes() {
                 Box::pin(self.settle_portals(false)).await?;
             }
         }
         if program.writes_rows() {
-            self.txn.leases.note_write();
-            if self.transaction.holds_tables {
+            self.session.txn.leases.note_write();
+            if self.session.transaction.holds_tables {
                 for writing in Vec::from_iter(program.bodies().filter_map(Body::writing)) {
-                    Box::pin(self.txn.tighten_table_lock(writing.stored.storage())).await?;
+                    Box::pin(self.session.txn.tighten_table_lock(writing.stored.storage())).await?;
                 }
             }
         }
-        let attempt = &mut self.progress;
-        (attempt.catalog, self.meanings) = (Some(catalog.clone()), meanings.clone());
+        let attempt = &mut *self.attempt;
+        (attempt.catalog, attempt.meanings) = (Some(catalog.clone()), meanings.clone());
         attempt.has_one_row = matches!(program.point, Some(Point::Compute(_)));
         // Views are checked once it has all its leases, so it leaves none to its commit.
         if planning.reads_views() {
@@ -156,104 +157,75 @@ impl Session {
         } else if attempt.alone
             && attempt.follows.is_none()
             && program.may_owe_leases
-            && !self.settings.skips_fast_paths
+            && !self.session.settings.skips_fast_paths
         {
             attempt.later = Later::All;
         }
         let was_declined = attempt.follows == Some(Restart::Declined);
-        self.venue.heavy_if(program.may_be_slow || arguments.are_heavy() || was_declined).await;
+        self.session.venue.heavy_if(program.may_be_slow || arguments.are_heavy() || was_declined).await;
         Ok(())
     }
 
-    /// The owner commits it, so it must need none of [`Session::check_outcome`].
+    /// The owner commits it, so it must need none of [`Executor::check_outcome`].
     fn may_run_at_owner(&self, planning: &Planning, arguments: &Arguments) -> Result<bool> {
         // After `LOCK TABLE` it keeps its lease, so that it need not wait for one lock after another.
         let is_allowed = matches!(planning.purpose, Purpose::Send)
-            && self.progress.alone
-            && !self.progress.follows.is_some_and(Restart::is_from_path)
+            && self.attempt.alone
+            && !self.attempt.follows.is_some_and(Restart::is_from_path)
             && !planning.reads_views()
-            && !self.settings.skips_fast_paths
-            && self.txn.leases.are_plain();
+            && !self.session.settings.skips_fast_paths
+            && self.session.txn.leases.are_plain();
         Ok(is_allowed
             && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))
     }
 
     /// The end of a statement: it has all its leases, and has buffered all its writes. Nothing is saved or sent yet.
     async fn check_outcome(&mut self, planning: &Planning, output: &Output) -> Result<()> {
-        let (Planning { program, catalog, meanings, reliance, .. }, alone) = (planning, self.progress.alone);
-        if alone && self.progress.follows.is_some() && matches!(output.count, Count::Affected(1)) {
+        let (Planning { program, catalog, meanings, reliance, .. }, alone) = (planning, self.attempt.alone);
+        if alone && self.attempt.follows.is_some() && matches!(output.count, Count::Affected(1)) {
             output.check_can_be_sent()?;
         }
         if planning.reads_views() && program.bodies().any(may_meet_later_rows) {
-            Box::pin(self.confirm_views(meanings.as_deref())).await?;
+            Box::pin(self.session.confirm_views(meanings.as_deref())).await?;
         }
         if !alone {
-            self.txn.note_sources(&program.sources);
+            self.session.txn.note_sources(&program.sources);
         }
-        if self.transaction.level == Isolation::Serializable
+        if self.session.transaction.level == Isolation::Serializable
             && *reliance != Reliance::None
             && (!alone || planning.writes().is_some() && meanings.is_some())
         {
-            Box::pin(self.keep_serial(catalog, meanings.as_deref())).await?;
+            Box::pin(self.session.keep_serial(catalog, meanings.as_deref())).await?;
         }
         Ok(())
-    }
-
-    async fn attempt_command(
-        &mut self,
-        command: &Command,
-        unit: Unit,
-        watch: &mut Watch<'_>,
-    ) -> Result<Output> {
-        let output = watch.over(self.checked_utility(command)).await?;
-        if self.progress.alone {
-            self.prepare_commit(watch).await?;
-            self.commit().await?;
-        } else if unit == Unit::Change {
-            // Not before it, since a table's copy must have all that was saved while it waited for the table.
-            watch.over(self.fix_snapshot()).await?;
-        }
-        Ok(output)
-    }
-
-    async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
-        self.check_role(&self.catalog())?;
-        let before = self.transaction.draft.as_ref().map(|draft| draft.current.clone());
-        let output = self.utility(command).await?;
-        // It may have read a newer catalog.
-        self.check_role(&self.catalog())?;
-        if let Some(before) = before.or_else(|| Some(self.transaction.draft.as_ref()?.base.clone())) {
-            self.freeze_restarted(&before).await?;
-        }
-        Ok(output)
     }
 
     /// Does the part of a commit that can still be interrupted, since that would leave the rest's outcome unknown. A
     /// failure ends the transaction, as the commit's would.
     pub async fn prepare_commit(&mut self, watch: &mut Watch<'_>) -> Result<()> {
-        let has_work = self.portals.any_to_hold() || self.transaction.draft.is_some();
-        if !has_work || self.transaction.block == Block::Failed {
+        let has_work = self.session.portals.any_to_hold() || self.session.transaction.draft.is_some();
+        if !has_work || self.session.transaction.block == Block::Failed {
             return Ok(());
         }
         let work = async {
             self.settle_portals(true).await?;
-            if self.transaction.draft.is_some() {
+            if self.session.transaction.draft.is_some() {
                 // A change to the catalog commits after a superuser's that has passed it.
-                let wait = self.patience();
-                self.node.store.lock_version(&mut self.txn, wait).await?;
+                let wait = self.session.patience();
+                self.session.node.store.lock_version(&mut self.session.txn, wait).await?;
             }
             Ok(())
         };
         let prepared = watch.over(Box::pin(work)).await;
         if prepared.is_err() {
-            Box::pin(self.rollback()).await;
+            Box::pin(self.session.rollback()).await;
         }
         prepared
     }
 
     /// Commits, while its rows are still to be printed.
     pub async fn commit_before_rows(&mut self) -> Result<()> {
-        self.progress.ended_in = Some(self.context());
-        self.commit().await
+        self.attempt.ended_in = Some(self.session.context());
+        self.session.commit().await
     }
 }

@@ -8,8 +8,8 @@ use lg_types::{Key, Result, SqlState, error};
 
 use super::Arguments;
 use super::insert::stable_values;
+use crate::driver::Executor;
 use crate::program::{Body, Program, Stored};
-use crate::session::Session;
 
 impl Program {
     /// The table, if this is a write that begins by leasing a row whose key is in its parameters.
@@ -43,7 +43,7 @@ impl Program {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// Leases the rows of the first few `runs`, and says of how many. Call only after one run, which has checked the
     /// session's rights and the plan.
     ///
@@ -56,7 +56,7 @@ impl Session {
         may_restart: bool,
     ) -> Result<usize> {
         let (is_read_committed, count) =
-            (self.transaction.isolation() == Isolation::ReadCommitted, runs.len());
+            (self.session.transaction.isolation() == Isolation::ReadCommitted, runs.len());
         let Some(stored) = program.writes_one_key().filter(|_| is_read_committed) else { return Ok(count) };
         let (mut keys, mut rises) = (Vec::new(), true);
         for arguments in runs {

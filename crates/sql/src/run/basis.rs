@@ -7,8 +7,8 @@ use lg_txn::{Extent, Isolation, Lease};
 use lg_types::{HashMap, KeyRange, RequestId, Result, Span, TableId, Token, error};
 
 use super::{Arguments, Execution, Output};
+use crate::driver::Executor;
 use crate::program::{Body, Program, Source};
-use crate::session::Session;
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
 #[derive(Clone)]
@@ -24,11 +24,11 @@ pub struct Basis {
     outdated_for: Vec<Token>,
 }
 
-impl Session {
+impl Executor<'_> {
     /// Whether its client may take its rows after other statements.
     pub(super) fn may_leave_rows(&self, program: &Program, arguments: &Arguments) -> bool {
         (arguments.wanted.is_some() || arguments.is_left_open)
-            && !self.progress.alone
+            && !self.attempt.alone
             && matches!(program.body, Body::Select(_))
             && !program.sources.is_empty()
     }
@@ -40,9 +40,9 @@ impl Session {
         execution: &Execution,
         lookups: Vec<Extent>,
     ) -> Result<Box<Basis>> {
-        let isolation = self.transaction.isolation();
+        let isolation = self.session.transaction.isolation();
         let until = match isolation {
-            Isolation::RepeatableRead => self.txn.transaction_snapshot().await?.at(),
+            Isolation::RepeatableRead => self.session.txn.transaction_snapshot().await?.at(),
             _ => execution.began,
         };
         let pipelines = Vec::from_iter(program.bodies().map(Body::source));
@@ -60,14 +60,14 @@ impl Session {
         let mut shown = lookups;
         shown.extend(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
         shown.retain(|shown| !locked.contains(&shown.table));
-        let catalog = self.catalog();
+        let catalog = self.session.catalog();
         let read = program
             .sources
             .iter()
             .filter_map(|source| catalog.table_in(source.id).filter(|own| own.id == source.id));
         let attached = shown.iter().flat_map(|shown| {
             Vec::from_iter(
-                self.txn.leases.overlapping(shown.table, &Span::Range(shown.keys.clone())).map(user),
+                self.session.txn.leases.overlapping(shown.table, &Span::Range(shown.keys.clone())).map(user),
             )
         });
         Ok(Box::new(Basis {
@@ -81,10 +81,10 @@ impl Session {
 
     /// Call once leases in `table` have been granted or taken over.
     pub async fn tell_portals(&mut self, table: &Table, tokens: &[Token]) -> Result<()> {
-        for basis in self.portals.bases() {
+        for basis in self.session.portals.bases() {
             let mut new = Vec::new();
             for &token in tokens {
-                match (basis.compared.remove(&token), self.txn.leases.get(token)) {
+                match (basis.compared.remove(&token), self.session.txn.leases.get(token)) {
                     (Some(last), Some(lease)) if lease.sole_after <= last => {
                         _ = basis.compared.insert(token, lease.user)
                     }
@@ -101,13 +101,13 @@ impl Session {
                 None => {}
             }
         }
-        if self.txn.leases.statement_writes() { self.compare_held_cursors().await } else { Ok(()) }
+        if self.session.txn.leases.statement_writes() { self.compare_held_cursors().await } else { Ok(()) }
     }
 
     /// Call before a write, which a cursor that outlives its commit would take for another's.
     pub async fn compare_held_cursors(&mut self) -> Result<()> {
-        for basis in self.portals.held_bases() {
-            Box::pin(basis.compare(&mut self.txn)).await?;
+        for basis in self.session.portals.held_bases() {
+            Box::pin(basis.compare(&mut self.session.txn)).await?;
         }
         Ok(())
     }
@@ -116,8 +116,8 @@ impl Session {
     pub async fn check_basis(&mut self, output: &mut Output) -> Result<()> {
         let has_rows = output.may_have_rows();
         let Some(basis) = output.basis.as_mut().filter(|_| has_rows) else { return Ok(()) };
-        basis.compare(&mut self.txn).await?;
-        basis.outdated_for.iter().find(|&&token| self.txn.leases.keeps(token)).map_or(Ok(()), |token| {
+        basis.compare(&mut self.session.txn).await?;
+        basis.outdated_for.iter().find(|&&token| self.session.txn.leases.keeps(token)).map_or(Ok(()), |token| {
             Err(error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access: keys of the lease with token {token} were written after this cursor was opened"

@@ -7,8 +7,8 @@ use lg_value::{Row, Value, key};
 
 use super::lookup::{Cursor, Pages, find};
 use super::{ALL, BATCH_ROWS, Execution, index};
+use crate::driver::Executor;
 use crate::program::{Lookup, Pipeline, Stored};
-use crate::session::Session;
 
 /// Room in the first page for the rows that other workers hold.
 const LIKELY_TAKEN: usize = 31;
@@ -37,7 +37,7 @@ pub(super) struct Candidates {
 impl Claim {
     /// `None` for a lookup that can be a plain scan. Its lock is sure to want `wanted` rows.
     pub fn of(
-        session: &Session,
+        executor: &Executor,
         pipeline: &Pipeline,
         lookup: &Lookup,
         wanted: usize,
@@ -55,7 +55,7 @@ impl Claim {
         let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
         let is_checked = index.is_some()
             && entries_suffice
-            && session.skipping_target(pipeline, execution, wanted).is_some();
+            && executor.skipping_target(pipeline, execution, wanted).is_some();
         (skips || index.is_some()).then_some(Claim { length, skips, entries_suffice, is_checked })
     }
 }
@@ -67,7 +67,7 @@ impl Candidates {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// A worker that skips nearly always finds its rows in one page, which needs no snapshot to agree with itself.
     pub(super) async fn open_claim(
         &mut self,
@@ -77,7 +77,7 @@ impl Session {
     ) -> Result<Cursor> {
         let Lookup { stored, access, .. } = lookup;
         if access.index.is_some() {
-            self.txn.check_before_index(stored.storage()).await?;
+            self.session.txn.check_before_index(stored.storage()).await?;
         }
         let snapshot = execution.seen.as_ref().map(|seen| seen.snapshot.clone());
         let mut candidates = Box::new(Candidates {
@@ -89,7 +89,7 @@ impl Session {
             scan: None,
             given: HashSet::default(),
         });
-        self.venue.heavy_if_rows(candidates.spans.len()).await;
+        self.session.venue.heavy_if_rows(candidates.spans.len()).await;
         if !candidates.claim.skips {
             self.settle_snapshot(&mut candidates).await?;
         }
@@ -97,7 +97,8 @@ impl Session {
     }
 
     fn lacks_snapshot(&self, candidates: &Candidates) -> bool {
-        candidates.reading.snapshot.is_none() && self.transaction.isolation() == Isolation::ReadCommitted
+        candidates.reading.snapshot.is_none()
+            && self.session.transaction.isolation() == Isolation::ReadCommitted
     }
 
     /// Starts from the first key again, at a snapshot, if it has had none.
@@ -107,7 +108,8 @@ impl Session {
                 candidates.spans.iter().map(|span| (candidates.storage(), span.to_range())).collect();
             let reads_rows = candidates.index.is_some() && !candidates.claim.entries_suffice;
             ranges.extend(reads_rows.then(|| (candidates.stored.storage(), KeyRange::default())));
-            (candidates.reading.snapshot, candidates.scan) = (Some(self.txn.snapshot(&ranges).await?), None);
+            (candidates.reading.snapshot, candidates.scan) =
+                (Some(self.session.txn.snapshot(&ranges).await?), None);
         }
         Ok(())
     }
@@ -124,10 +126,11 @@ impl Session {
         let (storage, is_glance) = (candidates.storage(), self.lacks_snapshot(candidates));
         let Candidates { claim, stored, index, spans, reading, scan, given } = candidates;
         if scan.is_none() {
-            *scan = self.txn.scans(storage, vec![spans.clone()], reading.clone()).await?.pop();
+            *scan = self.session.txn.scans(storage, vec![spans.clone()], reading.clone()).await?.pop();
         }
         scan.iter_mut().for_each(|scan| scan.glances = is_glance && claim.is_checked);
-        let mut page = self.txn.next_pages(storage, scan.as_mut_slice(), claim.length).await?.concat();
+        let mut page =
+            self.session.txn.next_pages(storage, scan.as_mut_slice(), claim.length).await?.concat();
         claim.length = BATCH_ROWS.min(4 * claim.length);
         let mut is_new =
             |(key, _): &(Key, Row)| if is_glance { given.insert(key.clone()) } else { !given.contains(key) };
@@ -153,7 +156,7 @@ impl Session {
     ) -> Result<Vec<(Key, Row)>> {
         let keys = entries.iter().map(|(_, entry)| index::row_key(entry)).collect::<Result<Vec<_>>>()?;
         let (rows, mut found) =
-            (self.txn.get_all(stored.storage(), keys.clone(), snapshot).await?, Vec::new());
+            (self.session.txn.get_all(stored.storage(), keys.clone(), snapshot).await?, Vec::new());
         for (key, (entry, _)) in keys.into_iter().zip(entries) {
             if let Some(row) = find(&rows, &key)
                 && index::entry(&stored.table.indexes[position], &stored.layout.decode(row)?, &key).0 == entry

@@ -14,7 +14,9 @@ use lg_value::{Context, Env, Expr, Inputs, Kind, Value};
 
 use super::{Arguments, Values};
 use crate::call::{self, Call, Request};
+use crate::driver::Executor;
 use crate::session::Session;
+use crate::system::Viewer;
 
 pub(super) struct Evaluation<'a> {
     session: &'a Session,
@@ -36,7 +38,18 @@ enum Step {
     Asks(usize, Request),
 }
 
-impl Evaluation<'_> {
+impl<'a> Evaluation<'a> {
+    /// By itself it serves expressions that make no call that acts.
+    pub fn new(session: &'a Session, inputs: Inputs<'a>) -> Evaluation<'a> {
+        let (context, (answers, asked, unanswered)) =
+            (session.by_present_settings(inputs.context), Default::default());
+        Evaluation { session, inputs, context, replaced: &[], answers, asked, unanswered }
+    }
+
+    pub fn passes(&self, condition: Option<&Expr>) -> Result<bool> {
+        condition.map_or(Ok(true), |condition| condition.is_true(self))
+    }
+
     fn next_answer(&self) -> Option<Result<Value>> {
         self.answers.borrow().get(self.asked.replace(self.asked.get() + 1)).cloned()
     }
@@ -72,7 +85,7 @@ impl Env for Evaluation<'_> {
         if id == ONLY_ROW {
             return only_row(&values);
         } else if call::effect_of_call(id) == Effect::None {
-            return self.volatile(&|| self.session.system().call(id, &values));
+            return self.volatile(&|| Viewer::of(self.session).call(id, &values));
         } else if let Some(answer) = self.next_answer() {
             return answer;
         }
@@ -102,25 +115,25 @@ pub fn acquires_together(exprs: &[Expr]) -> bool {
     exprs.iter().any(|expr| expr.any(&mut { acquires })) && count_calls(exprs) == 1
 }
 
-impl Session {
-    /// For expressions that make no call that acts.
+impl Executor<'_> {
     pub(super) fn env<'a>(&'a self, inputs: Inputs<'a>) -> Evaluation<'a> {
-        Evaluation {
-            session: self,
-            inputs,
-            context: self.by_present_settings(inputs.context),
-            replaced: &[],
-            answers: RefCell::default(),
-            asked: Cell::new(0),
-            unanswered: Cell::new(None),
-        }
+        Evaluation::new(self.session, inputs)
     }
 
-    pub(super) fn by_present_settings(&self, context: &Context) -> Context {
-        Context { now: context.now, ..self.output_context() }
+    pub(super) fn compute(&self, expr: &Expr, inputs: Inputs) -> Result<Value> {
+        expr.eval(&self.env(inputs))
     }
 
-    fn attempt(
+    pub(super) fn passes(
+        &self,
+        condition: Option<&Expr>,
+        row: &[Value],
+        arguments: &Arguments,
+    ) -> Result<bool> {
+        self.env(arguments.over(row)).passes(condition)
+    }
+
+    fn step(
         &self,
         expr: &Expr,
         inputs: Inputs,
@@ -135,19 +148,6 @@ impl Session {
             Some((id, request)) => Ok(Step::Asks(id, request)),
             None => result.map(Step::Done),
         }
-    }
-
-    pub(super) fn compute(&self, expr: &Expr, inputs: Inputs) -> Result<Value> {
-        expr.eval(&self.env(inputs))
-    }
-
-    pub(super) fn passes(
-        &self,
-        condition: Option<&Expr>,
-        row: &[Value],
-        arguments: &Arguments,
-    ) -> Result<bool> {
-        condition.map_or(Ok(true), |condition| condition.is_true(&self.env(arguments.over(row))))
     }
 
     pub(super) fn passing(
@@ -165,11 +165,11 @@ impl Session {
     pub async fn evaluate(&mut self, expr: &Expr, inputs: Inputs<'_>, rows_left: usize) -> Result<Value> {
         let (mut answers, mut replaced) = (Vec::new(), Vec::new());
         loop {
-            match self.attempt(expr, inputs, &mut answers, &replaced)? {
+            match self.step(expr, inputs, &mut answers, &replaced)? {
                 Step::Done(value) => return Ok(value),
                 Step::Asks(id, request) => {
                     if Call::numbered(id)? == Call::SetConfig {
-                        replaced.push((answers.len(), self.by_present_settings(inputs.context)));
+                        replaced.push((answers.len(), self.session.by_present_settings(inputs.context)));
                     }
                     let answer = self.call(request, rows_left).await?;
                     // The call was the whole expression, so another attempt would only repeat its answer.
@@ -228,7 +228,7 @@ impl Session {
             let mut result = Vec::with_capacity(exprs.len());
             for (column, expr) in exprs.iter().enumerate() {
                 let mut answers = Vec::new();
-                result.push(match self.attempt(expr, arguments.over(row), &mut answers, &[])? {
+                result.push(match self.step(expr, arguments.over(row), &mut answers, &[])? {
                     Step::Done(value) => value,
                     Step::Asks(_, request) => {
                         requests.push(request);
@@ -243,7 +243,7 @@ impl Session {
         {
             answers.push(Ok(token));
             if let Step::Done(value) =
-                self.attempt(&exprs[column], arguments.over(&rows[row]), &mut answers, &[])?
+                self.step(&exprs[column], arguments.over(&rows[row]), &mut answers, &[])?
             {
                 results[row][column] = value;
             }

@@ -8,14 +8,14 @@ use lg_value::Value;
 
 use super::query::Route;
 use super::{Arguments, Count, Execution, Output};
+use crate::driver::Executor;
 use crate::program::{Body, Lookup, Program, Source, StageResult};
-use crate::session::Session;
 
 fn timing(started: Instant, rows: u64) -> String {
     format!("Execution Time: {:.3} ms, {rows} rows", started.elapsed().as_secs_f64() * 1e3)
 }
 
-impl Session {
+impl Executor<'_> {
     pub async fn explain(
         &mut self,
         program: &Program,
@@ -91,7 +91,7 @@ impl Session {
                                 .flat_map(|own| &own.shortcuts)
                                 .flat_map(|(_, piece)| piece.describe()),
                         );
-                        lines.extend(self.node.engine.explain(*query, seen, analyze).await?)
+                        lines.extend(self.session.node.engine.explain(*query, seen, analyze).await?)
                     }
                     Route::Found(rows, _) => {
                         lines.extend(bypass.iter().flat_map(|own| &own.whole).flat_map(Shortcut::describe));

@@ -3,10 +3,10 @@
 use lg_types::Result;
 
 use super::Execution;
+use crate::driver::Executor;
 use crate::program::{Body, Program};
-use crate::session::Session;
 
-impl Session {
+impl Executor<'_> {
     /// Before the body at `place`: gives it a view to check its grants against, if it shows what was read before them.
     /// `planned` is what the keys that it may read are worked out from.
     pub(super) async fn view_before_grants(
@@ -29,8 +29,8 @@ impl Session {
         let Some(seen) = execution.seen.as_ref().filter(|_| !execution.shown.is_empty()) else {
             return Ok(());
         };
-        if self.txn.leases.count_grants() != count {
-            let catalog = self.catalog();
+        if self.session.txn.leases.count_grants() != count {
+            let catalog = self.session.catalog();
             execution.shown.iter().try_for_each(|shown| shown.check_same_in(&catalog))?;
         }
         let mut reads = seen.reads.clone();
@@ -38,6 +38,6 @@ impl Session {
         reads.retain(|(table, _)| shown(table.id).is_some());
         let looks_alike =
             |table, old: &_, new: &_| shown(table).map_or(Ok(true), |own| own.looks_alike(old, new));
-        Box::pin(self.txn.check_grants_after(count, &reads, &seen.snapshot, looks_alike)).await
+        Box::pin(self.session.txn.check_grants_after(count, &reads, &seen.snapshot, looks_alike)).await
     }
 }

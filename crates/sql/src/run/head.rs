@@ -12,7 +12,7 @@ use lg_value::{Value, key};
 
 use super::query::Seen;
 use super::{ALL, Execution, Values};
-use crate::session::Session;
+use crate::driver::Executor;
 
 /// Room for the rows that other workers hold.
 const LIKELY_TAKEN: usize = 15;
@@ -47,7 +47,7 @@ impl Head {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// `None` if the part must run as a whole. The lock is sure to want `wanted` rows.
     pub(super) async fn open_head(
         &mut self,
@@ -56,8 +56,8 @@ impl Session {
         execution: &Execution,
     ) -> Result<Option<(Box<Head>, Arc<Seen>)>> {
         // A cursor's later runs would see later writes, and a serializable snapshot leases all that it covers.
-        let is_fit =
-            execution.arguments.wanted.is_none() && self.transaction.isolation() != Isolation::Serializable;
+        let is_fit = execution.arguments.wanted.is_none()
+            && self.session.transaction.isolation() != Isolation::Serializable;
         if part.head.is_none() || wanted == ALL || !is_fit || !self.may_bypass() {
             return Ok(None);
         }

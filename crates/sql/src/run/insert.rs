@@ -9,9 +9,8 @@ use super::eval::is_whole_row;
 use super::modify::Written;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Output, Values, index};
 use crate::call;
-use crate::driver::Later;
+use crate::driver::{Executor, Later};
 use crate::program::{Insert, Lookup, Source, Stored, Writing};
-use crate::session::Session;
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
 fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_txn::Table, Key)> {
@@ -39,7 +38,7 @@ impl Insert {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         self.hear_before_row_ids(&insert.writing.stored).await?;
         let arguments = &execution.arguments;
@@ -84,11 +83,11 @@ impl Session {
 
     /// Rows without a key take theirs from the clock, which must have passed those of this node's last run.
     pub(super) async fn hear_before_row_ids(&mut self, stored: &Stored) -> Result<()> {
-        let gateway = &self.node.gateway;
+        let gateway = &self.session.node.gateway;
         if stored.table.primary_key.is_some() || !gateway.has_unheard_tablets() {
             return Ok(());
         }
-        let start = key::encode([&Value::Int(self.node.host.clock.now().0 as i64)]);
+        let start = key::encode([&Value::Int(self.session.node.host.clock.now().0 as i64)]);
         Box::pin(gateway.hear_within(stored.table.id, &KeyRange { start, end: None })).await
     }
 
@@ -117,16 +116,16 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<Vec<Values>> {
         let count = given.len() * templates.len();
-        self.venue.heavy_if_rows(count).await;
+        self.session.venue.heavy_if_rows(count).await;
         let mut rows = Vec::with_capacity(count);
         // Constants cannot come first where `set_config` may govern them.
-        let is_configured = self.by_present_settings(&arguments.context) != arguments.context
+        let is_configured = self.session.by_present_settings(&arguments.context) != arguments.context
             || templates.iter().flatten().any(call::configures);
         for given in given {
             if is_configured {
                 for template in templates {
                     let row = self.evaluate_all(template, arguments.over(given), count - rows.len()).await;
-                    rows.push(row.map_err(|error| self.stale_if_replaced(error))?);
+                    rows.push(row.map_err(|error| self.session.stale_if_replaced(error))?);
                 }
                 continue;
             }
@@ -139,7 +138,7 @@ impl Session {
                     &mut rows[number],
                     template,
                     arguments.over(given),
-                    count * (1 + self.progress.repeats) - number,
+                    count * (1 + self.attempt.repeats) - number,
                 )
                 .await?;
             }
@@ -161,7 +160,7 @@ impl Session {
                 _ => self
                     .evaluate(expr, inputs, rows_left)
                     .await
-                    .map_err(|error| self.stale_if_replaced(error))?,
+                    .map_err(|error| self.session.stale_if_replaced(error))?,
             };
         }
         Ok(())
@@ -183,7 +182,7 @@ impl Session {
                 if whole { batch } else { self.proposed_rows(&insert.rows, &batch, arguments).await? };
             let count = rows.len() as u64;
             self.insert_rows(&insert.writing, rows, arguments).await?;
-            self.progress.rows_before += count;
+            self.attempt.rows_before += count;
         }
         Ok(())
     }
@@ -219,7 +218,7 @@ impl Session {
                 self.lease_keys(storage, keys.iter(), locking).await?;
             }
         }
-        self.progress.later = self.progress.later.max(Later::Entries);
+        self.attempt.later = self.attempt.later.max(Later::Entries);
         for proposed in rows {
             let (old, new) =
                 match (self.conflict(stored, &on_conflict.arbiters, &proposed).await?, &on_conflict.update) {
@@ -228,7 +227,7 @@ impl Session {
                     (Some(key), Some(update)) => {
                         if touched.contains(&key) {
                             // An earlier row may have a duplicate, which comes first.
-                            self.txn.take_owed(self.patience()).await?;
+                            self.session.txn.take_owed(self.session.patience()).await?;
                             return Err(error!(
                                 CARDINALITY_VIOLATION,
                                 "ON CONFLICT DO UPDATE command cannot affect row a second time"
@@ -257,9 +256,9 @@ impl Session {
             self.returning(writing, &new, arguments, written).await?;
             self.write(writing, &[Edit { old, new: Some(new) }], arguments).await?;
         }
-        if self.progress.later != Later::All {
-            self.progress.later = Later::Nothing;
-            self.txn.take_owed(self.patience()).await?;
+        if self.attempt.later != Later::All {
+            self.attempt.later = Later::Nothing;
+            self.session.txn.take_owed(self.session.patience()).await?;
         }
         Ok(())
     }
@@ -275,14 +274,14 @@ impl Session {
     ) -> Result<()> {
         let Some(&Some(arbiter)) = on_conflict.arbiters.first() else { return Ok(()) };
         // There the look would itself lease the entries.
-        if self.transaction.isolation() == Isolation::Serializable {
+        if self.session.transaction.isolation() == Isolation::Serializable {
             return Ok(());
         }
         let index = &stored.table.indexes[arbiter];
         let wanted: Vec<_> = rows.iter().map(|row| index::unique_key(index, row)).collect();
         let keys = wanted.iter().flatten().cloned().collect();
         let found: HashMap<_, _> =
-            self.txn.get_all(index::storage(index), keys, None).await?.into_iter().collect();
+            self.session.txn.get_all(index::storage(index), keys, None).await?.into_iter().collect();
         let mut likely = Vec::new();
         for (row, wanted) in rows.iter().zip(&wanted) {
             match wanted.as_ref().and_then(|key| found.get(key)) {

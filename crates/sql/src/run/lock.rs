@@ -15,23 +15,18 @@ use lg_value::{Row, Value};
 use super::lookup::find;
 use super::query::{Seen, Writes};
 use super::{ALL, Execution, Values};
+use crate::driver::Executor;
 use crate::program::{Ask, Lock, Lookup, Recheck, Target};
-use crate::session::Session;
 
 /// Rows are known only by their keys, so one that has moved can be found only by a new search.
 fn row_may_have_moved() -> Error {
     error!(ROW_CHANGED, "could not serialize access due to a concurrent change of a row's key")
 }
 
-impl Session {
-    /// How long a lease may be waited for.
-    pub fn patience(&self) -> Wait {
-        self.settings.lock_timeout.map_or(Wait::Forever, Wait::For)
-    }
-
+impl Executor<'_> {
     pub(super) fn locking(&self, RowLock { mode, if_taken, .. }: RowLock) -> Locking {
         let wait = match if_taken {
-            IfTaken::Wait => self.patience(),
+            IfTaken::Wait => self.session.patience(),
             IfTaken::Fail => Wait::For(Duration::ZERO),
             IfTaken::Skip => Wait::Skip,
         };
@@ -42,7 +37,7 @@ impl Session {
     pub(super) fn leases_outright(&self, lookup: &Lookup, lock: RowLock, wanted: usize) -> bool {
         let whole_range = lookup.filter.is_none()
             && lock.if_taken != IfTaken::Skip
-            && self.transaction.isolation() != Isolation::RepeatableRead;
+            && self.session.transaction.isolation() != Isolation::RepeatableRead;
         match lookup.access.reach() {
             _ if lookup.access.index.is_some() => false,
             _ if wanted < ALL => wanted > 0 && lookup.access.is_one_row(),
@@ -68,7 +63,7 @@ impl Session {
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, false)).collect();
         for target in &lock.targets {
             rows = self.lock_target(target, rows, execution).await?;
-            if lock.is_volatile && self.txn.has_leased_newer(target.stored.table.id, read_by) {
+            if lock.is_volatile && self.session.txn.has_leased_newer(target.stored.table.id, read_by) {
                 Box::pin(self.mark_rewritten(target, &mut rows, read_by)).await?;
             }
         }
@@ -104,7 +99,11 @@ impl Session {
         let before = earlier.binary_search_by(|(own, _)| own.cmp(&key)).ok().map(|at| &earlier[at]);
         // A write may leave the same values. `earlier` keeps its rows alive, so no later one has their address.
         let address = |(_, row): &(Key, Option<Row>)| row.as_ref().map(|row| row.0.as_ptr());
-        self.txn.unsaved_writes(target.stored.table.id, &Span::Key(key).to_range()).first().map(address)
+        self.session
+            .txn
+            .unsaved_writes(target.stored.table.id, &Span::Key(key).to_range())
+            .first()
+            .map(address)
             != before.map(address)
     }
 
@@ -119,8 +118,8 @@ impl Session {
             (&target.stored, Vec::from_iter(rows.iter_mut().filter(|(_, changed)| !changed)));
         let keys =
             unmarked.iter().map(|(row, _)| vec![Span::Key(stored.layout.key_of(&row[target.start..]))]);
-        let mut scans = self.txn.scans(stored.storage(), keys.collect(), Reading::default()).await?;
-        self.txn.next_pages(stored.storage(), &mut scans, usize::MAX).await?;
+        let mut scans = self.session.txn.scans(stored.storage(), keys.collect(), Reading::default()).await?;
+        self.session.txn.next_pages(stored.storage(), &mut scans, usize::MAX).await?;
         unmarked.into_iter().zip(scans).for_each(|((_, changed), scan)| *changed = scan.newest > since);
         Ok(())
     }
@@ -134,11 +133,12 @@ impl Session {
     ) -> Result<Vec<(Values, bool)>> {
         let keys: Vec<_> = rows.iter().map(|(row, _)| stored.layout.key_of(&row[*start..])).collect();
         let leased = self.lease_keys(stored.storage(), keys.iter(), self.locking(*lock)).await?;
-        self.venue.heavy_if_page(&leased).await;
+        self.session.venue.heavy_if_page(&leased).await;
         // `SKIP LOCKED` promises nothing of a row that someone else has held.
-        let keys_moved = lock.if_taken != IfTaken::Skip && self.txn.keys_changed_since(execution.began);
+        let keys_moved =
+            lock.if_taken != IfTaken::Skip && self.session.txn.keys_changed_since(execution.began);
         // A row that looks the same may be another, which has taken the key of one that moved.
-        if keys_moved && self.txn.has_leased_newer(stored.table.id, execution.began) {
+        if keys_moved && self.session.txn.has_leased_newer(stored.table.id, execution.began) {
             return Err(row_may_have_moved());
         }
         let mut kept = Vec::with_capacity(rows.len());
@@ -221,6 +221,6 @@ impl Session {
         spans: Vec<Span>,
         locking: Locking,
     ) -> Result<Vec<(Key, Row)>> {
-        Ok(self.txn.lock(table, spans, locking).await?.rows)
+        Ok(self.session.txn.lock(table, spans, locking).await?.rows)
     }
 }

@@ -9,8 +9,8 @@ use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
 use super::{ALL, Arguments, Execution, Held, Values};
+use crate::driver::Executor;
 use crate::program::{Lock, Lookup};
-use crate::session::Session;
 
 /// The stored rows that a lookup reaches, before its filter.
 pub(super) struct Cursor {
@@ -45,7 +45,7 @@ pub(super) fn find<'a>(rows: &'a [(Key, Row)], key: &Key) -> Option<&'a Row> {
     rows.binary_search_by(|(own, _)| own.cmp(key)).ok().map(|position| &rows[position].1)
 }
 
-impl Session {
+impl Executor<'_> {
     /// Along the table's key. No more than `wanted` rows need pass the filter.
     pub(super) async fn open(
         &mut self,
@@ -55,14 +55,14 @@ impl Session {
     ) -> Result<Cursor> {
         let Lookup { stored, access, filter, .. } = lookup;
         let spans = access.spans(&execution.arguments.over(&[]))?;
-        self.venue.heavy_if_rows(spans.len()).await;
+        self.session.venue.heavy_if_rows(spans.len()).await;
         let reading = Reading {
             reverse: access.reverse,
             limit: (wanted < ALL && filter.is_none()).then_some(wanted),
             snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
         };
-        let scan = self.txn.scan(stored.storage(), spans, reading).await?;
-        self.lookups.iter_mut().for_each(|lookups| lookups.extend(scan.read_without_snapshot()));
+        let scan = self.session.txn.scan(stored.storage(), spans, reading).await?;
+        self.attempt.lookups.iter_mut().for_each(|lookups| lookups.extend(scan.read_without_snapshot()));
         Ok(Cursor::of_pages(Pages::Table(scan)))
     }
 
@@ -74,14 +74,14 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<Cursor> {
         let spans = lookup.access.spans(&arguments.over(&[]))?;
-        self.venue.heavy_if_rows(spans.len()).await;
+        self.session.venue.heavy_if_rows(spans.len()).await;
         let locking =
             Locking { descending: lookup.access.reverse && lock.keeps_order(), ..self.locking(lock) };
         let mut rows = self.lease(lookup.stored.storage(), spans, locking).await?;
         if lookup.access.reverse {
             rows.reverse();
         }
-        self.venue.heavy_if_page(&rows).await;
+        self.session.venue.heavy_if_page(&rows).await;
         Ok(Cursor::of_rows(rows))
     }
 
@@ -143,7 +143,7 @@ impl Session {
             Some(Pages::Claim(candidates)) => Box::pin(self.next_candidates(candidates)).await?,
             None => None,
         };
-        self.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
+        self.session.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
         Ok(rows)
     }
 }

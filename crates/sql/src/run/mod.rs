@@ -35,8 +35,8 @@ use stages::Execution;
 pub use stream::{ALL, Stream};
 pub use write::{Edit, MAX_OWED, check_key_size};
 
+use crate::driver::Executor;
 use crate::program::Program;
-use crate::session::Session;
 
 pub type Values = Vec<Value>;
 
@@ -132,12 +132,12 @@ impl Held {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     pub async fn run(&mut self, program: &Program, arguments: &Arguments) -> Result<Output> {
         match &program.point {
             Some(point)
                 if arguments.wanted != Some(0)
-                    && !self.settings.skips_fast_paths
+                    && !self.session.settings.skips_fast_paths
                     && !(arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
                 self.run_point(point, arguments).await

@@ -5,8 +5,8 @@ use lg_value::{Expr, Value};
 use smallvec::SmallVec;
 
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Output, Values};
+use crate::driver::Executor;
 use crate::program::{Modify, Source, Writing};
-use crate::session::Session;
 
 /// Counts a write's rows, and collects what it returns.
 #[derive(Default)]
@@ -22,7 +22,7 @@ impl Written {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// Finds every row before it changes any, so that it never meets its own writes.
     pub(super) async fn modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Output> {
         let (Modify { writing, source, set }, arguments) = (modify, &execution.arguments);
@@ -62,7 +62,7 @@ impl Session {
         }
         for changes in batches {
             self.make_changes(writing, changes, arguments).await?;
-            self.venue.pause().await;
+            self.session.venue.pause().await;
         }
         Ok(written.output(modify.command()))
     }

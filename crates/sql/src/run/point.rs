@@ -6,9 +6,9 @@ use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
 use super::{Arguments, Count, Output, Values, write};
+use crate::driver::Executor;
 use crate::heavy::LIGHT_BYTES;
 use crate::program::{Body, Point, Program, Stored};
-use crate::session::Session;
 
 const MAX_RETURNED_BYTES: usize = 256 << 20;
 
@@ -51,7 +51,7 @@ fn written(command: &'static str, returns: bool, returned: Option<Values>) -> Ou
     Output::rows(command, count, Vec::from_iter(returned.filter(|_| returns)))
 }
 
-impl Session {
+impl Executor<'_> {
     pub(super) async fn run_point(&mut self, point: &Point, arguments: &Arguments) -> Result<Output> {
         let (lookup, lock) = match point {
             Point::Compute(output) => {
@@ -65,13 +65,20 @@ impl Session {
             return self.use_row(point, None, arguments);
         };
         let row = match lock {
-            None if let Some(row) = self.row_from_grant(lookup.stored.storage(), &key) => row,
-            None => self.txn.get(lookup.stored.storage(), key.clone()).await?,
-            Some(lock) => self.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?,
+            None if self.session.transaction.level.is_read_committed()
+                && let Some(row) = self.session.granted.take(lookup.stored.storage(), &key) =>
+            {
+                self.session.txn.read_from_grant(lookup.stored.storage(), &key);
+                row
+            }
+            None => self.session.txn.get(lookup.stored.storage(), key.clone()).await?,
+            Some(lock) => {
+                self.session.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?
+            }
         };
         self.confirm_meanings().await?;
         let found = row.map(|row| (key, row));
-        self.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
+        self.session.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
         self.use_row(point, found, arguments)
     }
 
@@ -104,14 +111,14 @@ impl Session {
             Write::Delete => None,
         };
         // The layout is at hand, and the table's definition is not.
-        if stored.layout.require_lease || self.txn.leases.has_missed() {
+        if stored.layout.require_lease || self.session.txn.leases.has_missed() {
             self.check_write(&stored.table, &key)?;
         }
         self.buffer(stored.storage(), key, row)?;
         Ok(Some(returned))
     }
 
-    /// Whether it is a write that releases its own row's lease and no other, which [`Session::run_at_owner`] can run too.
+    /// Whether it is a write that releases its own row's lease and no other, which [`Executor::run_at_owner`] can run too.
     pub fn releases_at_owner(&self, program: &Program, arguments: &Arguments) -> Result<bool> {
         let Some(releasing) = &program.releasing else { return Ok(false) };
         let (Point::Change { lookup, .. }, inputs) = (&releasing.point, arguments.over(&[])) else {
@@ -125,7 +132,7 @@ impl Session {
         Ok(lookup
             .access
             .key(&inputs)?
-            .is_some_and(|key| self.txn.would_release_only(lookup.stored.table.id, &key, token)))
+            .is_some_and(|key| self.session.txn.would_release_only(lookup.stored.table.id, &key, token)))
     }
 
     /// Runs a one-row write as a transaction of its own, in one request. `interrupt` ends its wait.
@@ -169,9 +176,13 @@ impl Session {
             || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan: plan.clone(), params, context: arguments.context, proposed };
-        self.txn.rely_since(self.sequences.drawn_since);
-        let applied = self.txn.apply(stored.storage(), key, &change, self.patience(), &mut interrupt).await;
-        self.txn.rely_since(None);
+        self.session.txn.rely_since(self.session.sequences.drawn_since);
+        let applied = self
+            .session
+            .txn
+            .apply(stored.storage(), key, &change, self.session.patience(), &mut interrupt)
+            .await;
+        self.session.txn.rely_since(None);
         let applied = applied.map_err(|error| plan.name_broken(error))?;
         Ok(written(command, returns, applied.affected.then_some(applied.returned)))
     }

@@ -14,8 +14,9 @@ use lg_value::Row;
 
 use super::{Execution, Values, index};
 use crate::call;
+use crate::driver::Executor;
 use crate::program::{Body, Lookup, Pipeline, Source};
-use crate::session::Session;
+use crate::system::Viewer;
 
 /// The saved rows at one time, and the transaction's own writes from before the statement.
 pub(super) struct Seen {
@@ -66,13 +67,13 @@ pub(super) enum Route {
     Engine(Box<Query>, Arc<Seen>),
 }
 
-impl Session {
+impl Executor<'_> {
     /// A lookup would see this statement's own writes, or more than a backup's piece.
     pub(super) fn may_bypass(&self) -> bool {
-        !self.progress.wrote
-            && !self.settings.skips_fast_paths
-            && self.settings.workers.is_none()
-            && self.transaction.piece.is_none()
+        !self.attempt.wrote
+            && !self.session.settings.skips_fast_paths
+            && self.session.settings.workers.is_none()
+            && self.session.transaction.piece.is_none()
     }
 
     pub(super) fn bypass(&self, part: &Part, execution: &Execution) -> Option<Arc<Bypass>> {
@@ -119,7 +120,7 @@ impl Session {
         execution: &Execution,
     ) -> Result<(Rows, Arc<Seen>)> {
         let (query, seen) = self.plan_query(part, execution).await?;
-        Ok((self.node.engine.run(query, seen.clone()), seen))
+        Ok((self.session.node.engine.run(query, seen.clone()), seen))
     }
 
     pub(super) async fn plan_query(
@@ -138,14 +139,14 @@ impl Session {
     async fn optimize(&mut self, part: &Arc<Part>, execution: &Execution) -> Result<Query> {
         let request = Request {
             params: execution.arguments.params.clone(),
-            context: self.by_present_settings(&execution.arguments.context),
+            context: self.session.by_present_settings(&execution.arguments.context),
             results: execution.results.clone(),
-            system: Arc::new(self.system()),
-            workers: self.settings.workers,
-            text: self.activity.statement(),
-            role: self.activity.identity.to_string(),
+            system: Arc::new(Viewer::of(self.session)),
+            workers: self.session.settings.workers,
+            text: self.session.activity.statement(),
+            role: self.session.activity.identity.to_string(),
         };
-        self.node.engine.plan(part, request).await
+        self.session.node.engine.plan(part, request).await
     }
 
     /// One view for all of `bodies`, unless each may as well take its own.
@@ -191,7 +192,7 @@ impl Session {
         execution: &Execution,
     ) -> Result<()> {
         let (reads, _) = self.reads_of_all(&sources(bodies), execution).await?;
-        self.txn.check_grants(&reads, &seen.snapshot).await
+        self.session.txn.check_grants(&reads, &seen.snapshot).await
     }
 
     /// With the tables that their queries may scan.
@@ -215,7 +216,7 @@ impl Session {
                 }
                 // Under SERIALIZABLE a lookup leases what it reads.
                 Source::Lookup(Lookup { stored, access, .. })
-                    if self.transaction.isolation() != Isolation::Serializable =>
+                    if self.session.transaction.isolation() != Isolation::Serializable =>
                 {
                     let ranges = access.ranges(&execution.arguments.over(&[]));
                     let index = access.index.map(|position| index::storage(&stored.table.indexes[position]));
@@ -231,14 +232,20 @@ impl Session {
 
     /// A snapshot of `reads`, for queries that may scan the `scanned` tables.
     async fn view_of(&mut self, reads: &Reads, scanned: &[Arc<Table>]) -> Result<Arc<Seen>> {
-        let (snapshot, mut tables) = (self.txn.snapshot(reads).await?, HashMap::default());
+        let (snapshot, mut tables) = (self.session.txn.snapshot(reads).await?, HashMap::default());
         self.confirm_meanings().await?;
-        self.venue.heavy_if(self.txn.holds_leases()).await;
+        self.session.venue.heavy_if(self.session.txn.holds_leases()).await;
         for table in scanned {
-            let writes = self.txn.unsaved_writes(table.id, &KeyRange::default());
-            tables.insert(table.id, (self.txn.as_saved(storage(table))?, writes));
+            let writes = self.session.txn.unsaved_writes(table.id, &KeyRange::default());
+            tables.insert(table.id, (self.session.txn.as_saved(storage(table))?, writes));
         }
-        let (gateway, piece) = (self.node.gateway.clone(), self.transaction.piece.clone());
+        let (gateway, piece) = (self.session.node.gateway.clone(), self.session.transaction.piece.clone());
         Ok(Arc::new(Seen { gateway, snapshot, reads: reads.clone(), tables, piece }))
+    }
+
+    /// Call when it has a snapshot or has read without one, and before it uses a row.
+    pub(super) async fn confirm_meanings(&self) -> Result<()> {
+        let Some(meanings) = &self.attempt.meanings else { return Ok(()) };
+        self.session.confirm_all(meanings).await
     }
 }

@@ -40,7 +40,7 @@ fn with<'a>(
 
 impl Trial<'_> {
     pub fn value(&self, expr: &Expr, row: &[Value]) -> Result<Value> {
-        self.session.compute(expr, self.execution.arguments.over(row))
+        expr.eval(&self.env(row))
     }
 
     pub fn values<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>, row: &[Value]) -> Result<Values> {
@@ -74,7 +74,7 @@ impl Trial<'_> {
     }
 
     fn filter(&self, condition: &Expr, rows: Vec<Tagged>) -> Result<Vec<Tagged>> {
-        let passes = |row: &Values| self.session.passes(Some(condition), row, &self.execution.arguments);
+        let passes = |row: &Values| condition.is_true(&self.env(row));
         rows.into_iter()
             .filter_map(|row| passes(&row.1).map(|passes| passes.then_some(row)).transpose())
             .collect()
@@ -210,7 +210,7 @@ impl Trial<'_> {
         for (column, call) in calls {
             let (mut inputs, mut own) = (Vec::new(), Vec::new());
             for (row, &group) in rows.iter().zip(&groups) {
-                if self.session.passes(call.filter.as_ref(), row, arguments)? {
+                if self.env(row).passes(call.filter.as_ref())? {
                     inputs.push(self.values(by_rows::inputs(call), row)?);
                     own.push(group);
                 }

@@ -5,13 +5,13 @@ use lg_txn::Candidates;
 use lg_types::Result;
 
 use super::{ALL, Execution, Values};
+use crate::driver::Executor;
 use crate::program::{Pipeline, Source, Step, Target};
-use crate::session::Session;
 
 /// A request names this many more candidates than are wanted.
 pub(super) const SPARE_CANDIDATES: usize = 63;
 
-impl Session {
+impl Executor<'_> {
     /// The table whose rows go straight from the source to a lock that skips, if `wanted` of them will do.
     pub(super) fn skipping_target<'a>(
         &self,
@@ -23,7 +23,8 @@ impl Session {
         let [target] = &lock.targets[..] else { return None };
         // A cursor's rows were read long ago, so a change since then does not show that they were held meanwhile.
         let is_brief = execution.arguments.wanted.is_none() && (1..ALL).contains(&wanted);
-        (target.lock.if_taken == IfTaken::Skip && is_brief && self.txn.can_lock_first()).then_some(target)
+        (target.lock.if_taken == IfTaken::Skip && is_brief && self.session.txn.can_lock_first())
+            .then_some(target)
     }
 
     /// Leases the first `wanted` of `candidates` that are free, or fewer, and takes out all that it came to.
@@ -49,7 +50,7 @@ impl Session {
         };
         let rows: Vec<_> = candidates.iter().map(read).collect();
         let asked = Candidates { table: stored.storage(), columns: &columns, rows: &rows };
-        let taken = self.txn.lock_first(asked, lock.mode, wanted).await?;
+        let taken = self.session.txn.lock_first(asked, lock.mode, wanted).await?;
         Ok(candidates
             .drain(..taken.len())
             .zip(taken)

@@ -15,9 +15,8 @@ use self::dry_run::{Places, leave_out};
 use super::query::Seen;
 use super::{ALL, Arguments, Output, Values};
 use crate::call;
-use crate::driver::Restart;
+use crate::driver::{Executor, Restart};
 use crate::program::{Body, Program, Shown, Stage, StageResult};
-use crate::session::Session;
 
 /// One run of a program.
 #[derive(Clone)]
@@ -33,11 +32,11 @@ pub(super) struct Execution {
     pub shown: Vec<Arc<Shown>>,
 }
 
-impl Session {
+impl Executor<'_> {
     pub(super) fn execution(&self, arguments: &Arguments) -> Execution {
         Execution {
             arguments: arguments.clone(),
-            began: self.node.host.clock.now(),
+            began: self.session.node.host.clock.now(),
             results: Results::default(),
             seen: None,
             shown: Vec::new(),
@@ -46,7 +45,7 @@ impl Session {
 
     /// What the statement reads from `now` on, and its sequence values, must be newer than a `LOCK TABLE` that it meets.
     pub fn rely_from(&mut self, now: Timestamp) {
-        self.txn.rely_since(Some(self.sequences.drawn_since.unwrap_or(now)));
+        self.session.txn.rely_since(Some(self.session.sequences.drawn_since.unwrap_or(now)));
     }
 
     /// The general path, which can run any program.
@@ -55,10 +54,10 @@ impl Session {
         program: &Program,
         arguments: &Arguments,
     ) -> Result<Output> {
-        self.txn.note_further_reads();
-        if self.progress.follows == Some(Restart::StalePlan) {
+        self.session.txn.note_further_reads();
+        if self.attempt.follows == Some(Restart::StalePlan) {
             // Others may go on to lease all rows, and only a lone statement can run again if two such deadlock.
-            let is_alone = self.progress.alone;
+            let is_alone = self.attempt.alone;
             for body in
                 Vec::from_iter(program.bodies().filter(|body| is_alone || matches!(body, Body::Insert(_))))
             {
@@ -66,11 +65,11 @@ impl Session {
             }
         }
         if !program.sources.is_empty() && program.writes_rows() {
-            Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
+            Box::pin(self.session.txn.await_sources(&program.sources, self.session.patience())).await?;
         }
         let mut execution = self.execution(arguments);
         let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
-        self.lookups = unstaged.is_some().then(Vec::new);
+        self.attempt.lookups = unstaged.is_some().then(Vec::new);
         self.rely_from(execution.began);
         let mut result = if program.stages.is_empty() && program.shown.is_empty() {
             self.run_body(&program.body, &execution).await
@@ -82,8 +81,9 @@ impl Session {
         if result.is_ok() {
             result = self.meet_table_locks(&program.body).await.and(result);
         }
-        self.txn.rely_since(None);
-        if let (Some(lookups), Some(unstaged), Ok(output)) = (self.lookups.take(), unstaged, &mut result)
+        self.session.txn.rely_since(None);
+        if let (Some(lookups), Some(unstaged), Ok(output)) =
+            (self.attempt.lookups.take(), unstaged, &mut result)
             && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
         {
             output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
@@ -97,15 +97,17 @@ impl Session {
         let locked =
             targets.filter(|target| target.lock.if_taken == IfTaken::Wait).map(|target| &target.stored);
         for stored in Vec::from_iter(locked.chain(body.writing().map(|writing| &writing.stored))) {
-            if !self.progress.wrote && self.transaction.fills.iter().all(|fill| fill.id != stored.table.id) {
-                self.txn.meet_table_lock(stored.storage()).await?;
+            if !self.attempt.wrote
+                && self.session.transaction.fills.iter().all(|fill| fill.id != stored.table.id)
+            {
+                self.session.txn.meet_table_lock(stored.storage()).await?;
             }
         }
         Ok(())
     }
 
     async fn run_body(&mut self, body: &Body, execution: &Execution) -> Result<Output> {
-        let before = self.txn.leases.count_grants();
+        let before = self.session.txn.leases.count_grants();
         let written = match body {
             Body::Select(pipeline) => {
                 return self.select(pipeline, execution, execution.arguments.wanted).await;
@@ -147,7 +149,7 @@ impl Session {
                     // been read already tie the statement to their snapshot.
                     if body.exprs().into_iter().any(|expr| call::effect(expr) == Effect::Leases) {
                         let (done, later) = bodies.split_at(place + 1);
-                        let is_tied = self.transaction.isolation() == Isolation::ReadCommitted
+                        let is_tied = self.session.transaction.isolation() == Isolation::ReadCommitted
                             && done.iter().any(|body| body.source().needs_snapshot());
                         execution.seen.take_if(|_| !is_tied);
                         if let Some(seen) = &execution.seen {

@@ -16,9 +16,10 @@ use super::lookup::Cursor;
 use super::query::{Route, Seen, Writes};
 use super::skip::SPARE_CANDIDATES;
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
+use crate::driver::Executor;
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Pipeline, Recheck, Source, Step, Target};
-use crate::session::{Meanings, Session};
+use crate::session::{Meanings, State};
 
 /// A demand for every row.
 pub const ALL: usize = usize::MAX;
@@ -109,7 +110,7 @@ impl Stream {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// Runs a `SELECT` as far as its first rows. With `wanted`, its consumer may stop after that many.
     pub(super) async fn select(
         &mut self,
@@ -136,7 +137,7 @@ impl Session {
             }
             rows => rows?,
         };
-        let meanings = self.meanings.clone().filter(|_| locks);
+        let meanings = self.attempt.meanings.clone().filter(|_| locks);
         let more = (!matches!(progress.origin, Origin::Finished)).then(|| {
             Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress, meanings })
         });
@@ -159,17 +160,18 @@ impl Session {
         match self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await {
             Err(error) => {
                 let error = self.conflict_if_reached(error);
-                Err(self.txn.cause_of(error).await)
+                Err(self.session.txn.cause_of(error).await)
             }
-            rows => self.confirm_views(stream.meanings.as_deref()).await.and(rows),
+            rows => self.session.confirm_views(stream.meanings.as_deref()).await.and(rows),
         }
     }
 
     /// Makes sure that it sees no later write, if need be by reading the rest of its source. Its steps still wait.
     pub async fn hide_later_writes(&mut self, stream: &mut Stream) -> Result<()> {
         if let (Some(lock), earlier @ None) = (stream.pipeline.lock(), &mut stream.progress.earlier_writes) {
-            let writes =
-                |target: &Target| self.txn.unsaved_writes(target.stored.table.id, &KeyRange::default());
+            let writes = |target: &Target| {
+                self.session.txn.unsaved_writes(target.stored.table.id, &KeyRange::default())
+            };
             *earlier = Some(lock.targets.iter().map(writes).collect());
         }
         match &mut stream.progress.origin {
@@ -218,7 +220,7 @@ impl Session {
                         Origin::Lookup(self.lease_outright(lookup, lock, &execution.arguments).await?)
                     }
                     (_, Some(rival))
-                        if !self.settings.skips_fast_paths
+                        if !self.session.settings.skips_fast_paths
                             && let Some(rows) = Box::pin(self.try_rival(rival, execution)).await? =>
                     {
                         Origin::Found(rows.into_iter())
@@ -242,14 +244,15 @@ impl Session {
             Source::Query(part) => {
                 let is_ask = |step: &Recheck| matches!(step, Recheck::Ask(_));
                 let asks_again = pipeline.lock().is_some_and(|lock| lock.recheck.iter().any(is_ask));
-                (progress.origin, progress.seen) =
-                    match Box::pin(self.route(part, execution, asks_again)).await? {
-                        Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
-                        Route::Engine(query, seen) => (
-                            Origin::Query(self.node.engine.run(*query, seen.clone()), Default::default()),
-                            Some(seen),
-                        ),
-                    };
+                (progress.origin, progress.seen) = match Box::pin(self.route(part, execution, asks_again))
+                    .await?
+                {
+                    Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
+                    Route::Engine(query, seen) => (
+                        Origin::Query(self.session.node.engine.run(*query, seen.clone()), Default::default()),
+                        Some(seen),
+                    ),
+                };
             }
         }
         if execution.seen.is_none()
@@ -329,7 +332,7 @@ impl Session {
         Box::pin(self.pass(pipeline, gathered..steps.len(), rows, execution, progress)).await.map(Some)
     }
 
-    /// [`Session::take`], but only rows that it could lease.
+    /// [`Executor::take`], but only rows that it could lease.
     async fn take_free(
         &mut self,
         pipeline: &Pipeline,
@@ -356,7 +359,7 @@ impl Session {
         progress: &mut Progress,
         demand: usize,
     ) -> Result<Option<Vec<Values>>> {
-        self.venue.pause().await;
+        self.session.venue.pause().await;
         let (arguments, most) = (&execution.arguments, demand.min(shrunk(BATCH_ROWS, 2)));
         let most = if pipeline.goes_row_by_row() { 1 } else { most };
         let batch = match (&mut progress.origin, &pipeline.source) {
@@ -366,7 +369,7 @@ impl Session {
                 Some(progress.candidates.drain(..most.min(progress.candidates.len())).collect())
             }
             (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
-                let (mut batch, before) = (Vec::new(), self.txn.leases.count_grants());
+                let (mut batch, before) = (Vec::new(), self.session.txn.leases.count_grants());
                 for row in rows[*given..].iter().take(most) {
                     batch.push(self.evaluate_all(row, arguments.over(&[]), 1).await?);
                 }
@@ -396,7 +399,7 @@ impl Session {
             _ => None,
         };
         match &batch {
-            Some(rows) => self.venue.heavy_if_rows(rows.len()).await,
+            Some(rows) => self.session.venue.heavy_if_rows(rows.len()).await,
             None => progress.origin = Origin::Finished,
         }
         Ok(batch)
@@ -414,7 +417,7 @@ impl Session {
             match &pipeline.steps[place] {
                 Step::Filter(condition) => rows = self.passing(condition, rows, &execution.arguments)?,
                 Step::Project(exprs) => {
-                    let before = self.txn.leases.count_grants();
+                    let before = self.session.txn.leases.count_grants();
                     self.project(exprs, &mut rows, &execution.arguments).await?;
                     self.check_shown(before, execution).await?;
                 }
@@ -432,13 +435,28 @@ impl Session {
                     if let (Some(met), [target]) = (&mut progress.met, &lock.targets[..]) {
                         rows.retain(|row| met.insert(target.stored.layout.key_of(&row[target.start..])));
                     }
-                    let read_by = *progress.read_by.get_or_insert_with(|| self.node.host.clock.now());
+                    let read_by = *progress.read_by.get_or_insert_with(|| self.session.node.host.clock.now());
                     rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref(), read_by)).await?
                 }
             }
         }
         // A comparison that ran out of memory had no way to say so.
         lg_memory::reserve(0).map(|()| rows)
+    }
+
+    /// Reads ahead to the end of the cursors that a commit, or else a write, would disturb.
+    pub async fn settle_portals(&mut self, committing: bool) -> Result<()> {
+        while let Some((name, mut portal)) =
+            self.session.portals.take_if(|portal| portal.must_settle(committing))
+        {
+            match &mut portal.state {
+                State::Running(output) if committing => self.drain(output).await?,
+                State::Running(Output { more: Some(stream), .. }) => self.hide_later_writes(stream).await?,
+                _ => {}
+            }
+            self.session.portals.put_back(&name, portal);
+        }
+        Ok(())
     }
 }
 

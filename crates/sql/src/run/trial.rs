@@ -5,7 +5,9 @@ use lg_txn::{Isolation, Snapshot};
 use lg_types::{Error, KeyRange, Result, SqlState, shrunk};
 use lg_value::Value;
 
+use super::eval::Evaluation;
 use super::{Execution, Values};
+use crate::driver::Executor;
 use crate::session::Session;
 
 /// The engine starts in about the time that the session takes over this many rows.
@@ -46,6 +48,10 @@ impl From<Error> for Stop {
 pub(super) type Tried<T> = std::result::Result<T, Stop>;
 
 impl Trial<'_> {
+    pub fn env<'a>(&'a self, row: &'a [Value]) -> Evaluation<'a> {
+        Evaluation::new(self.session, self.execution.arguments.over(row))
+    }
+
     pub async fn spend(&mut self, rows: usize) -> Tried<()> {
         self.spent += rows;
         if self.spent > self.allowed {
@@ -70,14 +76,14 @@ impl Trial<'_> {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// `None` if the engine had better run it.
     pub(super) async fn try_shortcut(
         &mut self,
         shortcut: &Shortcut,
         execution: &Execution,
     ) -> Result<Option<Vec<Values>>> {
-        let map = self.node.control.map();
+        let map = self.session.node.control.map();
         let tablets =
             shortcut.storage.iter().filter_map(|id| Some(map.tables.get(id)?.len())).max().unwrap_or(1);
         // Tablets are scanned side by side, and many were split for their load, and are small.
@@ -101,22 +107,25 @@ impl Session {
         allowed: usize,
         execution: &Execution,
     ) -> Result<Option<Vec<Values>>> {
-        self.venue.heavy_if(shortcut.may_be_slow).await;
+        self.session.venue.heavy_if(shortcut.may_be_slow).await;
         let given = execution.seen.as_ref().map(|seen| seen.snapshot.clone());
-        let chooses = given.is_none() && self.transaction.isolation() == Isolation::ReadCommitted;
+        let chooses = given.is_none() && self.session.transaction.isolation() == Isolation::ReadCommitted;
         for attempt in 0..=GUESSES {
             let snapshot = match attempt {
                 _ if !chooses => given.clone(),
                 GUESSES => {
                     let whole = |id: &_| (lg_txn::Table::system(*id), KeyRange::default());
                     Some(
-                        Box::pin(self.txn.snapshot(&Vec::from_iter(shortcut.storage.iter().map(whole))))
-                            .await?,
+                        Box::pin(
+                            self.session.txn.snapshot(&Vec::from_iter(shortcut.storage.iter().map(whole))),
+                        )
+                        .await?,
                     )
                 }
-                _ => Some(self.node.gateway.guess_snapshot()),
+                _ => Some(self.session.node.gateway.guess_snapshot()),
             };
-            let trial = Trial { session: self, execution, snapshot, spent: 0, allowed, working: Vec::new() };
+            let trial =
+                Trial { session: self.session, execution, snapshot, spent: 0, allowed, working: Vec::new() };
             match trial.rows_of(shortcut).await {
                 Ok(rows) => return Ok(Some(rows)),
                 Err(Stop::Failed(error)) if error.state == SqlState::SNAPSHOT_TOO_OLD && chooses => {}

@@ -39,7 +39,7 @@ impl Trial<'_> {
         }
         let (mut each, mut count) = (Vec::with_capacity(rows.len()), 0);
         for (_, row) in &rows {
-            let mut spans = walk.access.spans(&self.session.env(self.execution.arguments.over(row)))?;
+            let mut spans = walk.access.spans(&self.env(row))?;
             spans.sort_by(|a, b| a.start().cmp(b.start()));
             spans.dedup();
             count += spans.len();

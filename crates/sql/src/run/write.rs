@@ -6,9 +6,9 @@ use lg_types::{Error, HashSet, Key, Result, SqlState, error};
 use lg_value::{Row, Value};
 
 use super::{Arguments, Values, index};
-use crate::driver::{Attempt, Later};
+use crate::driver::{Attempt, Executor, Later};
 use crate::program::Writing;
-use crate::session::Session;
+use crate::session::needs_lease;
 
 /// Keys travel with every lease and beside every shard.
 const MAX_KEY_BYTES: usize = 4096;
@@ -115,7 +115,7 @@ impl Writing {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// Tests a new row against the table's constraints.
     pub fn check(&self, writing: &Writing, row: &[Value], arguments: &Arguments) -> Result<()> {
         let (table, env) = (&writing.stored.table, self.env(arguments.over(row)));
@@ -133,7 +133,8 @@ impl Session {
 
     /// In an error's detail. A table that is being made is its role's own, though no catalog has it yet.
     fn may_show_rows(&self, table: &Table) -> bool {
-        let allowed = self.catalog().check_privilege(&self.role, &table.name, Privilege::Select);
+        let allowed =
+            self.session.catalog().check_privilege(&self.session.role, &table.name, Privilege::Select);
         !allowed.is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE)
     }
 
@@ -159,16 +160,17 @@ impl Session {
             self.check(writing, new, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
             // A backup spells out the defaults of added columns, which its rows did not have to store.
-            let fits = if self.is_restoring()? { check_key_size(&key) } else { check_size(&key, &row) };
+            let fits =
+                if self.session.is_restoring()? { check_key_size(&key) } else { check_size(&key, &row) };
             fits.inspect_err(|_| self.blame(position))?;
             self.check_write(&stored.table, &key).inspect_err(|_| self.blame(position))?;
             if old == Some(&key) {
                 in_place.push((key, row));
             } else {
                 if old.is_some() {
-                    self.txn.note_key_change(stored.table.id);
+                    self.session.txn.note_key_change(stored.table.id);
                 } else {
-                    self.txn.note_insert(stored.table.id, &key);
+                    self.session.txn.note_insert(stored.table.id, &key);
                 }
                 moves.freed.extend(old.cloned());
                 moves.filled.push((key, row, position));
@@ -230,15 +232,15 @@ impl Session {
     async fn make_moves(&mut self, writing: &Writing, all: Vec<Moves>, arguments: &Arguments) -> Result<()> {
         // A change of definition wants even a key that was made for its row, and goes from the table to its indexes.
         // Only a lone statement can run again if that deadlocks.
-        let is_safe = self.progress.alone || self.txn.holds_any_in(writing.stored.table.id);
+        let is_safe = self.attempt.alone || self.session.txn.holds_any_in(writing.stored.table.id);
         let has_rivals = all[0].index.is_none() && !(writing.makes_keys && is_safe);
         let (mut to_buffer, mut claims, mut clashes) = (Vec::new(), Vec::new(), Vec::new());
         for moves in all {
             let table = writing.storage(moves.index);
-            if let Some(fill) = self.transaction.fills.iter_mut().find(|fill| fill.id == table.id) {
-                self.progress.wrote = true;
+            if let Some(fill) = self.session.transaction.fills.iter_mut().find(|fill| fill.id == table.id) {
+                self.attempt.wrote = true;
                 let added = fill.add(moves.filled.into_iter().map(|(key, row, _)| (key, row))).await;
-                self.progress.failed_row = fill.failed_row;
+                self.attempt.failed_row = fill.failed_row;
                 added?;
                 continue;
             }
@@ -255,12 +257,12 @@ impl Session {
             to_buffer.push((table, moves));
         }
         let count: usize = claims.iter().map(|claims| claims.keys.len()).sum();
-        let (patience, &Attempt { alone, later, .. }) = (self.patience(), &self.progress);
-        if alone && later == Later::All && self.transaction.rows_written + count > MAX_OWED {
-            self.progress.later = Later::Nothing;
-            self.txn.take_owed(patience).await?;
+        let (patience, &Attempt { alone, later, .. }) = (self.session.patience(), &*self.attempt);
+        if alone && later == Later::All && self.session.transaction.rows_written + count > MAX_OWED {
+            self.attempt.later = Later::Nothing;
+            self.session.txn.take_owed(patience).await?;
         }
-        let owe = |claims: &Claims| match self.progress.later {
+        let owe = |claims: &Claims| match self.attempt.later {
             Later::Nothing => false,
             Later::Entries => {
                 matches!(claims.rivals, Rivals::None | Rivals::BehindRows)
@@ -268,7 +270,7 @@ impl Session {
             }
             Later::All => true,
         };
-        let occupied: HashSet<_> = self.txn.claim(claims, patience, owe).await?.into_iter().collect();
+        let occupied: HashSet<_> = self.session.txn.claim(claims, patience, owe).await?.into_iter().collect();
         for (place, (table, moves)) in to_buffer.iter().enumerate().filter(|_| !occupied.is_empty()) {
             let taken = moves.filled.iter().position(|(key, ..)| occupied.contains(&(table.id, key.clone())));
             clashes.extend(taken.map(|position| (place, position)));
@@ -290,14 +292,23 @@ impl Session {
     }
 
     fn blame(&mut self, edit: usize) {
-        self.progress.failed_row = Some(self.progress.rows_before + edit as u64);
+        self.attempt.failed_row = Some(self.attempt.rows_before + edit as u64);
     }
 
     pub(super) fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {
-        self.progress.wrote = true;
+        self.attempt.wrote = true;
         // It has met any `LOCK TABLE` by now, and a new owner of an index must not make it fail.
-        self.txn.rely_since(None);
-        self.transaction.rows_written += 1 + row.as_ref().map_or(0, |row| row.0.len() >> 10);
-        self.txn.write(storage.id, key, row)
+        self.session.txn.rely_since(None);
+        self.session.transaction.rows_written += 1 + row.as_ref().map_or(0, |row| row.0.len() >> 10);
+        self.session.txn.write(storage.id, key, row)
+    }
+
+    /// Owners enforce `require_lease` as well, but not for a commit that also changes the table's definition.
+    pub fn check_write(&self, table: &Table, key: &Key) -> Result<()> {
+        self.session.txn.leases.check_not_missed(table.id, Some(key))?;
+        match table.require_lease && self.session.txn.leases.at(table.id, key).is_none() {
+            true => Err(needs_lease(table)),
+            false => Ok(()),
+        }
     }
 }

@@ -3,11 +3,9 @@
 //! That read had arrived before the acquire left for its owner. So it may be answered as of the grant, with the
 //! grant's authority. No later statement may.
 
-use lg_txn::{Isolation, Table};
+use lg_txn::Table;
 use lg_types::Key;
 use lg_value::Row;
-
-use super::Session;
 
 #[derive(Default)]
 pub struct Granted {
@@ -33,13 +31,9 @@ impl Granted {
         self.is_followed = is_followed;
         self.row.take_if(|kept| std::mem::replace(&mut kept.is_next, true));
     }
-}
 
-impl Session {
-    pub fn row_from_grant(&mut self, table: Table, key: &Key) -> Option<Option<Row>> {
-        let kept = self.granted.row.take()?;
-        let fits = (kept.table, &kept.key) == (table, key)
-            && self.transaction.isolation() == Isolation::ReadCommitted;
-        fits.then(|| self.txn.read_from_grant(table, key)).map(|()| kept.row)
+    /// The key's row or its absence, if the last grant brought that.
+    pub fn take(&mut self, table: Table, key: &Key) -> Option<Option<Row>> {
+        self.row.take().filter(|kept| (kept.table, &kept.key) == (table, key)).map(|kept| kept.row)
     }
 }

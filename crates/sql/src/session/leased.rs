@@ -5,14 +5,12 @@
 //! table, and in any other that takes its name.
 
 use lg_catalog::{Catalog, Oid, Table};
-use lg_txn::Heir;
-use lg_types::{Key, Result, TableId, error};
+use lg_txn::{Heir, Leases};
+use lg_types::{Host, TableId, error};
 use lg_value::Type;
 
-use super::Session;
-
 /// A table in which the connection may have attached leases, as it was when it took them.
-pub struct LeasedTable {
+struct LeasedTable {
     name: String,
     /// `None` for a name that no table has at present.
     oid: Option<Oid>,
@@ -30,22 +28,25 @@ fn key_of(table: &Table) -> Vec<(String, Type)> {
     table.key.iter().map(|&at| (table.columns[at].name.clone(), kind(&table.columns[at].ty))).collect()
 }
 
-impl Session {
+#[derive(Default)]
+pub struct LeasedTables(Vec<LeasedTable>);
+
+impl LeasedTables {
     /// Call before attaching a lease in `table`, whose catalog the session has followed.
-    pub fn note_leased(&mut self, table: &Table) {
-        if self.leased.iter().all(|known| known.storage != table.id) {
+    pub fn note(&mut self, table: &Table) {
+        if self.0.iter().all(|known| known.storage != table.id) {
             let (name, oid) = (table.name.clone(), Some(table.oid));
-            self.leased.push(LeasedTable { name, oid, storage: table.id, key: key_of(table) });
+            self.0.push(LeasedTable { name, oid, storage: table.id, key: key_of(table) });
         }
     }
 
-    pub(super) fn follow_leased_tables(&mut self, catalog: &Catalog) {
-        let mut known = std::mem::take(&mut self.leased);
-        known.retain(|old| self.txn.leases.has_any_in(old.storage) || self.txn.leases.has_missed());
+    pub(super) fn follow(&mut self, catalog: &Catalog, leases: &mut Leases, host: &Host) {
+        let mut known = std::mem::take(&mut self.0);
+        known.retain(|old| leases.has_any_in(old.storage) || leases.has_missed());
         for old in known {
             let namesake = catalog.table(&old.name).ok();
             if let Some(same) = namesake.filter(|table| table.id == old.storage) {
-                self.note_leased(same);
+                self.note(same);
                 continue;
             }
             let renamed =
@@ -53,25 +54,16 @@ impl Session {
             let mut heirs = Vec::new();
             for table in namesake.into_iter().chain(renamed) {
                 heirs.push(Heir { table: table.id, same_keys: key_of(table) == old.key });
-                self.note_leased(table);
+                self.note(table);
             }
             let storage = old.storage;
             if namesake.is_none() {
                 // Storage that does not exist holds the keys until the name is taken again.
-                let vacancy = LeasedTable { oid: None, storage: TableId(self.node.host.random()), ..old };
+                let vacancy = LeasedTable { oid: None, storage: TableId(host.random()), ..old };
                 heirs.push(Heir { table: vacancy.storage, same_keys: true });
-                self.leased.push(vacancy);
+                self.0.push(vacancy);
             }
-            self.txn.leases.pass_on(storage, &heirs);
-        }
-    }
-
-    /// Owners enforce `require_lease` as well, but not for a commit that also changes the table's definition.
-    pub fn check_write(&self, table: &Table, key: &Key) -> Result<()> {
-        self.txn.leases.check_not_missed(table.id, Some(key))?;
-        match table.require_lease && self.txn.leases.at(table.id, key).is_none() {
-            true => Err(needs_lease(table)),
-            false => Ok(()),
+            leases.pass_on(storage, &heirs);
         }
     }
 }

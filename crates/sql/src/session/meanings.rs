@@ -94,9 +94,7 @@ pub fn may_meet_later_rows(body: &Body) -> bool {
 }
 
 impl Session {
-    /// Call when the running statement has a snapshot or has read without one, and before it uses a row.
-    pub async fn confirm_meanings(&self) -> Result<()> {
-        let Some(meanings) = &self.meanings else { return Ok(()) };
+    pub async fn confirm_all(&self, meanings: &Meanings) -> Result<()> {
         self.confirm(meanings, |_| true).await
     }
 
@@ -116,12 +114,9 @@ impl Session {
     }
 
     /// For a block's first statement, which may have answered by `planning` before there was a snapshot.
-    pub async fn fix_snapshot_after(&mut self, planning: &Planning) -> Result<()> {
+    pub async fn fix_snapshot_after(&mut self, planning: &Planning, has_acted: bool) -> Result<()> {
         self.fix_snapshot().await?;
-        if planning.reliance == Reliance::OnLatest
-            && !self.progress.acted
-            && !self.plans_from(&planning.catalog)
-        {
+        if planning.reliance == Reliance::OnLatest && !has_acted && !self.plans_from(&planning.catalog) {
             return Err(error!(STALE_PLAN, "a definition changed while the transaction began"));
         }
         planning.meanings.iter().try_for_each(|meanings| meanings.check_in(&self.catalog(), Meaning::is_view))
@@ -150,11 +145,8 @@ impl Session {
     }
 
     /// As [`Session::fix_snapshot`], for a statement that neither reads nor writes.
-    pub(super) async fn count_as_first(&mut self) -> Result<()> {
-        if self.transaction.has_run
-            || self.progress.alone
-            || self.choose_isolation() != Isolation::RepeatableRead
-        {
+    pub async fn count_as_first(&mut self) -> Result<()> {
+        if self.transaction.has_run || self.choose_isolation() != Isolation::RepeatableRead {
             return Ok(());
         }
         self.node.store.refresh().await?;

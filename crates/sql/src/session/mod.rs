@@ -1,5 +1,6 @@
 //! One client's state.
 
+mod configure;
 mod granted;
 mod leased;
 mod meanings;
@@ -7,11 +8,11 @@ mod portal;
 mod prepared;
 mod rights;
 mod transaction;
-mod utility;
 
 use std::sync::{Arc, Weak};
 
 use lg_catalog::Catalog;
+use lg_txn::Wait;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
 use lg_wire::Severity;
@@ -23,11 +24,10 @@ pub use transaction::{Block, Transaction, micros_since_1970};
 
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};
-use crate::driver::Attempt;
 use crate::heavy::Venue;
 use crate::server::Node;
 use crate::settings::Settings;
-use crate::statement::{Bound, Kind, Statement};
+use crate::statement::{Kind, Statement};
 
 /// Of named statements, and of portals and cursors.
 const MAX_NAMED: usize = 10_000;
@@ -40,11 +40,6 @@ pub struct Session {
     pub activity: Arc<Activity>,
     pub txn: lg_txn::Session,
     pub transaction: Transaction,
-    pub progress: Attempt,
-    /// Those of the statement that is on its way to its first rows.
-    pub meanings: Option<Arc<Meanings>>,
-    /// What the running statement has read without a snapshot, if its client may take its rows later.
-    pub lookups: Option<Vec<lg_txn::Extent>>,
     /// The running statement is one of several in a message, which PostgreSQL puts in a block.
     pub in_script: bool,
     pub settings: Arc<Settings>,
@@ -54,7 +49,7 @@ pub struct Session {
     pub granted: granted::Granted,
     /// The catalog that its role and `leased` were last checked against.
     followed: Weak<Catalog>,
-    leased: Vec<leased::LeasedTable>,
+    pub leased: leased::LeasedTables,
     pub statements: prepared::Prepared,
     pub portals: Portals,
     /// Still to be sent.
@@ -74,16 +69,13 @@ impl Session {
             venue,
             activity,
             transaction: Transaction::default(),
-            progress: Attempt::default(),
-            meanings: None,
-            lookups: None,
             in_script: false,
             initial: settings.clone(),
             settings,
             sequences: Sequences::default(),
             granted: Default::default(),
             followed: Weak::new(),
-            leased: Vec::new(),
+            leased: Default::default(),
             statements: Default::default(),
             portals: Portals::default(),
             notices: Vec::new(),
@@ -108,12 +100,13 @@ impl Session {
     }
 
     /// Enough to print values with, also once their transaction has ended.
-    pub fn output_context(&self) -> Context {
-        self.progress.ended_in.unwrap_or_else(|| self.present_context())
+    pub fn present_context(&self) -> Context {
+        Context { now: self.transaction.now, zone: self.settings.zone, order: self.settings.date_order }
     }
 
-    fn present_context(&self) -> Context {
-        Context { now: self.transaction.now, zone: self.settings.zone, order: self.settings.date_order }
+    /// A statement's context follows `set_config`.
+    pub fn by_present_settings(&self, context: &Context) -> Context {
+        Context { now: context.now, ..self.present_context() }
     }
 
     pub fn facts(&self) -> Facts {
@@ -145,7 +138,7 @@ impl Session {
     pub fn follow_catalog(&mut self, catalog: &Arc<Catalog>) -> Result<()> {
         if self.followed.as_ptr() != Arc::as_ptr(catalog) {
             self.check_role(catalog)?;
-            self.follow_leased_tables(catalog);
+            self.leased.follow(catalog, &mut self.txn.leases, &self.node.host);
             self.followed = Arc::downgrade(catalog);
         }
         Ok(())
@@ -202,24 +195,8 @@ impl Session {
         Ok(statement)
     }
 
-    /// Binds SQL's `EXECUTE`. The calls in its arguments belong to the statement that it runs.
-    pub async fn bind_execute(
-        &mut self,
-        name: &str,
-        given: &[lg_syntax::ast::Expr],
-    ) -> Result<Bound<'static>> {
-        let kind = self.statements.get(name).map(|statement| &statement.kind);
-        if kind.is_some_and(Kind::needs_connection) {
-            return Err(Error::unsupported("EXECUTE of a COPY, DECLARE, FETCH, EXECUTE or empty statement"));
-        }
-        if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
-            self.txn.leases.note_write();
-        }
-        let bound = self.bind_named(name, given).await?;
-        // The statement is then no transaction by itself, to be saved or started again without them.
-        if self.progress.acted || self.transaction.id.is_some() {
-            self.begin_work();
-        }
-        Ok(bound)
+    /// How long a lease may be waited for.
+    pub fn patience(&self) -> Wait {
+        self.settings.lock_timeout.map_or(Wait::Forever, Wait::For)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lg_types::{Result, error};
 use lg_wire::Formats;
 
-use super::{MAX_NAMED, Session};
+use super::MAX_NAMED;
 use crate::heading::Heading;
 use crate::run::{Basis, Output};
 use crate::statement::Bound;
@@ -147,23 +147,8 @@ impl Portal {
         }
     }
 
-    fn must_settle(&self, committing: bool) -> bool {
+    pub fn must_settle(&self, committing: bool) -> bool {
         let State::Running(Output { more: Some(stream), .. }) = &self.state else { return false };
         if committing { self.hold } else { stream.sees_later_writes() }
-    }
-}
-
-impl Session {
-    /// Reads ahead to the end of the cursors that a commit, or else a write, would disturb.
-    pub async fn settle_portals(&mut self, committing: bool) -> Result<()> {
-        while let Some((name, mut portal)) = self.portals.take_if(|portal| portal.must_settle(committing)) {
-            match &mut portal.state {
-                State::Running(output) if committing => self.drain(output).await?,
-                State::Running(Output { more: Some(stream), .. }) => self.hide_later_writes(stream).await?,
-                _ => {}
-            }
-            self.portals.put_back(&name, portal);
-        }
-        Ok(())
     }
 }

@@ -220,4 +220,12 @@ impl Session {
             }
         }
     }
+
+    /// Whether it loads a backup, whose definitions and rows were accepted once and must be again.
+    pub fn is_restoring(&self) -> Result<bool> {
+        if self.settings.restoring && !self.catalog().is_superuser(&self.role) {
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may use leasegrid.restoring"));
+        }
+        Ok(self.settings.restoring)
+    }
 }

@@ -8,7 +8,8 @@ use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
 use super::{Meanings, Session};
-use crate::ddl::{Draft, Fill};
+use crate::call;
+use crate::ddl::{self, Draft, Fill};
 use crate::run::Output;
 use crate::settings::{Isolation, Settings};
 use crate::syntax::{Command, Modes, TransactionControl};
@@ -128,6 +129,11 @@ impl Transaction {
             Block::Failed => Status::Failed,
         }
     }
+
+    /// A snapshot that lasts the whole transaction would not show it the rows of its own fill.
+    pub fn may_fill(&self) -> bool {
+        self.isolation() != lg_txn::Isolation::RepeatableRead
+    }
 }
 
 pub fn micros_since_1970() -> i64 {
@@ -176,15 +182,6 @@ impl Session {
 
     fn may_write(&self) -> bool {
         self.node.store.known().catalog.may_write(&self.role)
-    }
-
-    /// As [`Session::begin_work`], for a write that has no plan.
-    pub async fn begin_write(&mut self, command: &str) -> Result<()> {
-        self.begin_work();
-        self.check_writable(command)?;
-        self.txn.leases.note_write();
-        self.confirm_rights().await?;
-        self.settle_portals(false).await
     }
 
     /// Undoes all that the transaction has read and written, snapshot and all. The client must not have seen its id.
@@ -394,15 +391,15 @@ impl Session {
             self.confirm_earlier_meanings().await?;
         }
         if let Some(changed) = self.transaction.new_password.take() {
-            self.save_password(&changed).await?;
+            ddl::save_password(self, &changed).await?;
         }
-        self.transaction.id.map_or(Ok(()), |id| self.record_commit(id))
+        self.transaction.id.map_or(Ok(()), |id| call::record_commit(self, id))
     }
 
     async fn commit_with_extras(&mut self) -> Result<()> {
         match (self.prepare_extras().await, self.transaction.draft.take()) {
             (Ok(()), None) => self.txn.commit().await,
-            (Ok(()), Some(draft)) => self.commit_draft(draft).await,
+            (Ok(()), Some(draft)) => ddl::commit_draft(self, draft).await,
             (Err(error), draft) => {
                 self.transaction.draft = draft;
                 self.discard_work().await;

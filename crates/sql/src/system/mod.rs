@@ -55,20 +55,18 @@ pub struct Viewer {
     failing_constant: Arc<OnceLock<lg_types::Error>>,
 }
 
-impl Session {
-    pub fn system(&self) -> Viewer {
+impl Viewer {
+    pub fn of(session: &Session) -> Viewer {
         Viewer {
-            node: self.node.clone(),
-            catalog: self.catalog(),
-            facts: self.facts(),
+            node: session.node.clone(),
+            catalog: session.catalog(),
+            facts: session.facts(),
             shows_catalog: Arc::default(),
             names_tables: Arc::default(),
             failing_constant: Arc::default(),
         }
     }
-}
 
-impl Viewer {
     pub fn failing_constant(&self) -> Option<Box<lg_types::Error>> {
         self.failing_constant.get().cloned().map(Box::new)
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use lg_types::{Error, Result, SqlState};
 
 use super::{Execution, keep_failure, keep_rows, wanted_of};
+use crate::driver::Executor;
 use crate::program::{Body, DryRun, Pipeline, Program, Stage, StageResult};
 use crate::run::ALL;
 use crate::session::Session;
@@ -72,11 +73,11 @@ impl Drop for Unleased<'_> {
     }
 }
 
-impl Session {
+impl Executor<'_> {
     /// If `error` stands for a stage that was left out, the next attempt does not leave that out.
     pub(in crate::run) fn conflict_if_reached(&mut self, error: Error) -> Error {
         let Some(place) = reached_stage(&error) else { return error };
-        let is_news = self.progress.reached.insert(place);
+        let is_news = self.attempt.reached.insert(place);
         let state = if is_news { SqlState::ROW_CHANGED } else { SqlState::SERIALIZATION_FAILURE };
         Error::new(
             state,
@@ -91,15 +92,16 @@ impl Session {
         dry_run: &DryRun,
         execution: &mut Execution,
     ) -> Result<Places> {
-        let shares_view = self.transaction.isolation() == lg_txn::Isolation::ReadCommitted;
+        let shares_view = self.session.transaction.isolation() == lg_txn::Isolation::ReadCommitted;
         let mut dry = execution.clone();
         if shares_view {
             let all = program.bodies().map(Body::source).chain(dry_run.0.iter().flatten().map(|own| &**own));
             dry.seen = Some(self.view_for(&Vec::from_iter(all), &dry).await?);
         }
         dry.arguments.params.resize(dry.arguments.params.len() + program.added_params, Default::default());
-        let unleased = Unleased::new(self);
-        let unreached = unleased.session.run_dry(program, dry_run, &mut dry).await?;
+        let unleased = Unleased::new(self.session);
+        let mut executor = Executor { session: unleased.session, attempt: self.attempt };
+        let unreached = executor.run_dry(program, dry_run, &mut dry).await?;
         execution.seen = dry.seen.filter(|_| !unreached.is_empty());
         Ok(unreached)
     }
@@ -107,7 +109,7 @@ impl Session {
     async fn run_dry(&mut self, program: &Program, dry_run: &DryRun, dry: &mut Execution) -> Result<Places> {
         let stages = &program.stages;
         let is_left_out =
-            |place: &usize| stages[*place].may_be_left_out() && !self.progress.reached.contains(place);
+            |place: &usize| stages[*place].may_be_left_out() && !self.attempt.reached.contains(place);
         let mut unreached: Places = (0..stages.len()).filter(is_left_out).collect();
         leave_out(program, &unreached, dry)?;
         let mut waiting = Vec::from_iter((0..=stages.len()).rev().filter(|place| !unreached.contains(place)));

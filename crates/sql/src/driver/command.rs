@@ -1,0 +1,210 @@
+//! The statements that have no plan.
+
+use std::time::Duration;
+
+use lg_syntax::ast;
+use lg_txn::Wait;
+use lg_types::{Error, Mode, Result, error};
+use lg_value::Coercion;
+use lg_value::typing::Typer;
+
+use super::{Executor, Unit};
+use crate::call;
+use crate::program::Stored;
+use crate::run::{Arguments, Output};
+use crate::statement::{Bound, Kind};
+use crate::syntax::Command;
+use crate::system::Viewer;
+use crate::watch::Watch;
+
+impl Executor<'_> {
+    pub(super) async fn attempt_command(
+        &mut self,
+        command: &Command,
+        unit: Unit,
+        watch: &mut Watch<'_>,
+    ) -> Result<Output> {
+        let output = watch.over(self.checked_utility(command)).await?;
+        if self.attempt.alone {
+            self.prepare_commit(watch).await?;
+            self.session.commit().await?;
+        } else if unit == Unit::Change {
+            // Not before it, since a table's copy must have all that was saved while it waited for the table.
+            watch.over(self.session.fix_snapshot()).await?;
+        }
+        Ok(output)
+    }
+
+    pub(super) async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
+        self.session.check_role(&self.session.catalog())?;
+        let before = self.session.transaction.draft.as_ref().map(|draft| draft.current.clone());
+        let output = self.utility(command).await?;
+        // It may have read a newer catalog.
+        self.session.check_role(&self.session.catalog())?;
+        if let Some(before) = before.or_else(|| Some(self.session.transaction.draft.as_ref()?.base.clone())) {
+            call::freeze_restarted(self.session, &before).await?;
+        }
+        Ok(output)
+    }
+
+    async fn utility(&mut self, command: &Command) -> Result<Output> {
+        if matches!(
+            command,
+            Command::Prepare { .. }
+                | Command::Deallocate(_)
+                | Command::Close(_)
+                | Command::Hint { tag: "ANALYZE", .. }
+        ) && !self.attempt.alone
+        {
+            self.session.count_as_first().await?;
+        }
+        let tag = match command {
+            Command::Set { name, value, local } => {
+                if *local && self.session.is_outside_block() {
+                    self.session.warn(error!(
+                        NO_ACTIVE_TRANSACTION,
+                        "SET LOCAL can only be used in transaction blocks"
+                    ));
+                }
+                self.session.set(name, value.as_deref(), *local).map(|()| "SET")?
+            }
+            Command::SetTransaction { modes, session } => {
+                self.session.set_transaction(*modes, *session).map(|()| "SET")?
+            }
+            Command::Reset(Some(name)) => self.session.set(name, None, false).map(|()| "RESET")?,
+            Command::Reset(None) => self.session.reset_all().map(|()| "RESET")?,
+            Command::Show(name) => return self.session.show(name.as_deref()),
+            Command::Prepare { name, types, text } => {
+                let types: Vec<_> =
+                    types.iter().map(|ty| Ok(lg_bind::data_type(ty)?.unlimited())).collect::<Result<_>>()?;
+                let statement = self.session.prepare(text, &types).await?;
+                self.session.keep_statement(name, statement).map(|()| "PREPARE")?
+            }
+            Command::Deallocate(Some(name)) => {
+                let missing =
+                    || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
+                self.session.statements.remove(name).ok_or_else(missing).map(|_| "DEALLOCATE")?
+            }
+            Command::Deallocate(None) => {
+                self.session.statements.remove_named();
+                "DEALLOCATE ALL"
+            }
+            Command::Close(Some(name)) => self.session.portals.take(name).map(|_| "CLOSE CURSOR")?,
+            Command::Close(None) => {
+                self.session.portals.close_since(0);
+                "CLOSE CURSOR ALL"
+            }
+            Command::DiscardAll if self.session.is_outside_block() => {
+                self.session.txn.leases = Default::default();
+                self.session.portals.close_since(0);
+                self.session.statements.remove_named();
+                self.session.sequences.clear();
+                self.session.reset_all().map(|()| "DISCARD ALL")?
+            }
+            Command::DiscardAll => {
+                return Err(error!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block"));
+            }
+            Command::Lock { tables, mode, bars_readers, nowait } => {
+                self.lock_tables(tables, *mode, *bars_readers, *nowait).await.map(|()| "LOCK TABLE")?
+            }
+            Command::Hint { tag: "VACUUM", .. } if !self.session.is_outside_block() => {
+                return Err(error!(ACTIVE_TRANSACTION, "VACUUM cannot run inside a transaction block"));
+            }
+            Command::Hint { tag, tables } => {
+                self.session
+                    .in_catalog(|catalog| tables.iter().try_for_each(|name| catalog.table(name).map(drop)))
+                    .await?;
+                tag
+            }
+            Command::Define(define) => return self.define(define).await,
+            Command::Admin(admin) => self.administer(admin).await?,
+            _ => return Err(Error::internal("this command belongs to the connection")),
+        };
+        Ok(Output::done(tag))
+    }
+
+    async fn lock_tables(
+        &mut self,
+        tables: &[ast::Name],
+        mode: Mode,
+        bars_readers: bool,
+        nowait: bool,
+    ) -> Result<()> {
+        if self.session.is_outside_block() {
+            self.session.check_in_block("LOCK TABLE")?;
+        }
+        self.session.check_writable("LOCK TABLE")?;
+        self.session.node.store.refresh().await?;
+        self.session.follow_rights()?;
+        self.session.follow_catalog(&self.session.catalog())?;
+        let wait = if nowait { Wait::For(Duration::ZERO) } else { self.session.patience() };
+        for name in tables {
+            let stored = Stored::new(Viewer::of(self.session).namespace().table_to_write(name)?);
+            self.session.catalog().check_may_lock(&self.session.role, &name.name)?;
+            self.session.txn.lock_whole(stored.storage(), mode, wait).await?;
+            self.session.txn.note_table_lock(stored.table.id);
+            if bars_readers {
+                self.session.txn.bar_readers(stored.table.id).await?;
+            }
+        }
+        self.session.transaction.holds_tables = true;
+        Ok(())
+    }
+
+    /// Binds SQL's `EXECUTE`. The calls in its arguments belong to the statement that it runs.
+    pub async fn bind_execute(
+        &mut self,
+        name: &str,
+        given: &[lg_syntax::ast::Expr],
+    ) -> Result<Bound<'static>> {
+        let kind = self.session.statements.get(name).map(|statement| &statement.kind);
+        if kind.is_some_and(Kind::needs_connection) {
+            return Err(Error::unsupported("EXECUTE of a COPY, DECLARE, FETCH, EXECUTE or empty statement"));
+        }
+        if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
+            self.session.txn.leases.note_write();
+        }
+        let bound = self.bind_named(name, given).await?;
+        // The statement is then no transaction by itself, to be saved or started again without them.
+        if self.attempt.acted || self.session.transaction.id.is_some() {
+            self.session.begin_work();
+        }
+        Ok(bound)
+    }
+
+    /// `EXECUTE name (arguments)`.
+    async fn bind_named(&mut self, name: &str, given: &[ast::Expr]) -> Result<Bound<'static>> {
+        self.session.transaction.check_not_failed()?;
+        let statement = self.session.named_statement(name).await?;
+        if given.len() != statement.params.len() {
+            return Err(error!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\""));
+        }
+        let (mut typer, none) = (Typer::default(), Arguments::new(Vec::new(), self.session.context()));
+        let mut arguments = none.clone();
+        for (expr, ty) in given.iter().zip(&statement.params) {
+            let bound =
+                Viewer::of(self.session).namespace().scalar(&mut typer, None, expr, "EXECUTE parameters")?;
+            if !Coercion::Assignment.allows(&bound.ty, ty) {
+                let (number, given) = (arguments.params.len() + 1, bound.ty);
+                return Err(error!(
+                    DATATYPE_MISMATCH,
+                    "parameter ${number} of type {given} cannot be coerced to the expected type {ty}"
+                ));
+            }
+            let converted = typer.coerce(bound, ty, Coercion::Assignment)?;
+            self.session.venue.heavy_if(converted.may_be_slow()).await;
+            arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
+        }
+        statement.check_constants()?;
+        Ok(Bound { statement, arguments, simple: None, untold: None })
+    }
+
+    /// As [`Session::begin_work`], for a write that has no plan.
+    pub async fn begin_write(&mut self, command: &str) -> Result<()> {
+        self.session.begin_work();
+        self.session.check_writable(command)?;
+        self.session.txn.leases.note_write();
+        self.session.confirm_rights().await?;
+        self.settle_portals(false).await
+    }
+}

@@ -1,0 +1,73 @@
+//! `SET`, `RESET` and `SHOW`.
+
+use std::sync::Arc;
+
+use lg_types::{Result, error};
+use lg_value::Value;
+
+use super::Session;
+use crate::run::{Count, Output};
+use crate::settings::{self, Isolation, Settings};
+use crate::syntax::Modes;
+
+impl Session {
+    /// A value of `None` resets.
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let (name, initial) = (name.to_ascii_lowercase(), self.initial.clone());
+        match (name.as_str(), value) {
+            ("transaction_isolation", Some(level)) => {
+                let isolation = Some(Isolation::parse(level).ok_or_else(|| settings::invalid(&name, level))?);
+                self.set_modes(Modes { isolation, read_only: None })
+            }
+            ("transaction_read_only", Some(on)) => {
+                self.set_modes(Modes { isolation: None, read_only: Some(settings::boolean(&name, on)?) })
+            }
+            (_, Some(value)) => self.change_settings(local, |settings| settings.set(&name, value)),
+            (_, None) => self.change_settings(local, |settings| settings.reset(&name, &initial)),
+        }
+    }
+
+    pub fn reset_all(&mut self) -> Result<()> {
+        let initial = self.initial.clone();
+        self.change_settings(false, |settings| {
+            settings.clone_from(&initial);
+            Ok(())
+        })
+    }
+
+    fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let (_, lasting) =
+            self.transaction.settings.get_or_insert_with(|| (self.settings.clone(), self.settings.clone()));
+        change(Arc::make_mut(&mut self.settings))?;
+        if local { Ok(()) } else { change(Arc::make_mut(lasting)) }
+    }
+
+    pub fn set_transaction(&mut self, modes: Modes, session: bool) -> Result<()> {
+        if !session {
+            if self.is_outside_block() {
+                self.warn(error!(
+                    NO_ACTIVE_TRANSACTION,
+                    "SET TRANSACTION can only be used in transaction blocks"
+                ));
+            }
+            return self.set_modes(modes);
+        }
+        let isolation = modes.isolation.map(|level| ("default_transaction_isolation", level.name()));
+        let read_only = modes.read_only.map(|on| ("default_transaction_read_only", settings::on_off(on)));
+        isolation
+            .into_iter()
+            .chain(read_only)
+            .try_for_each(|(name, value)| self.set(name, Some(value), false))
+    }
+
+    pub fn show(&self, name: Option<&str>) -> Result<Output> {
+        let (facts, text) = (self.facts(), |text: &str| Value::Text(text.into()));
+        let rows = match name {
+            Some(name) => vec![vec![text(facts.setting(name)?)]],
+            None => settings::names()
+                .map(|name| Ok(vec![text(name), text(facts.setting(name)?), text("")]))
+                .collect::<Result<_>>()?,
+        };
+        Ok(Output::rows("SHOW", Count::None, rows))
+    }
+}
