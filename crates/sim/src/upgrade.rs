@@ -83,7 +83,10 @@ impl Upgrade {
 
 /// Once the new version is active, a healed cluster's supervisor starts only the new release.
 pub fn install_if_final(world: &mut World, node: NodeId) {
-    if world.map().active == REHEARSAL {
+    let nodes = world.nodes();
+    // During a cold start, no node has a map.
+    let knows = |node| world.process(node).is_some_and(|process| process.host.active_version() == REHEARSAL);
+    if nodes.into_iter().any(knows) || world.last_map.active == REHEARSAL {
         world.machine(node).release = Release::rehearsal();
     }
 }

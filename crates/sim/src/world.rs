@@ -37,7 +37,8 @@ pub struct World {
     /// How often tablets became one.
     pub merges: usize,
     pub removals: usize,
-    last_map: Arc<ClusterMap>,
+    /// The newest that any node has ever had.
+    pub last_map: Arc<ClusterMap>,
 }
 
 pub struct Machine {
