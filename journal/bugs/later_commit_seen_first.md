@@ -11,6 +11,12 @@
 - **What remains:** true skew, which is about a message's travel time, or up to 2.5 s while a monotonic clock runs fast.
 - **Tests:** `crates/control/tests/plane/time.rs`, and `tests/faults/long/later_commit_seen_first.py`.
 
+## A margin that cost too much
+
+A last run whose monotonic clock raced during a leap could be up to 1.25 s past the other clocks. The first fix had every start leap over that too, and wait where that would gain time.
+Starts in quick succession then took 1.5 s each, and the 1,290 of `crash_loop_loses_intact_logs` 20 minutes. So the margin is again 3 s past the cluster's time and 0.1 s past the clocks.
+Any id that a live node or a tablet has seen is passed exactly. Another would have to be drawn again to the microsecond.
+
 ## Other ways to leap, argued only
 
 - Telling all nodes, and then standing still as before, leaves the counting: the script's two owners both hear of the leap at once, and still disagree.

@@ -36,7 +36,7 @@ const LEASH: Duration = ROUND.saturating_add(PATIENCE);
 /// A new run starts this far ahead, past the identities that the last can have drawn by its own pace. Joining
 /// takes it past those that it drew after hearing a clock that had leapt.
 const RESTART_LEAP: Duration = LEASH.saturating_add(PATIENCE);
-/// After a leap that had no horizon, clocks only count their readings. This passes the last run's count.
+/// While clocks are further ahead than that, this passes the last run's skew and its count of readings.
 const LEAST_LEAP: Duration = Duration::from_millis(100);
 /// A start waits rather than take the clocks further ahead of the pace, so that no crash loop gains time.
 const START_SLACK: Duration = Duration::from_millis(4500);
@@ -180,8 +180,7 @@ impl Timekeeper {
         if let Some(pace) = samples.iter().filter_map(|sample| sample.reading.pace).max() {
             let clock = &self.host.clock;
             self.set_pace(pace);
-            *self.last_run.lock() =
-                clock.reading_at(pace.plus(RESTART_LEAP)).max(clock.now().plus(LEAST_LEAP));
+            *self.last_run.lock() = pace.plus(RESTART_LEAP).max(clock.now().plus(LEAST_LEAP));
         }
     }
 

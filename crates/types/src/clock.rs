@@ -132,7 +132,7 @@ impl Clock {
     }
 
     /// What the clock reads, at the least, when the cluster's time is `pace`.
-    pub fn reading_at(&self, pace: Timestamp) -> Timestamp {
+    fn reading_at(&self, pace: Timestamp) -> Timestamp {
         pace.max(Timestamp(pace.0.midpoint(self.horizon().0)))
     }
 

@@ -30,8 +30,8 @@ async fn clocks_keep_their_order_after_a_start() {
     let mut cluster = Cluster::start(12).await;
     sleep(ms(20_000)).await;
     for _ in 0..3 {
-        let last_run =
-            cluster.hosts[&9].clock.reading_at(cluster.hosts[&9].clock.pace().unwrap().plus(ms(2500)));
+        let clock = &cluster.hosts[&9].clock;
+        let last_run = clock.now().max(clock.pace().unwrap().plus(ms(2500)));
         cluster.kill(9);
         cluster.boot(9).await;
         cluster.entered(9).await;
@@ -71,14 +71,15 @@ async fn a_node_that_missed_a_leap_hears_of_it_from_its_neighbours() {
 
 /// A restore's tokens rest on the cluster's time not running far ahead of the date.
 #[tokio::test(start_paused = true)]
-async fn a_crash_loop_gains_no_time() {
+async fn a_crash_loop_gains_no_time_and_holds_up_no_start() {
     let mut cluster = Cluster::start(8).await;
     let (began, first) = (Instant::now(), cluster.hosts[&1].clock.pace().unwrap());
-    for _ in 0..50 {
+    for _ in 0..200 {
         cluster.kill(8);
         cluster.boot(8).await;
         cluster.entered(8).await;
     }
     let gain = cluster.hosts[&1].clock.now().since(first).saturating_sub(began.elapsed());
     assert!(gain < ms(6000), "{gain:?}");
+    assert!(began.elapsed() < 200 * ms(300), "{:?}", began.elapsed());
 }
