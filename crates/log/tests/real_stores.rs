@@ -13,10 +13,10 @@ use bytes::Bytes;
 use harness::{Map, Node, fence};
 use lg_mux::{Credentials, Lane};
 use lg_shard::disk::FileInfo;
-use lg_shard::protocol::{Append, Appends, LogId, Origin, Refusal, Shard, Unable, Verdict, pack};
+use lg_shard::protocol::{Append, Appends, LogId, Origin, Refusal, Shard, Unable, Verdict, Vet, pack};
 use lg_shard::{Disk, Fence, Floor};
 use lg_types::cluster::TabletInfo;
-use lg_types::{BootId, KeyRange, NodeId, Span, Token};
+use lg_types::{BootId, Epoch, KeyRange, NodeId, Span, TabletId, Token};
 use tokio::sync::RwLock;
 
 const STORE: NodeId = NodeId(2);
@@ -83,6 +83,27 @@ async fn a_lower_token_is_rejected_also_after_a_restart() {
         assert_eq!(try_write(b"old", 7).await, Ok(vec![]));
         assert_eq!(try_write(b"k", 34).await, Ok(vec![]));
     }
+}
+
+#[tokio::test]
+async fn a_store_calls_a_record_stale_only_if_it_does_not_know_it_to_be_saved() {
+    let (dir, map) = (tempfile::tempdir().unwrap(), Map::new());
+    let credentials = Credentials::from_pem(&Credentials::generate_pem()).unwrap();
+    let mut nodes = Vec::new();
+    for id in 1..=6 {
+        nodes.push(real::start(id, real::disk(dir.path(), id), &map, &credentials).await);
+    }
+    real::introduce(&nodes);
+    let (client, boot) = (&nodes[0].node, nodes[1].node.host.boot);
+    let mut owned = map.take_over(1, client, "first").await.0;
+    let earlier = owned.save("second".into(), &[fence(b"k", 33)]).await.unwrap().0;
+    let later = owned.save("third".into(), &[fence(b"k", 34)]).await.unwrap().0;
+
+    let log = LogId { tablet: TabletId(1), epoch: Epoch(1) };
+    let records = [(earlier, 33), (later, 34), (later + 1, 33)];
+    let records = records.map(|(record, token)| (record, packed(&fence(b"k", token)).into())).to_vec();
+    let stale = client.net.call(STORE, Lane::Commit, &Vet { log, boot, records }).await;
+    assert_eq!(stale, Ok(Some(later + 1)));
 }
 
 /// A real disk whose commits wait while someone holds the gate.

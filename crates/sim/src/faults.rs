@@ -360,12 +360,17 @@ impl Faults {
         let after = between(&[node, friend, defector], &others[2..]);
         world.cut(&before);
         let (at, mended) = (NOW.get() + Duration::from_millis(world.rng.u64(600..2000)), after.clone());
-        let change_sides = move |world: &mut World| {
+        let restart = move |world: &mut World| {
             world.kill(defector);
-            world.cut(&after);
-            world.mend(&before);
             world.start(defector);
         };
+        let change_sides = move |world: &mut World| {
+            world.cut(&after);
+            world.mend(&before);
+        };
+        self.repairs.push((at, Box::new(restart)));
+        // A store answers nobody until it has found its cluster's leader.
+        let at = at + Duration::from_millis(200);
         self.repairs.push((at, Box::new(change_sides)));
         self.repairs.push((at + Duration::from_secs(1), Box::new(move |world| world.mend(&mended))));
     }

@@ -31,6 +31,14 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn a_log_alone_hides_no_loss_and_keeps_no_stale_write() {
+    let totals = simulate(&["run", "--count", "500", "--log-alone"]);
+    for (name, least) in [("busy=", 10), ("kept_past_two_losses=", 100), ("stale=", 20), ("stopped=", 40)] {
+        assert!(total_of(name, &totals) >= least, "the seeds reached too little to mean much: {totals}");
+    }
+}
+
+#[test]
 fn a_partial_partition_settles_and_mends() {
     simulate(&["run", "--count", "8", "--ordeal", "partial-partition"]);
 }

@@ -89,8 +89,8 @@ async fn a_clients_bytes_pass_for_no_frame_of_any_version() {
 async fn a_true_frame_of_a_later_version_stops_the_start() {
     for (name, block, salt) in [(USED, 6, SALT), (SPARE, 0, SALT + 1)] {
         let disk = journal().await;
-        put(&disk, name, block, of_version(3, frame(salt, 4))).await;
-        assert!(open(&disk).await.err().unwrap().to_string().contains("format 3"));
+        put(&disk, name, block, of_version(99, frame(salt, 4))).await;
+        assert!(open(&disk).await.err().unwrap().to_string().contains("format 99"));
     }
 }
 
