@@ -122,3 +122,75 @@ def test_the_catalogs_describe_a_schema_alike(url, postgres_url, query):
 )
 def test_a_list_reads_back_alike(url, postgres_url, setting, change):
     assert answer(url, change, f"SHOW {setting}") == answer(postgres_url, change, f"SHOW {setting}")
+
+
+INTERVALS = "'{0, 1 year 2 mons 3 days 04:05:06.5, -1 day +2 hours, -0.25 s, -14 mons, 100 hours, 0.000001 s}'"
+ISO = "SET IntervalStyle = ISO_8601"
+
+
+@pytest.mark.parametrize(
+    ("setup", "query"),
+    [
+        (ISO, f"SELECT x::text, to_json(x)::text, x::text::interval = x FROM unnest({INTERVALS}::interval[]) x"),
+        (ISO, "SELECT interval '1 day'::text, ARRAY[interval '1 hour']::text, current_setting('intervalstyle')"),
+        ("RESET IntervalStyle", "SELECT interval '1 day'::text, ARRAY[interval '1 hour']::text, 1"),
+        ("SET IntervalStyle = iso", "SELECT 1"),
+        ("SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE", "SELECT to_timestamp(0)::text"),
+        ("SET TIME ZONE INTERVAL '-03:20' HOUR TO MINUTE", "SELECT to_timestamp(0)::text, current_setting('timezone')"),
+        ("SET TIME ZONE INTERVAL '5' HOUR", "SELECT to_timestamp(0)::text"),
+        ("SET TIME ZONE INTERVAL '1 day'", "SELECT 1"),
+        ("SET CONSTRAINTS ALL DEFERRED", "SELECT 1"),
+        (
+            "SELECT",
+            """SELECT typname, typinput::text, typinput = 'array_in(cstring,oid,integer)'::regprocedure FROM pg_type
+            WHERE typname ~ '^_?(bool|int[248]|date|timestamptz|numeric|uuid|jsonb?|text|interval|bytea)$'""",
+        ),
+        ("SELECT", "SELECT word, catcode, barelabel FROM pg_get_keywords()"),
+        (
+            "SELECT",
+            """SELECT castsource, casttarget, castcontext FROM pg_cast WHERE castsource <> casttarget
+            AND castsource IN (20, 21, 23, 701, 1700, 1082, 1114) AND casttarget IN (20, 23, 701, 1700, 1082, 1184)""",
+        ),
+        ("SELECT", """SELECT parse_ident(' A . "b""C".é$1 '), parse_ident('f(int)', false)"""),
+        ("SELECT", "SELECT parse_ident('a.')"),
+        ("SELECT", "SELECT parse_ident('a b')"),
+        ("SELECT", """SELECT parse_ident('""')"""),
+        ("SELECT", "SELECT uuidv7() < uuidv7(), uuidv7()::text ~ '^.{14}7.{4}[89ab]'"),
+        (
+            "SELECT",
+            """SELECT abs(('0x' || left(replace(uuidv7()::text, '-', ''), 12))::bigint / 1000
+            - extract(epoch FROM clock_timestamp())) < 60""",
+        ),
+        ("SELECT pg_sleep(0.01)", "SELECT now() < statement_timestamp(), statement_timestamp() <= clock_timestamp()"),
+        ("SELECT", "SELECT count(DISTINCT statement_timestamp()) FROM generate_series(1, 5000)"),
+        ("SELECT", "SELECT pg_is_other_temp_schema(2200), pg_my_temp_schema()"),
+        (SCHEMA, "SELECT attname FROM pg_attribute WHERE attrelid = 'cat_t'::regclass AND attnum > 0"
+         " AND atttypid = ANY ('{int,int8,int2}'::regtype[])"),
+        (SCHEMA, "SELECT sequencename, data_type::text, start_value, min_value, max_value, increment_by, cycle,"
+         " cache_size FROM pg_sequences WHERE sequencename LIKE 'cat%'"),
+        (SCHEMA, "SELECT relid::regclass::text, schemaname, relname FROM pg_stat_user_tables WHERE relname ~ '^cat_'"),
+        (SCHEMA, "SELECT relid::regclass::text, relname FROM pg_statio_all_tables WHERE relname ~ '^cat_'"),
+        (SCHEMA, "SELECT relname, indexrelid::regclass::text, indexrelname FROM pg_stat_user_indexes"
+         " WHERE relname ~ '^cat_'"),
+        (SCHEMA, "SELECT count(*) FROM pg_policies"),
+        (SCHEMA, "SELECT (pg_identify_object('pg_class'::regclass, oid, 0)).identity,"
+         " (pg_identify_object(1259, oid, 0)).type FROM pg_class WHERE relname ~ '^cat_'"),
+        (SCHEMA, "SELECT has_schema_privilege('public', 'USAGE'),"
+         " has_schema_privilege('cat_reader', 2200::oid, 'create')"),
+        (SCHEMA, "SELECT has_schema_privilege('nowhere', 'USAGE')"),
+        (SCHEMA, "SELECT has_table_privilege('nobody_here', 'cat_t', 'SELECT')"),
+        (SCHEMA, "SELECT relname, has_table_privilege('cat_reader', oid, 'select, delete'),"
+         " has_any_column_privilege('cat_reader', oid, 'UPDATE')"
+         " FROM pg_class WHERE relname ~ '^(cat_[tv]|pg_class)$'"),
+        (SCHEMA, "SELECT has_sequence_privilege('cat_reader', 'cat_t_id_seq', p)"
+         " FROM unnest('{usage,update}'::text[]) p"),
+        (SCHEMA, "SELECT count(*) FROM (SELECT pg_total_relation_size('cat_t'), pg_indexes_size('public.cat_t'),"
+         " pg_relation_size(oid, 'main'), pg_table_size(oid::regclass) FROM pg_class WHERE relname = 'cat_t') sizes"),
+        (SCHEMA, "SELECT pg_total_relation_size('cat_none')"),
+        (SCHEMA, "SELECT to_regclass('elsewhere.cat_t'), to_regclass('public.cat_t')::text"),
+    ],
+)  # fmt: skip
+def test_what_tools_ask_is_answered_alike(url, postgres_url, setup, query):
+    theirs = answer(postgres_url, setup, query)
+    assert theirs and not str(theirs).startswith("426")
+    assert answer(url, setup, query) == theirs

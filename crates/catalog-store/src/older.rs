@@ -169,7 +169,7 @@ impl<D> Table<D> {
 impl<D, Reads> View<D, Reads> {
     fn converted(self, convert: fn(D) -> now::Definition, version: u32) -> Entry {
         let View { oid, name, query, columns, access, .. } = self;
-        now::View { oid, name, query: convert(query), columns, access, version }.into()
+        now::View { oid, name, query: convert(query), columns, access, version, ..Default::default() }.into()
     }
 }
 
@@ -204,9 +204,6 @@ fn entry(format: i64, section: i64, bytes: &[u8], number: i64) -> postcard::Resu
                 access,
             } = parse(bytes)?;
             now::Sequence {
-                oid,
-                name,
-                ty,
                 start,
                 increment,
                 min,
@@ -216,12 +213,14 @@ fn entry(format: i64, section: i64, bytes: &[u8], number: i64) -> postcard::Resu
                 first,
                 owned_by,
                 access,
+                ..now::Sequence::new(oid, name, ty)
             }
             .into()
         }
         _ => {
             let Role { oid, name, superuser, login, create, verifier, member_of } = parse(bytes)?;
-            now::Role { oid, name, superuser, login, create, verifier, member_of }.into()
+            now::Role { oid, name, superuser, login, create, verifier, member_of, ..Default::default() }
+                .into()
         }
     })
 }

@@ -11,7 +11,7 @@ use lg_value::Type;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Definition, Oid, Role, Table};
+use crate::{Access, Catalog, Comments, Definition, Oid, Role, Table, is_default};
 
 /// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct View {
     pub access: Access,
     /// How often its query was replaced.
     pub version: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub comments: Comments,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub struct Sequence {
     /// The table and the column position that it is dropped with.
     pub owned_by: Option<(Oid, usize)>,
     pub access: Access,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub comments: Comments,
 }
 
 impl View {
@@ -65,7 +69,7 @@ impl View {
 impl Sequence {
     /// As `CREATE SEQUENCE` makes it, but for its owner and its counter.
     pub fn new(oid: Oid, name: String, ty: Type) -> Sequence {
-        let (owned_by, access) = Default::default();
+        let (owned_by, access, comments) = Default::default();
         Sequence {
             oid,
             name,
@@ -79,6 +83,7 @@ impl Sequence {
             first: 1,
             owned_by,
             access,
+            comments,
         }
     }
 }
@@ -140,6 +145,20 @@ impl Entry {
 
     pub fn name(&self) -> &str {
         of_any!(self, own => &own.name)
+    }
+
+    pub fn comments(&self) -> &Comments {
+        of_any!(self, own => &own.comments)
+    }
+
+    pub fn with_comments(mut self, comments: Comments) -> Entry {
+        of_any!(&mut self, own => Arc::make_mut(own).comments = comments);
+        self
+    }
+
+    pub fn with_name(mut self, name: String) -> Entry {
+        of_any!(&mut self, own => Arc::make_mut(own).name = name);
+        self
     }
 
     /// Who may use it, if it is a relation.

@@ -6,6 +6,7 @@
 //! A copy of a [`Catalog`] shares all that it has not changed. So copying one, changing it and comparing the two cost
 //! what the change does, however many tables there are.
 
+mod comment;
 mod definition;
 mod entry;
 mod names;
@@ -20,11 +21,12 @@ use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 use lg_types::TableId;
 
+pub use comment::{Comments, Subject};
 pub use definition::{Definition, Part, Read, name_list, type_sql};
 pub use entry::{Entry, Sequence, View};
 pub use names::{Relation, no_such_relation};
 pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
-pub use table::{Check, Collation, Column, Identity, Index, IndexKind, PrimaryKey, Table};
+pub use table::{Check, Collation, Column, Identity, Index, IndexKind, PatternClass, PrimaryKey, Table};
 
 pub const DATABASE: &str = "leasegrid";
 pub const SCHEMA: &str = "public";

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Entry, Oid, no_such_relation};
+use crate::{Catalog, Comments, Entry, Oid, is_default, no_such_relation};
 
 /// The role that a new cluster has. It is not stored: its password is one of the cluster's secrets.
 pub const ADMIN: &str = "leasegrid";
@@ -26,6 +26,8 @@ pub struct Role {
     pub verifier: Option<String>,
     /// It has these roles' privileges too.
     pub member_of: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub comments: Comments,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! A table with its columns, constraints and indexes.
 
+use std::collections::BTreeMap;
+
 use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Definition, Oid, ROW_ID, is_default};
+use crate::{Access, Catalog, Comments, Definition, Oid, ROW_ID, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +26,8 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub require_lease: bool,
     pub access: Access,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub comments: Comments,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +35,9 @@ pub struct Table {
 pub struct Column {
     pub name: String,
     pub ty: Type,
+    /// It was declared as `timestamp(6)` or the like. Every time has that precision, but clients read it back.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub names_precision: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub not_null: bool,
     /// Of that constraint, if it was given one.
@@ -83,6 +90,17 @@ pub struct Index {
     pub id: TableId,
     pub columns: Vec<usize>,
     pub kind: IndexKind,
+    /// By the column's place in the index.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub classes: BTreeMap<usize, PatternClass>,
+}
+
+/// An operator class that orders text by its bytes, as every index here does. Clients read it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PatternClass {
+    Text,
+    Varchar,
+    Bpchar,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +124,8 @@ pub struct Check {
 impl Table {
     /// It has no columns, storage or owner yet.
     pub fn new(oid: Oid, name: String) -> Table {
-        let (columns, key, primary_key, indexes, checks, require_lease, access) = Default::default();
+        let (columns, key, primary_key, indexes, checks, require_lease, access, comments) =
+            Default::default();
         Table {
             oid,
             name,
@@ -119,6 +138,7 @@ impl Table {
             checks,
             require_lease,
             access,
+            comments,
         }
     }
 
@@ -178,7 +198,28 @@ impl Table {
 impl Column {
     pub fn new(name: String, ty: Type) -> Column {
         let (not_null, not_null_name, collation, default, identity, missing, hidden) = Default::default();
-        Column { name, ty, not_null, not_null_name, collation, default, identity, missing, hidden }
+        Column {
+            name,
+            ty,
+            names_precision: false,
+            not_null,
+            not_null_name,
+            collation,
+            default,
+            identity,
+            missing,
+            hidden,
+        }
+    }
+
+    /// As PostgreSQL packs a length, a precision or a scale.
+    pub fn type_modifier(&self) -> i32 {
+        const ALL_FIELDS: i32 = 0x7fff << 16;
+        match self.ty.element().unwrap_or(&self.ty) {
+            _ if !self.names_precision => self.ty.modifier(),
+            Type::Interval => ALL_FIELDS | 6,
+            _ => 6,
+        }
     }
 
     /// It is, or was, the key of a table without a primary key.
@@ -208,6 +249,28 @@ impl Collation {
     }
 }
 
+impl PatternClass {
+    pub const ALL: [PatternClass; 3] = [PatternClass::Text, PatternClass::Varchar, PatternClass::Bpchar];
+
+    pub fn name(self) -> &'static str {
+        ["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"][self as usize]
+    }
+
+    pub fn check_accepts(self, ty: &Type) -> Result<()> {
+        match (self, ty) {
+            (_, Type::Text | Type::Varchar(_)) | (PatternClass::Bpchar, Type::Char(_) | Type::Padded) => {
+                Ok(())
+            }
+            _ => Err(error!(
+                DATATYPE_MISMATCH,
+                "operator class \"{}\" does not accept data type {}",
+                self.name(),
+                ty.base()
+            )),
+        }
+    }
+}
+
 impl Check {
     /// As [`Definition::sql`].
     pub fn sql(&self, catalog: &Catalog, table: &Table) -> String {
@@ -217,7 +280,7 @@ impl Check {
 
 impl Index {
     pub fn new(oid: Oid, name: String, id: TableId, columns: Vec<usize>, kind: IndexKind) -> Index {
-        Index { oid, name, id, columns, kind }
+        Index { oid, name, id, columns, kind, classes: BTreeMap::new() }
     }
 
     pub fn is_unique(&self) -> bool {

@@ -1,13 +1,14 @@
 //! Functions that read the catalog, and the look-ups behind `regclass` and its kin.
 
 use lg_bind::Argument;
-use lg_catalog::{Catalog, Entry, Oid, Privilege, SCHEMA, no_such_relation};
+use lg_catalog::{Catalog, Entry, Oid, SCHEMA, no_such_relation};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 
 use crate::objects::*;
-use crate::pg_catalog::ARRAY_IN;
+use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
+use crate::{comments, privileges};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
 pub const FIRST_ID: usize = 1000;
@@ -18,8 +19,8 @@ type Code = fn(&Call) -> Result<Value>;
 /// All but `format_type` give NULL for a NULL argument.
 static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("format_type", "oid int4", Type::Text, |c| {
-        let ty = Type::from_oid(c.oid()).map(|ty| ty.with_modifier(c.args[1].as_int().unwrap_or(-1) as i32));
-        Ok(ty.map_or("???".into(), |ty| ty.to_string()).into())
+        let modifier = c.args[1].as_int().unwrap_or(-1) as i32;
+        Ok(Type::from_oid(c.oid()).map_or("???".into(), |ty| type_with_modifier(&ty, modifier)).into())
     }),
     ("pg_get_expr", "text oid | bool", Type::Text, |c| Ok(c.args[0].clone())),
     ("pg_get_userbyid", "oid", Type::Name, |c| {
@@ -72,11 +73,11 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
             "only a superuser may read all definitions, which include passwords"
         )),
     }),
-    ("has_table_privilege", "text text | text", Type::Bool, has_privilege),
-    ("has_database_privilege", "text text", Type::Bool, |c| match &*c.text(1).to_uppercase() {
-        "CONNECT" => Ok(true.into()),
-        other => Err(Error::unsupported(format_args!("the privilege {other} on a database"))),
-    }),
+    ("has_table_privilege", "text text | text", Type::Bool, privileges::on_table),
+    ("has_sequence_privilege", "text text | text", Type::Bool, privileges::on_sequence),
+    ("has_any_column_privilege", "text text | text", Type::Bool, privileges::on_any_column),
+    ("has_schema_privilege", "text text | text", Type::Bool, privileges::on_schema),
+    ("has_database_privilege", "text text | text", Type::Bool, privileges::on_database),
     ("pg_has_role", "text text", Type::Bool, |c| Ok(c.catalog.acts_as(c.role, c.text(0)).into())),
     ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
     ("pg_table_is_visible", "oid", Type::Bool, |c| Ok((!c.is_hidden(c.oid())).into())),
@@ -89,10 +90,22 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Ok(Value::Array(implicit.into_iter().chain([SCHEMA]).map(Value::from).collect()))
     }),
     ("pg_encoding_to_char", "int4", Type::Name, |c| Ok(if c.oid() == 6 { "UTF8" } else { "" }.into())),
-    ("pg_relation_is_publishable", "oid", Type::Bool, |_| Ok(false.into())),
-    // No object has a comment, a partition or any of these definitions.
-    ("obj_description shobj_description", "oid | text", Type::Text, nothing),
-    ("col_description", "oid int4", Type::Text, nothing),
+    ("pg_relation_is_publishable pg_is_other_temp_schema", "oid", Type::Bool, |_| Ok(false.into())),
+    ("pg_my_temp_schema", "", Type::Oid, |_| Ok(0.into())),
+    ("obj_description", "oid | text", Type::Text, |c| {
+        let class = c.args.get(1).map(|_| system_relations().find(|own| own.1 == c.text(1)).map(|own| own.0));
+        let is_listed = |own: Oid| own != PG_AUTHID_OID && class.is_none_or(|class| class == Some(own));
+        Ok(comments::find(c.catalog, c.oid(), |own| own.column == 0 && is_listed(own.class)))
+    }),
+    ("shobj_description", "oid text", Type::Text, |c| {
+        Ok(comments::find(c.catalog, c.oid(), |own| own.class == PG_AUTHID_OID && c.text(1) == "pg_authid"))
+    }),
+    ("col_description", "oid int4", Type::Text, |c| {
+        Ok(comments::find(c.catalog, c.oid(), |own| {
+            own.class == PG_CLASS_OID && c.args[1] == own.column.into()
+        }))
+    }),
+    // No object has a partition or any of these definitions.
     ("pg_partition_ancestors", "oid", Type::Oid, nothing),
     (
         "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_triggerdef pg_get_function_result pg_get_function_arguments",
@@ -101,17 +114,24 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         nothing,
     ),
     // Sizes are known only to the tablets' owners. NULL lets psql's `\dt+` show the rest.
-    ("pg_table_size pg_relation_size pg_total_relation_size pg_tablespace_size", "oid", Type::Int8, nothing),
-    ("pg_database_size", "text", Type::Int8, nothing),
+    ("pg_table_size pg_indexes_size pg_total_relation_size", "text", Type::Int8, |c| {
+        c.relation(0).map(|_| Value::Null)
+    }),
+    ("pg_relation_size", "text | text", Type::Int8, |c| c.relation(0).map(|_| Value::Null)),
+    ("pg_database_size pg_tablespace_size", "text", Type::Int8, nothing),
     ("to_regclass", "text", Type::Reference, |c| Ok(c.by_name("regclass").into())),
     ("to_regtype", "text", Type::Reference, |c| Ok(c.by_name("regtype").into())),
     ("to_regnamespace", "text", Type::Reference, |c| Ok(c.by_name("regnamespace").into())),
     ("to_regrole", "text", Type::Reference, |c| Ok(c.by_name("regrole").into())),
+    (FIELD_OF_IDENTITY, "oid oid int4 text", Type::Text, identify),
     (CAST, "text text", Type::Reference, cast),
 ];
 
 /// Takes the text of a name or number, and the type to cast it to. No identifier is spelt like this.
 pub const CAST: &str = "::";
+
+/// Takes the arguments of `pg_identify_object`, and the name of a field of its result.
+pub const FIELD_OF_IDENTITY: &str = "pg_identify_object.";
 
 fn nothing(_: &Call) -> Result<Value> {
     Ok(Value::Null)
@@ -145,10 +165,10 @@ pub fn call(catalog: &Catalog, role: &str, id: usize, args: &[Value]) -> Result<
     }
 }
 
-struct Call<'a> {
-    catalog: &'a Catalog,
-    role: &'a str,
-    args: &'a [Value],
+pub struct Call<'a> {
+    pub catalog: &'a Catalog,
+    pub role: &'a str,
+    pub args: &'a [Value],
 }
 
 impl Call<'_> {
@@ -161,12 +181,12 @@ impl Call<'_> {
         Some(self.catalog.entry_with(self.oid())?.table()?)
     }
 
-    fn text(&self, index: usize) -> &str {
+    pub fn text(&self, index: usize) -> &str {
         self.args[index].as_str().unwrap_or("")
     }
 
     /// The relation whose name or number an argument has. It is empty for a number that is nobody's.
-    fn relation(&self, index: usize) -> Result<String> {
+    pub fn relation(&self, index: usize) -> Result<String> {
         if let Ok(oid) = self.text(index).parse() {
             return Ok(self.catalog.name_of(oid).unwrap_or_default().into());
         }
@@ -194,6 +214,7 @@ impl Call<'_> {
         let oid = match kind {
             "regtype" => lg_bind::data_type(&lg_syntax::type_name(self.text(0)).ok()?).ok()?.oid(),
             "regclass" => self.relation_named(self.text(0))?,
+            "regprocedure" => (self.text(0).replace(' ', "") == ARRAY_IN_SIGNATURE).then_some(ARRAY_IN.0)?,
             _ => {
                 let written = lg_syntax::qualified_name(self.text(0)).ok()?;
                 let name = if kind == "regproc" { written.builtin() } else { written.bare() };
@@ -212,6 +233,7 @@ impl Call<'_> {
         let numbered = |own: (Oid, &str)| (own.0 == oid).then(|| quote_identifier(own.1));
         let shown = match kind {
             "regtype" => Type::from_oid(oid)?.to_string(),
+            "regprocedure" => (oid == ARRAY_IN.0).then_some(ARRAY_IN_SIGNATURE)?.into(),
             "regclass" => match self.catalog.name_of(oid).map(quote_identifier) {
                 Some(name) if self.is_hidden(oid) => format!("{SCHEMA}.{name}"),
                 Some(name) => name,
@@ -242,26 +264,28 @@ fn cast(call: &Call) -> Result<Value> {
             .by_number(kind, oid)
             .unwrap_or_else(|| Value::reference(oid, if oid == 0 { "-" } else { text }))),
         Err(_) if kind == "regclass" => call.by_name(kind).ok_or_else(|| no_such_relation(text)),
+        Err(_) if kind.starts_with("regproc") => {
+            call.by_name(kind).ok_or_else(|| Error::unsupported(format_args!("the {kind} \"{text}\"")))
+        }
         Err(_) => call
             .by_name(kind)
             .ok_or_else(|| error!(UNDEFINED_OBJECT, "{} \"{text}\" does not exist", &kind[3..])),
     }
 }
 
-fn has_privilege(call: &Call) -> Result<Value> {
-    use Privilege::*;
-    let first = call.args.len() - 2;
-    let role = if first == 0 { call.role } else { call.text(0) };
-    let name = call.relation(first)?;
-    call.catalog.access(&name).ok_or_else(|| no_such_relation(&name))?;
-    let mut any = false;
-    for word in call.text(first + 1).split(',').map(str::trim) {
-        let privilege = [Select, Insert, Update, Delete, Truncate]
-            .into_iter()
-            .find(|known| format!("{known:?}").eq_ignore_ascii_case(word));
-        let privilege = privilege
-            .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\""))?;
-        any |= call.catalog.check_privilege(role, &name, privilege).is_ok();
+/// One field of `pg_identify_object`.
+fn identify(call: &Call) -> Result<Value> {
+    let [_, oid, number] = [0, 1, 2].map(|index| call.args[index].as_int().unwrap_or(0));
+    if call.oid() != PG_CLASS_OID || number != 0 {
+        return Err(Error::unsupported("pg_identify_object of anything but a relation"));
     }
-    Ok(any.into())
+    let Some(relation) = call.catalog.relation_numbered(oid as Oid) else { return Ok(Value::Null) };
+    let name = quote_identifier(relation.name);
+    Ok(match call.text(3) {
+        "type" => relation.own_entry().map_or("index", Entry::kind).into(),
+        "schema" => SCHEMA.into(),
+        "name" => name.into(),
+        "identity" => format!("{SCHEMA}.{name}").into(),
+        other => return Err(error!(UNDEFINED_COLUMN, "column \"{other}\" not found in data type record")),
+    })
 }

@@ -3,12 +3,14 @@
 //! They hold what psql and drivers ask for when they describe a database. Tables for features that
 //! Leasegrid lacks exist too, and are empty.
 
+mod comments;
 mod defaults;
 mod depend;
 mod functions;
 mod objects;
 mod opclass;
 mod pg_catalog;
+mod privileges;
 mod script;
 mod standard;
 mod syntax;

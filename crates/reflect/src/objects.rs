@@ -1,9 +1,11 @@
 //! The catalog's definitions, regrouped as PostgreSQL lists them: relations, indexes and constraints.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use lg_catalog::{
-    Catalog, Collation, Column, Definition, Entry, Identity, IndexKind, Oid, SCHEMA, Sequence, Table, View,
+    Catalog, Collation, Column, Definition, Entry, Identity, IndexKind, Oid, PatternClass, SCHEMA, Sequence,
+    Table, View,
 };
 use lg_value::{Type, Value, quote_identifier};
 
@@ -16,6 +18,7 @@ pub const NAMESPACES: [(Oid, &str); 4] =
 
 /// Catalog tables that other catalog tables refer to, with PostgreSQL's numbers.
 pub const PG_CLASS_OID: Oid = 1259;
+pub const PG_AUTHID_OID: Oid = 1260;
 pub const PG_ATTRDEF_OID: Oid = 2604;
 pub const PG_CONSTRAINT_OID: Oid = 2606;
 pub const PG_NAMESPACE_OID: Oid = 2615;
@@ -72,6 +75,7 @@ pub struct Index<'a> {
     pub columns: &'a [usize],
     pub primary: bool,
     pub kind: IndexKind,
+    classes: Option<&'a BTreeMap<usize, PatternClass>>,
 }
 
 pub struct Constraint<'a> {
@@ -120,13 +124,21 @@ pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
 }
 
 pub fn indexes_of(table: &Table) -> impl Iterator<Item = Index<'_>> {
-    let index = |oid, name, columns, primary, kind| Index { oid, name, table, columns, primary, kind };
-    let primary = table
-        .primary_key
-        .iter()
-        .map(move |key| index(key.oid, &key.name, &table.key, true, IndexKind::Constraint));
-    primary
-        .chain(table.indexes.iter().map(move |own| index(own.oid, &own.name, &own.columns, false, own.kind)))
+    let primary = table.primary_key.iter().map(move |key| {
+        let (columns, kind) = (&table.key, IndexKind::Constraint);
+        Index { oid: key.oid, name: &key.name, table, columns, primary: true, kind, classes: None }
+    });
+    primary.chain(table.indexes.iter().map(
+        move |lg_catalog::Index { oid, name, columns, kind, classes, .. }| Index {
+            oid: *oid,
+            name,
+            table,
+            columns,
+            primary: false,
+            kind: *kind,
+            classes: Some(classes),
+        },
+    ))
 }
 
 /// A table's primary key and unique constraints.
@@ -176,6 +188,18 @@ pub fn sequence_of<'a>(catalog: &'a Catalog, table: &Table, position: usize) -> 
         }
     };
     found.map(|sequence| &**sequence)
+}
+
+/// As `format_type` spells it: `character varying(20)`, `timestamp(6) with time zone`.
+pub fn type_with_modifier(ty: &Type, modifier: i32) -> String {
+    let spelt = ty.with_modifier(modifier).to_string();
+    match ty.element().unwrap_or(ty) {
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval if modifier >= 0 => {
+            let (first, rest) = spelt.split_at(spelt.find([' ', '[']).unwrap_or(spelt.len()));
+            format!("{first}({}){rest}", modifier & 0xffff)
+        }
+        _ => spelt,
+    }
 }
 
 pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
@@ -229,6 +253,10 @@ impl<'a> Attribute<'a> {
         self.stored.is_some_and(|column| column.not_null)
     }
 
+    pub fn type_modifier(&self) -> i32 {
+        self.stored.map_or(self.ty.modifier(), Column::type_modifier)
+    }
+
     pub fn identity(&self) -> Option<Identity> {
         self.stored?.identity
     }
@@ -244,13 +272,22 @@ impl Index<'_> {
         self.kind != IndexKind::Plain
     }
 
+    /// That of the column in this place.
+    pub fn class(&self, place: usize) -> Option<PatternClass> {
+        self.classes?.get(&place).copied()
+    }
+
     /// Clients parse this, and expect `btree` of an ordered index.
     pub fn definition(&self) -> String {
         let (name, table) = (quote_identifier(self.name), quote_identifier(&self.table.name));
         let unique = if self.is_unique() { "UNIQUE " } else { "" };
+        let columns = self.columns.iter().enumerate().map(|(place, &at)| {
+            let class = self.class(place).map_or(String::new(), |class| format!(" {}", class.name()));
+            quote_identifier(&self.table.columns[at].name) + &class
+        });
         format!(
             "CREATE {unique}INDEX {name} ON {SCHEMA}.{table} USING btree ({})",
-            column_list(self.table, self.columns)
+            Vec::from_iter(columns).join(", ")
         )
     }
 }

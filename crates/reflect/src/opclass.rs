@@ -1,6 +1,6 @@
 //! PostgreSQL's operator classes, which say how an index orders a type. Each type has one order here.
 
-use lg_catalog::Oid;
+use lg_catalog::{Oid, PatternClass};
 use lg_value::Type;
 
 const ANY_ARRAY: Oid = 2277;
@@ -28,6 +28,11 @@ pub const CLASSES: [(Oid, &str, Oid); 20] = [
     (3127, "timestamptz_ops", 1184),
     (10065, "uuid_ops", 2950),
 ];
+
+/// Its number, and the type that it is for.
+pub fn pattern_class(class: PatternClass) -> (Oid, Oid) {
+    [(4217, 25), (4218, 25), (4219, 1042)][class as usize]
+}
 
 pub fn class_of(ty: &Type) -> Oid {
     let indexed = match ty {

@@ -1,12 +1,12 @@
 //! The tables of `pg_catalog`.
 
-use lg_catalog::{Catalog, Collation, DATABASE, Identity, Oid, Privilege, SCHEMA};
-use lg_value::{Type, Value};
+use lg_catalog::{Catalog, Collation, DATABASE, Identity, Oid, PatternClass, Privilege, SCHEMA};
+use lg_value::{Coercion, Type, Value, missing};
 
 use crate::defaults::respelt;
 use crate::objects::*;
-use crate::opclass::{CLASSES, class_of};
-use crate::{PG_CATALOG, Rows, Table, row};
+use crate::opclass::{CLASSES, class_of, pattern_class};
+use crate::{PG_CATALOG, Rows, Table, comments, row};
 
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
@@ -14,6 +14,7 @@ const COLLATIONS: [(Oid, Collation); 4] =
     [(100, Collation::Default), (950, Collation::C), (951, Collation::Posix), (962, Collation::UcsBasic)];
 /// The one function that clients look for: it tells them that a type is an array.
 pub const ARRAY_IN: (Oid, &str) = (750, "array_in");
+pub const ARRAY_IN_SIGNATURE: &str = "array_in(cstring,oid,integer)";
 
 const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
     Table { schema: PG_CATALOG, name, columns, rows }
@@ -57,7 +58,7 @@ pub static TABLES: &[Table] = &[
                     a.identity().map_or("", |kind| if kind == Identity::Always { "a" } else { "d" });
                 let (ty, dimensions) = (a.ty, i64::from(a.ty.element().is_some()));
                 let typed =
-                    row![relation.oid, a.name, ty.oid(), ty.size(), a.number, ty.modifier(), dimensions];
+                    row![relation.oid, a.name, ty.oid(), ty.size(), a.number, a.type_modifier(), dimensions];
                 Some(
                     [typed, row![a.not_null(), a.default().is_some(), identity, collation(ty, a.collation)]]
                         .concat(),
@@ -93,10 +94,9 @@ pub static TABLES: &[Table] = &[
         |catalog| {
             let describe = |i: Index| {
                 let count = i.columns.len() as i64;
-                let each = |number: &dyn Fn(usize, &Type) -> Oid| {
-                    Vec::from_iter(
-                        i.columns.iter().map(|&at| Value::from(number(at, &i.table.columns[at].ty))),
-                    )
+                let each = |number: &dyn Fn(usize, &lg_catalog::Column) -> Oid| {
+                    let columns = i.columns.iter().map(|&at| &i.table.columns[at]);
+                    Vec::from_iter(columns.enumerate().map(|(place, own)| Value::from(number(place, own))))
                 };
                 row![
                     i.oid,
@@ -107,8 +107,10 @@ pub static TABLES: &[Table] = &[
                     i.primary,
                     numbers(i.table, i.columns),
                     each(&|_, _| 0),
-                    each(&|_, ty| class_of(ty)),
-                    each(&|at, ty| collation(ty, i.table.columns[at].collation))
+                    each(&|place, own| i
+                        .class(place)
+                        .map_or(class_of(&own.ty), |class| pattern_class(class).0)),
+                    each(&|_, own| collation(&own.ty, own.collation))
                 ]
             };
             indexes(catalog).map(describe).collect()
@@ -220,14 +222,22 @@ pub static TABLES: &[Table] = &[
                 .collect()
         },
     ),
-    empty("pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
-    empty("pg_shdescription", "objoid oid, classoid oid, description text"),
+    table(
+        "pg_description",
+        "objoid oid, classoid oid, objsubid int4, description text",
+        comments::on_relations,
+    ),
+    table("pg_shdescription", "objoid oid, classoid oid, description text", comments::on_roles),
     empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
     empty("pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"),
     table(
         "pg_opclass",
-        "oid oid, opcname name, opcintype oid, opcmethod oid=403, opcnamespace oid=11, opcdefault bool=t",
-        |_| CLASSES.iter().map(|&(oid, name, ty)| row![oid, name, ty]).collect(),
+        "oid oid, opcname name, opcintype oid, opcdefault bool, opcmethod oid=403, opcnamespace oid=11",
+        |_| {
+            let patterns = PatternClass::ALL
+                .map(|own| row![pattern_class(own).0, own.name(), pattern_class(own).1, false]);
+            CLASSES.iter().map(|&(oid, name, ty)| row![oid, name, ty, true]).chain(patterns).collect()
+        },
     ),
     empty("pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
     empty("pg_available_extensions", "name name, default_version text, installed_version text, comment text"),
@@ -263,7 +273,64 @@ pub static TABLES: &[Table] = &[
     empty("pg_publication", "oid oid, pubname name, pubowner oid, puballtables bool"),
     empty("pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
     empty("pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"),
+    // A table's place in this list is its number, so new ones go last.
+    empty(
+        "pg_policies",
+        "schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, qual text, with_check text",
+    ),
+    table(
+        "pg_sequences",
+        "schemaname name, sequencename name, sequenceowner name, data_type regtype, start_value int8, min_value int8, \
+         max_value int8, increment_by int8, cycle bool, cache_size int8",
+        |catalog| {
+            let describe = |s: &lg_catalog::Sequence| {
+                let named = row![SCHEMA, &*s.name, &*s.access.owner, Value::regtype(&s.ty)];
+                [named, row![s.start, s.min, s.max, s.increment, false, s.cache]].concat()
+            };
+            catalog.sequences().map(|sequence| describe(sequence)).collect()
+        },
+    ),
+    table("pg_cast", "oid oid, castsource oid, casttarget oid, castcontext char", casts),
+    table("pg_get_keywords", "word text, catcode char, barelabel bool", |_| {
+        missing::keywords()
+            .into_iter()
+            .map(|(word, category, is_bare)| row![word, category, is_bare])
+            .collect()
+    }),
+    // Tools list relations through these. Nothing keeps their counters, so asking for one is refused.
+    table("pg_stat_all_tables", "relid oid, schemaname name, relname name, n_live_tup int8", listed_tables),
+    table("pg_stat_user_tables", "relid oid, schemaname name, relname name, n_live_tup int8", listed_tables),
+    table("pg_statio_all_tables", "relid oid, schemaname name, relname name", listed_tables),
+    table("pg_statio_user_tables", "relid oid, schemaname name, relname name", listed_tables),
+    table("pg_stat_all_indexes", LISTED_INDEX, listed_indexes),
+    table("pg_stat_user_indexes", LISTED_INDEX, listed_indexes),
 ];
+
+const LISTED_INDEX: &str = "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name";
+
+fn listed_tables(catalog: &Catalog) -> Rows {
+    catalog.tables().map(|table| row![table.oid, SCHEMA, &*table.name]).collect()
+}
+
+fn listed_indexes(catalog: &Catalog) -> Rows {
+    indexes(catalog)
+        .map(|index| row![index.table.oid, index.oid, SCHEMA, &*index.table.name, index.name])
+        .collect()
+}
+
+/// Those of PostgreSQL's that work here.
+fn casts(_: &Catalog) -> Rows {
+    let contexts = [(Coercion::Implicit, "i"), (Coercion::Assignment, "a"), (Coercion::Explicit, "e")];
+    let pairs = Type::scalars().flat_map(|from| Type::scalars().map(move |to| (from.clone(), to)));
+    let describe = |(oid, (from, to)): (Oid, (Type, Type))| {
+        let (_, context) = contexts.iter().find(|(how, _)| how.allows(&from, &to))?;
+        Some(row![oid, from.oid(), to.oid(), *context])
+    };
+    (10_100..)
+        .zip(pairs.filter(|(from, to)| missing::is_listed_cast(from, to)))
+        .filter_map(describe)
+        .collect()
+}
 
 /// The role that was made with the cluster owns what nobody created.
 fn first_role(catalog: &Catalog) -> &lg_catalog::Role {
@@ -380,7 +447,9 @@ fn types(catalog: &Catalog) -> Rows {
         };
         let kind = if matches!(ty, Type::Void | Type::Unknown) { "p" } else { "b" };
         let (name, array, owner) = (ty.name(), ty.clone().array().oid(), first_role(catalog).oid);
-        let input = Value::reference(0, &format!("{name}in"));
+        let is_spaced =
+            matches!(category, "D" | "T") || matches!(name, "numeric" | "uuid" | "json" | "jsonb" | "void");
+        let input = Value::reference(0, &format!("{name}{}in", if is_spaced { "_" } else { "" }));
         rows.push(row![
             ty.oid(),
             name,

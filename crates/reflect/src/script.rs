@@ -8,7 +8,8 @@ use lg_catalog::{
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
 
-use crate::objects::{indexes, keys, sequence_of};
+use crate::comments;
+use crate::objects::{indexes, keys, sequence_of, type_with_modifier};
 
 /// What `leasegrid_definitions()` returns, as JSON. It holds password verifiers.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,7 +20,7 @@ pub struct Script {
     pub relations: Vec<(String, String)>,
     /// Creates the relations.
     pub before_rows: Vec<String>,
-    /// Privileges, and settings under which rows could not be loaded.
+    /// Privileges, comments, and settings under which rows could not be loaded.
     pub after_rows: Vec<String>,
     /// Each table's name, and its columns' names and types.
     pub tables: Vec<TableColumns>,
@@ -49,6 +50,7 @@ impl Script {
         catalog.views().for_each(|view| script.view(catalog, view, &mut done));
         script.before_rows.extend(catalog.views().filter_map(|view| view_again(catalog, view)));
         script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
+        script.after_rows.extend(catalog.entries().flat_map(|entry| comments::statements(catalog, entry)));
         script
     }
 
@@ -119,7 +121,7 @@ impl Script {
             format!(
                 "{} {}{}{not_null}",
                 quoted(&column.name),
-                column_type(&column.ty),
+                column_type(column),
                 [collation, identity, name].into_iter().flatten().collect::<String>()
             )
         });
@@ -148,8 +150,10 @@ impl Script {
 }
 
 /// A `bpchar` of 0.1.0 or 0.2.0 drops trailing spaces, and has a name that only a restore knows.
-fn column_type(ty: &Type) -> String {
-    if ty.holds(&Type::Char(None)) {
+fn column_type(column @ Column { ty, .. }: &Column) -> String {
+    if column.names_precision {
+        type_with_modifier(ty, column.type_modifier())
+    } else if ty.holds(&Type::Char(None)) {
         type_sql(ty).replace("bpchar", lg_bind::AS_BEFORE)
     } else {
         type_sql(ty)

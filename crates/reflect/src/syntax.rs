@@ -5,17 +5,31 @@ use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::{Coercion, Expr, Type};
 
-use crate::functions::{CAST, function};
+use crate::functions::{CAST, FIELD_OF_IDENTITY, function};
+
+const IDENTIFY: &str = "pg_identify_object";
 
 /// As [`Scope::intercept`].
 pub fn intercept(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
     match expr {
         ast::Expr::Cast(operand, ty) if !ty.array => match ty.name.builtin() {
-            Some(kind @ ("regclass" | "regtype" | "regnamespace" | "regrole" | "regproc")) => {
-                reference(scope, operand, kind)
-            }
+            Some(
+                kind @ ("regclass" | "regtype" | "regnamespace" | "regrole" | "regproc" | "regprocedure"),
+            ) => reference(scope, operand, kind),
             _ => Ok(None),
         },
+        ast::Expr::Cast(operand, ty) if ty.name.builtin() == Some("regtype") => {
+            let operand = bind(scope, operand)?;
+            scope.typer().coerce(operand, &Type::Regtype.array(), Coercion::Explicit).map(Some)
+        }
+        ast::Expr::Field(record, field)
+            if let ast::Expr::Call(call) = &**record
+                && call.name.builtin() == Some(IDENTIFY) =>
+        {
+            let args = call.args.iter().map(|arg| bind(scope, &arg.value));
+            let args = args.chain([Ok(Expr::constant(&**field, Type::Text))]).collect::<Result<Vec<_>>>()?;
+            function(scope.typer(), FIELD_OF_IDENTITY, &mut positional(args))
+        }
         ast::Expr::Call(_) => expand_array(scope, expr, "unnest"),
         ast::Expr::Field(pair, field) => match field.as_str() {
             "n" => expand_array(scope, pair, "generate_subscripts"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 pub use lg_syntax::ast::Isolation;
 use lg_types::{Error, Result, error};
-use lg_value::{DateOrder, Zone};
+use lg_value::{Context, DateOrder, IntervalStyle, Zone};
 
 /// The PostgreSQL release whose behaviour clients may expect.
 pub const SERVER_VERSION: &str = "16.0";
@@ -44,7 +44,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("idle_session_timeout", "0", Rule::Acts),
     ("in_hot_standby", "off", Rule::ReadOnly),
     ("integer_datetimes", "on", Rule::ReadOnly),
-    ("IntervalStyle", "postgres", Rule::Fixed(&[])),
+    ("IntervalStyle", "postgres", Rule::Acts),
     ("jit", "off", Rule::Hint),
     ("lc_collate", "C", Rule::ReadOnly),
     ("lc_ctype", "C.UTF-8", Rule::ReadOnly),
@@ -102,6 +102,7 @@ pub struct Settings {
     values: BTreeMap<String, String>,
     pub zone: Zone,
     pub date_order: DateOrder,
+    intervals: IntervalStyle,
     pub isolation: Isolation,
     pub read_only: bool,
     pub statement_timeout: Option<Duration>,
@@ -191,6 +192,11 @@ fn date_order(value: &str) -> Result<Option<DateOrder>> {
 }
 
 impl Settings {
+    /// For a transaction that began at `now`.
+    pub fn context(&self, now: i64) -> Context {
+        Context { now, zone: self.zone, order: self.date_order, intervals: self.intervals }
+    }
+
     pub fn get(&self, name: &str) -> Option<&str> {
         let set = self.values.get(&name.to_ascii_lowercase()).map(String::as_str);
         set.or_else(|| known(name).map(|(_, default, _)| *default))
@@ -255,6 +261,19 @@ impl Settings {
             "datestyle" => {
                 self.date_order = date_order(value)?.unwrap_or(self.date_order);
                 shown = format!("ISO, {}", self.date_order);
+            }
+            "intervalstyle" => {
+                shown = value.to_ascii_lowercase();
+                self.intervals = match shown.as_str() {
+                    "postgres" => IntervalStyle::Postgres,
+                    "iso_8601" => IntervalStyle::Iso8601,
+                    "postgres_verbose" | "sql_standard" => {
+                        return Err(Error::unsupported(format_args!(
+                            "writing intervals in the style \"{shown}\""
+                        )));
+                    }
+                    _ => return Err(invalid("IntervalStyle", value)),
+                };
             }
             "default_transaction_isolation" => {
                 self.isolation = Isolation::parse(value).ok_or_else(|| invalid(name, value))?;

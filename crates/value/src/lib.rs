@@ -39,6 +39,6 @@ pub use row::{Field, Row, RowWriter};
 pub use shared_plan::SharedPlan;
 pub use size::reserve_text;
 pub use text::utf8;
-pub use time::{Context, DateOrder, Zone};
+pub use time::{Context, DateOrder, IntervalStyle, Zone};
 pub use types::Type;
 pub use value::{Interval, Value, ValueRef};

@@ -7,7 +7,7 @@ use lg_types::{Error, Result, error};
 
 use crate::json::Json;
 use crate::time::{self, format};
-use crate::{Coercion, Context, Interval, Type, Value, missing, numeric};
+use crate::{Coercion, Context, Interval, IntervalStyle, Type, Value, missing, numeric};
 
 pub(crate) fn invalid(ty: &Type, text: &str) -> Error {
     error!(INVALID_TEXT, "invalid input syntax for type {}: \"{text}\"", ty.base())
@@ -49,7 +49,10 @@ impl Value {
             Value::Timestamp(micros) => {
                 format::timestamp(*micros, (*ty == Type::TimestampTz).then_some(context.zone), false, out)
             }
-            Value::Interval(interval) => interval.write(out),
+            Value::Interval(interval) => match context.intervals {
+                IntervalStyle::Postgres => interval.write(out),
+                IntervalStyle::Iso8601 => out.extend(interval.iso_8601().bytes()),
+            },
             Value::Uuid(bytes) => {
                 out.extend(uuid::Uuid::from_bytes(*bytes).hyphenated().encode_lower(&mut [0; 36]).bytes())
             }

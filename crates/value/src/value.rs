@@ -80,7 +80,7 @@ impl Value {
     }
 
     /// A value of `Type::Regtype`.
-    pub(crate) fn regtype(ty: &crate::Type) -> Value {
+    pub fn regtype(ty: &crate::Type) -> Value {
         Value::reference(ty.oid(), &ty.base().to_string())
     }
 

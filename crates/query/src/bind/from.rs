@@ -194,9 +194,10 @@ impl Binder<'_> {
                 }
                 Item::new(None, (headings, rooted))
             }
-            // The view of this name has the function's rows.
+            // A system table of this name has the function's rows.
             ast::Source::Function { call, ordinality: false }
-                if call.name.builtin() == Some("pg_available_extensions") && call.args.is_empty() =>
+                if matches!(call.name.builtin(), Some("pg_available_extensions" | "pg_get_keywords"))
+                    && call.args.is_empty() =>
             {
                 self.relation(&call.name)?
             }

@@ -18,6 +18,8 @@ pub struct Facts {
     pub settings: Arc<Settings>,
     pub isolation: Isolation,
     pub read_only: bool,
+    /// In microseconds since 1970.
+    pub statement_start: i64,
 }
 
 impl Facts {
@@ -34,6 +36,7 @@ impl Facts {
     pub fn tell(&self, call: Call, args: &[Value]) -> Result<Value> {
         match (call, args) {
             (Call::Pid, _) => Ok(Value::Int(self.pid.into())),
+            (Call::StatementStart, _) => Ok(Value::Timestamp(self.statement_start)),
             (Call::Role, _) => Ok(Value::Text(self.role.to_string())),
             (Call::Setting, [Value::Text(name), missing_ok @ ..]) => match self.setting(name) {
                 Err(_) if missing_ok == [Value::Bool(true)] => Ok(Value::Null),

@@ -63,6 +63,7 @@ pub enum Call {
     Setting,
     Role,
     Pid,
+    StatementStart,
 }
 use crate::driver::Executor;
 
@@ -70,7 +71,7 @@ impl Call {
     fn effect(self) -> Effect {
         use Call::*;
         match self {
-            Setting | Role | Pid => Effect::None,
+            Setting | Role | Pid | StatementStart => Effect::None,
             SetConfig => Effect::Configures,
             Acquire | TryAcquire | AcquireRange | TryAcquireRange | Renew | Release | Use | Revoke
             | RevokeRange => Effect::Leases,

@@ -67,7 +67,7 @@ const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
 /// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 46] = [
+static FUNCTIONS: [Signature; 47] = [
     function("", Call::RowId, &[], Type::Int8),
     function("", Call::NoteDraws, &[], Type::Unknown),
     function("", Call::RecallDraws, &[], Type::Bool),
@@ -119,6 +119,7 @@ static FUNCTIONS: [Signature; 46] = [
     function("session_user", Call::Role, &[], Type::Name),
     function("user", Call::Role, &[], Type::Name),
     function("pg_backend_pid", Call::Pid, &[], Type::Int4),
+    function("statement_timestamp", Call::StatementStart, &[], Type::TimestampTz),
 ];
 
 pub(super) fn call_numbered(id: usize) -> Option<Call> {

@@ -64,9 +64,9 @@ pub(super) async fn pass_gates(session: &mut Session, statement: &Define) -> Res
 pub(super) fn changed_by(statement: &Define) -> &[Name] {
     match statement {
         Define::CreateIndex(create) => std::slice::from_ref(&create.table),
-        Define::AlterTable { name, .. }
-        | Define::RenameIndex { name, .. }
-        | Define::Reindex { table: name } => std::slice::from_ref(name),
+        Define::AlterTable { name, .. } | Define::Rename { name, .. } | Define::Reindex { table: name } => {
+            std::slice::from_ref(name)
+        }
         Define::Truncate { tables: names, .. } | Define::Drop { names, .. } => names,
         _ => &[],
     }

@@ -7,7 +7,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Value};
 
 use super::Editor;
-use super::column::{check_storable, hide_column, reset_collation};
+use super::column::{check_storable, hide_column, names_precision, reset_collation};
 use super::constraint::Declared;
 use super::table::set_options;
 use crate::run::Arguments;
@@ -26,11 +26,13 @@ impl Editor<'_> {
         if let [Change::SetOwner(owner)] = changes {
             return self.set_owner(name, &self.role_or_own(owner));
         }
+        if let ([Change::Rename { to }], Err(_)) = (changes, self.catalog.table(name)) {
+            return self.rename_view_or_sequence(name, to).await;
+        }
         let renames_or_tunes = |change: &Change| {
             matches!(
                 change,
-                Change::Rename { .. }
-                    | Change::RenameColumn { .. }
+                Change::RenameColumn { .. }
                     | Change::SetOptions(_)
                     | Change::AlterColumn {
                         change: ColumnChange::SetDefault(_) | ColumnChange::DropDefault,
@@ -145,6 +147,8 @@ impl Editor<'_> {
                 self.name_is_free(to, false)?;
                 table.name.clone_from(to);
             }
+            // No table has any.
+            Change::SwitchTriggers => {}
             Change::SetOptions(options) => set_options(table, options)?,
             Change::SetOwner(owner) => {
                 self.put_table(table);
@@ -278,6 +282,10 @@ impl Editor<'_> {
         }
         let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);
         refuse([(!ty.is_ordered() && keyed.any(|&keyed| keyed == position), "a key or index on this type")])?;
+        for index in &table.indexes {
+            let mut classes = index.classes.iter().filter(|(place, _)| index.columns[**place] == position);
+            classes.try_for_each(|(_, class)| class.check_accepts(&ty))?;
+        }
         let column = &mut table.columns[position];
         let value = match using {
             Some(using) => Vocabulary::beside(&self.catalog).scalar(
@@ -292,7 +300,8 @@ impl Editor<'_> {
             return Err(needs_lease(old).with_detail("To compute new values, first RESET (require_lease)."));
         }
         let value = typer.assign(value, &column.name, &ty)?;
-        (column.ty, column.missing) = (ty, Value::Null);
+        (column.names_precision, column.ty, column.missing) =
+            (names_precision(written, &ty), ty, Value::Null);
         reset_collation(table, position);
         self.default_of(table, position)?;
         Ok(value)

@@ -46,6 +46,11 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
     }
 }
 
+/// A time's precision is the one modifier that its type does not keep.
+pub(super) fn names_precision(written: &ast::TypeName, ty: &Type) -> bool {
+    !written.modifiers.is_empty() && ty.modifier() < 0
+}
+
 /// Gives a column the collation of its type, if that has one.
 pub(super) fn reset_collation(table: &mut Table, position: usize) {
     let column = &mut table.columns[position];
@@ -109,7 +114,9 @@ impl Editor<'_> {
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
         let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
+        let names_precision = names_precision(&column.ty, &ty);
         self.plain_column(table, column.name.clone(), ty)?;
+        table.columns[position].names_precision = names_precision;
         // A backup names every collation that was known.
         if !self.session.is_restoring()? {
             reset_collation(table, position);

@@ -1,6 +1,8 @@
 //! Primary keys, unique constraints, checks and indexes.
 
-use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Privilege, Table};
+use std::collections::BTreeMap;
+
+use lg_catalog::{Check, Index, IndexKind, PatternClass, PrimaryKey, Privilege, Table};
 use lg_syntax::ast::{self, Define, TableChange};
 use lg_types::{Error, Result, TableId, error};
 
@@ -14,6 +16,7 @@ const MAX_KEY_COLUMNS: usize = 32;
 pub(super) struct Declared {
     name: Option<String>,
     columns: Vec<String>,
+    classes: BTreeMap<usize, PatternClass>,
     rule: Rule,
 }
 
@@ -30,13 +33,16 @@ impl Declared {
             ast::Rule::Unique(columns) => (columns, Rule::Index(IndexKind::Constraint)),
             ast::Rule::Check(condition) => (Vec::new(), Rule::Check(condition)),
         };
-        Declared { name: constraint.name.clone(), columns, rule }
+        Declared { name: constraint.name.clone(), columns, classes: BTreeMap::new(), rule }
     }
 
     fn by(create: &ast::CreateIndex) -> Result<Declared> {
         refuse([(create.options.iter().any(|(name, _)| name != "fillfactor"), "this index option")])?;
         let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });
-        Ok(Declared { name: create.name.clone(), columns: create.columns.clone(), rule })
+        let columns = create.columns.iter().map(|(name, _)| name.clone()).collect();
+        let classes =
+            create.columns.iter().enumerate().filter_map(|(place, (_, class))| Some((place, (*class)?)));
+        Ok(Declared { name: create.name.clone(), columns, classes: classes.collect(), rule })
     }
 
     pub fn is_primary_key(&self) -> bool {
@@ -46,6 +52,7 @@ impl Declared {
     fn positions(&self, table: &Table) -> Result<Vec<usize>> {
         let positions = self.columns.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
         for (place, column) in positions.iter().map(|&position| &table.columns[position]).enumerate() {
+            self.classes.get(&place).map_or(Ok(()), |class| class.check_accepts(&column.ty))?;
             if positions[..place].contains(&positions[place]) {
                 let is_index = matches!(self.rule, Rule::Index(IndexKind::Plain | IndexKind::Unique));
                 refuse([(is_index, "an index that lists a column twice")])?;
@@ -156,7 +163,7 @@ impl Editor<'_> {
         let (columns, is_key) = (declared.positions(table)?, kind == IndexKind::Constraint);
         let suffix = if is_key { "key" } else { "idx" };
         let name = self.index_name(table, declared.name, &declared.columns, suffix, is_key)?;
-        Ok(Index::new(self.new_oid(), name, TableId(0), columns, kind))
+        Ok(Index { classes: declared.classes, ..Index::new(self.new_oid(), name, TableId(0), columns, kind) })
     }
 
     /// For a statement that does nothing but build indexes. Its mistakes are left for it to find under its leases.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lg_catalog::{Entry, IndexKind};
 use lg_syntax::ast::{self, RelationKind};
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, Result, SqlState};
 
 use super::Editor;
 use super::dependents::still_needed;
@@ -17,11 +17,12 @@ impl Editor<'_> {
         if_exists: bool,
         cascade: bool,
     ) -> Result<&'static str> {
-        let (tag, noun) = match kind {
-            RelationKind::Table => ("DROP TABLE", "table"),
-            RelationKind::View => ("DROP VIEW", "view"),
-            RelationKind::Sequence => ("DROP SEQUENCE", "sequence"),
-            RelationKind::Index => ("DROP INDEX", "index"),
+        let noun = kind.noun();
+        let tag = match kind {
+            RelationKind::Table => "DROP TABLE",
+            RelationKind::View => "DROP VIEW",
+            RelationKind::Sequence => "DROP SEQUENCE",
+            RelationKind::Index => "DROP INDEX",
         };
         let state =
             if kind == RelationKind::Index { SqlState::UNDEFINED_OBJECT } else { SqlState::UNDEFINED_TABLE };
@@ -42,7 +43,7 @@ impl Editor<'_> {
                 (RelationKind::Index, _) if let Some(table) = self.catalog.table_with_index(name) => {
                     self.drop_named_index(table.name.clone(), name).await?
                 }
-                _ => return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a {noun}")),
+                _ => return Err(kind.mismatch(name)),
             }
         }
         let what = format!("{noun} {}", Vec::from_iter(names).join(", "));

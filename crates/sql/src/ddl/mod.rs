@@ -11,12 +11,14 @@ mod ahead;
 mod alter;
 mod build;
 mod column;
+mod comment;
 mod constraint;
 mod courtesy;
 mod dependents;
 mod drop;
 mod fill;
 mod rebase;
+mod rename;
 mod role;
 mod sequence;
 mod storage;
@@ -40,7 +42,7 @@ use crate::server::Node;
 use crate::session::Session;
 use crate::settings::Isolation;
 use crate::store;
-use crate::syntax::{Admin, Grant, refuse};
+use crate::syntax::{Admin, Grant};
 use crate::system::Vocabulary;
 
 /// How long a change that takes rights away waits for the lease on definitions. With that lease, its transaction
@@ -239,6 +241,15 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> {
     session.node.spare.intents.declare(draft.current.version, changed).await
 }
 
+fn alter_tag(kind: RelationKind) -> &'static str {
+    match kind {
+        RelationKind::Table => "ALTER TABLE",
+        RelationKind::Index => "ALTER INDEX",
+        RelationKind::View => "ALTER VIEW",
+        RelationKind::Sequence => "ALTER SEQUENCE",
+    }
+}
+
 fn check_name(name: &str) -> Result<()> {
     match name.len() {
         0 => Err(error!(SYNTAX_ERROR, "a name must not be empty")),
@@ -356,18 +367,18 @@ impl<'a> Editor<'a> {
                 }
                 "ALTER SEQUENCE"
             }
-            Define::RenameIndex { name, if_exists, to } => {
+            Define::Rename { kind, name, if_exists, to } => {
                 if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
-                    refuse([(self.catalog.access(&name).is_some(), "ALTER INDEX on anything but an index")])?;
-                    self.rename_index(&name, to).await?;
+                    self.rename(*kind, &name, to).await?;
                 }
-                "ALTER INDEX"
+                alter_tag(*kind)
             }
+            Define::Comment { on, text } => self.comment(on, text.as_deref()).map(|()| "COMMENT")?,
             Define::SetOwner { kind, name, if_exists, owner } => {
                 if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
                     self.set_owner(&name, &self.role_or_own(owner))?;
                 }
-                if *kind == RelationKind::View { "ALTER VIEW" } else { "ALTER SEQUENCE" }
+                alter_tag(*kind)
             }
             Define::Reindex { table } => self.reindex(&table.relation()?).await.map(|()| "REINDEX")?,
             Define::Truncate { tables, restart_identity } => {

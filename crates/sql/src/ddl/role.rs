@@ -29,7 +29,7 @@ fn is_md5_hash(password: &str) -> bool {
 }
 
 impl Editor<'_> {
-    fn check_superuser(&self, action: &str) -> Result<()> {
+    pub(super) fn check_superuser(&self, action: &str) -> Result<()> {
         match self.catalog.is_superuser(&self.session.role) {
             true => Ok(()),
             false => Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may {action}")),
@@ -37,7 +37,7 @@ impl Editor<'_> {
     }
 
     /// A role that may be changed.
-    fn role(&self, name: &str) -> Result<Role> {
+    pub(super) fn role(&self, name: &str) -> Result<Role> {
         if name == ADMIN {
             return Err(Error::unsupported(format_args!("changing the role \"{ADMIN}\""))
                 .with_detail("Its password is in the cluster's secrets."));

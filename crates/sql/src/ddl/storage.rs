@@ -90,8 +90,8 @@ impl Executor<'_> {
         let mut editor = Editor::new(self.session, self.attempt);
         editor.finish_fills().await?;
         // Nothing else of it can have changed under its lease.
-        let access = editor.catalog.table(&table.name)?.access.clone();
-        editor.put_table(&Table { access, ..table.clone() });
+        let Table { access, comments, .. } = Table::clone(editor.catalog.table(&table.name)?);
+        editor.put_table(&Table { access, comments, ..table.clone() });
         editor.publish();
         Ok(())
     }
@@ -137,7 +137,7 @@ impl Editor<'_> {
 
     pub(super) fn put_table(&mut self, table: &Table) {
         self.session.txn.set_layout(table.id, table.layout());
-        self.catalog.put(table.clone());
+        self.catalog.put(table.clone().with_live_comments());
     }
 
     /// It comes with a guard if the catalog is not leased yet.

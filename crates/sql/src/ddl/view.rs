@@ -36,11 +36,11 @@ impl Editor<'_> {
         let version = old.as_ref().map_or(0, |old| {
             old.version.wrapping_add(((&old.query, &old.columns) != (&query, &columns)).into())
         });
-        let (oid, access) = match old {
+        let (oid, access, comments) = match old {
             Some(old)
                 if self.keeps_columns(&old, &query, &columns) && self.keeps_collations(&old, &query) =>
             {
-                (old.oid, old.access.clone())
+                (old.oid, old.access.clone(), old.comments.clone())
             }
             Some(_) => {
                 return Err(error!(
@@ -48,9 +48,9 @@ impl Editor<'_> {
                     "a view that is replaced must keep its columns"
                 ));
             }
-            None => (self.new_oid(), self.own_access()),
+            None => (self.new_oid(), self.own_access(), Default::default()),
         };
-        self.catalog.put(View { oid, name, query, columns, access, version });
+        self.catalog.put(View { oid, name, query, columns, access, version, comments });
         self.check_view_depth(oid)?;
         if changes_precision {
             self.update_precisions_above(oid);

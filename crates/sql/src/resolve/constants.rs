@@ -11,12 +11,13 @@ use super::{Edits, Origin, Resolver, text};
 use crate::syntax::relation_in_text;
 
 /// In PostgreSQL, their first argument is a `regclass`.
-const TAKE_A_RELATION: [&str; 7] = [
+const TAKE_A_RELATION: [&str; 8] = [
     "nextval",
     "currval",
     "setval",
     "pg_sequence_last_value",
     "pg_table_size",
+    "pg_indexes_size",
     "pg_relation_size",
     "pg_total_relation_size",
 ];

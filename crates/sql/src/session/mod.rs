@@ -101,7 +101,7 @@ impl Session {
 
     /// Enough to print values with, also once their transaction has ended.
     pub fn present_context(&self) -> Context {
-        Context { now: self.transaction.now, zone: self.settings.zone, order: self.settings.date_order }
+        self.settings.context(self.transaction.now)
     }
 
     /// A statement's context follows `set_config`.
@@ -120,6 +120,8 @@ impl Session {
             settings: self.settings.clone(),
             isolation,
             read_only,
+            // The first statement arrives just before its transaction starts.
+            statement_start: self.activity.doing().statement_started.unwrap_or(0).max(self.transaction.now),
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! What the catalog keeps (a view's query, a check, a default) is held as [`Written`] text.
 
+use lg_catalog::PatternClass;
+use lg_types::{Error, error};
+
 use super::{Expr, Name, Query, TypeName};
 
 /// An expression or query that is known to parse, from its first token to its last.
@@ -27,8 +30,9 @@ pub enum Define {
         if_exists: bool,
         options: Vec<SequenceOption>,
     },
-    /// `ALTER INDEX .. RENAME TO`.
-    RenameIndex {
+    /// `RENAME TO` of an index, a view or a sequence.
+    Rename {
+        kind: RelationKind,
         name: Name,
         if_exists: bool,
         to: String,
@@ -55,6 +59,20 @@ pub enum Define {
         if_exists: bool,
         cascade: bool,
     },
+    Comment {
+        on: Commented,
+        /// Never empty.
+        text: Option<String>,
+    },
+}
+
+/// A column or a constraint comes after its relation.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Commented {
+    Relation(RelationKind, Name),
+    Column(Name, String),
+    Constraint(Name, String),
+    Role(String),
 }
 
 impl Define {
@@ -69,6 +87,18 @@ pub enum RelationKind {
     Index,
     View,
     Sequence,
+}
+
+impl RelationKind {
+    pub fn noun(self) -> &'static str {
+        ["table", "index", "view", "sequence"][self as usize]
+    }
+
+    /// For a relation of another kind.
+    pub fn mismatch(self, name: &str) -> Error {
+        let article = if self == RelationKind::Index { "an" } else { "a" };
+        error!(WRONG_OBJECT_TYPE, "\"{name}\" is not {article} {}", self.noun())
+    }
 }
 
 /// `UNLOGGED` is a hint, and leaves no trace.
@@ -136,7 +166,8 @@ pub struct CreateIndex {
     pub if_not_exists: bool,
     pub unique: bool,
     pub table: Name,
-    pub columns: Vec<String>,
+    /// Each with its operator class, if it names one.
+    pub columns: Vec<(String, Option<PatternClass>)>,
     pub options: Vec<StorageOption>,
 }
 
@@ -182,6 +213,8 @@ pub enum TableChange {
         to: String,
     },
     SetOptions(Vec<StorageOption>),
+    /// `ENABLE` or `DISABLE TRIGGER`, with `ALL` or `USER`.
+    SwitchTriggers,
     /// `None` is the session's role.
     SetOwner(Option<String>),
 }

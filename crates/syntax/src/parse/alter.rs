@@ -24,6 +24,9 @@ const OTHER_COLUMN_CHANGES: &[&str] = &[
     "set storage", "set unlogged", "set (",
 ];
 
+const SWITCHES: [&str; 4] =
+    ["enable trigger all", "enable trigger user", "disable trigger all", "disable trigger user"];
+
 impl Parser<'_> {
     pub(super) fn alter(&mut self) -> Result<Define> {
         let context = format!("ALTER {}", self.peek().to_uppercase());
@@ -37,9 +40,7 @@ impl Parser<'_> {
                     if self.eat("rename") { vec![self.rename()?] } else { self.list(Self::table_change)? };
                 Define::AlterTable { name, if_exists, changes }
             }
-            RelationKind::Index if self.eat("rename to") => {
-                Define::RenameIndex { name, if_exists, to: self.name()? }
-            }
+            _ if self.eat("rename to") => Define::Rename { kind, name, if_exists, to: self.name()? },
             RelationKind::View | RelationKind::Sequence if self.eat("owner to") => {
                 let owner = self.owner()?;
                 self.refuse(",", &format!("{context} with several changes"))?;
@@ -88,6 +89,8 @@ impl Parser<'_> {
                 return unsupported("ALTER COLUMN by its number");
             }
             TableChange::AlterColumn { name: self.name()?, change: self.column_change()? }
+        } else if self.eat_any(&SWITCHES).is_some() {
+            TableChange::SwitchTriggers
         } else if self.eat("owner to") {
             TableChange::SetOwner(self.owner()?)
         } else if self.sees("set (") && self.eat("set") {

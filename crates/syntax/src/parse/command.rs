@@ -9,7 +9,6 @@ use crate::ast::{Command, Define, RelationKind};
 const VERBS: &[&str] = &[
     "call",
     "cluster",
-    "comment",
     "do",
     "import foreign schema",
     "listen",
@@ -25,13 +24,12 @@ const VERBS: &[&str] = &[
     "security label",
     "commit prepared",
     "rollback prepared",
-    "set constraints",
     "discard sequences",
 ];
 
 /// What else PostgreSQL can create, alter or drop.
 #[rustfmt::skip]
-const OBJECTS: &[&str] = &[
+pub(super) const OBJECTS: &[&str] = &[
     "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
     "database", "default conversion", "default privileges", "domain", "event trigger", "extension",
     "foreign data wrapper", "foreign table", "function", "group", "language", "large object",
@@ -60,12 +58,20 @@ impl Parser<'_> {
             "fetch" | "move" => return self.fetch(),
             "vacuum" | "analyze" | "analyse" => return self.maintenance(),
             "truncate" => |parser| Ok(Command::Define(Box::new(parser.truncate()?))),
+            "comment" => |parser| Ok(Command::Define(Box::new(parser.comment()?))),
             "reindex" => |parser| {
                 parser.expect("table")?;
                 let (concurrently, table) = (parser.eat("concurrently"), parser.qualified_name()?);
                 Ok(Command::Define(Box::new(Define::Reindex { table }.concurrently_if(concurrently))))
             },
-            "set" => Self::set,
+            // No constraint can be deferred.
+            "set" if self.sees("set constraints all") => |parser| {
+                parser.expect("constraints all")?;
+                parser.expect_any(&["deferred", "immediate"]).map(|_| hint("SET CONSTRAINTS"))
+            },
+            "set" => |parser| {
+                parser.refuse("constraints", "SET CONSTRAINTS with names").and_then(|()| parser.set())
+            },
             "reset" => |parser| parser.setting_or_all().map(Command::Reset),
             "show" => |parser| parser.setting_or_all().map(Command::Show),
             "explain" => Self::explain,

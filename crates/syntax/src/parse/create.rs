@@ -1,5 +1,6 @@
 //! `CREATE` of a table, an index, a view or a sequence.
 
+use lg_catalog::PatternClass;
 use lg_types::Result;
 
 use super::{Parser, unsupported};
@@ -122,16 +123,19 @@ impl Parser<'_> {
         Ok(CreateIndex { name, if_not_exists, unique, table, columns, options })
     }
 
-    pub(super) fn indexed_column(&mut self) -> Result<String> {
+    pub(super) fn indexed_column(&mut self) -> Result<(String, Option<PatternClass>)> {
         if self.sees("(") || matches!(self.ahead(1).text, "(" | ".") || self.special_call()?.is_some() {
             return unsupported("an index on an expression");
         }
         let column = self.name()?;
         self.refuse("collate", "an index with a collation")?;
-        if self.sees_name() && !self.sees("nulls first") && !self.sees("nulls last") {
-            return unsupported("an index with an operator class");
+        let class = PatternClass::ALL.into_iter().find(|class| self.eat(class.name()));
+        if class.is_some() && matches!(self.peek(), "(" | ".")
+            || class.is_none() && self.sees_name() && !self.sees("nulls first") && !self.sees("nulls last")
+        {
+            return unsupported("an index with this operator class");
         }
-        Ok(column)
+        Ok((column, class))
     }
 
     pub(super) fn nulls_distinct(&mut self) -> Result<()> {

@@ -3,6 +3,7 @@
 mod alter;
 mod call;
 mod command;
+mod comment;
 mod copy;
 mod create;
 mod expr;

@@ -1,6 +1,7 @@
 //! Statements that steer a session: transactions, settings, prepared statements and cursors.
 
 use lg_types::{Mode, Result, error};
+use lg_value::{Interval, Zone};
 
 use super::{Parser, unsupported};
 use crate::ast::{Command, Data, Isolation, Modes, TransactionControl};
@@ -121,7 +122,7 @@ impl Parser<'_> {
     }
 
     fn set_by_keyword(&mut self, local: bool) -> Result<Command> {
-        self.refuse_any("SET", &["transaction snapshot", "catalog", "time zone interval"])?;
+        self.refuse_any("SET", &["transaction snapshot", "catalog"])?;
         const FORMS: [&str; 8] = [
             "transaction",
             "session characteristics as transaction",
@@ -137,6 +138,7 @@ impl Parser<'_> {
         };
         let (name, value) = match form {
             "time zone" if self.eat_any(&["default", "local"]).is_some() => ("timezone", None),
+            "time zone" if self.sees("interval") => ("timezone", Some(self.zone_of_interval()?)),
             "time zone" if self.is_name(0, &[]) || self.sees_number() => ("timezone", Some(self.value()?)),
             "time zone" => ("timezone", Some(self.string()?)),
             "schema" => ("search_path", Some(lg_value::quote_identifier(&self.string()?))),
@@ -150,6 +152,19 @@ impl Parser<'_> {
             _ => return Ok(Command::SetTransaction { modes: self.modes()?, session: form != "transaction" }),
         };
         Ok(Command::Set { name: name.into(), value, local })
+    }
+
+    /// `INTERVAL '+01:00' HOUR TO MINUTE`, as the name of that zone.
+    fn zone_of_interval(&mut self) -> Result<String> {
+        self.expect("interval")?;
+        self.refuse("(", "a precision on a time zone")?;
+        let (text, fields) = (self.string()?, self.eat_any(&["hour to minute", "hour"]));
+        match Interval::qualified(&text, fields.unwrap_or_default(), None)? {
+            Interval { months: 0, days: 0, micros } if micros.abs() < 24 * 3_600_000_000 => {
+                Ok(Zone::Fixed((micros / 1_000_000) as i32).to_string())
+            }
+            _ => Err(error!(INVALID_PARAMETER_VALUE, "a time zone's interval must be under a day")),
+        }
     }
 
     /// Of `EXPLAIN` or `VACUUM`.

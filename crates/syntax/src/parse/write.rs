@@ -41,7 +41,9 @@ impl Parser<'_> {
         self.expect("conflict")?;
         let arbiter = if self.sees("(") {
             let columns = self.bracketed_list(|parser| {
-                let column = parser.indexed_column()?;
+                let (column, None) = parser.indexed_column()? else {
+                    return unsupported("ON CONFLICT with an operator class");
+                };
                 match parser.direction() {
                     (false, None) => Ok(column),
                     _ => Err(error!(INVALID_COLUMN_REFERENCE, "an order is not allowed in ON CONFLICT")),

@@ -21,7 +21,7 @@ pub fn role(node: &mut Node) -> Read<String> {
     }
 }
 
-fn values(node: &mut Node) -> Read<Vec<String>> {
+pub fn values(node: &mut Node) -> Read<Vec<String>> {
     Ok(vec![match node.kind().as_str() {
         "List" => return Ok(node.all("items", values)?.concat()),
         "String" => node.text("sval"),
@@ -118,6 +118,10 @@ pub fn command(node: &mut Node) -> Read<Command> {
         "UnlistenStmt" => {
             node.skip(&["conditionname"]);
             hint("UNLISTEN")
+        }
+        "ConstraintsSetStmt" => {
+            node.skip(&["deferred"]);
+            hint("SET CONSTRAINTS")
         }
         "CheckPointStmt" => hint("CHECKPOINT"),
         "VacuumStmt" => {

@@ -1,8 +1,9 @@
 //! PostgreSQL's definitions, as our tree would hold them. What we keep as text is held as its printed tree.
 
+use lg_catalog::PatternClass;
 use lg_syntax::ast::*;
 
-use crate::command::{option, role};
+use crate::command::{option, role, values};
 use crate::expr::{expr, name, type_name};
 use crate::postgres::{Node, Read};
 use crate::query::{query, relation};
@@ -93,7 +94,13 @@ pub fn define(node: &mut Node) -> Read<Define> {
             let _ordered = node.is("accessMethod", "btree") || node.is("accessMethod", "hash");
             let column = |node: &mut Node| {
                 node.skip(&["ordering", "nulls_ordering"]);
-                Ok(node.text("name"))
+                let class = match &node.texts("opclass")?[..] {
+                    [] => None,
+                    named => Some(
+                        PatternClass::ALL.into_iter().find(|own| named == [own.name()]).ok_or("a class")?,
+                    ),
+                };
+                Ok((node.text("name"), class))
             };
             Define::CreateIndex(CreateIndex {
                 name: node.optional_text("idxname"),
@@ -137,7 +144,9 @@ pub fn define(node: &mut Node) -> Read<Define> {
             let (name, part, to, _) =
                 (node.one("relation", relation)?, node.text("subname"), node.text("newname"), cascade(node));
             let change = match node.text("renameType").as_str() {
-                "OBJECT_INDEX" => return Ok(Define::RenameIndex { name, if_exists, to }),
+                other @ ("OBJECT_INDEX" | "OBJECT_VIEW" | "OBJECT_SEQUENCE") => {
+                    return Ok(Define::Rename { kind: kind(other.into())?, name, if_exists, to });
+                }
                 "OBJECT_TABLE" => TableChange::Rename { to },
                 "OBJECT_COLUMN" => TableChange::RenameColumn { name: part, to },
                 "OBJECT_TABCONSTRAINT" => TableChange::RenameConstraint { name: part, to },
@@ -152,6 +161,21 @@ pub fn define(node: &mut Node) -> Read<Define> {
                 _ => return node.unknown(),
             };
             Define::Reindex { table: node.one("relation", relation)? }.concurrently_if(concurrently)
+        }
+        "CommentStmt" => {
+            let object = node.text("objtype");
+            let mut words = node.one("object", values)?;
+            let on = match object.as_str() {
+                "OBJECT_ROLE" => Commented::Role(words.concat()),
+                "OBJECT_COLUMN" | "OBJECT_TABCONSTRAINT" => {
+                    let part = words.pop().unwrap();
+                    let of =
+                        if object == "OBJECT_COLUMN" { Commented::Column } else { Commented::Constraint };
+                    of(name(words), part)
+                }
+                _ => Commented::Relation(kind(object)?, name(words)),
+            };
+            Define::Comment { on, text: node.optional_text("comment") }
         }
         "TruncateStmt" => {
             cascade(node);
@@ -268,6 +292,9 @@ fn change(node: &mut Node) -> Read<TableChange> {
         "ResetRelOptions" => {
             let reset = |node: &mut Node| option(node).map(|(name, mut value)| (name, value.pop()));
             return node.one("def", |list| list.all("items", reset)).map(TableChange::SetOptions);
+        }
+        "EnableTrigAll" | "EnableTrigUser" | "DisableTrigAll" | "DisableTrigUser" => {
+            return Ok(TableChange::SwitchTriggers);
         }
         "SetNotNull" => ColumnChange::SetNotNull,
         "DropNotNull" => ColumnChange::DropNotNull,

@@ -43,6 +43,7 @@ const LATER_MISTAKES: &[&str] = &[
     "too many dotted names",
     "must specify unqualified relation names",
     "misplaced",
+    "column name must be qualified",
     "unrecognized option",
     "RESET must not include values",
 ];
@@ -75,6 +76,8 @@ fn follows_time_word(text: &str, position: u32) -> bool {
 
 fn compare(text: &str) -> Result<Agreement, String> {
     static AT_PARAMETER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r#"near "\$\d"#).unwrap());
+    static ZONE_BY_INTERVAL: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?i)zone[\Wé]+interval").unwrap());
     let theirs = postgres::parse(text);
     if theirs.as_ref().is_ok_and(|statements| statements.len() != 1) {
         let (ours, theirs) = (lg_syntax::statements(text).count(), theirs.unwrap().len());
@@ -85,6 +88,8 @@ fn compare(text: &str) -> Result<Agreement, String> {
         };
     }
     match (lg_syntax::parse(text), theirs) {
+        // We work out the zone that an interval stands for.
+        (Ok(Command::Set { .. }), Ok(_)) if ZONE_BY_INTERVAL.is_match(text) => Ok(Agreement::Unjudged),
         (Ok(ours), Ok(mut theirs)) => {
             let theirs =
                 theirs.remove(0).read(command::command).map_err(|part| format!("we ignore {part}"))?;

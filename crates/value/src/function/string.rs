@@ -1,5 +1,9 @@
 //! Functions of text and bytes. Letters are those of the C locale, so only ASCII has case.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::UNIX_EPOCH;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use lg_types::{Error, Result, error};
@@ -170,11 +174,55 @@ pub const TABLE: Table = &[
     }),
     ("rethrow(text) bool", |c| Err(crate::expr::thrown(c.text(0)?))),
     ("gen_random_uuid() uuid volatile; uuidv4() uuid volatile", |_| {
-        let mut bytes = [0; 16];
-        SystemRandom::new().fill(&mut bytes).map_err(Error::internal)?;
-        Ok(Value::Uuid(uuid::Builder::from_random_bytes(bytes).into_uuid().into_bytes()))
+        Ok(Value::Uuid(uuid::Builder::from_random_bytes(random_bytes()?).into_uuid().into_bytes()))
     }),
+    ("uuidv7() uuid volatile", |_| uuid_of_now()),
+    ("parse_ident(text) text[]", |c| parse_identifiers(c.text(0)?, true)),
+    ("parse_ident(text, bool) text[]", |c| parse_identifiers(c.text(0)?, c.args[1] == true.into())),
 ];
+
+fn random_bytes<const N: usize>() -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).map_err(Error::internal).map(|()| bytes)
+}
+
+/// As in PostgreSQL, twelve bits hold the fraction of the millisecond, and each value from one node is above the last.
+fn uuid_of_now() -> Result<Value> {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    let now = (UNIX_EPOCH.elapsed().map_err(Error::internal)?.as_nanos() * 4096 / 1_000_000) as u64;
+    let next = |last: u64| now.max(last + 1);
+    let (time, mut rest) = (next(LAST.update(Relaxed, Relaxed, next)), random_bytes()?);
+    rest[..2].copy_from_slice(&(time as u16 & 0xfff).to_be_bytes());
+    Ok(Value::Uuid(uuid::Builder::from_unix_timestamp_millis(time >> 12, &rest).into_uuid().into_bytes()))
+}
+
+/// The parts of a name such as `public."Orders"`. Unless it is `strict`, anything may follow.
+fn parse_identifiers(text: &str, strict: bool) -> Result<Value> {
+    let invalid = || error!(INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"{text}\"");
+    let starts_word = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    let (mut parts, mut rest) = (Vec::new(), text.trim_ascii_start());
+    loop {
+        let mut part = String::new();
+        if rest.starts_with(starts_word) {
+            let end = rest.find(|c: char| !starts_word(c) && !c.is_ascii_digit() && c != '$');
+            let (word, after) = rest.split_at(end.unwrap_or(rest.len()));
+            (part, rest) = (word.to_ascii_lowercase(), after);
+        } else {
+            // A doubled quote ends one stretch and starts the next.
+            while let Some(quoted) = rest.strip_prefix('"') {
+                let (stretch, after) = quoted.split_once('"').ok_or_else(invalid)?;
+                part.extend([stretch, if after.starts_with('"') { "\"" } else { "" }]);
+                rest = after;
+            }
+        }
+        parts.push(Some(part).filter(|part| !part.is_empty()).ok_or_else(invalid)?.into());
+        match rest.trim_ascii_start().strip_prefix('.') {
+            Some(after) => rest = after.trim_ascii_start(),
+            None if strict && !rest.trim_ascii().is_empty() => return Err(invalid()),
+            None => return Ok(Value::Array(parts)),
+        }
+    }
+}
 
 /// Words that cannot name a column without quotes.
 const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \

@@ -1,6 +1,7 @@
 //! The error for a name that we lack: `0A000` if PostgreSQL has it, and else the code of a mistake.
 //!
-//! Each line of `postgresql.txt` is a kind, a name, and for some kinds a list: overloads, columns, names of arguments, or a cast's targets.
+//! Each line of `postgresql.txt` is a kind, a name, and for some kinds a list: overloads, columns, names of arguments, a cast's targets,
+//! or a keyword's category.
 
 use std::sync::LazyLock;
 
@@ -85,6 +86,19 @@ pub fn setting(name: &str) -> Error {
         true => Error::unsupported(format_args!("the setting \"{name}\"")),
         false => error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""),
     }
+}
+
+/// PostgreSQL's keywords in order, each with the letter of its category and whether it can be an alias without `AS`.
+pub fn keywords() -> Vec<(&'static str, &'static str, bool)> {
+    let of_kind = FACTS.iter().filter(|((kind, _), _)| *kind == "keyword");
+    let mut all = Vec::from_iter(of_kind.map(|((_, word), list)| (*word, &list[..1], list.len() == 1)));
+    all.sort();
+    all
+}
+
+/// Whether PostgreSQL's `pg_cast` has this pair. Casts through text and between arrays need no entry there.
+pub fn is_listed_cast(from: &Type, to: &Type) -> bool {
+    listed("cast", from.name()).chain(listed("implicit", from.name())).any(|target| target == to.name())
 }
 
 pub(crate) fn cast(from: &Type, to: &Type) -> Error {

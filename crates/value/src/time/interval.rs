@@ -82,6 +82,23 @@ impl Interval {
         }
     }
 
+    pub(crate) fn iso_8601(self) -> String {
+        let fields = |counts: &[(i64, char)]| -> String {
+            counts
+                .iter()
+                .filter(|(count, _)| *count != 0)
+                .map(|(count, unit)| format!("{count}{unit}"))
+                .collect()
+        };
+        let (months, seconds) = (i64::from(self.months), self.micros % MINUTE);
+        let date = fields(&[(months / 12, 'Y'), (months % 12, 'M'), (self.days.into(), 'D')]);
+        let mut time = fields(&[(self.micros / HOUR, 'H'), (self.micros % HOUR / MINUTE, 'M')]);
+        if seconds != 0 || date.is_empty() && time.is_empty() {
+            time += &format!("{}S", seconds as f64 / SECOND as f64);
+        }
+        if time.is_empty() { format!("P{date}") } else { format!("P{date}T{time}") }
+    }
+
     pub(crate) fn new(months: i128, days: i128, micros: i128) -> Result<Interval> {
         let fields = || {
             Interval {

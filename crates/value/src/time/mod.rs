@@ -54,6 +54,17 @@ pub struct Context {
     pub now: i64,
     pub zone: Zone,
     pub order: DateOrder,
+    pub intervals: IntervalStyle,
+}
+
+/// How an interval is written. Both forms are always read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum IntervalStyle {
+    /// `1 day 02:00:00`
+    #[default]
+    Postgres,
+    /// `P1DT2H`
+    Iso8601,
 }
 
 /// How a date such as `01/02/03` is read: the second half of `DateStyle`.
