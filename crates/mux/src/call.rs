@@ -107,13 +107,7 @@ impl<R> Responder<R> {
 
     pub(crate) fn answer(&mut self, body: Result<Encoded, NetError>) {
         if let Some(Caller { session, lane, id, .. }) = self.caller.take() {
-            let _ = session.commands.send(Command::Reply {
-                to: session.peer,
-                session: session.id,
-                lane,
-                id,
-                body,
-            });
+            session.commands.send(Command::Reply { to: session.peer, session: session.id, lane, id, body });
         }
     }
 }

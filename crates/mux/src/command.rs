@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use lg_threads::doorbell::Doorbell;
 use lg_types::release::{Misfit, Versions};
 use lg_types::{ClusterId, NodeId};
 use serde::Serialize;
@@ -45,7 +46,24 @@ pub(crate) enum StreamCommand {
 }
 
 /// Unbounded, because the task empties it on every turn into queues that have bounds.
-pub(crate) type Commands = mpsc::UnboundedSender<Command>;
+#[derive(Clone)]
+pub(crate) struct Commands {
+    queue: mpsc::UnboundedSender<Command>,
+    pub bell: Arc<Doorbell>,
+}
+
+impl Commands {
+    pub fn new() -> (Commands, mpsc::UnboundedReceiver<Command>) {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        (Commands { queue, bell: Arc::default() }, receiver)
+    }
+
+    /// After a shutdown, dropping the command fails whoever waits on it.
+    pub fn send(&self, command: Command) {
+        let _ = self.queue.send(command);
+        self.bell.ring();
+    }
+}
 
 /// One connection's lifetime. What was asked on one connection is never answered on another.
 pub(crate) struct Session {

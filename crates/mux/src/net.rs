@@ -235,14 +235,13 @@ impl Net {
     }
 
     fn send(&self, command: Command) {
-        // After a shutdown, dropping the command fails whoever waits on it.
-        let _ = self.0.commands.send(command);
+        self.0.commands.send(command);
     }
 }
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        let _ = self.commands.send(Command::Shutdown);
+        self.commands.send(Command::Shutdown);
     }
 }
 

@@ -4,26 +4,25 @@
 //! each peer that has anything queued, and then lets the runtime's other tasks run.
 
 mod handshake;
+mod inputs;
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::task::Poll;
 
+use lg_threads::doorbell;
 use lg_types::release::{Misfit, Release, Versions};
 use lg_types::{ClusterId, HashMap, NodeId};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::coop::unconstrained;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::Instant;
 
 use self::handshake::{Event, Phase};
-use crate::budget::Budget;
-use crate::command::{Chore, Command, check_size};
+use self::inputs::{Inputs, News};
+use crate::command::{Chore, Command, Commands, check_size};
 use crate::detour::Detours;
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
@@ -31,9 +30,6 @@ use crate::{Lane, LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerE
 
 /// A peer that lets this much pile up that nobody waits for is cut off, which fails its calls and frees the memory.
 const MAX_UNAWAITED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
-const TICK: Duration = Duration::from_secs(1);
-const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
-const NEXT_TIMER_TICK: Duration = Duration::from_micros(1);
 /// The bulk that one turn may write from each budget, which bounds how long a small message waits.
 const TURN_BULK_BYTES: u64 = 256 << 10;
 /// With this many calls and replies on the commit lane in a tick, their latency comes before bulk's speed.
@@ -61,6 +57,7 @@ struct Node {
     dirty: Vec<NodeId>,
     /// Peers whose sockets have woken.
     ready: Vec<NodeId>,
+    news: Arc<News>,
     events: mpsc::UnboundedSender<Event>,
     changes: broadcast::Sender<PeerEvent>,
     chores: Vec<Chore>,
@@ -82,19 +79,10 @@ struct Peer {
     dirty: bool,
 }
 
-/// What wakes the task.
-struct Inputs {
-    commands: mpsc::UnboundedReceiver<Command>,
-    events: mpsc::UnboundedReceiver<Event>,
-    tick: Option<Pin<Box<Sleep>>>,
-    write_off: Option<Pin<Box<Sleep>>>,
-    pace: Option<Pin<Box<Sleep>>>,
-    stopped: bool,
-}
-
 /// Starts the task on the current runtime.
 pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
-    let (commands, command_queue) = mpsc::unbounded_channel();
+    let (commands, command_queue) = Commands::new();
+    let news = News::new(commands.bell.clone());
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
     let round_trip_micros = Arc::<AtomicU64>::default();
@@ -118,6 +106,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         counter: 0,
         dirty: Vec::new(),
         ready: Vec::new(),
+        news: news.clone(),
         events,
         changes,
         chores: Vec::new(),
@@ -129,14 +118,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
     };
-    let inputs = Inputs {
-        commands: command_queue,
-        events: event_queue,
-        tick: None,
-        write_off: None,
-        pace: None,
-        stopped: false,
-    };
+    let inputs = Inputs::new(command_queue, event_queue, news);
     // A turn bounds its own work, and tokio's budget would cut it short between read and write.
     tokio::spawn(unconstrained(node.run(inputs)));
     net
@@ -145,30 +127,36 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
 impl Node {
     async fn run(mut self, mut inputs: Inputs) {
         while !inputs.stopped {
-            poll_fn(|cx| self.turn(&mut inputs, cx)).await;
-            tokio::task::yield_now().await;
+            self.take_inputs(&mut inputs);
+            if inputs.stopped {
+                break;
+            } else if self.has_work() {
+                self.turn(&mut inputs);
+                tokio::task::yield_now().await;
+            } else {
+                self.news.bell.rung().await;
+            }
         }
         for (_, peer) in self.peers.drain() {
             peer.link.fail(NetError::Broken, &mut self.shared);
         }
     }
 
-    /// Pending if there is nothing to do.
-    fn turn(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) -> Poll<()> {
-        self.take_inputs(inputs, cx);
-        if inputs.stopped {
-            return Poll::Ready(());
+    fn has_work(&mut self) -> bool {
+        if std::mem::take(&mut self.is_behind) {
+            return true;
         }
-        if !std::mem::take(&mut self.is_behind) {
-            self.behind_since = None;
-            if self.dirty.is_empty() && self.ready.is_empty() && self.chores.is_empty() {
-                return Poll::Pending;
-            }
-        }
+        self.behind_since = None;
+        !(self.dirty.is_empty() && self.ready.is_empty() && self.chores.is_empty())
+    }
+
+    fn turn(&mut self, inputs: &mut Inputs) {
         let began = self.shared.now;
-        let read: usize = std::mem::take(&mut self.ready).into_iter().map(|peer| self.read(peer)).sum();
-        self.is_behind |= read as u64 >= TURN_BULK_BYTES;
-        self.finish_local_work(inputs, cx);
+        // Those who get replies are woken before the writes, and work beside them.
+        doorbell::batch(|| {
+            self.read_all();
+            self.finish_local_work(inputs);
+        });
         if !inputs.stopped {
             self.write_all();
         }
@@ -180,13 +168,12 @@ impl Node {
         if self.is_behind {
             self.behind_since.get_or_insert(began);
         }
-        Poll::Ready(())
     }
 
     /// Delivers this node's messages to itself and runs chores, so that what follows from them leaves
     /// in this turn.
-    fn finish_local_work(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
-        self.take_commands(inputs, cx);
+    fn finish_local_work(&mut self, inputs: &mut Inputs) {
+        self.take_commands(inputs);
         for _ in 0..ROUNDS_BEFORE_WRITE {
             let has_own_mail = self.peers.get(&self.id).is_some_and(|own| own.dirty);
             if inputs.stopped || (!has_own_mail && self.chores.is_empty()) {
@@ -194,65 +181,15 @@ impl Node {
             }
             if has_own_mail {
                 self.write(self.id);
-                self.take_commands(inputs, cx);
+                self.take_commands(inputs);
             }
             self.chores.drain(..).for_each(|chore| chore());
-            self.take_commands(inputs, cx);
+            self.take_commands(inputs);
         }
     }
 
     fn read_clock(&mut self) {
         self.shared.now = self.started.elapsed().as_micros() as u64;
-    }
-
-    fn take_commands(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
-        self.read_clock();
-        while !inputs.stopped
-            && let Poll::Ready(Some(command)) = inputs.commands.poll_recv(cx)
-        {
-            inputs.stopped = matches!(command, Command::Shutdown);
-            self.command(command);
-        }
-    }
-
-    fn take_inputs(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
-        self.take_commands(inputs, cx);
-        while let Poll::Ready(Some(event)) = inputs.events.poll_recv(cx) {
-            self.event(event);
-        }
-        while let Poll::Ready(connecting) = self.wire.poll_accept(cx) {
-            handshake::greet(connecting, self.events.clone());
-        }
-        if inputs.tick.take_if(|tick| tick.as_mut().poll(cx).is_ready()).is_some() {
-            self.tick();
-        }
-        if inputs.write_off.take_if(|check| check.as_mut().poll(cx).is_ready()).is_some() {
-            for budgets in &mut self.shared.budgets {
-                budgets.inbound.write_off(self.shared.now);
-                budgets.outbound.write_off(self.shared.now);
-            }
-            self.allot();
-        }
-        if inputs.pace.take_if(|pace| pace.as_mut().poll(cx).is_ready()).is_some() {
-            self.allot();
-        }
-        self.arm_timers(inputs, cx);
-    }
-
-    /// Timers run only while there is something for them to do.
-    fn arm_timers(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
-        let budgets = || self.shared.budgets.iter().flat_map(|both| [&both.inbound, &both.outbound]);
-        let timers = [
-            (&mut inputs.tick, !self.peers.is_empty(), TICK),
-            (&mut inputs.write_off, budgets().any(Budget::is_contended), WRITE_OFF_CHECK),
-            (&mut inputs.pace, budgets().any(|budget| budget.is_early), NEXT_TIMER_TICK),
-        ];
-        for (timer, needed, delay) in timers {
-            if needed && timer.is_none() && timer.insert(Box::pin(sleep(delay))).as_mut().poll(cx).is_ready()
-            {
-                cx.waker().wake_by_ref();
-            }
-        }
     }
 
     fn command(&mut self, command: Command) {
@@ -337,6 +274,14 @@ impl Node {
             link.connected(true);
         }
         self.peers.insert(id, Box::new(Peer { link, phase, dirty: false }));
+    }
+
+    fn read_all(&mut self) {
+        let mut ready = std::mem::take(&mut self.ready);
+        let read: usize = ready.drain(..).map(|peer| self.read(peer)).sum();
+        self.is_behind |= read as u64 >= TURN_BULK_BYTES;
+        ready.append(&mut self.ready);
+        self.ready = ready;
     }
 
     /// Returns how many bytes it read.

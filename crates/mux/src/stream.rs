@@ -117,7 +117,7 @@ struct Route {
 
 impl Route {
     fn send(&self, command: StreamCommand) {
-        let _ = self.commands.send(Command::Stream { peer: self.peer, key: self.key, command });
+        self.commands.send(Command::Stream { peer: self.peer, key: self.key, command });
     }
 }
 

@@ -6,6 +6,7 @@ pub mod busy;
 mod cores;
 mod courtesy;
 pub mod crowd;
+pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
 mod seat;

@@ -5,7 +5,7 @@ use super::*;
 /// Feeds `input` in pieces of `step` bytes to a link that has a call and a stream open, turning the
 /// rest of the machinery after each. Returns the notifications that it delivered.
 pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
-    let (commands, _queue) = mpsc::unbounded_channel();
+    let (commands, _queue) = Commands::new();
     let mut shared = Shared::new(commands.clone());
     let (delivered, bodies) = std::sync::mpsc::channel();
     shared.handlers.insert(

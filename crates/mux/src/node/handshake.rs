@@ -5,8 +5,7 @@
 //! and one that has no cluster yet may talk to any. Nodes whose versions do not fit decline each other too.
 
 use std::io;
-use std::sync::Arc;
-use std::task::{Poll, Wake, Waker};
+use std::task::Poll;
 use std::time::Duration;
 
 use lg_types::release::Versions;
@@ -55,17 +54,8 @@ impl Phase {
 }
 
 pub(super) enum Event {
-    Ready(NodeId),
     Dialled { peer: NodeId, dial: u64, socket: io::Result<Socket> },
     Greeted { socket: Socket, hello: Result<Hello, Violation> },
-}
-
-struct ReadyWaker(NodeId, mpsc::UnboundedSender<Event>);
-
-impl Wake for ReadyWaker {
-    fn wake(self: Arc<Self>) {
-        let _ = self.1.send(Event::Ready(self.0));
-    }
 }
 
 /// Waits for the greeting on an incoming connection.
@@ -96,7 +86,6 @@ impl Node {
 
     pub(super) fn event(&mut self, event: Event) {
         match event {
-            Event::Ready(peer) => self.ready.push(peer),
             Event::Dialled { peer, dial, socket } => self.dialled(peer, dial, socket),
             Event::Greeted { socket, hello: Ok(hello) } => self.greeted(socket, hello),
             Event::Greeted { socket, hello: Err(violation) } => {
@@ -280,8 +269,7 @@ impl Node {
     }
 
     fn connection(&self, id: NodeId, socket: Socket) -> Connection {
-        let waker = Waker::from(Arc::new(ReadyWaker(id, self.events.clone())));
-        Connection::new(socket, waker, &self.hello(id, false))
+        Connection::new(socket, self.news.socket_waker(id), &self.hello(id, false))
     }
 
     /// Answers before closing, so that the dialler can tell why.

@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use slab::Slab;
 
 use super::wishes::{self, Stage, Wishes};
+use crate::doorbell::Doorbell;
 use crate::prefetch::Lines;
 
 pub(super) struct Line<T: ?Sized> {
     places: Slab<Place<T>>,
-    woken: Arc<Mutex<Woken>>,
+    woken: Arc<Woken>,
     /// Swapped with the list in `woken`.
     heard: Vec<usize>,
     urgent: Vec<usize>,
@@ -43,16 +44,15 @@ pub(super) struct Member<T: ?Sized> {
 /// All that other threads touch.
 #[derive(Default)]
 struct Woken {
-    members: Vec<usize>,
-    /// Present while the crowd sleeps.
-    crowd: Option<Waker>,
+    members: Mutex<Vec<usize>>,
+    doorbell: Arc<Doorbell>,
 }
 
 struct Bell {
     /// The member is woken, in line or gone.
     has_rung: AtomicBool,
     member: usize,
-    woken: Arc<Mutex<Woken>>,
+    woken: Arc<Woken>,
 }
 
 impl Wake for Bell {
@@ -67,12 +67,9 @@ impl Wake for Bell {
     }
 }
 
-fn announce(woken: &Mutex<Woken>, member: usize) {
-    let mut woken = woken.lock();
-    woken.members.push(member);
-    let crowd = woken.crowd.take();
-    drop(woken);
-    crowd.into_iter().for_each(Waker::wake);
+fn announce(woken: &Woken, member: usize) {
+    woken.members.lock().push(member);
+    woken.doorbell.ring();
 }
 
 impl<T: ?Sized> Default for Line<T> {
@@ -96,15 +93,15 @@ impl<T: ?Sized> Line<T> {
         !self.places.is_empty()
     }
 
-    /// Lines up those that have been woken, and counts all that wait. If none does, the next wakes `sleeper`.
-    pub fn gather(&mut self, sleeper: Option<&Waker>) -> usize {
-        let mut woken = self.woken.lock();
-        std::mem::swap(&mut woken.members, &mut self.heard);
+    /// It rings whenever a member is woken.
+    pub fn doorbell(&self) -> Arc<Doorbell> {
+        self.woken.doorbell.clone()
+    }
+
+    /// Lines up those that have been woken, and counts all that wait.
+    pub fn gather(&mut self) -> usize {
+        std::mem::swap(&mut *self.woken.members.lock(), &mut self.heard);
         let count = self.heard.len() + self.urgent.len() + self.waiting.len();
-        if count == 0 && sleeper.is_some() {
-            woken.crowd = sleeper.cloned();
-        }
-        drop(woken);
         for number in self.heard.drain(..) {
             match self.places.get(number) {
                 Some(Place::Here(member)) if member.wishes.is_urgent => self.urgent.push(number),

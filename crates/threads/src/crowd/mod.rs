@@ -12,28 +12,32 @@ mod line;
 mod tests;
 mod wishes;
 
-use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::Poll;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 pub use self::home::Home;
 use self::line::{Line, Member};
 pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, take_step};
+use crate::doorbell::{self, Doorbell};
 use crate::prefetch::Lines;
 
 /// One or two milliseconds' work. Larger batches are cheaper, but keep an urgent member waiting for longer.
 const PER_PASS: usize = 64;
 
-pub struct Crowd<T: ?Sized>(Mutex<Line<T>>);
+pub struct Crowd<T: ?Sized> {
+    line: Mutex<Line<T>>,
+    doorbell: Arc<Doorbell>,
+}
 
 /// The members that one thread has taken, by the stage that each waits for, and then those that are done.
 struct Batch<T: ?Sized>([Vec<Member<T>>; 4]);
 
 impl<T: ?Sized> Default for Crowd<T> {
     fn default() -> Self {
-        Crowd(Mutex::default())
+        let line = Line::default();
+        Crowd { doorbell: line.doorbell(), line: Mutex::new(line) }
     }
 }
 
@@ -46,24 +50,27 @@ impl<T: ?Sized> Default for Batch<T> {
 impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
     /// `state` is prefetched whenever `task` is woken.
     pub fn add(&self, task: Pin<Box<T>>, state: Vec<Lines>) {
-        self.0.lock().add(task, state);
+        self.line.lock().add(task, state);
     }
 
     /// Runs all members to their ends.
     pub async fn run(&self) {
         let mut batch = Batch::default();
-        while self.0.lock().has_members() {
+        while self.line.lock().has_members() {
             self.pass(&mut batch, |_| PER_PASS).await;
         }
     }
 
     /// Waits until some members are ready, and takes its `share` of them through the stages.
     async fn pass(&self, batch: &mut Batch<T>, share: impl FnOnce(usize) -> usize) {
-        let ready = poll_fn(|context| match self.0.lock().gather(Some(context.waker())) {
-            0 => Poll::Pending,
-            ready => Poll::Ready(ready),
-        });
-        let most = share(ready.await);
+        let most = loop {
+            self.doorbell.answer();
+            let ready = self.line.lock().gather();
+            match ready {
+                0 => self.doorbell.rung().await,
+                ready => break share(ready),
+            }
+        };
         // Members would share this task's budget. Each has its own in `poll_step`.
         let left = tokio::task::coop::unconstrained(async { self.serve(batch, most) }).await;
         // Unlike a wake-up, this lets the runtime look at its sockets and timers first.
@@ -74,21 +81,23 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
 
     /// Returns how many are ready afterwards.
     fn serve(&self, Batch(batch): &mut Batch<T>, most: usize) -> usize {
-        self.0.lock().take(most, |member| batch[member.wishes.stage as usize].push(member));
+        self.line.lock().take(most, |member| batch[member.wishes.stage as usize].push(member));
         for stage in [Stage::Read, Stage::Run, Stage::Send] {
             let mut members = std::mem::take(&mut batch[stage as usize]);
             members.first().into_iter().for_each(Member::prefetch);
             let mut rest = members.drain(..);
-            while let Some(mut member) = rest.next() {
-                rest.as_slice().first().into_iter().for_each(Member::prefetch);
-                member.poll(stage);
-                batch[if member.wishes.at_once { member.wishes.stage as usize } else { 3 }].push(member);
-            }
+            doorbell::batch(|| {
+                while let Some(mut member) = rest.next() {
+                    rest.as_slice().first().into_iter().for_each(Member::prefetch);
+                    member.poll(stage);
+                    batch[if member.wishes.at_once { member.wishes.stage as usize } else { 3 }].push(member);
+                }
+            });
             drop(rest);
             batch[stage as usize] = members;
         }
-        let mut line = self.0.lock();
+        let mut line = self.line.lock();
         batch[3].drain(..).for_each(|member| line.give_back(member));
-        line.gather(None)
+        line.gather()
     }
 }
