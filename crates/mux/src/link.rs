@@ -249,7 +249,7 @@ impl Link {
         if self.outbox.queued_bytes() > 0 {
             state.pacing.probe(now);
         }
-        if self.outbox.next_unpaced().is_some() {
+        if self.outbox.has_unpaced() {
             state.pacing.stamp_this_write();
         }
         let report = state.pacing.report(self.outbox.backlog(), now).map(Header::Report);
@@ -257,11 +257,17 @@ impl Link {
             frame::write(out, &header, &[]);
             state.frames_sent += 1;
         }
-        while out.len() < TURN_BYTES
-            && let Some((class, paced)) = self.outbox.write_frame(out, state.pacing.allowance(), now)
-        {
-            state.pacing.sent(class, paced);
+        let before_messages = state.frames_sent;
+        loop {
+            // A paced message that has left may have held up small ones.
+            state.frames_sent += self.outbox.write_unpaced(out, TURN_BYTES, now);
+            let has_room = out.len() < TURN_BYTES;
+            let paced = has_room.then(|| self.outbox.write_paced_frame(out, state.pacing.allowance(), now));
+            let Some((class, bytes)) = paced.flatten() else { break };
+            state.pacing.sent(class, bytes);
             state.frames_sent += 1;
+        }
+        if state.frames_sent > before_messages {
             state.idle_seconds = 0;
         }
     }

@@ -3,7 +3,7 @@
 //! Each lane has a queue of messages and any number of streams, which take turns.
 //! Small messages leave at once, highest lane first. The rest is *paced*: it waits for the budgets.
 //! So that they do not hold up the small ones meanwhile, large calls and replies wait *aside*, in
-//! lines of their own that also take turns.
+//! lines of their own that also take turns. A small message with nothing in line before it is *framed* at once.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +24,8 @@ use crate::{Lane, LaneStats, NetError};
 const UNPACED_BYTES: [usize; 4] = [usize::MAX / 4, 16 << 10, 4 << 10, 4 << 10];
 /// The same on a thin link, for all but the first lane.
 const THIN_UNPACED_BYTES: usize = 1 << 10;
+/// With this much framed, a lane's messages get in line, so that a turn's write stays bounded.
+const MAX_FRAMED_BYTES: usize = 64 << 10;
 /// A stream's turn lasts one message, since half of one is no use to its consumer; or this much of one.
 const STREAM_TURN_BYTES: usize = 256 << 10;
 /// The lowest lane has first claim on one in this many of the frames that are not writers'.
@@ -48,6 +50,9 @@ pub(crate) struct Outbox {
 
 #[derive(Default)]
 struct LaneQueue {
+    framed: Framed,
+    /// How many messages the lines hold. While there is none, a turn need not look at them.
+    in_line: usize,
     lines: [Line; LINES],
     /// The methods of the requests in the line [`IN_ORDER`].
     methods_in_order: VecDeque<u16>,
@@ -61,6 +66,15 @@ struct LaneQueue {
     unpaced_bytes: usize,
     bytes_sent: u64,
     wait_micros: u64,
+}
+
+/// Whole frames, which leave before all else in their lane.
+#[derive(Default)]
+struct Framed {
+    frames: Vec<u8>,
+    count: u64,
+    payload_bytes: usize,
+    since: u64,
 }
 
 #[derive(Default)]
@@ -138,6 +152,12 @@ impl Outbox {
         let free = if self.is_thin && lane != Lane::Lease { THIN_UNPACED_BYTES } else { most };
         let paced = !body.is_empty() && (body.len() > free || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
+        let fits = body.len() <= MAX_PAYLOAD && queue.framed.frames.len() < MAX_FRAMED_BYTES;
+        // A stream counts its data among the messages in line.
+        let is_data = matches!(kind, Kind::Data { .. });
+        if !paced && fits && queue.in_line == 0 && !is_data && switches().lanes {
+            return queue.framed.push(lane, kind, &body, now);
+        }
         let is_large = body.len() > most;
         let by_size = || IN_ORDER + 1 + LINE_BYTES.partition_point(|&most| most < body.len());
         let line = match kind {
@@ -165,6 +185,7 @@ impl Outbox {
             queue.lines[line].last_request = queue.lines[line].pushed() + 1;
             queue.methods_in_order.extend((line == IN_ORDER).then_some(method));
         }
+        queue.in_line += 1;
         queue.lines[line].messages.push_back(Message { kind, body, sent: 0, paced, after, queued_at: now });
     }
 
@@ -243,31 +264,47 @@ impl Outbox {
         self.lanes.iter().map(|queue| queue.paced_bytes + queue.unpaced_bytes).sum()
     }
 
-    /// The kind and unsent bytes of each message that is not in a stream's own queue.
+    /// The kind and unsent bytes of each message that is in line.
     pub fn messages(&self) -> impl Iterator<Item = (Kind, usize)> {
         let lines = self.lanes.iter().flat_map(|queue| &queue.lines);
         lines.flat_map(|line| &line.messages).map(|message| (message.kind, message.unsent()))
     }
 
     pub fn is_idle(&self) -> bool {
-        self.streams.is_empty() && self.messages().next().is_none()
+        self.streams.is_empty()
+            && self.lanes.iter().all(|queue| queue.in_line == 0 && queue.framed.count == 0)
     }
 
-    /// The lane and line of the first message that may leave at once.
-    pub fn next_unpaced(&self) -> Option<(usize, usize)> {
-        self.lanes.iter().enumerate().find_map(|(lane, queue)| {
-            // The lines by size hold only paced messages.
-            let is_due = |&line: &usize| queue.next_in(line).is_some_and(|message| !message.paced);
-            [IN_ORDER, MAIN].into_iter().find(is_due).map(|line| (lane, line))
-        })
+    /// Whether any message may leave at once.
+    pub fn has_unpaced(&self) -> bool {
+        self.lanes.iter().any(|queue| queue.framed.count > 0 || queue.next_unpaced().is_some())
     }
 
-    /// Writes the next frame, taking at most `allowance` paced bytes. Returns how many it took.
-    pub fn write_frame(&mut self, out: &mut Vec<u8>, allowance: ByClass, now: u64) -> Option<(Class, u64)> {
-        if let Some((lane, line)) = self.next_unpaced() {
-            self.lanes[lane].write_message(Lane::ALL[lane], line, out, MAX_PAYLOAD, now);
-            return Some((Class::Writers, 0));
+    /// Writes the messages that may leave at once, until `out` holds `most` bytes. Returns how many frames it wrote.
+    pub fn write_unpaced(&mut self, out: &mut Vec<u8>, most: usize, now: u64) -> u64 {
+        let mut frames = 0;
+        for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
+            if queue.framed.count > 0 && out.len() < most {
+                frames += queue.write_framed(out, now);
+            }
+            while out.len() < most
+                && let Some(line) = queue.next_unpaced()
+            {
+                queue.write_message(lane, line, out, MAX_PAYLOAD, now);
+                frames += 1;
+            }
         }
+        frames
+    }
+
+    /// Writes a frame of at most `allowance` paced bytes, once none is left that may leave at once.
+    /// Returns how many it took.
+    pub fn write_paced_frame(
+        &mut self,
+        out: &mut Vec<u8>,
+        allowance: ByClass,
+        now: u64,
+    ) -> Option<(Class, u64)> {
         let mut lanes = Lane::ALL;
         if self.others_frames.is_multiple_of(BACKGROUND_TURN) {
             lanes.swap(Lane::Exchange as usize, Lane::Background as usize);
@@ -317,10 +354,10 @@ impl Outbox {
     /// Returns the memory of past bursts.
     pub fn shrink(&mut self) {
         self.streams.shrink_to_fit();
-        self.lanes
-            .iter_mut()
-            .flat_map(|queue| &mut queue.lines)
-            .for_each(|line| line.messages.shrink_to_fit());
+        for queue in &mut self.lanes {
+            queue.framed.frames.shrink_to_fit();
+            queue.lines.iter_mut().for_each(|line| line.messages.shrink_to_fit());
+        }
     }
 
     pub fn stats(&self) -> [LaneStats; 4] {
@@ -338,7 +375,43 @@ impl Outbox {
     }
 }
 
+impl Framed {
+    fn push(&mut self, lane: Lane, kind: Kind, body: &[u8], now: u64) {
+        if self.count == 0 {
+            self.since = now;
+        }
+        frame::write(
+            &mut self.frames,
+            &Header::Piece { lane, kind, paced: false, line: MAIN as u8, rest: 0 },
+            body,
+        );
+        self.count += 1;
+        self.payload_bytes += body.len();
+    }
+}
+
 impl LaneQueue {
+    /// The line whose first message may leave at once.
+    fn next_unpaced(&self) -> Option<usize> {
+        // The lines by size hold only paced messages.
+        let is_due = |&line: &usize| self.next_in(line).is_some_and(|message| !message.paced);
+        if self.in_line == 0 { None } else { [IN_ORDER, MAIN].into_iter().find(is_due) }
+    }
+
+    /// Returns how many frames it wrote.
+    fn write_framed(&mut self, out: &mut Vec<u8>, now: u64) -> u64 {
+        out.append(&mut self.framed.frames);
+        let bytes = std::mem::take(&mut self.framed.payload_bytes);
+        self.unpaced_bytes -= bytes;
+        self.bytes_sent += bytes as u64;
+        self.note_wait(now - self.framed.since);
+        std::mem::take(&mut self.framed.count)
+    }
+
+    fn note_wait(&mut self, micros: u64) {
+        self.wait_micros = (7 * self.wait_micros + micros) / 8;
+    }
+
     fn has_requests_aside(&self) -> bool {
         self.lines.iter().any(|line| line.last_request > line.departed)
     }
@@ -362,6 +435,7 @@ impl LaneQueue {
         let taken = self.write_piece((lane, line), &mut message, out, most, now);
         if message.unsent() == 0 {
             self.lines[line].departed += 1;
+            self.in_line -= 1;
             self.methods_in_order.pop_front_if(|_| line == IN_ORDER);
         } else {
             self.lines[line].messages.push_front(message);
@@ -389,7 +463,7 @@ impl LaneQueue {
         message.sent += size;
         self.bytes_sent += size as u64;
         if rest == 0 {
-            self.wait_micros = (7 * self.wait_micros + (now - message.queued_at)) / 8;
+            self.note_wait(now - message.queued_at);
         }
         if !paced {
             self.unpaced_bytes -= size;

@@ -99,6 +99,6 @@ fn on_a_thin_link_a_write_of_a_few_packets_waits_for_the_budget() {
         let mut outbox = Outbox::default();
         outbox.is_thin = is_thin;
         outbox.push(Lane::Commit, Kind::Reply { id: 0 }, encode(&vec![0u8; 8000]), 0);
-        assert_eq!(outbox.next_unpaced().is_none(), is_thin);
+        assert_eq!(!outbox.has_unpaced(), is_thin);
     }
 }
