@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use lg_types::directory;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -124,14 +125,16 @@ impl Disk for RealDisk {
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
         let path = self.0.dir.join(name);
         let asked = Once::new();
-        let fill = |file: &File, buffer: &mut [u8], offset| {
-            read_cached(file, buffer, offset).or_else(|_| {
+        let append = |file: &File, range: &Range<u64>, data: &mut Vec<u8>| {
+            read_cached(file, range, data).or_else(|_| {
                 // A row's bands lie far apart. Asked for together, they cost one wait for the device.
                 asked.call_once(|| ranges.iter().for_each(|range| read_ahead(file, range)));
-                file.read_exact_at(buffer, offset)
+                let start = data.len();
+                data.resize(start + len(range), 0);
+                file.read_exact_at(&mut data[start..], range.start)
             })
         };
-        read_ranges(&path, ranges, fill).map_err(|error| explain(&path, error))
+        read_ranges(&path, ranges, append).map_err(|error| explain(&path, error))
     }
 
     fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>> {
@@ -253,31 +256,41 @@ fn uncache(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
-fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    let len = buffer.len();
-    let read = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)?;
-    if read == len { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
+/// Appends all of `range` or nothing, in room that `data` has. That room is not zeroed first.
+fn read_cached(file: &File, range: &Range<u64>, data: &mut Vec<u8>) -> io::Result<()> {
+    let room = &mut data.spare_capacity_mut()[..len(range)];
+    let room = libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() };
+    let offset = range.start.try_into().map_err(|_| ErrorKind::InvalidInput)?;
+    // SAFETY: the kernel writes only to `room`, and has filled it if it returns its length.
+    unsafe {
+        if libc::preadv2(file.as_raw_fd(), &raw const room, 1, offset, libc::RWF_NOWAIT)
+            != room.iov_len as isize
+        {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        data.set_len(data.len() + room.iov_len);
+    }
+    Ok(())
+}
+
+fn len(range: &Range<u64>) -> usize {
+    range.end.saturating_sub(range.start) as usize
 }
 
 /// Only a hint: the read that follows reports any failure.
 fn read_ahead(file: &File, range: &Range<u64>) {
-    let len = NonZeroU64::new(range.end.saturating_sub(range.start));
+    let len = NonZeroU64::new(len(range) as u64);
     let _ = len.map(|len| rustix::fs::fadvise(file, range.start, Some(len), rustix::fs::Advice::WillNeed));
 }
 
 fn read_ranges(
     path: &Path,
     ranges: &[Range<u64>],
-    fill: impl Fn(&File, &mut [u8], u64) -> io::Result<()>,
+    append: impl Fn(&File, &Range<u64>, &mut Vec<u8>) -> io::Result<()>,
 ) -> io::Result<Vec<u8>> {
     let (file, mut data) = (File::open(path)?, Vec::new());
-    let len = |range: &Range<u64>| range.end.saturating_sub(range.start) as usize;
     data.try_reserve_exact(ranges.iter().map(len).fold(0, usize::saturating_add))?;
-    for range in ranges {
-        let start = data.len();
-        data.resize(start + len(range), 0);
-        fill(&file, &mut data[start..], range.start)?;
-    }
+    ranges.iter().try_for_each(|range| append(&file, range, &mut data))?;
     Ok(data)
 }
 
