@@ -7,6 +7,7 @@ use arrow::array::{AsArray, BinaryArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use lg_mux::Lane;
+use lg_threads::prefetch::Lines;
 use lg_types::{KeyRange, Result};
 use lg_value::Layout;
 
@@ -15,6 +16,9 @@ use crate::format::{DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
 use crate::layer::Values;
 use crate::rebuild::Access;
 use crate::{Cache, ColumnBounds, Layer, Segment, Segments, ShardRef, Weighed};
+
+/// Of a band's next piece. The processor follows a longer page by itself.
+const PREFETCHED_BYTES: usize = 2560;
 
 /// What a scan wants of a file.
 #[derive(Clone, Copy)]
@@ -122,6 +126,8 @@ impl<'a> Scan<'a> {
         self.decoded_blocks += blocks.len();
         let mut pages = Pages::with(index, blocks, columns, |nth, len| {
             cursors[nth] += len;
+            // Each page's header says where the next is, so their cache misses would come one by one.
+            Lines::of(&bytes[cursors[nth]..]).first(len.min(PREFETCHED_BYTES)).prefetch();
             &bytes[cursors[nth] - len..cursors[nth]]
         });
         if let Some(range) = self.range.filter(|_| is_outer) {
