@@ -7,6 +7,9 @@ use std::hint::{cold_path, select_unpredictable};
 
 use fsst::{Compressor, ESCAPE_CODE};
 
+#[cfg(target_arch = "x86_64")]
+use super::wide_coder::WideCoder;
+
 /// With more, their positions no longer fit the registers.
 const LANES: usize = 6;
 const SLOT_BITS: u32 = 12;
@@ -20,6 +23,8 @@ pub struct Coder {
     long: [u8; 1 << SLOT_BITS],
     /// By its first two.
     short: [u8; 1 << 16],
+    #[cfg(target_arch = "x86_64")]
+    wide: Option<WideCoder>,
 }
 
 fn slot(word: u64) -> usize {
@@ -29,7 +34,15 @@ fn slot(word: u64) -> usize {
 impl Coder {
     pub fn new(trained: &Compressor) -> Box<Coder> {
         let (long, short) = ([ESCAPE_CODE; _], [ESCAPE_CODE; _]);
-        let mut coder = Box::new(Coder { symbols: [1; _], masks: [0; _], lengths: [1; _], long, short });
+        let mut coder = Box::new(Coder {
+            symbols: [1; _],
+            masks: [0; _],
+            lengths: [1; _],
+            long,
+            short,
+            #[cfg(target_arch = "x86_64")]
+            wide: WideCoder::new(trained),
+        });
         let mut symbols: Vec<_> =
             trained.symbol_lengths().iter().zip(trained.symbol_table()).zip(0..ESCAPE_CODE).collect();
         symbols.sort_by_key(|((length, _), _)| **length);
@@ -56,6 +69,14 @@ impl Coder {
 
     /// Appends the codes for `text`.
     pub fn code(&self, text: &[u8], out: &mut Vec<u8>) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(wide) = &self.wide {
+            return self.code_slowly(wide.code(text, out), out);
+        }
+        self.code_in_lanes(text, out);
+    }
+
+    fn code_in_lanes(&self, text: &[u8], out: &mut Vec<u8>) {
         let starts: [usize; LANES + 1] = std::array::from_fn(|lane| lane * text.len() / LANES);
         let mut room = Vec::<u8>::with_capacity(2 * text.len());
         let (from, to) = (text.as_ptr(), room.as_mut_ptr());
@@ -122,10 +143,36 @@ mod tests {
         let trained = Compressor::train(&vec![&text(300)[..]]);
         let coder = Coder::new(&trained);
         for count in 0..500 {
-            let (text, mut codes) = (text(count), Vec::new());
-            coder.code(&text, &mut codes);
-            assert_eq!(trained.decompressor().decompress(&codes), text);
-            assert!(count < 200 || codes.len() < text.len() / 2);
+            let text = text(count);
+            for code in [Coder::code, Coder::code_in_lanes] {
+                let mut codes = Vec::new();
+                code(&coder, &text, &mut codes);
+                assert_eq!(trained.decompressor().decompress(&codes), text);
+                assert!(count < 200 || codes.len() < text.len() / 2);
+            }
+        }
+    }
+
+    #[test]
+    fn a_full_table_codes_any_text_about_as_well_as_the_library() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let hex: String = (0..3000).map(|_| format!("PK{:012X}", rng.u64(..1 << 48))).collect();
+        let russian: String = (0..20_000).map(|_| rng.char('а'..='я')).collect();
+        let noise: Vec<u8> = (0..20_000).map(|_| rng.u8(..)).collect();
+        let texts = [hex.as_bytes(), russian.as_bytes(), include_bytes!("outbox.rs"), &noise];
+        for sample in texts {
+            let trained = Compressor::train(&vec![sample]);
+            for text in texts {
+                let mut codes = Vec::new();
+                Coder::new(&trained).code(text, &mut codes);
+                assert_eq!(trained.decompressor().decompress(&codes), text);
+                let usual = trained.compress(text).len();
+                assert!(
+                    text != sample || codes.len() < usual + usual / 10,
+                    "{} against {usual}",
+                    codes.len()
+                );
+            }
         }
     }
 }

@@ -24,6 +24,8 @@ mod pile;
 pub mod sieve;
 pub mod split;
 pub mod symbols;
+#[cfg(target_arch = "x86_64")]
+mod wide_coder;
 
 use lg_mux::Open;
 use serde::{Deserialize, Serialize};
