@@ -11,6 +11,7 @@ use lg_value::{Expr, Type};
 
 use crate::batch::Batch;
 use crate::eval::Evaluator;
+use crate::exchange::bits;
 
 /// Key columns in a form that Arrow compares as SQL does, with every integer widened.
 pub struct Keys(pub Batch);
@@ -89,6 +90,9 @@ impl Keys {
             matches!(first.data_type(), DataType::Int64 | DataType::Date32 | DataType::Timestamp(..));
         let numbers = is_integer.then(|| widen(first).ok())??;
         let numbers = numbers.as_primitive::<Int64Type>();
+        if numbers.null_count() == 0 {
+            return Some(bits::bounds_of(numbers.values()));
+        }
         Some([
             arrow::compute::min(numbers).unwrap_or(i64::MAX),
             arrow::compute::max(numbers).unwrap_or(i64::MIN),

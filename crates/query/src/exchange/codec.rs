@@ -20,7 +20,8 @@ pub fn encode(batch: &Batch, symbols: Option<&Encoders>, out: &mut Vec<u8>) {
         out.put_u8(nulls.is_some().into());
         nulls.inspect(|nulls| put_bitmap(nulls.inner(), out));
         if let Some((offsets, bytes)) = batch::strings(column) {
-            bits::pack(offsets.windows(2).map(|ends| i64::from(ends[1] - ends[0])), out);
+            let lengths = offsets.iter().zip(&offsets[1..]).map(|(start, end)| i64::from(end - start));
+            bits::pack(&Vec::from_iter(lengths), out);
             let (bytes, header) = (&bytes[offsets[0] as usize..offsets[batch.rows] as usize], out.len());
             // The length of the codes, or zero if the bytes follow as they are.
             out.put_u32_le(0);
@@ -45,13 +46,16 @@ fn put_bitmap(bitmap: &BooleanBuffer, out: &mut Vec<u8>) {
 }
 
 fn put_numbers(data: &ArrayData, out: &mut Vec<u8>) {
-    fn put<T: ArrowNativeType>(data: &ArrayData, out: &mut Vec<u8>, part: impl Fn(T) -> i64 + Copy) {
-        bits::pack(data.buffer::<T>(0)[..data.len()].iter().map(move |&number| part(number)), out);
+    fn put<T: ArrowNativeType>(data: &ArrayData, out: &mut Vec<u8>, part: impl Fn(T) -> i64) {
+        bits::pack(
+            &Vec::from_iter(data.buffer::<T>(0)[..data.len()].iter().map(|&number| part(number))),
+            out,
+        );
     }
     match data.data_type().primitive_width() {
         Some(2) => put::<i16>(data, out, i64::from),
         Some(4) => put::<i32>(data, out, i64::from),
-        Some(8) => put::<i64>(data, out, |number| number),
+        Some(8) => bits::pack(&data.buffer(0)[..data.len()], out),
         _ => {
             // The second half is what the first leaves over, so it is usually zero and takes no room.
             put::<i128>(data, out, |number| number as i64);
@@ -88,11 +92,11 @@ fn take_column(
         (DataType::Utf8 | DataType::Binary, _) => {
             let (mut offsets, mut end) = (Vec::with_capacity(rows + 1), 0i32);
             offsets.push(0);
-            bits::unpack(input, rows, &mut offsets, |length| {
+            bits::unpack(input, rows, &mut offsets, move |length| {
                 end = end.wrapping_add(length as i32);
                 end
             })?;
-            let bytes = match (take_length(input)?, usize::try_from(end).ok()?) {
+            let bytes = match (take_length(input)?, usize::try_from(offsets[rows]).ok()?) {
                 (0, length) => input.split_off(..length)?.to_vec(),
                 (codes, length) => decompress(input.split_off(..codes)?, length)?,
             };
@@ -118,7 +122,11 @@ fn take_length(input: &mut &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?) as usize)
 }
 
-fn take_numbers<T>(input: &mut &[u8], rows: usize, convert: impl FnMut(i64) -> T) -> Option<Vec<T>> {
+fn take_numbers<T: Copy + Default>(
+    input: &mut &[u8],
+    rows: usize,
+    convert: impl FnMut(i64) -> T,
+) -> Option<Vec<T>> {
     let mut numbers = Vec::with_capacity(rows);
     bits::unpack(input, rows, &mut numbers, convert).map(|()| numbers)
 }

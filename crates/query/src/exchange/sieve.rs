@@ -50,7 +50,7 @@ impl Summary {
         let pack = || {
             let (all, mut packed) = (numbers(keys), Vec::new());
             let numbers: Vec<_> = rows.map(|row| all[row]).collect();
-            bits::pack(numbers.iter().copied(), &mut packed);
+            bits::pack(&numbers, &mut packed);
             (numbers.len(), packed.into())
         };
         Summary { numbers: (keys.0.rows * shares <= MAX_KEYS).then(pack), bounds: keys.bounds() }
