@@ -201,7 +201,7 @@ impl Joiner {
                 let mut left_matched = vec![false; if wants_left { left.rows } else { 0 }];
                 let (mut candidates, mut partners) = (self.pairs(right, &left)?, Vec::<usize>::new());
                 let limit = (BATCH_BYTES / (left.copied_row_bytes() + table.row_bytes)).clamp(1, BATCH_ROWS);
-                while let Some(pairs) = candidates.next(limit, !shows[1] && self.condition.is_none())? {
+                while let Some(pairs) = self.next_pairs(&mut candidates, limit)? {
                     if !shows[0] {
                         wasted += pairs[1].values().iter().filter(|&&row| right_matched[row as usize]).count();
                     }
@@ -246,6 +246,21 @@ impl Joiner {
         }
     }
 
+    fn next_pairs(&self, candidates: &mut Pairs, limit: usize) -> Result<Option<[UInt32Array; 2]>> {
+        let shows = self.kind.shows();
+        match candidates {
+            Pairs::ByRange(walk) => Ok(walk.next(limit)),
+            Pairs::ByKey(probe) => {
+                // Rows that were dealt among workers have no order to keep.
+                let round = (self.shares > 1 && shows == [true, true]).then(|| probe.next_for_all(limit));
+                match round.flatten() {
+                    None => probe.next(limit, !shows[1] && self.condition.is_none()),
+                    pairs => Ok(pairs),
+                }
+            }
+        }
+    }
+
     fn passing(&self, sides: [&Batch; 2], pairs: [UInt32Array; 2]) -> Result<[UInt32Array; 2]> {
         let Some(condition) = &self.condition else { return Ok(pairs) };
         let (eval, both) = (&self.worker.site.eval, combine(sides, &self.tested, &pairs)?);
@@ -279,13 +294,6 @@ impl Joiner {
 }
 
 impl Pairs<'_> {
-    fn next(&mut self, limit: usize, first_only: bool) -> Result<Option<[UInt32Array; 2]>> {
-        match self {
-            Pairs::ByKey(probe) => probe.next(limit, first_only),
-            Pairs::ByRange(walk) => Ok(walk.next(limit)),
-        }
-    }
-
     fn skip(&mut self, done: &[bool]) {
         match self {
             Pairs::ByKey(probe) => probe.skip_if(done),
@@ -304,7 +312,9 @@ fn note(matched: &mut [bool], rows: &UInt32Array) {
 fn combine(sides: [&Batch; 2], kept: &[Vec<usize>; 2], pairs: &[UInt32Array; 2]) -> Result<Batch> {
     let (left, rows) = (sides[0].select(&kept[0]), pairs[0].values());
     // When each left row has one match, as along a foreign key, its columns need no copy.
-    let unbroken = !rows.is_empty() && rows.windows(2).all(|pair| pair[0] + 1 == pair[1]);
+    let breaks =
+        |first: u32| rows.iter().enumerate().fold(0, |any, (nth, row)| any | row ^ (first + nth as u32));
+    let unbroken = rows.first().is_some_and(|&first| breaks(first) == 0);
     let mut both = if unbroken { left.slice(rows[0] as usize, rows.len()) } else { left.take(&pairs[0])? };
     both.columns.extend(sides[1].select(&kept[1]).take(&pairs[1])?.columns);
     Ok(both)

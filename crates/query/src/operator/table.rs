@@ -19,6 +19,8 @@ const DIRECT_BUCKETS: usize = 1 << 14;
 /// Integers that differ only in this many low bits are on one page of buckets.
 const PAGE_BITS: u32 = 8;
 const PAGE: usize = 1 << PAGE_BITS;
+/// Pairing fewer left rows at a time would make too many small batches.
+const LEAST_ROUND: usize = 256;
 
 pub struct Table {
     pub rows: Batch,
@@ -113,15 +115,25 @@ impl Spread {
         }
     }
 
-    #[inline]
-    fn bucket(&self, word: u64) -> usize {
+    /// Each word's bucket. The choice of formula is made once, outside the loop.
+    fn buckets(&self, words: &[u64]) -> Vec<u32> {
+        fn each(words: &[u64], bucket: impl Fn(u64) -> usize) -> Vec<u32> {
+            words.iter().map(|&word| bucket(word) as u32).collect()
+        }
         match *self {
-            Spread::Hashed { mask } => word as usize & mask,
-            Spread::Stretches { mask } => word.wrapping_add(hash::mix(word >> PAGE_BITS)) as usize & mask,
-            Spread::Direct { least, last } => (word.wrapping_sub(least) as usize).min(last),
+            Spread::Hashed { mask } => each(words, move |word| word as usize & mask),
+            Spread::Stretches { mask } => {
+                each(words, move |word| word.wrapping_add(hash::mix(word >> PAGE_BITS)) as usize & mask)
+            }
+            Spread::Direct { least, last } => {
+                each(words, move |word| (word.wrapping_sub(least) as usize).min(last))
+            }
             Spread::Pages { least, ref starts } => {
-                let place = word.wrapping_sub(least) as usize;
-                starts[(place / PAGE).min(starts.len() - 1)] as usize + place % PAGE
+                let starts = &starts[..];
+                each(words, move |word| {
+                    let place = word.wrapping_sub(least) as usize;
+                    starts[(place / PAGE).min(starts.len() - 1)] as usize + place % PAGE
+                })
             }
         }
     }
@@ -134,12 +146,11 @@ impl Table {
     pub fn new(rows: Batch, keys: Keys, memory: MemoryReservation) -> Table {
         let (spread, buckets) = Spread::choose(&keys);
         let (words, nulls) = (spread.words(&keys), keys.nulls());
-        let (mut buckets, mut nexts) = (vec![END; buckets], vec![END; words.len()]);
+        let (mut buckets, mut nexts) = (vec![END; buckets], spread.buckets(&words));
         // Backwards, so that each chain lists its rows in their order.
-        for (row, (next, &word)) in nexts.iter_mut().zip(&words[..]).enumerate().rev() {
-            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                *next = std::mem::replace(&mut buckets[spread.bucket(word)], row as u32);
-            }
+        for (row, next) in nexts.iter_mut().enumerate().rev() {
+            let has_key = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+            *next = if has_key { std::mem::replace(&mut buckets[*next as usize], row as u32) } else { END };
         }
         let links = match spread {
             Spread::Hashed { .. } | Spread::Stretches { .. } => {
@@ -165,7 +176,8 @@ impl Table {
     pub fn probe(&self, keys: Keys) -> Probe<'_> {
         let words = self.spread.words(&keys);
         // One pass with no branches lets the processor wait for many cache misses at once.
-        let mut chains: Vec<u32> = words.iter().map(|&word| self.buckets[self.spread.bucket(word)]).collect();
+        let (mut chains, buckets) = (self.spread.buckets(&words), &self.buckets[..]);
+        chains.iter_mut().for_each(|chain| *chain = buckets[*chain as usize]);
         if let Some(nulls) = keys.nulls() {
             chains.iter_mut().zip(&nulls).filter(|(_, valid)| !valid).for_each(|(chain, _)| *chain = END);
         }
@@ -186,6 +198,7 @@ pub struct Probe<'t> {
 impl Probe<'_> {
     /// Up to `limit` more pairs of a left and a right row whose keys are equal, or `None` at the end.
     pub fn next(&mut self, limit: usize, first_only: bool) -> Result<Option<[UInt32Array; 2]>> {
+        self.row += self.chains[self.row..].iter().take_while(|&&chain| chain == END).count();
         if self.row == self.chains.len() {
             return Ok(None);
         }
@@ -207,6 +220,17 @@ impl Probe<'_> {
             }
         }
         Ok(Some(pairs))
+    }
+
+    /// Pairs every left row with its next match, if each has one and they are within `limit`. The left rows then need
+    /// no copy, as when parents meet their children. But the pairs are no longer in the left rows' order.
+    pub fn next_for_all(&mut self, limit: usize) -> Option<[UInt32Array; 2]> {
+        let (Links::Rows(nexts), rows) = (&self.table.links, self.chains.len()) else { return None };
+        if self.row > 0 || !(LEAST_ROUND..=limit).contains(&rows) || self.chains.contains(&END) {
+            return None;
+        }
+        let later = self.chains.iter().map(|&chain| nexts[chain as usize]).collect();
+        Some([Vec::from_iter(0..rows as u32).into(), std::mem::replace(&mut self.chains, later).into()])
     }
 
     /// Every row writes a pair, and only a match keeps it, so no branch can be guessed wrong.
@@ -304,5 +328,22 @@ mod tests {
             assert!(right.iter().all(|key| listed.contains(key)));
         }
         assert_eq!(spreads.len(), 3);
+    }
+
+    #[test]
+    fn rounds_pair_all_left_rows_while_each_has_a_match_and_the_walk_finds_the_rest() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+        let keys = |keys: Vec<i64>| {
+            Keys(Batch { rows: keys.len(), columns: vec![Arc::new(Int64Array::from(keys))] })
+        };
+        let right = || keys((0..700).map(|row| row % 300).collect());
+        let table = Table::new(right().0, right(), MemoryConsumer::new("").register(&pool));
+        let mut probe = table.probe(keys((0..300).collect()));
+        assert!(probe.next_for_all(299).is_none());
+        let mut steps = Vec::from_iter(std::iter::from_fn(|| probe.next_for_all(300)));
+        assert_eq!(steps.len(), 2);
+        steps.extend(std::iter::from_fn(|| probe.next(300, false).unwrap()));
+        let pairs = steps.iter().flat_map(|[left, right]| left.values().iter().zip(right.values()));
+        assert!(pairs.map(|(&left, &right)| (left, right)).eq((0..700).map(|row| (row % 300, row))));
     }
 }
