@@ -13,28 +13,43 @@ const PLACES: usize = 64;
 pub fn positions(within: &StringArray, wanted: &StringArray) -> Vec<i32> {
     let (offsets, bytes) = (within.value_offsets(), within.value_data());
     let is_ascii = bytes[offsets[0] as usize..offsets[within.len()] as usize].is_ascii();
-    let position = |row: usize| {
-        let text = within.value(row);
-        let characters = |start: usize| if is_ascii { start } else { text[..start].chars().count() };
-        let start = find(&bytes[offsets[row] as usize..], text.len(), wanted.value(row).as_bytes());
-        start.map_or(0, |start| characters(start) as i32 + 1)
-    };
-    (0..within.len()).map(position).collect()
+    let (spans, parts) = (offsets.windows(2), wanted.value_offsets().windows(2));
+    let (mut positions, wanted) = (vec![0; within.len()], wanted.value_data());
+    for ((position, span), part) in positions.iter_mut().zip(spans).zip(parts) {
+        let (text, length) = (&bytes[span[0] as usize..], (span[1] - span[0]) as usize);
+        if let Some(start) = find(text, length, &wanted[part[0] as usize..part[1] as usize]) {
+            *position = 1 + if is_ascii { start } else { characters(&text[..start]) } as i32;
+        }
+    }
+    positions
+}
+
+fn characters(text: &[u8]) -> usize {
+    text.iter().filter(|&&byte| byte & 0xc0 != 0x80).count()
+}
+
+/// Two words cover a text of 8 to 16 bytes, without a call.
+#[inline(always)]
+fn are_equal(a: &[u8], b: &[u8]) -> bool {
+    match a.len() {
+        8..=16 => a.first_chunk::<8>() == b.first_chunk() && a.last_chunk::<8>() == b.last_chunk(),
+        _ => a == b,
+    }
 }
 
 /// Searches the first `length` of `bytes`. It may look at later ones, which saves a slow end to every row.
-#[inline]
+#[inline(always)]
 fn find(bytes: &[u8], length: usize, wanted: &[u8]) -> Option<usize> {
     let (Some(&first), Some(&last)) = (wanted.first(), wanted.last()) else { return Some(0) };
     let (latest, mut start) = (length.checked_sub(wanted.len())?, 0);
-    let is_at = |place: usize| bytes[place..].starts_with(wanted);
+    let is_at = |place: usize| are_equal(wanted, &bytes[place..][..wanted.len()]);
     while start <= latest {
         let Some((heads, tails)) =
             bytes[start..].first_chunk().zip(bytes[start + wanted.len() - 1..].first_chunk())
         else {
             return (start..=latest).find(|&place| is_at(place));
         };
-        let mut likely = places_of(first, heads) & places_of(last, tails);
+        let mut likely = places_of([first, last], heads, tails);
         likely &= u64::MAX >> (PLACES - 1).saturating_sub(latest - start);
         while likely != 0 {
             let place = start + likely.trailing_zeros() as usize;
@@ -48,11 +63,16 @@ fn find(bytes: &[u8], length: usize, wanted: &[u8]) -> Option<usize> {
     None
 }
 
-/// A bit for each of `bytes` that is `byte`.
-#[inline]
-fn places_of(byte: u8, bytes: &[u8; PLACES]) -> u64 {
-    let bits = |sixteen: &[u8; 16]| u8x16::new(*sixteen).cmp_eq(u8x16::splat(byte)).move_mask() as u64;
-    bytes.as_chunks().0.iter().rev().fold(0, |later, sixteen| later << 16 | bits(sixteen))
+/// A bit for each place where `heads` has `first` and `tails` has `last`.
+#[inline(always)]
+fn places_of([first, last]: [u8; 2], heads: &[u8; PLACES], tails: &[u8; PLACES]) -> u64 {
+    let (heads, tails, mut places) = (heads.as_chunks().0, tails.as_chunks().0, 0);
+    for nth in 0..PLACES / 16 {
+        let both = u8x16::new(heads[nth]).cmp_eq(u8x16::splat(first))
+            & u8x16::new(tails[nth]).cmp_eq(u8x16::splat(last));
+        places |= (both.move_mask() as u64) << (16 * nth);
+    }
+    places
 }
 
 #[cfg(test)]
@@ -68,7 +88,7 @@ mod tests {
             };
             (0..5000).map(text).collect()
         };
-        let (within, wanted) = (texts(160).slice(1, 4999), texts(8));
+        let (within, wanted) = (texts(160).slice(1, 4999), texts(12));
         for (row, position) in positions(&within, &wanted).into_iter().enumerate() {
             let (text, part) = (within.value(row), wanted.value(row));
             let expected = text.find(part).map_or(0, |start| text[..start].chars().count() + 1);

@@ -106,15 +106,24 @@ struct ExactSum {
 }
 
 impl ExactSum {
-    fn terms<T: ArrowPrimitiveType<Native: Into<i128>>>(&mut self, groups: &[usize], terms: &dyn Array) {
+    /// No number of rows could take these sums past 128 bits.
+    fn integers<T: ArrowPrimitiveType<Native: Into<i128>>>(&mut self, groups: &[usize], terms: &dyn Array) {
+        let (seen, sums) = (&mut self.seen[..], &mut self.sums[..]);
+        if seen.len() > groups.len() || seen.contains(&false) {
+            each::<T>(groups, terms, |group, _| seen[group] = true);
+        }
+        each::<T>(groups, terms, |group, term| sums[group] += term.into());
+    }
+
+    fn decimals(&mut self, groups: &[usize], terms: &dyn Array) {
         // As slices, these stay in registers.
         let (seen, mut large) = (&mut self.seen[..], Vec::new());
         let sums = &mut self.sums[..seen.len()];
-        each::<T>(groups, terms, |group, digits| {
+        each::<Decimal128Type>(groups, terms, |group, digits| {
             seen[group] = true;
-            match sums[group].checked_add(digits.into()) {
+            match sums[group].checked_add(digits) {
                 Some(sum) => sums[group] = sum,
-                None => large.push((group, digits.into())),
+                None => large.push((group, digits)),
             }
         });
         for (group, digits) in large {
@@ -134,11 +143,11 @@ impl Accumulator for ExactSum {
         self.sums.resize(count, 0);
         self.seen.resize(count, false);
         match (args[0].data_type(), &*args[0]) {
-            (DataType::Int16, terms) => self.terms::<Int16Type>(groups, terms),
-            (DataType::Int32, terms) => self.terms::<Int32Type>(groups, terms),
-            (DataType::Int64, terms) => self.terms::<Int64Type>(groups, terms),
+            (DataType::Int16, terms) => self.integers::<Int16Type>(groups, terms),
+            (DataType::Int32, terms) => self.integers::<Int32Type>(groups, terms),
+            (DataType::Int64, terms) => self.integers::<Int64Type>(groups, terms),
             (&DataType::Decimal128(_, scale), terms) if scale as u32 == self.scale => {
-                self.terms::<Decimal128Type>(groups, terms)
+                self.decimals(groups, terms)
             }
             (_, terms) => {
                 let reader = Reader::new(&Type::Numeric(None), terms)?;
