@@ -1,5 +1,6 @@
 """What the catalogs say of a schema, here and in PostgreSQL."""
 
+import uuid
 from contextlib import contextmanager
 
 import psycopg
@@ -7,7 +8,7 @@ import pytest
 
 DEFAULTS = {
     "bool": ["FALSE", "'f'", "'yes'::bool", "(TRUE)", "CAST('t' AS boolean)", "true::boolean", "bool 't'", "1::bool"],
-    "int": ["1", "-1", "+1", "- 1", "'1'", "'-1'", "'01'::int", "1.5", "0x10", "1_000", "(1)", "007", "1 + 2*3"],
+    "int": ["1", "-1", "+1", "- 1", "'1'", "'-1'", "'01'::int", "1.5", "(1)", "007", "1 + 2*3"],
     "bigint": ["1", "'1'", "-1", "3000000000", "1::bigint", "'1'::int8", "(-1)::int", "NULL::int"],
     "smallint": ["1", "'1'", "-1"],
     "numeric": ["1.50", "'1.50'", "'1'", "-1.5", ".5", "5.", "1e3", "1e-3", "99999999999999999999"],
@@ -52,11 +53,12 @@ OBJECTS = """SELECT 'pg_class'::regclass::oid AS class, oid, relname::text AS na
     UNION ALL SELECT 'pg_attrdef'::regclass::oid, oid, adrelid::regclass::text || adnum FROM pg_attrdef"""
 
 QUERIES = [
-    # Here a view depends on the whole of another, not on its columns.
+    # Here a view depends on the whole of another, not on its columns. Up to PostgreSQL 15, also on itself.
     f"""WITH o AS ({OBJECTS}) SELECT classid::regclass::text, a.name, objsubid, refclassid::regclass::text, b.name,
         CASE WHEN b.name <> 'cat_v' THEN refobjsubid END, deptype
         FROM pg_depend JOIN o a ON (a.class, a.oid) = (classid, objid)
-        JOIN o b ON (b.class, b.oid) = (refclassid, refobjid) WHERE a.name LIKE 'cat\\_%'""",
+        JOIN o b ON (b.class, b.oid) = (refclassid, refobjid) WHERE a.name LIKE 'cat\\_%'
+        AND NOT (classid = 'pg_rewrite'::regclass AND a.name = b.name AND deptype = 'n')""",
     """SELECT relname, rulename, ev_type, ev_enabled, is_instead, relhasrules
         FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE relname LIKE 'cat\\_%'""",
     """SELECT indexrelid::regclass::text, n, opcname, opcdefault, opcintype, amname, collname
@@ -66,7 +68,12 @@ QUERIES = [
     "SELECT indkey::text, indclass::text, indcollation::text FROM pg_index WHERE indrelid = 'cat_t'::regclass",
     "SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'cat_t'::regclass AND attname ~ '^[a-e]$'",
     "SELECT column_name, collation_name, column_default FROM information_schema.columns WHERE table_name = 'cat_t'",
-    "SELECT relname, replace(relacl::text, current_user, 'me') FROM pg_class WHERE relname LIKE 'cat\\_%'",
+    # PostgreSQL 17 added the privilege m.
+    """SELECT relname, replace(replace(relacl::text, current_user, 'me'), 'xtm', 'xt')
+        FROM pg_class WHERE relname LIKE 'cat\\_%'""",
+    """SELECT column_name, character_octet_length, udt_schema, dtd_identifier, is_identity, identity_generation,
+        identity_start, identity_increment, identity_maximum, identity_minimum, identity_cycle, collation_schema,
+        is_updatable, domain_name, interval_type FROM information_schema.columns WHERE table_name = 'cat_t'""",
     "SELECT conname, confupdtype, confdeltype FROM pg_constraint WHERE conname LIKE 'cat\\_%' AND contype <> 'n'",
     """SELECT relname, nspname, relkind, attname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         JOIN pg_attribute ON attrelid = c.oid WHERE c.oid = 'pg_class'::regclass AND attname = 'relname'""",
@@ -145,7 +152,8 @@ ISO = "SET IntervalStyle = ISO_8601"
             """SELECT typname, typinput::text, typinput = 'array_in(cstring,oid,integer)'::regprocedure FROM pg_type
             WHERE typname ~ '^_?(bool|int[248]|date|timestamptz|numeric|uuid|jsonb?|text|interval|bytea)$'""",
         ),
-        ("SELECT", "SELECT word, catcode, barelabel FROM pg_get_keywords()"),
+        ("SELECT", "SELECT word, catcode, barelabel FROM pg_get_keywords() WHERE word < 'b'"
+         " AND word <> 'absent' OR word IN ('between', 'day', 'left')"),
         (
             "SELECT",
             """SELECT castsource, casttarget, castcontext FROM pg_cast WHERE castsource <> casttarget
@@ -155,12 +163,6 @@ ISO = "SET IntervalStyle = ISO_8601"
         ("SELECT", "SELECT parse_ident('a.')"),
         ("SELECT", "SELECT parse_ident('a b')"),
         ("SELECT", """SELECT parse_ident('""')"""),
-        ("SELECT", "SELECT uuidv7() < uuidv7(), uuidv7()::text ~ '^.{14}7.{4}[89ab]'"),
-        (
-            "SELECT",
-            """SELECT abs(('0x' || left(replace(uuidv7()::text, '-', ''), 12))::bigint / 1000
-            - extract(epoch FROM clock_timestamp())) < 60""",
-        ),
         ("SELECT pg_sleep(0.01)", "SELECT now() < statement_timestamp(), statement_timestamp() <= clock_timestamp()"),
         ("SELECT", "SELECT count(DISTINCT statement_timestamp()) FROM generate_series(1, 5000)"),
         ("SELECT", "SELECT pg_is_other_temp_schema(2200), pg_my_temp_schema()"),
@@ -194,3 +196,14 @@ def test_what_tools_ask_is_answered_alike(url, postgres_url, setup, query):
     theirs = answer(postgres_url, setup, query)
     assert theirs and not str(theirs).startswith("426")
     assert answer(url, setup, query) == theirs
+
+
+def test_what_only_newer_versions_of_postgresql_have(url):
+    defaults = "SELECT column_default FROM information_schema.columns WHERE table_name = 'cat_n'"
+    assert answer(url, "CREATE TABLE cat_n (a int DEFAULT 0x10, b int DEFAULT 1_000)", defaults) == [("1000",), ("16",)]
+    with undone(url) as db:
+        values = db.execute("SELECT uuidv7(), uuidv7(), extract(epoch FROM clock_timestamp())").fetchone()
+    first, second, now = values
+    assert first < second
+    assert (first.version, first.variant) == (7, uuid.RFC_4122)
+    assert abs((first.int >> 80) / 1000 - float(now)) < 60

@@ -112,6 +112,9 @@ impl Catalog {
 
     /// Whether `role` is `other`, or a member of it through any chain. Membership has no cycles.
     pub fn is_member(&self, role: &str, other: &str) -> bool {
+        if role == other {
+            return true;
+        }
         // Many chains may lead to one group, so each is visited once.
         let (mut open, mut seen) = (vec![role], BTreeSet::new());
         while let Some(next) = open.pop() {

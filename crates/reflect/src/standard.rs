@@ -6,7 +6,7 @@ use lg_value::{Type, Value};
 use crate::defaults::respelt;
 use crate::objects::*;
 use crate::pg_catalog::each_attribute;
-use crate::{INFORMATION_SCHEMA, Rows, Table, row};
+use crate::{INFORMATION_SCHEMA, PG_CATALOG, Rows, Table, row};
 
 const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
     Table { schema: INFORMATION_SCHEMA, name, columns, rows }
@@ -33,9 +33,14 @@ pub static TABLES: &[Table] = &[
         "columns",
         "table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, \
          column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, \
-         numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, \
-         udt_name name, is_identity varchar, identity_generation varchar, collation_name name, udt_schema name=pg_catalog, \
-         is_generated varchar=NEVER, generation_expression varchar, domain_name name",
+         character_octet_length int4, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, \
+         datetime_precision int4, collation_catalog name, collation_schema name, collation_name name, udt_catalog name, \
+         udt_schema name, udt_name name, dtd_identifier name, is_updatable varchar, is_identity varchar, \
+         identity_generation varchar, identity_start varchar, identity_increment varchar, identity_maximum varchar, \
+         identity_minimum varchar, identity_cycle varchar=NO, is_generated varchar=NEVER, generation_expression varchar, \
+         is_self_referencing varchar=NO, interval_type varchar, interval_precision int4, character_set_catalog name, \
+         character_set_schema name, character_set_name name, domain_catalog name, domain_schema name, domain_name name, \
+         scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4",
         |catalog| {
             each_attribute(relations(catalog), |relation, own| {
                 (!matches!(relation.kind, Kind::Index(_))).then(|| named(relation.name, column(catalog, own)))
@@ -115,29 +120,25 @@ fn column(catalog: &lg_catalog::Catalog, attribute: Attribute) -> Vec<Value> {
         Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Some(6),
         _ => None,
     };
-    let identity =
-        attribute.identity().map(|kind| if kind == Identity::Always { "ALWAYS" } else { "BY DEFAULT" });
+    let octets = matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Padded)
+        .then(|| length.map_or(1 << 30, |characters| 4 * characters));
+    let default = attribute.default().map(|own| respelt(own.sql(catalog)));
     let collation = attribute.collation.filter(|own| *own != Collation::Default).map(Collation::name);
-    let named = row![
-        attribute.name,
-        attribute.number,
-        attribute.default().map(|own| respelt(own.sql(catalog))),
-        yes_no(!attribute.not_null())
-    ];
     [
-        named,
-        row![
-            kind,
-            length,
-            precision,
-            radix,
-            scale,
-            fraction,
-            udt,
-            yes_no(identity.is_some()),
-            identity,
-            collation
-        ],
+        row![attribute.name, attribute.number, default, yes_no(!attribute.not_null())],
+        row![kind, length, octets, precision, radix, scale, fraction],
+        row![collation.map(|_| DATABASE), collation.map(|_| PG_CATALOG), collation],
+        row![DATABASE, PG_CATALOG, udt, attribute.number.to_string(), yes_no(attribute.stored.is_some())],
+        row![yes_no(attribute.identity().is_some())],
+        identity(catalog, attribute).unwrap_or_default(),
     ]
     .concat()
+}
+
+fn identity(catalog: &Catalog, attribute: Attribute) -> Option<Vec<Value>> {
+    let sequence = catalog.entry(attribute.stored?.identity_sequence()?)?.sequence()?;
+    let kind = if attribute.identity()? == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
+    let numbers =
+        [sequence.start, sequence.increment, sequence.max, sequence.min].map(|n| n.to_string().into());
+    Some([&row![kind][..], &numbers].concat())
 }
