@@ -85,7 +85,7 @@ def own_cluster():
         yield cluster
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
 def shrunk_cluster():
     """Its thresholds and batches are a few rows, and its tablets flush at every tick."""
     with new_cluster(LEASEGRID_TEST_SHRINK="1") as cluster:

@@ -1,16 +1,16 @@
 """Views, checks and defaults mean what they do in PostgreSQL, through random DDL and then a backup and restore.
 
 Both servers get the same seeded statements, from sessions whose time zone and date order keep changing. Names come
-from a few, so that later ones collide with those that a definition relies on. SEEDS=100:200 tries more.
+from a few, so that later ones collide with those that a definition relies on. FIRST_SEED=100 SEEDS=50 tries others.
 """
 
-import os
 import random
 
 import psycopg
 import pytest
 from conftest import new_cluster
-from test_differential import Server
+from generated.search import seeds
+from server import Server
 
 STEPS = 250
 RELATIONS = ["a", "b", "c", "d", "u", "v", "w", '"Odd one"', "s", "q"]
@@ -219,7 +219,7 @@ def play(statements, ours, postgres, steps):
         assert contents(ours) == contents(postgres), sql
 
 
-@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("SEEDS", "0:4").split(":"))))
+@pytest.mark.parametrize("seed", seeds(4))
 def test_random_definitions_agree_before_and_after_a_restore(clusters, postgres, tmp_path, seed):
     statements, ours = Statements(seed), empty(clusters[0])
     play(statements, ours, postgres, STEPS)

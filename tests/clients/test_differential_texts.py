@@ -1,11 +1,12 @@
 """Seeded random patterns and dates mean what they mean to a real PostgreSQL, unless they are refused by name."""
 
-import os
 import random
 
 import pytest
 from expressions import quote
-from test_differential import Server
+from generated.search import seeds
+from generated.topics import values
+from server import Server
 
 CASES = 1500
 ATOMS = ["a", "a", "b", "b", ".", "[ab]", "[^a]", r"\w", r"\s", r"\D", "é", "A"]
@@ -73,7 +74,7 @@ def dates(rng):
     return f"'{rng.choice('-/ ').join(parts)}{time}'::{rng.choice(['date', 'timestamp', 'timestamptz'])}"
 
 
-@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("SEEDS", "0:3").split(":"))))
+@pytest.mark.parametrize("seed", seeds(3))
 @pytest.mark.parametrize("build", [matches, odd_patterns, written_times, read_times, dates])
 def test_random_texts(url, postgres_url, build, seed):
     rng, servers = random.Random(seed), [Server(own, "America/New_York") for own in (url, postgres_url)]
@@ -89,6 +90,18 @@ def test_random_texts(url, postgres_url, build, seed):
         server.db.close()
     assert not differences, "\n".join(differences)
     assert answered > CASES / 3, "too few statements get as far as an answer"
+
+
+@pytest.mark.parametrize("seed", seeds(8))
+def test_copy_writes_every_type(url, postgres_url, seed):
+    ours, theirs = (Server(own, ["UTC", "America/New_York"][seed % 2]) for own in (url, postgres_url))
+    for server in ours, theirs:
+        server.db.execute(f"DROP TABLE IF EXISTS typed; {values.table(random.Random(seed))}".encode())
+    for options in ("FORMAT text", "FORMAT csv, HEADER, DELIMITER ' ', ESCAPE '\\'"):
+        assert ours.copied("typed", options) == theirs.copied("typed", options)
+    for server in ours, theirs:
+        server.db.execute("DROP TABLE typed")
+        server.db.close()
 
 
 def test_a_prepared_statement_follows_the_date_order_but_for_its_literals(db):

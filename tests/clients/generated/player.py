@@ -90,9 +90,6 @@ class Stage:
         for index in INDEXES:
             self.db.execute(definitions(index, self.tables(index)))
 
-    def close(self):
-        self.db.close()
-
     def tables(self, index):
         return {table: f"{table}_{index}_{self.name}" for table in TABLES}
 

@@ -1,15 +1,18 @@
 """Tries a case for each seed, and shrinks the first that fails."""
 
+import multiprocessing
 import os
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from functools import cache
 
 import pytest
 
 FIRST_SEED = int(os.environ.get("FIRST_SEED", 0))
 SHRINKING_SECONDS = 60
+FORK = multiprocessing.get_context("fork")
 
 
 @dataclass
@@ -17,6 +20,8 @@ class Mismatch:
     # What was expected and what came, in brief. A shrunk case must fail in the same way.
     kind: tuple
     report: str
+    # The part of the case that failed, if that is known.
+    case: object = None
 
 
 def seeds(count):
@@ -25,29 +30,42 @@ def seeds(count):
 
 def shrink(case, mismatch, check, simpler):
     deadline = time.monotonic() + SHRINKING_SECONDS
-    candidates = simpler(case)
+    candidates = simpler(mismatch.case or case)
     while time.monotonic() < deadline and (candidate := next(candidates, None)):
         if (found := check(candidate)) and found.kind == mismatch.kind:
-            mismatch, candidates = found, simpler(candidate)
+            mismatch, candidates = found, simpler(found.case or candidate)
     return mismatch
 
 
-def search(seeds, make, checkers, simpler):
-    """Each checker has a thread. Its `check` gives a Mismatch or None. Returns the sum of their `counts`."""
-    remaining, failures = iter(seeds), []
+class Search:
+    """`new_checker` is called once in each process. Its `check` gives a Mismatch or None, and it keeps `counts`."""
 
-    def work(checker):
-        while not failures and (seed := next(remaining, None)) is not None:
-            case = make(seed)
-            if mismatch := checker.check(case):
-                failures.append((seed, case, mismatch, checker))
+    # Forked processes find it here, since it cannot be sent to them.
+    running = None
 
-    with ThreadPoolExecutor(len(checkers)) as pool:
-        list(pool.map(work, checkers))
-    if failures:
-        seed, case, mismatch, checker = min(failures, key=lambda failure: failure[0])
-        report = shrink(case, mismatch, checker.check, simpler).report
-        pytest.fail(f"{report}\n\nTo repeat it: FIRST_SEED={seed} SEEDS=1 scripts/fresh-seeds", pytrace=False)
-    counts = sum((checker.counts for checker in checkers), Counter())
-    print(f"{seeds}: {dict(counts.most_common())}")
-    return counts
+    def __init__(self, make, new_checker, simpler):
+        self.make, self.checker, self.simpler, self.has_failed = make, cache(new_checker), simpler, FORK.Event()
+
+    def run(self, seeds, at_once):
+        """Returns the sum of the counts."""
+        Search.running = self
+        with ProcessPoolExecutor(min(at_once, 2 * os.cpu_count()), FORK) as pool:
+            results = list(pool.map(try_seed, seeds))
+        if failures := [failure for failure, _ in results if failure]:
+            pytest.fail(failures[0], pytrace=False)
+        counts = sum((counts for _, counts in results), Counter())
+        print(f"\n{seeds}: {dict(counts.most_common())}")
+        return counts
+
+
+def try_seed(seed):
+    search = Search.running
+    if search.has_failed.is_set():
+        return None, Counter()
+    case, checker = search.make(seed), search.checker()
+    checker.counts.clear()
+    if not (mismatch := checker.check(case)):
+        return None, Counter(checker.counts)
+    search.has_failed.set()
+    report = shrink(case, mismatch, checker.check, search.simpler).report
+    return f"{report}\n\nTo repeat it: FIRST_SEED={seed} SEEDS=1 scripts/fresh-seeds", None

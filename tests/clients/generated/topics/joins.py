@@ -1,16 +1,8 @@
-#!/usr/bin/env python3
-"""Runs seeded random queries on Leasegrid and on PostgreSQL, and prints those whose answers differ.
-
-Usage: random_queries.py LEASEGRID_URL POSTGRESQL_URL [FIRST_SEED [COUNT]]
-
-Needs psycopg. It replaces the tables r0 to r2 in both. PostgreSQL must use the C locale.
-"""
+"""Nested joins, subqueries, groups, windows and set operations over three small tables with many NULLs."""
 
 import random
-import sys
-from decimal import Decimal
 
-import psycopg
+from ..scenario import Scenario, Statement
 
 Columns = list[tuple[str, str]]
 COLUMNS: Columns = [("id", "int"), ("a", "int"), ("b", "int"), ("n", "num"), ("u", "num"), ("s", "text")]
@@ -20,8 +12,8 @@ TABLE_ROWS = {"r0": 7, "r1": 30, "r2": 120}
 class Generator:
     """Makes one query. A scope lists the columns in reach, each with its kind."""
 
-    def __init__(self, seed: int) -> None:
-        self.random = random.Random(seed)
+    def __init__(self, rng: random.Random) -> None:
+        self.random = rng
         self.aliases = 0
 
     def pick(self, *choices: str) -> str:
@@ -161,51 +153,26 @@ class Generator:
         return f"SELECT {'DISTINCT' * self.chance(0.1)} {', '.join(items)} {rest}"
 
 
-def load(connection: psycopg.Connection) -> None:
-    rng = random.Random(0)
-    for table, rows in TABLE_ROWS.items():
-        connection.execute(f"DROP TABLE IF EXISTS {table}")
-        connection.execute(
-            f"CREATE TABLE {table} (id int PRIMARY KEY, a int2, b int8, n numeric(6,2), u numeric, s text)"
-        )
-        with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
-            for key in range(rows):
-                values = [rng.randrange(6), rng.randrange(-3, 25), rng.randrange(9) / 2, rng.randrange(9) / 4]
-                cells = [*values, rng.choice(["a", "bb", "", "é", "ab"])]
-                copy.write_row([key, *(None if rng.random() < 0.15 else cell for cell in cells)])
+def table(rng: random.Random, name: str, count: int) -> str:
+    def row(key: int) -> str:
+        values = [rng.randrange(6), rng.randrange(-3, 25), rng.randrange(9) / 2, rng.randrange(9) / 4]
+        cells = [*values, rng.choice(["a", "bb", "", "é", "ab"])]
+        return ", ".join([str(key), *("NULL" if rng.random() < 0.15 else repr(cell) for cell in cells)])
+
+    rows = ", ".join(f"({row(key)})" for key in range(count))
+    columns = "id int PRIMARY KEY, a int2, b int8, n numeric(6,2), u numeric, s text"
+    return f"CREATE TABLE {name} ({columns}); INSERT INTO {name} VALUES {rows}"
 
 
-def answer(connection: psycopg.Connection, query: str) -> list[str] | str:
-    """The sorted rows, or the error's SQLSTATE. Which of several equal numerics is shown is not defined."""
-    try:
-        rows = connection.execute(query).fetchall()
-    except psycopg.Error as error:
-        return str(error.sqlstate)
-    return sorted(repr([cell.normalize() + 0 if isinstance(cell, Decimal) else cell for cell in row]) for row in rows)
-
-
-def main(ours_url: str, theirs_url: str, first: str = "0", count: str = "1000") -> int:
-    ours, theirs = (psycopg.connect(url, autocommit=True) for url in (ours_url, theirs_url))
-    load(ours)
-    load(theirs)
-    theirs.execute("SET statement_timeout = '1s'")
-    compared = with_rows = differing = 0
-    for seed in range(int(first), int(first) + int(count)):
-        query = Generator(seed).query(["int", "num", "text"], 1 + seed % 2)
-        expected = answer(theirs, query)
+def scenario(rng: random.Random, round: int) -> Scenario:
+    return Scenario(
+        f"TABLE {', '.join(TABLE_ROWS)}",
+        ";\n".join(table(rng, name, count) for name, count in TABLE_ROWS.items()),
+        tuple(Statement(Generator(rng).query(["int", "num", "text"], 1 + number % 2)) for number in range(25)),
+        indexes=tuple(
+            f"CREATE INDEX ON {name} ({column})" for name in TABLE_ROWS for column in "abs" if rng.random() < 0.3
+        ),
         # Whether a row that overflows is ever computed depends on the plan.
-        if isinstance(expected, str):
-            continue
-        compared += 1
-        with_rows += bool(expected)
-        ours.execute(f"SET leasegrid.workers = {[0, 3, 11][seed % 3]}")
-        if (found := answer(ours, query)) != expected:
-            differing += 1
-            print(f"seed {seed}: {query}")
-            print(f"  PostgreSQL: {len(expected)} {expected[:5]}\n  Leasegrid: {len(found)} {found[:5]}")
-    print(f"{differing} of {compared} queries differ; {with_rows} of them have rows")
-    return int(differing > 0 or compared == 0)
-
-
-if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+        error_kind=lambda state: None,
+        ignores_scale=True,
+    )

@@ -1,19 +1,10 @@
-"""Seeded queries give PostgreSQL's answers, whichever indexes there are and whichever way wins.
+"""An order service's queries, whichever indexes there are and whichever way to the rows wins."""
 
-SEEDS=100:200 tries more.
-"""
+from ..scenario import Scenario, Statement
 
-import os
-import random
-
-import psycopg
-import pytest
-
-SEEDS = range(*map(int, os.environ.get("SEEDS", "0:3").split(":")))
 QUERIES = 150
 
 TABLES = """
-    DROP TABLE IF EXISTS lk_buyer, lk_order, lk_line;
     CREATE TABLE lk_buyer (id int PRIMARY KEY, name text, boss int);
     CREATE TABLE lk_order (id bigint PRIMARY KEY, buyer int, state text, day int NOT NULL, code varchar(9),
         paid bool, total numeric(8,2), at timestamp, due date);
@@ -172,33 +163,17 @@ class Queries:
         )
 
 
-def answer(connection, query):
-    try:
-        with connection.transaction():
-            rows = connection.execute(query.encode()).fetchall()
-    except psycopg.Error as error:
-        return error.sqlstate
-    outermost = query[query.rfind(")") + 1 :]
-    return rows if "ORDER BY" in outermost else sorted(rows, key=repr)
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_lookups(db, postgres_url, seed):
-    rng = random.Random(seed)
-    share, rows = [(0.6, 700), (0.3, 6000), (1, 150), (0, 150)][seed % 4]
-    indexes = [f"CREATE {index}" for index in INDEXES if rng.random() < share]
-    level = rng.choice(["READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
-    queries = [Queries(rng).query() for _ in range(QUERIES)]
-    with psycopg.connect(postgres_url, autocommit=True) as postgres:
-        # PostgreSQL's own index on a timestamp misses rows around the hour that the clocks skip.
-        for connection, own in (db, indexes), (postgres, ["CREATE INDEX ON lk_order (buyer)"]):
-            connection.prepare_threshold = None
-            connection.execute(";".join([TABLES.format(rows=rows), *own]))
-            connection.execute("SET lk.buyer = 6")
-            connection.execute(f"SET default_transaction_isolation = '{level}'; SET TimeZone = 'America/New_York'")
-        for number, query in enumerate(queries):
-            if number == QUERIES * 2 // 3:
-                for connection in db, postgres:
-                    connection.execute("BEGIN;" + OWN_WRITES)
-            assert answer(db, query) == answer(postgres, query), f"{query}\n{level}\n{indexes}"
-        db.execute("ROLLBACK; DROP TABLE lk_buyer, lk_order, lk_line")
+def scenario(rng, round):
+    share, rows = [(0.6, 700), (0.3, 6000), (1, 150), (0, 150)][round % 4]
+    return Scenario(
+        "TABLE lk_buyer, lk_order, lk_line",
+        TABLES.format(rows=rows),
+        tuple(Statement(Queries(rng).query(), unsaved=OWN_WRITES * (number % 3 == 0)) for number in range(QUERIES)),
+        indexes=tuple(f"CREATE {index}" for index in INDEXES if rng.random() < share),
+        settings=("lk.buyer = 6", "TimeZone = 'America/New_York'"),
+        contents=(
+            "SELECT day, paid, count(*), sum(id) FROM lk_order GROUP BY 1, 2",
+            "SELECT item, count(*), sum(ord * no) FROM lk_line GROUP BY 1",
+        ),
+        lockable="SELECT id FROM lk_order WHERE id + 0 < 200",
+    )

@@ -1,0 +1,19 @@
+"""Seeded statements give PostgreSQL's rows, errors, writes and locks on every path. See docs/generated-tests.md."""
+
+import os
+
+from generated.paths import Case, Comparison, simpler
+from generated.search import Search, seeds
+from generated.topics import TOPICS, scenario
+
+
+def test_paths(cluster, shrunk_cluster, postgres_url):
+    clusters = {"usual": cluster.urls, "shrunk": shrunk_cluster.urls}
+    search = Search(lambda seed: Case(scenario(seed)), lambda: Comparison(postgres_url, clusters, os.getpid()), simpler)
+    # Most of the time goes to waiting for one answer after another.
+    counts = search.run(seeds(4 * len(TOPICS)), at_once=16)
+    for topic in {topic for topic, _ in counts}:
+        statements = counts[topic, "statements"]
+        assert counts[topic, "errors"] + counts[topic, "skipped"] < statements / 3, f"too few {topic} have an answer"
+        assert counts[topic, "with rows"] > statements / 4, f"too few {topic} find a row"
+    assert counts["writes", "with locks"] >= counts["writes", "statements"] / 2, "too few writes lock a row"
