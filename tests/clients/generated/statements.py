@@ -439,6 +439,11 @@ def use(name, where):
         if not lease.live or txn.relies_on.get(lease, lease.turn) != lease.turn:
             raise Fails("55L01")
         require(lease not in client.attached or client.has(lease))
+        # Whether its present user thus passes one that has acquired it again, and not yet read, is left open.
+        require(
+            lease.user is not client
+            or not any(lease in other.attached and other.has(lease) for other in client.others())
+        )
         client.take_over(lease)
         client.rely_on(lease)
         txn.borrowed.append(lease)

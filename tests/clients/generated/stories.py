@@ -84,6 +84,9 @@ def run_message(client, step):
             taken = keys.difference(*(lease.keys for lease in client.carried()))
             others = taken - statement.keys if len(statement.keys) == 1 or str(failure) == "55P03" else taken
             say.require(not list(islice(client.await_keys(others, EXCLUSIVE), 1)))
+            say.require(
+                len(keys) == 1 or not any(other.wanted & keys for other in client.world.waiting if other is not client)
+            )
             txn.unsure |= taken
             # A first statement that fails may or may not fix the snapshot.
             say.require(had_snapshot or txn.level != REPEATABLE_READ or not txn.savepoints)
