@@ -195,7 +195,9 @@ class Client:
     def avoid_stale_entries(self, keys):
         """Leaves out the open bug stale_holder_keeps_index_entries."""
         for txn in [other.txn for other in self.others() if other.txn and self.world.is_indexed]:
-            if any_lost({lease: txn.relies_on[lease] for lease in txn.writes_under if lease.keys & keys}):
+            if any_lost(
+                {lease: (txn.may_rely_on | txn.relies_on)[lease] for lease in txn.writes_under if lease.keys & keys}
+            ):
                 raise Unspecified
 
     def await_keys(self, keys, mode, waits=True):
@@ -278,6 +280,9 @@ class Client:
     def has(self, lease):
         return lease.live and self.claims[lease] == lease.turn
 
+    def has_yet_to_take_over(self):
+        return any(self.has(lease) and lease.user is not self for lease in self.carried())
+
     def claim(self, lease):
         """It has the lease, or can take it over, until another does."""
         self.claims[lease] = lease.turn
@@ -300,6 +305,8 @@ class Client:
         if any(self.has(lease) and lease in self.attached for lease in overlapping):
             raise Fails("55000")
         if any(lease.live or not attach or lease.keys != keys or lease not in self.attached for lease in overlapping):
+            raise Unspecified
+        if set(overlapping) & {*self.txn.releases_at_end, *self.txn.releases_at_commit}:
             raise Unspecified
         if keys & (set(self.txn.locks) | self.txn.unsure):
             raise Unspecified

@@ -253,7 +253,7 @@ def update_even(table, amount):
     def effect(client):
         lockers = table_lockers(client, table)
         require(client.txn.level != SERIALIZABLE and "SHARE" not in lockers.values())
-        require(not (lockers and client.txn.level == REPEATABLE_READ))
+        require(not lockers or client.txn.level != REPEATABLE_READ and not client.carried())
         note_write(client, table)
         yield from client.await_keys(empty_key, SHARED)
         found = frozenset(key for key, n in (yield from client.read(whole)).items() if n % 2 == 0)
@@ -312,7 +312,7 @@ def declare(name, where, is_held, order="id"):
     @statement(sql, *where.ids, keys=where.keys)
     def effect(client):
         txn = client.txn
-        require(name not in client.cursors and (is_held or txn.is_block))
+        require(name not in client.cursors and (is_held or txn.is_block) and not client.has_yet_to_take_over())
         leases = [lease for lease in client.carried() if lease.keys & where.keys]
         # It may read now, or only when its rows are asked for.
         require(all(lease.live and lease.user is client for lease in leases))
@@ -337,7 +337,7 @@ def fetch(name, count):
     @statement(f"FETCH {count} FROM {name}")
     def effect(client):
         cursor = client.cursors.get(name)
-        require(cursor and cursor.rows is not None)
+        require(cursor and cursor.rows is not None and not client.has_yet_to_take_over())
         try:
             client.check_cursor(cursor)
         except Fails:

@@ -67,7 +67,7 @@ def run_message(client, step):
         client.wanted = frozenset().union(*(later.keys for later in statements[place:]))
         client.wants_one_key = client.is_alone and len(client.wanted) == 1
         client.is_last_statement = place == len(statements) - 1
-        had_snapshot = txn.snapshot is not None
+        had_snapshot, relied_on = txn.snapshot is not None, dict(txn.relies_on)
         try:
             if txn.failed and not statement.revives:
                 return [*lines, "ERROR 25P02"]
@@ -88,6 +88,7 @@ def run_message(client, step):
                 len(keys) == 1 or not any(other.wanted & keys for other in client.world.waiting if other is not client)
             )
             txn.unsure |= taken
+            txn.may_rely_on, txn.relies_on = txn.relies_on | txn.may_rely_on, relied_on
             # A first statement that fails may or may not fix the snapshot.
             say.require(had_snapshot or txn.level != REPEATABLE_READ or not txn.savepoints)
             client.fail()
@@ -113,11 +114,13 @@ class Rehearsal:
         tokens = {None} | {line[2:] for scene in self.scenes for line in scene.lines if line.startswith("= ")}
         if client in self.world.waiting or any(statement.token not in tokens for statement in step.statements):
             return
+        is_blank = client.txn and client.txn.snapshot is None
         try:
             self.messages[client] = run_message(client, step)
             self.advance(client, step)
             while any(self.advance(waiter, None) for waiter in list(self.world.waiting)):
-                pass
+                # The waiter would race with the rest of this message, or with its taking a snapshot.
+                say.require(len(step.statements) == 1 and not (is_blank and client.txn))
             self.check_waits()
         except Unspecified:
             self.__init__(self.story)
@@ -159,11 +162,11 @@ class Author:
         # Each story leaves some things out, so that the rest meet more often.
         self.levels = dice.sample([READ_COMMITTED] * 2 + [REPEATABLE_READ, SERIALIZABLE], 2)
         habits = [self.hold, self.read_by_cursor, self.intrude, self.borrow, self.lock, self.load, self.transact]
-        self.habits = dice.sample(habits + [self.read_by_cursor, self.load] * 2, dice.randint(2, 5))
+        self.habits = dice.sample(habits + [self.read_by_cursor, self.read_by_cursor, self.lock], dice.randint(2, 5))
         self.noise, self.streak = self.pick(0.05, 0.15, 0.4), self.pick(0, 0.4, 0.75)
 
     def story(self):
-        dice, doing, name = self.random, {}, "a"
+        dice, doing, partners, name = self.random, {}, {}, "a"
         for _ in range(3 * STEPS):
             name = name if self.chance(self.streak) else dice.choice("abc")
             client = self.rehearsal.world.clients[name]
@@ -176,8 +179,10 @@ class Author:
             else:
                 while not (message := next(doing.get(name, iter(())), None)):
                     doing[name] = dice.choice(self.habits)()
+                    partners.pop(name, None)
             if message[0] is None:
-                client, message = min(client.others(), key=lambda other: (bool(other.txn), dice.random())), message[1:]
+                idlest = min(client.others(), key=lambda other: (bool(other.txn), dice.random()))
+                client, message = partners.setdefault(name, idlest), message[1:]
             self.rehearsal.add(Step(client.name, tuple(message), dice.choice([SCRIPT, PREPARED, PREPARED, PARSED])))
             if len(self.rehearsal.steps) == STEPS:
                 break
@@ -253,15 +258,15 @@ class Author:
         where = self.pick(key, key, Where(key.table), self.keys())
         return say.declare(name, where, self.chance(0.35), self.pick("id", "id", "id + 0"))
 
-    def lock_table(self):
-        return say.lock_table(self.table(), self.pick("SHARE", "EXCLUSIVE", "ACCESS EXCLUSIVE"), self.chance(0.8))
+    def lock_table(self, table):
+        return say.lock_table(table, self.pick("SHARE", "EXCLUSIVE", "ACCESS EXCLUSIVE"), self.chance(0.8))
 
     def anything(self):
         """Every kind of statement is here."""
         cursor = self.pick("c", *(name for client in self.rehearsal.world.clients.values() for name in client.cursors))
         return self.pick(
             *(self.begin(), self.end(), say.savepoint, say.rollback_to, say.release_savepoint, say.divide_by_zero),
-            *(self.read(), self.read(), self.write(), self.write(), self.write(), self.lock_table()),
+            *(self.read(), self.read(), self.write(), self.write(), self.write(), self.lock_table(self.table())),
             *(self.declare(cursor, self.key()), say.fetch(cursor, self.pick(1, 1, 9)), say.close(cursor)),
             *(self.acquire(), self.acquire(), say.release_attached, say.renew_attached, say.revoke(self.key())),
             *(call(*self.known_lease()) for call in (say.use, say.renew, say.release, say.acquire_again)),
@@ -295,7 +300,7 @@ class Author:
     def read_by_cursor(self):
         key, name = self.key(), self.pick("c", f"c{len(self.rehearsal.steps)}")
         yield from [[self.acquire(key)]] * self.chance(0.6)
-        yield from ([say.begin(self.pick(*self.levels, SERIALIZABLE))], [self.declare(name, key)])
+        yield from ([say.begin(self.pick(*self.levels, SERIALIZABLE, SERIALIZABLE))], [self.declare(name, key)])
         for _ in range(self.random.randint(1, 2)):
             if self.chance(0.6):
                 yield from ([None, say.revoke(key)], [None, self.pick(say.update(key, 1), self.write(key))])
@@ -317,24 +322,32 @@ class Author:
         yield from ([self.end()], [self.pick(say.release(name, key), say.renew(name, key))])
 
     def lock(self):
-        yield [self.begin(), self.lock_table()]
-        yield from self.work(self.write)
-        yield [self.end()]
+        table = self.table()
+        batch = [[None, *message] for message in self.load(table, 0.9)] * self.chance(0.7)
+        yield from batch[:-2]
+        yield [self.begin(), self.lock_table(table)]
+        yield from batch[-2:-1]
+        yield from self.work(self.write) if self.chance(0.6) else ()
+        yield from ([self.end()], *batch[-1:])
 
-    def load(self):
+    def load(self, table=None, in_block=0.6):
         """A driver's batch: one statement for several keys in any order, alone or in the middle of a block."""
-        table, in_block, clause = self.table(), self.chance(0.7), self.pick("", "", "", "add", "skip", None)
+        table, in_block, clause = (
+            table or self.table(),
+            self.chance(in_block),
+            self.pick(*[""] * 5, "add", "skip", None),
+        )
         ids = self.random.choices(IDS, k=3) if self.chance(0.2) else self.random.sample(IDS, self.pick(2, 2, 3))
-        if self.chance(0.5):
-            yield [say.delete(Where(table, (self.pick(*ids),)))]
-        yield from [[self.begin(), self.pick(say.select_one, say.savepoint, self.read())]] * in_block
+        for id in [id for id in ids if self.chance(0.5)]:
+            yield [say.delete(Where(table, (id,)))]
+        yield from [[self.begin(), self.pick(say.select_one, say.select_one, say.savepoint, self.read())]] * in_block
         yield [
             say.update(Where(table, (id,)), self.amount())
             if clause is None
             else say.insert(table, id, self.amount(), clause)
             for id in ids
         ]
-        yield from [[self.end()]] * in_block
+        yield [self.end() if in_block else self.read()]
 
 
 def with_literals(statement):
