@@ -64,7 +64,9 @@ def run_message(client, step):
     client.tolerated, client.is_alone = {}, len(statements) == 1
     for place, statement in enumerate(statements):
         txn = client.txn = client.txn or Transaction()
-        client.wanted = frozenset().union(*(later.keys for later in statements[place:]))
+        # A pipeline may wait before it has the keys of its earlier inserts: batch_of_inserts_reorders_locks.
+        unsettled = statements[place:] if step.form == SCRIPT else statements
+        client.wanted = frozenset().union(*(own.keys for own in unsettled))
         client.wants_one_key = client.is_alone and len(client.wanted) == 1
         client.is_last_statement = place == len(statements) - 1
         had_snapshot, relied_on = txn.snapshot is not None, dict(txn.relies_on)
