@@ -44,9 +44,14 @@ pub struct Statement {
 impl Statement {
     /// Whether it makes one call that acts, such as an acquire, and does nothing else.
     pub fn is_one_call(&self) -> bool {
-        let Kind::Planned(Planning { program, .. }) = &self.kind else { return false };
-        let Some(Point::Compute(output)) = &program.point else { return false };
-        count_calls(output) == 1
+        match self.point() {
+            Some(Point::Compute(output)) => count_calls(output) == 1,
+            point => matches!(point, Some(Point::Lease(..))),
+        }
+    }
+
+    pub fn point(&self) -> Option<&Point> {
+        if let Kind::Planned(planning) = &self.kind { planning.program.point.as_ref() } else { None }
     }
 
     /// PostgreSQL computes constant expressions once it has the arguments, whether or not a row will reach them.
@@ -494,7 +499,7 @@ impl Session {
         let program = Program::new(bound, &unreadable)?;
         let reliance = match &program.point {
             _ if reads_views || system.shows_catalog() => Reliance::OnLatest,
-            Some(Point::Compute(_)) => Reliance::None,
+            Some(Point::Compute(_) | Point::Lease(..)) => Reliance::None,
             Some(Point::Read { .. } | Point::Change { .. }) => Reliance::OnTables,
             None if has_indexes || program.write_command.is_some() => Reliance::OnAll,
             None => Reliance::OnTables,

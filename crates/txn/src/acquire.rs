@@ -1,5 +1,6 @@
 //! Acquires explicit leases: one key in one request, and more in two steps, so that it is all or none.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
@@ -51,24 +52,20 @@ pub struct Terms {
 
 impl Session {
     /// Acquires all of `spans` or none, and returns their tokens in the order given.
-    pub fn acquire(
-        &mut self,
-        table: Table,
-        spans: Vec<Span>,
-        terms: &Terms,
-    ) -> impl Future<Output = Result<Vec<Token>>> {
-        self.acquire_with_row(table, spans, terms, None)
+    pub async fn acquire(&mut self, table: Table, spans: Vec<Span>, terms: &Terms) -> Result<Vec<Token>> {
+        self.acquire_with_row(table, &spans, terms, None).await
     }
 
     /// The same. If there is one key and its grant can bring its row, or the absence of one, that is put in `row`.
     pub async fn acquire_with_row(
         &mut self,
         table: Table,
-        spans: Vec<Span>,
+        spans: &[Span],
         terms: &Terms,
         row: Option<&mut Option<Option<Row>>>,
     ) -> Result<Vec<Token>> {
-        let sorted = normalize(spans.clone());
+        let sorted =
+            if let [Span::Key(_)] = spans { Cow::Borrowed(spans) } else { normalize(spans.into()).into() };
         if sorted.len() != spans.len() {
             return Err(error!(
                 INVALID_PARAMETER_VALUE,
@@ -94,7 +91,7 @@ impl Session {
             unanswered: None,
             users: HashMap::default(),
         };
-        let tokens = match (&sorted[..], deadline.overdue_at()) {
+        let tokens = match (&*sorted, deadline.overdue_at()) {
             ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row {
                 None => request.one_key(key, |acquire| acquire).await?,
                 Some(row) => {
@@ -112,9 +109,7 @@ impl Session {
         let (sole, users) = (request.identity.once.id, std::mem::take(&mut request.users));
         let parts = std::mem::take(&mut request.parts);
         drop(request);
-        let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
-        let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
-        for (index, (span, token)) in sorted.iter().cloned().zip(tokens).enumerate() {
+        for (index, (span, &token)) in sorted.iter().cloned().zip(&tokens).enumerate() {
             let (own, held) =
                 (parts.get(index / PART).copied().unwrap_or(sole), self.txn.hold(table.id, token));
             // One that another try was granted is taken over only at its first use, which an abandoned try never comes to.
@@ -138,7 +133,8 @@ impl Session {
             self.leases.granted(lease, terms, held.is_some());
         }
         self.leases.regain(table.id, &sorted);
-        Ok(in_given_order)
+        let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
+        Ok(if *sorted == *spans { tokens } else { spans.iter().map(|span| tokens[position(span)]).collect() })
     }
 
     /// A change to a table's definition would wait for the connection's own leases on it.

@@ -202,9 +202,9 @@ impl Holder {
 
     /// Frees all that it holds, and waits for that.
     pub async fn end(self) {
-        let unlocks = self.unlock_except(&[]);
-        if !self.with(|holding| holding.is_overdue) {
-            await_owners(unlocks).await;
+        // Otherwise dropping it does all that there is to do.
+        if self.with(|holding| !holding.is_overdue && !holding.tablets.is_empty()) {
+            await_owners(self.unlock_except(&[])).await;
         }
     }
 

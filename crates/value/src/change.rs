@@ -221,7 +221,15 @@ impl ChangePlan {
     }
 
     fn check(&self, row: &Encoded) -> Result<()> {
-        self.constraints.iter().try_for_each(|constraint| constraint.check(&self.table, row))
+        // One pass clears most columns, without decoding them.
+        let filled =
+            row.row.fields()?.take_while(|field| field.as_ref().is_ok_and(|field| !field.is_null())).count();
+        let may_break =
+            |own: &&Constraint| !matches!(own, Constraint::NotNull { column, .. } if *column < filled);
+        self.constraints
+            .iter()
+            .filter(may_break)
+            .try_for_each(|constraint| constraint.check(&self.table, row))
     }
 
     fn outcome(&self, row: &Encoded, write: Write) -> Result<Outcome> {
@@ -280,6 +288,12 @@ impl Encoded<'_> {
         let mut fields = self.row.fields()?;
         for (position, column) in self.layout.columns.iter().enumerate() {
             match (fields.next().transpose()?, set.iter().find(|(target, _)| *target == position)) {
+                (_, Some((_, Expr { kind: Kind::Param(number), .. })))
+                    if self.allowance.is_none()
+                        && let Some(value) = self.params.get(*number) =>
+                {
+                    writer.push(value)
+                }
                 (_, Some((_, value))) => writer.push(&value.eval(self)?),
                 (Some(field), None) => writer.push_field(field),
                 (None, None) => writer.push(&column.missing),

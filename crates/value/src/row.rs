@@ -143,6 +143,10 @@ pub struct Field<'a> {
 }
 
 impl<'a> Field<'a> {
+    pub fn is_null(self) -> bool {
+        self.tag == NULL
+    }
+
     /// An integer or timestamp, the commonest values, without building a [`Value`].
     #[inline]
     pub fn as_i64(self) -> Option<i64> {

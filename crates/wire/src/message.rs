@@ -73,7 +73,7 @@ impl<'a> Bind<'a> {
     /// `None` is NULL.
     pub fn parameters(&self) -> impl Iterator<Item = Option<&'a [u8]>> {
         let mut fields = Fields(self.parameters);
-        std::iter::from_fn(move || fields.value().ok())
+        (0..self.parameter_count).map_while(move |_| fields.value().ok())
     }
 }
 
@@ -133,7 +133,7 @@ impl<'a> Fields<'a> {
     }
 
     pub fn u32(&mut self) -> Result<u32> {
-        Ok(u32::from(self.u16()?) << 16 | u32::from(self.u16()?))
+        self.take(4).map(|bytes| u32::from_be_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]))
     }
 
     pub fn text(&mut self) -> Result<&'a str> {

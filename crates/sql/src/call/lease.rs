@@ -7,7 +7,7 @@ use lg_catalog::{Catalog, Privilege, Table};
 use lg_txn::{LeaseName, Terms};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Token, error};
 use lg_value::typing::Typer;
-use lg_value::{Coercion, Expr, Kind, Type, Value, key};
+use lg_value::{Coercion, Expr, Inputs, Kind, Type, Value, key};
 use smallvec::SmallVec;
 
 use super::signature::TERMS;
@@ -190,6 +190,19 @@ impl Executor<'_> {
         Ok(table)
     }
 
+    /// For a statement that is nothing but this call.
+    pub async fn call_on_lease(&mut self, call: Call, exprs: &[Expr], inputs: Inputs<'_>) -> Result<Value> {
+        let mut args = Vec::with_capacity(exprs.len());
+        for expr in exprs {
+            args.push(expr.eval(&inputs)?);
+        }
+        let request = Request::new(call, exprs, args, &inputs);
+        match call {
+            Call::Acquire | Call::TryAcquire => self.acquire_one(&request).await,
+            _ => self.act_on_lease(&request).await,
+        }
+    }
+
     pub(super) async fn acquire_one(&mut self, request: &Request) -> Result<Value> {
         if !self.attempt.has_one_row {
             self.session.txn.leases.note_acquires_by_row();
@@ -202,12 +215,12 @@ impl Executor<'_> {
                 self.session.txn.leases.note_declined(request.terms()?.attach);
                 Ok(Value::Null)
             }
-            tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),
+            tokens => Ok(tokens?.pop().map_or(Value::Null, |token| Value::Int(token.0 as i64))),
         }
     }
 
     /// Acquires all of these leases or none, and returns their tokens.
-    pub async fn acquire_all(&mut self, requests: &[Request]) -> Result<Vec<Value>> {
+    pub async fn acquire_all(&mut self, requests: &[Request]) -> Result<Vec<Token>> {
         let Some(first) = requests.first() else { return Ok(Vec::new()) };
         self.session.check_writable("lease_acquire()")?;
         let alike = |other: &Request| {
@@ -220,24 +233,20 @@ impl Executor<'_> {
         }
         self.session.confirm_rights().await?;
         let leased = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
-        let mut spans = Vec::with_capacity(requests.len());
+        let mut spans = SmallVec::<[_; 1]>::with_capacity(requests.len());
         for request in requests {
             spans.push(request.span(&leased)?);
         }
         self.session.txn.leases.note_acquire(leased.id, &spans);
         let (table, terms, mut row) = (lg_txn::Table::new(leased.id, leased.version), first.terms()?, None);
-        let key = self.session.granted.is_followed.then(|| spans[0].start().clone());
-        let tokens = self
-            .session
-            .txn
-            .acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row))
-            .await?;
-        if let Some((key, row)) = key.zip(row) {
-            self.session.granted.keep(table, key, row);
+        let wanted_row = self.session.granted.is_followed.then_some(&mut row);
+        let tokens = self.session.txn.acquire_with_row(table, &spans, &terms, wanted_row).await?;
+        if let Some(row) = row {
+            self.session.granted.keep(table, spans[0].start().clone(), row);
         }
         self.attempt.acted = true;
         self.tell_portals(&leased, &tokens).await?;
-        Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
+        Ok(tokens)
     }
 
     /// Renews, releases or uses.

@@ -11,7 +11,7 @@ use lg_value::Value;
 use lg_wire::Formats;
 
 use super::Connection;
-use super::results::{data_row, describe};
+use super::results::{Encoder, describe};
 use crate::heading::Heading;
 use crate::run::{ALL, Count, Held, Output, Values};
 use crate::session::{Block, Portal, Promise, State};
@@ -32,10 +32,11 @@ impl Connection {
         if !skip && formats.is_none() {
             describe(&mut self.writer, Some(columns), &cursor.formats);
         }
-        let (formats, context) = (formats.unwrap_or(&cursor.formats), self.output_context());
+        let encoder =
+            Encoder { columns, formats: formats.unwrap_or(&cursor.formats), context: self.output_context() };
         let encode = |out: &mut Vec<u8>, row: &[Value]| {
             if !skip {
-                data_row(out, row, columns, formats, &context);
+                encoder.row(out, row);
             }
         };
         let moved = self.send(output, columns, count, encode).await?;

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use lg_types::Result;
-use lg_value::{Context, Value};
+use lg_types::{Error, Result};
+use lg_value::{Context, Value, ValueRef};
 use lg_wire::{Field, Formats, Writer};
+use smallvec::SmallVec;
 
 use super::{Client, Connection, Untold, executor, watch};
 use crate::heading::Heading;
-use crate::run::{ALL, Count, Output};
+use crate::program::Point;
+use crate::run::{ALL, Count, OnlyRow, Output};
 use crate::session::State;
-use crate::statement::{Bound, Kind, Purpose};
+use crate::statement::{Bound, Kind, Planning, Purpose};
 use crate::syntax::Command;
 use crate::watch::Watch;
 
@@ -38,18 +40,54 @@ pub(super) fn describe_bound(
     *untold = untold.take().and_then(|untold| untold.described(start, writer));
 }
 
-pub(super) fn data_row(
-    out: &mut Vec<u8>,
-    row: &[Value],
-    columns: &Heading,
-    formats: &Formats,
-    context: &Context,
-) {
-    let values = row.iter().map(|value| (!value.is_null()).then_some(value));
-    lg_wire::data_row(out, values, |position, value, out| match &columns[position] {
-        (_, ty) if formats.is_binary(position) => value.write_binary(ty, out),
-        (_, ty) => value.write_text(ty, context, out),
-    });
+/// Writes rows as the client has asked for them.
+pub(super) struct Encoder<'a> {
+    pub columns: &'a Heading,
+    pub formats: &'a Formats,
+    pub context: Context,
+}
+
+impl Encoder<'_> {
+    pub fn row(&self, out: &mut Vec<u8>, row: &[Value]) {
+        let values = row.iter().map(|value| (!value.is_null()).then_some(value));
+        lg_wire::data_row(out, values, |position, value, out| self.value(position, value, out));
+    }
+
+    fn value(&self, position: usize, value: &Value, out: &mut Vec<u8>) {
+        match &self.columns[position] {
+            (_, ty) if self.formats.is_binary(position) => value.write_binary(ty, out),
+            (_, ty) => value.write_text(ty, &self.context, out),
+        }
+    }
+
+    fn only_row(&self, out: &mut Vec<u8>, row: OnlyRow, point: Option<&Point>) -> Result<()> {
+        let (row, layout, places) = match (row, point) {
+            (OnlyRow::Stored(row), Some(Point::Read { lookup, places: Some(places), .. })) => {
+                (row, &lookup.stored.layout, places)
+            }
+            (OnlyRow::Stored(_), _) => return Err(Error::internal("a stored row has no places")),
+            (OnlyRow::Value(value), _) => {
+                self.row(out, &[value]);
+                return Ok(());
+            }
+        };
+        let (mut fields, mut values) = (SmallVec::<[_; 16]>::new(), SmallVec::<[_; 16]>::new());
+        for field in row.fields()?.take(places.iter().max().map_or(0, |last| last + 1)) {
+            fields.push(field?);
+        }
+        for &place in places {
+            let missing = || Ok(ValueRef::Other(layout.columns[place].missing.clone()));
+            values.push(fields.get(place).map_or_else(missing, |field| field.value())?);
+        }
+        let values =
+            values.iter().map(|value| (!matches!(value, ValueRef::Other(Value::Null))).then_some(value));
+        lg_wire::data_row(out, values, |position, value, out| match value {
+            ValueRef::Text(text) => out.extend_from_slice(text.as_bytes()),
+            ValueRef::Other(value) => self.value(position, value, out),
+            other => self.value(position, &other.clone().into(), out),
+        });
+        Ok(())
+    }
 }
 
 impl Connection {
@@ -116,6 +154,8 @@ impl Connection {
                     Box::pin(self.before_closing(name)).await?;
                 }
                 bound.arguments.wanted = limit.map(|rows| rows as usize);
+                bound.arguments.is_sent_at_once =
+                    limit.is_none() && matches!(kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
                 bound.untold.take_if(|untold| !untold.holds(&self.writer));
                 let output = self.execute_bound(bound, last).await?;
                 if let Some(untold) =
@@ -130,7 +170,17 @@ impl Connection {
         if describes && columns.is_some() {
             describe(&mut self.writer, columns, formats);
         }
-        self.finish(&mut output, columns, formats, limit, last).await?;
+        if let Some((row, columns)) = output.only.take().zip(columns) {
+            let context = self.output_context();
+            Encoder { columns, formats, context }.only_row(
+                self.writer.buffer(),
+                row,
+                bound.statement.point(),
+            )?;
+            self.conclude(&mut output, 1, false, last).await?;
+        } else {
+            self.finish(&mut output, columns, formats, limit, last).await?;
+        }
         Ok(output)
     }
 
@@ -163,8 +213,8 @@ impl Connection {
         formats: &Formats,
         limit: Option<u64>,
     ) -> Result<u64> {
-        let context = self.output_context();
-        self.send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context)).await
+        let encoder = Encoder { columns, formats, context: self.output_context() };
+        self.send(output, columns, limit, |out, row| encoder.row(out, row)).await
     }
 
     /// What follows the `sent` rows.

@@ -150,7 +150,7 @@ impl Executor<'_> {
         }
         let attempt = &mut *self.attempt;
         (attempt.catalog, attempt.meanings) = (Some(catalog.clone()), meanings.clone());
-        attempt.has_one_row = matches!(program.point, Some(Point::Compute(_)));
+        attempt.has_one_row = matches!(program.point, Some(Point::Compute(_) | Point::Lease(..)));
         // Views are checked once it has all its leases, so it leaves none to its commit.
         if planning.reads_views() {
             attempt.later = Later::Nothing;

@@ -241,7 +241,7 @@ impl Executor<'_> {
         }
         for ((row, column, mut answers), token) in askers.into_iter().zip(self.acquire_all(&requests).await?)
         {
-            answers.push(Ok(token));
+            answers.push(Ok(Value::Int(token.0 as i64)));
             if let Step::Done(value) =
                 self.step(&exprs[column], arguments.over(&rows[row]), &mut answers, &[])?
             {

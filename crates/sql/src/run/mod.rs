@@ -26,7 +26,7 @@ mod write;
 use std::collections::VecDeque;
 
 use lg_types::{Result, error};
-use lg_value::{Context, Inputs, Value};
+use lg_value::{Context, Inputs, Row, Value};
 
 pub use basis::Basis;
 pub use eval::count_calls;
@@ -55,11 +55,13 @@ pub struct Arguments {
     pub wanted: Option<usize>,
     /// It runs to its end, but the client may take its rows later.
     pub is_left_open: bool,
+    /// Its rows go straight to the client, so it may give one as [`Output::only`].
+    pub is_sent_at_once: bool,
 }
 
 impl Arguments {
     pub fn new(params: Values, context: Context) -> Arguments {
-        Arguments { params, context, wanted: None, is_left_open: false }
+        Arguments { params, context, ..Arguments::default() }
     }
 
     pub fn over<'a>(&'a self, row: &'a [Value]) -> Inputs<'a> {
@@ -75,6 +77,14 @@ pub struct Output {
     /// Where further rows come from.
     pub more: Option<Box<Stream>>,
     pub basis: Option<Box<Basis>>,
+    /// In place of `rows`.
+    pub only: Option<OnlyRow>,
+}
+
+/// The row of a [`Point`](crate::program::Point), in the form that it had at hand.
+pub enum OnlyRow {
+    Stored(Row),
+    Value(Value),
 }
 
 /// The number that follows a command's name in its tag.
@@ -91,7 +101,7 @@ impl Output {
     }
 
     pub fn rows(command: &'static str, count: Count, rows: Vec<Values>) -> Output {
-        Output { command, count, rows: rows.into(), more: None, basis: None }
+        Output { command, count, rows: rows.into(), more: None, basis: None, only: None }
     }
 
     pub fn may_have_rows(&self) -> bool {

@@ -5,7 +5,7 @@ use lg_types::{Error, Key, Result, Token, error};
 use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
-use super::{Arguments, Count, Output, Values, write};
+use super::{Arguments, Count, OnlyRow, Output, Values, write};
 use crate::driver::Executor;
 use crate::heavy::LIGHT_BYTES;
 use crate::program::{Body, Point, Program, Stored};
@@ -45,6 +45,14 @@ impl Arguments {
     }
 }
 
+fn selected(row: Option<Values>) -> Output {
+    Output::rows("SELECT", Count::Returned, Vec::from_iter(row))
+}
+
+fn only(row: OnlyRow) -> Output {
+    Output { only: Some(row), ..selected(None) }
+}
+
 /// `returned` is `None` if no row was written.
 fn written(command: &'static str, returns: bool, returned: Option<Values>) -> Output {
     let count = Count::Affected(returned.is_some().into());
@@ -56,7 +64,15 @@ impl Executor<'_> {
         let (lookup, lock) = match point {
             Point::Compute(output) => {
                 let row = self.evaluate_all(output, arguments.over(&[]), 1).await?;
-                return Ok(Output::rows("SELECT", Count::Returned, vec![row]));
+                return Ok(selected(Some(row)));
+            }
+            Point::Lease(call, args) => {
+                let answer = self.call_on_lease(*call, args, arguments.over(&[])).await?;
+                return Ok(if arguments.is_sent_at_once {
+                    only(OnlyRow::Value(answer))
+                } else {
+                    selected(Some(vec![answer]))
+                });
             }
             Point::Read { lookup, lock, .. } => (lookup, *lock),
             Point::Change { lookup, .. } => (lookup, Some(RowLock::TO_WRITE)),
@@ -84,17 +100,21 @@ impl Executor<'_> {
 
     fn use_row(&mut self, point: &Point, found: Option<(Key, Row)>, arguments: &Arguments) -> Result<Output> {
         match (point, found) {
-            (Point::Read { lookup, output, .. }, Some((_, row))) => {
-                let row = arguments.over_stored(&lookup.stored, &row);
-                let values = row.passes(&lookup.filter)?.then(|| row.values(output)).transpose()?;
-                Ok(Output::rows("SELECT", Count::Returned, Vec::from_iter(values)))
+            (Point::Read { lookup, output, places, .. }, Some((_, row))) => {
+                let stored = arguments.over_stored(&lookup.stored, &row);
+                Ok(match stored.passes(&lookup.filter)? {
+                    true if arguments.is_sent_at_once && places.is_some() && row.0.len() <= LIGHT_BYTES => {
+                        only(OnlyRow::Stored(row))
+                    }
+                    passes => selected(passes.then(|| stored.values(output)).transpose()?),
+                })
             }
             (&Point::Change { ref lookup, ref plan, command, returns }, Some((key, row))) => {
                 let outcome = plan.run_on(&arguments.over_stored(&lookup.stored, &row))?;
                 Ok(written(command, returns, self.keep(&lookup.stored, key, outcome)?))
             }
             (&Point::Change { command, returns, .. }, None) => Ok(written(command, returns, None)),
-            _ => Ok(Output::rows("SELECT", Count::Returned, Vec::new())),
+            _ => Ok(selected(None)),
         }
     }
 

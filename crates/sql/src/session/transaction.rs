@@ -434,9 +434,10 @@ impl Session {
     }
 
     fn end_transaction(&mut self, committed: bool) {
-        if let Some((before, lasting)) = std::mem::take(&mut self.transaction).settings {
+        if let Some((before, lasting)) = self.transaction.settings.take() {
             self.settings = if committed { lasting } else { before };
         }
+        self.transaction = Transaction::default();
         self.portals.end_transaction(committed);
     }
 }
