@@ -155,6 +155,8 @@ impl Writing {
 
     /// `None` if one of its expressions needs the session, or could hold up the owner's thread.
     pub(super) fn plan_at_owner(&self, action: Action, returning: Vec<Expr>) -> Option<ChangePlan> {
+        // Every field is named, so that whoever gives writes a new duty must say whether a one-row plan can do it.
+        let Writing { stored, constraints, returning: _, at_owner: _, makes_keys: _ } = self;
         let own: Vec<_> = match &action {
             Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
             Action::Delete { filter } => filter.iter().collect(),
@@ -166,7 +168,7 @@ impl Writing {
         if own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit) {
             return None;
         }
-        let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());
+        let (table, constraints) = (stored.table.name.clone(), constraints.clone());
         Some(ChangePlan { table, action, constraints, returning, releases: false })
     }
 }

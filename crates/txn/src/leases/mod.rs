@@ -4,6 +4,8 @@
 //! the changes that a statement makes, each with what takes it back.
 
 mod refused;
+#[cfg(test)]
+mod tests;
 mod undo;
 
 use std::sync::Arc;
