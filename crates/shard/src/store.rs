@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -69,6 +70,8 @@ struct Shared {
     open_logs: OpenLogs,
     /// The shelf's, as of its last change.
     held_bytes: AtomicUsize,
+    /// The frames that a restart would need.
+    needed: Mutex<RangeInclusive<u64>>,
     writing_since: Mutex<Option<Instant>>,
     inbox: Mutex<Vec<(Appends, Responder<Verdict>)>>,
     /// The inbox is no longer empty.
@@ -87,8 +90,6 @@ struct Opened {
 struct State {
     shelf: Shelf,
     durable_frame: u64,
-    /// The oldest frame that a restart would need.
-    oldest_frame: u64,
     /// Some frame up to this one is missing from the disk, so all of them must be released.
     damaged_through: u64,
     /// Replies, each with the frame that must be durable first.
@@ -116,13 +117,7 @@ impl Store {
         let shelf =
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
         let (open_logs, held_bytes) = (shelf.open.clone(), shelf.bytes().into());
-        let state = Mutex::new(State {
-            shelf,
-            durable_frame,
-            oldest_frame: oldest,
-            damaged_through: 0,
-            waiting: VecDeque::new(),
-        });
+        let state = Mutex::new(State { shelf, durable_frame, damaged_through: 0, waiting: VecDeque::new() });
         let (writing_since, inbox, arrivals, work, failure) = Default::default();
         let (spares, opened) =
             (ring.spares().subscribe(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
@@ -135,6 +130,7 @@ impl Store {
             state,
             open_logs,
             held_bytes,
+            needed: Mutex::new(oldest..=durable_frame),
             writing_since,
             inbox,
             arrivals,
@@ -151,9 +147,9 @@ impl Store {
         // Records this run before any epoch can name it. A store that does not know a run counts as lost.
         let first = ring.make_room().await?.then(|| shared.state.lock().shelf.queue.pop()).flatten();
         if let Some(frame) = first {
-            let number = frame.number;
+            let (number, oldest) = (frame.number, frame.oldest);
             ring.write(frame).await?;
-            shared.state.lock().durable_frame = number;
+            shared.mark_durable(number, oldest, &mut Vec::new());
         }
 
         let store = shared.clone();
@@ -350,7 +346,7 @@ impl Shared {
     fn acknowledge(&self, number: u64, oldest: u64) {
         let mut state = self.state.lock();
         invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
-        (state.durable_frame, state.oldest_frame) = (number, oldest);
+        (state.durable_frame, *self.needed.lock()) = (number, oldest..=number);
         let count = state.waiting.partition_point(|(frame, ..)| *frame <= number);
         let durable: Vec<_> = state.waiting.drain(..count).collect();
         drop(state);
@@ -359,10 +355,7 @@ impl Shared {
 
     /// A gap that was found at the start is closed too, or the next run would also count as lost.
     async fn scrub(self: Arc<Self>, scrubber: Scrubber, is_damaged: bool) {
-        let needed = || {
-            let state = self.state.lock();
-            state.oldest_frame..=state.durable_frame
-        };
+        let needed = || self.needed.lock().clone();
         if is_damaged {
             self.repair(&scrubber.host).await;
         }
@@ -380,12 +373,12 @@ impl Shared {
     async fn repair(&self, host: &Host) {
         host.meters.journals_damaged.add(1);
         let through = {
-            let state = &mut *self.state.lock();
+            let state = &mut *self.state().await;
             state.damaged_through = state.durable_frame;
             state.durable_frame
         };
         self.work.notify_one();
-        while self.state.lock().oldest_frame <= through {
+        while *self.needed.lock().start() <= through {
             sleep(SWEEP_PAUSE).await;
         }
         tracing::warn!("the store's journal was damaged, and has been written again");
