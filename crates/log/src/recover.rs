@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lg_mux::{Lane, Net};
 use lg_shard::coding::PARITY;
 use lg_shard::protocol::{LogId, Origin, Page, Seal, Standing, Vet};
-use lg_types::Host;
 use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
+use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -60,7 +61,7 @@ impl Recovery<'_> {
             let witnesses = self.witnesses(&holdings, &map);
             let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
             let outcome = match self.host.blocking(move || quorum::decide(&witnesses)).await {
-                Ok(assembled) => self.vet(assembled, holdings.iter().flatten().count(), flowing).await,
+                Ok(assembled) => self.vet(assembled, &holdings, flowing).await,
                 Err(delay) => Err(delay),
             };
             match outcome {
@@ -93,33 +94,39 @@ impl Recovery<'_> {
         }
     }
 
-    /// Ends the log before the first doubtful record that any store calls stale. The fence that makes it so was saved on
-    /// six stores, so it is enough to hear from as many as were `sealed`, or from all but two.
-    async fn vet(&self, assembled: Assembled, sealed: usize, patience: Duration) -> Result<Recovered, Delay> {
+    /// Ends the log before the first doubtful record that any store calls stale. All but one of the six that saved its fence
+    /// may have forgotten it, so every store that was sealed must answer, unless it is down and one of only two that do not.
+    async fn vet(
+        &self,
+        assembled: Assembled,
+        holdings: &[Option<Holding>],
+        patience: Duration,
+    ) -> Result<Recovered, Delay> {
         let Assembled { mut recovered, doubtful } = assembled;
         if doubtful.is_empty() {
             return Ok(recovered);
         }
-        let ask = |&Member { node, boot }| {
+        let ask = |(&Member { node, boot }, _)| {
             let reply =
                 self.net.call(node, Lane::Commit, &Vet { log: self.id, boot, records: doubtful.clone() });
             async move { (node, timeout(patience, reply).await) }
         };
-        let mut replies: FuturesUnordered<_> = self.members.iter().map(ask).collect();
-        let (mut wanted, mut silent) = (sealed.min(self.members.len() - PARITY), Vec::new());
-        while wanted > 0 {
-            match replies.next().await {
-                Some((_, Ok(Ok(None)))) => wanted -= 1,
-                Some((node, Ok(Ok(Some(stale))))) => {
-                    tracing::warn!(tablet = %self.id.tablet, "node {node} calls record {stale} of its log stale");
-                    recovered.payloads.retain(|(lsn, _)| lsn.0 < stale);
-                    wanted -= 1;
-                }
-                Some((node, _)) => silent.push(node),
-                None => return Err(Delay::Awaiting(silent)),
+        let sealed = self.members.iter().zip(holdings).filter(|(_, holding)| holding.is_some());
+        let (mut heard, mut silent) = (0, Vec::new());
+        for (node, reply) in join_all(sealed.map(ask)).await {
+            let Ok(Ok(stale)) = reply else {
+                silent.push(node);
+                continue;
+            };
+            heard += 1;
+            if let Some(stale) = stale {
+                tracing::warn!(tablet = %self.id.tablet, "node {node} calls record {stale} of its log stale");
+                recovered.payloads.retain(|(lsn, _)| lsn.0 < stale);
             }
         }
-        Ok(recovered)
+        let is_awaited =
+            |node: &NodeId| heard + PARITY < self.members.len() || self.map.borrow().state(*node).is_live();
+        if silent.iter().any(is_awaited) { Err(Delay::Awaiting(silent)) } else { Ok(recovered) }
     }
 
     /// The log as its owner remembers it, if that still runs.
@@ -139,7 +146,7 @@ impl Recovery<'_> {
         }
     }
 
-    fn witnesses(&self, holdings: &[Option<Holding>], map: &ClusterMap) -> Vec<(lg_types::NodeId, Witness)> {
+    fn witnesses(&self, holdings: &[Option<Holding>], map: &ClusterMap) -> Vec<(NodeId, Witness)> {
         let witness = |(member, holding): (&Member, &Option<Holding>)| {
             let absent = match map.state(member.node) {
                 // A log names a removed node only if an operator has sworn that its disk is gone.

@@ -269,13 +269,13 @@ async fn three_old_disks_are_noticed_after_a_single_write() {
 /// The stores that know of the write answer last.
 #[tokio::test(start_paused = true)]
 async fn no_five_old_disks_hide_a_write_while_all_nodes_are_up() {
-    for old in (0..256u32).filter(|old| (4..=5).contains(&old.count_ones())) {
+    let sets = (0..256u32).filter(|old| (4..=5).contains(&old.count_ones()));
+    for (old, payload) in sets.flat_map(|old| [(old, large()), (old, "small".into())]) {
         let is_old = |id: u16| old >> (id - 1) & 1 == 1;
         let mut cluster = Cluster::start(old.into(), 8).await;
         let mut owned = cluster.open(1).await;
         sleep(SECOND).await;
         let images: Vec<_> = (1..=8).map(|id| cluster.disk(id).image()).collect();
-        let payload = if old % 2 == 0 { large() } else { "small".into() };
         owned.save(payload.clone(), &[]).await.unwrap();
         (1..=8).for_each(|id| cluster.network.crash(NodeId(id)));
         (1..=8).for_each(|id| cluster.disk(id).crash());
@@ -503,23 +503,28 @@ async fn no_request_waits_a_round_trip_for_the_one_before() {
     owned.until(|progress| progress.saved >= lsn).await.unwrap();
     assert!(start.elapsed() < ONE_ROUND, "saved after {:?}", start.elapsed());
 
+    // The first large message on a connection waits for the transport's budget to open.
+    owned.save(large(), &[]).await.unwrap();
     // One round for a large record's shards, and one to say that they are all there. A small one behind it waits.
     let (start, lsn) = (Instant::now(), [large(), "next".into()].map(|payload| log.append(payload, &[])));
     owned.until(|progress| progress.saved >= lsn[0]).await.unwrap();
     assert!(start.elapsed() >= 4 * ONE_WAY, "saved after {:?}", start.elapsed());
+    owned.until(|progress| progress.saved >= lsn[1]).await.unwrap();
+    assert!(start.elapsed() < 2 * ONE_ROUND, "saved after {:?}", start.elapsed());
 }
 
 /// Stores stall and connections break at random, so positions change hands again and again. Then the
 /// power is cut mid-write, and two disks come back old, damaged or empty.
 #[tokio::test(start_paused = true)]
 async fn what_was_saved_amid_churn_survives_a_power_cut_and_two_bad_disks() {
-    for seed in 0..150 {
+    // From seed 150 on, half of the records are coded.
+    for seed in 0..200 {
         let (mut cluster, mut rng) = (Cluster::start(seed, 8).await, fastrand::Rng::with_seed(!seed));
         let (owned, mut appended) = (cluster.open(1).await, Vec::new());
         let bad = rng.choose_multiple(1..=8, 2);
         let mut images = bad.iter().map(|_| Image::default()).collect::<Vec<_>>();
         for step in 0..rng.u64(1..200) {
-            let payload = noise(step, rng.usize(..3000));
+            let payload = noise(step, rng.usize(if seed < 150 { 0..3000 } else { 15_000..18_000 }));
             appended.push((owned.log.append(payload.clone(), &[]), payload));
             let node = rng.u16(1..=8);
             match rng.u8(..20) {

@@ -89,7 +89,7 @@ impl Run {
         let images = self.churn(&bad).await;
         match self.rng.u8(..6) {
             0 => self.rest().await?,
-            1 | 2 if bad.len() <= SURVIVED => self.write_stale().await,
+            1 | 2 => self.write_stale().await,
             // The power fails just as the owner hears of a save.
             _ => drop(timeout(SECOND / 50, self.owned.progress.changed()).await),
         }
