@@ -149,7 +149,7 @@ impl Store {
         if let Some(frame) = first {
             let (number, oldest) = (frame.number, frame.oldest);
             ring.write(frame).await?;
-            shared.mark_durable(number, oldest, &mut Vec::new());
+            shared.acknowledge(number, oldest);
         }
 
         let store = shared.clone();
