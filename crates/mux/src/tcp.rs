@@ -174,11 +174,7 @@ fn prepare(stream: TcpStream, _quick_retransmits: bool) -> io::Result<(Halves, b
     let peer = stream.peer_addr()?.ip();
     let nearby = peer.is_loopback() || peer == stream.local_addr()?.ip();
     let ((reader, writer), waited) = (stream.into_split(), Arc::<AtomicU64>::default());
-    Ok((
-        tokio::io::join(BurstReader::new(reader, waited.clone()), RecordWriter(writer, None)),
-        nearby,
-        waited,
-    ))
+    Ok((tokio::io::join(BurstReader::new(reader, waited.clone()), RecordWriter(writer)), nearby, waited))
 }
 
 #[cfg(target_os = "linux")]

@@ -55,9 +55,6 @@ pub fn run<F: Future<Output: Send + 'static>>(
     let core = build(&config)?;
     let home = match config.threads {
         1 => Home::start(core.handle().clone(), 0)?,
-        threads if crate::busy::switch("LEASEGRID_TRY_SESSIONS_ON_CORE", 0) > 0 => {
-            Home::start(core.handle().clone(), threads - 1)?
-        }
         threads => {
             let runtime = build(&config)?;
             let home = Home::start(runtime.handle().clone(), threads - 2)?;
@@ -110,12 +107,4 @@ fn start<F: Future<Output: Send + 'static>>(
         result
     })?;
     Ok((id.recv().map_err(io::Error::other)?, ended))
-}
-
-/// A trial's number, from the environment.
-pub fn switch(name: &str, or: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, String)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter(|(name, _)| name.starts_with("LEASEGRID_TRY_")).collect()
-    });
-    ALL.iter().find(|(set, _)| set == name).map_or(or, |(_, value)| value.parse().unwrap())
 }

@@ -30,22 +30,15 @@ impl Home {
     /// `runtime` has one thread.
     pub fn start(runtime: Handle, spare_threads: usize) -> io::Result<Home> {
         let home = Home { crowd: Shared::default(), runtime };
-        let start_spare = |number| {
+        let start_spare = |_| {
             let home = home.clone();
-            crate::busy::thread("spare").spawn(move || home.help(number)).map(|spare| spare.thread().clone())
+            crate::busy::thread("spare").spawn(move || home.help()).map(|spare| spare.thread().clone())
         };
         let (spares, crowd) =
             ((0..spare_threads).map(start_spare).collect::<io::Result<Vec<_>>>()?, home.crowd.clone());
         home.runtime.spawn(async move {
             let mut batch = Batch::default();
-            let most_at_home = crate::busy::switch("LEASEGRID_TRY_SESSIONS_ON_CORE", 0) as usize;
             let share = |ready: usize| {
-                if most_at_home > 0 && ready > most_at_home {
-                    spares[..spares.len().min(1 + ready / LONG_LINE)]
-                        .iter()
-                        .for_each(std::thread::Thread::unpark);
-                    return 0;
-                }
                 let called = &spares[..spares.len().min(ready / LONG_LINE)];
                 called.iter().for_each(std::thread::Thread::unpark);
                 ready.div_ceil(1 + called.len()).min(PER_PASS)
@@ -57,12 +50,11 @@ impl Home {
         Ok(home)
     }
 
-    fn help(self, number: usize) {
+    fn help(self) {
         let (_home, mut batch) = (self.runtime.enter(), Batch::default());
         loop {
             std::thread::park();
-            let is_first = crate::busy::switch("LEASEGRID_TRY_SESSIONS_ON_CORE", 0) > 0 && number == 0;
-            while self.crowd.serve(&mut batch, PER_PASS) >= if is_first { 1 } else { LONG_LINE / 2 } {}
+            while self.crowd.serve(&mut batch, PER_PASS) >= LONG_LINE / 2 {}
         }
     }
 

@@ -71,9 +71,6 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
                 ready => break share(ready),
             }
         };
-        if most == 0 {
-            return self.doorbell.rung().await;
-        }
         // Members would share this task's budget. Each has its own in `poll_step`.
         let left = tokio::task::coop::unconstrained(async { self.serve(batch, most) }).await;
         // Unlike a wake-up, this lets the runtime look at its sockets and timers first.
