@@ -2,7 +2,6 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use lg_types::NodeId;
@@ -35,7 +34,7 @@ impl Connection {
 
     /// How many microseconds the bytes read last had been on this machine.
     pub fn waited(&self) -> u64 {
-        self.socket.waited.load(Relaxed)
+        self.socket.stream.waited().as_micros() as u64
     }
 
     /// Fills `scratch` with earlier leftovers and what has arrived, and returns the filled part.

@@ -46,7 +46,6 @@ mod node;
 mod outbox;
 mod pacing;
 mod ration;
-mod reader;
 mod reserve;
 mod stats;
 mod stream;
@@ -54,7 +53,6 @@ mod switches;
 mod tcp;
 mod tls;
 mod wire;
-mod writer;
 
 pub use call::{Arrived, Call, Reply, Responder, Room};
 pub use error::NetError;
