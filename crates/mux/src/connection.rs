@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use lg_types::NodeId;
@@ -34,7 +35,7 @@ impl Connection {
 
     /// How many microseconds the bytes read last had been on this machine.
     pub fn waited(&self) -> u64 {
-        self.socket.stream.waited().as_micros() as u64
+        self.socket.waited.load(Relaxed)
     }
 
     /// Fills `scratch` with earlier leftovers and what has arrived, and returns the filled part.

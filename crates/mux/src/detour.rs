@@ -265,7 +265,7 @@ impl Detours {
                 () = until => {}
             }
         });
-        Socket { stream: Box::new(near), nearby: false, via: Some(relay) }
+        Socket { stream: Box::new(near), nearby: false, via: Some(relay), waited: Arc::default() }
     }
 }
 

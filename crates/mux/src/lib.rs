@@ -46,6 +46,7 @@ mod node;
 mod outbox;
 mod pacing;
 mod ration;
+mod reader;
 mod reserve;
 mod stats;
 mod stream;
@@ -53,6 +54,7 @@ mod switches;
 mod tcp;
 mod tls;
 mod wire;
+mod writer;
 
 pub use call::{Arrived, Call, Reply, Responder, Room};
 pub use error::NetError;

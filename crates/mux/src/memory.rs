@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::wire::{
-    CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Stream, UNACKNOWLEDGED_TIMEOUT, Wire,
+    CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, UNACKNOWLEDGED_TIMEOUT, Wire,
 };
 use crate::{Net, node};
 
@@ -174,6 +174,7 @@ impl MemoryNetwork {
             stream: Box::new(End { network: self.clone(), id, timer: None }),
             nearby: false,
             via: None,
+            waited: Arc::default(),
         };
         let _ = incoming.send(socket(id ^ 1));
         Ok(socket(id))
@@ -250,8 +251,6 @@ struct End {
     id: u64,
     timer: Option<Pin<Box<Sleep>>>,
 }
-
-impl Stream for End {}
 
 impl AsyncRead for End {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {

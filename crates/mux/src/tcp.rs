@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -12,13 +13,18 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use lg_types::NodeId;
+use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, interval, sleep, timeout};
+use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::reader::BurstReader;
+use crate::tls::NODE_NAME;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Wire};
+use crate::writer::RecordWriter;
 use crate::{Credentials, Names, Net, node};
 
 /// Past this many handshakes under way the oldest is dropped, so silent strangers can neither use up the node's
@@ -68,13 +74,13 @@ struct Tcp {
 
 impl Wire for Tcp {
     fn dialler(&self) -> Dialler {
-        let (credentials, quick) = (self.credentials.clone(), self.quick_retransmits);
+        let (connector, quick) = (self.credentials.connector.clone(), self.quick_retransmits);
         let names = self.names.clone();
         Box::new(move |_, address| {
-            let (credentials, names) = (credentials.clone(), names.clone());
+            let (connector, names) = (connector.clone(), names.clone());
             Box::pin(async move {
                 let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&names, &address)).await??, quick, credentials))
+                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&names, &address)).await??, quick, connector))
             })
         })
     }
@@ -91,7 +97,7 @@ impl Wire for Tcp {
             }
             self.pause = Some(Box::pin(sleep(Duration::from_millis(100))));
         };
-        let (credentials, quick) = (self.credentials.clone(), self.quick_retransmits);
+        let (acceptor, quick) = (self.credentials.acceptor.clone(), self.quick_retransmits);
         self.handshakes.retain(|handshake| !handshake.is_closed());
         if self.handshakes.len() >= MAX_HANDSHAKES {
             self.handshakes.pop_front();
@@ -99,20 +105,25 @@ impl Wire for Tcp {
         let (place, displaced) = oneshot::channel();
         self.handshakes.push_back(place);
         Poll::Ready(Box::pin(async move {
-            let nearby = prepare(&stream, quick)?;
+            let (stream, nearby, waited) = prepare(stream, quick)?;
+            let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
             let stream = tokio::select! { biased;
-                stream = aside(credentials.accept(stream)) => stream??,
+                stream = aside(secure) => stream??,
                 _ = displaced => return Err(io::Error::other("too many handshakes are under way")),
             };
-            Ok(Socket { stream: Box::new(stream), nearby, via: None })
+            Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
         }))
     }
 }
 
-fn secure(stream: TcpStream, quick: bool, credentials: Credentials) -> Connecting {
+fn secure(stream: TcpStream, quick: bool, connector: TlsConnector) -> Connecting {
     Box::pin(async move {
-        let nearby = prepare(&stream, quick)?;
-        Ok(Socket { stream: Box::new(aside(credentials.connect(stream)).await??), nearby, via: None })
+        let (stream, nearby, waited) = prepare(stream, quick)?;
+        let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
+        let secure =
+            async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
+        let stream = aside(secure).await??;
+        Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
     })
 }
 
@@ -153,13 +164,17 @@ fn use_reno(_socket: SockRef<'_>) {
     let _ = _socket.set_tcp_congestion(b"reno");
 }
 
-/// Tunes a new socket, and returns whether its peer is on this machine.
-fn prepare(stream: &TcpStream, _quick_retransmits: bool) -> io::Result<bool> {
+type Halves = tokio::io::Join<BurstReader, RecordWriter>;
+
+/// Returns the parts of a [`Socket`], before TLS.
+fn prepare(stream: TcpStream, _quick_retransmits: bool) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    tune(stream, _quick_retransmits)?;
+    tune(&stream, _quick_retransmits)?;
     let peer = stream.peer_addr()?.ip();
-    Ok(peer.is_loopback() || peer == stream.local_addr()?.ip())
+    let nearby = peer.is_loopback() || peer == stream.local_addr()?.ip();
+    let ((reader, writer), waited) = (stream.into_split(), Arc::<AtomicU64>::default());
+    Ok((tokio::io::join(BurstReader::new(reader, waited.clone()), RecordWriter(writer)), nearby, waited))
 }
 
 #[cfg(target_os = "linux")]

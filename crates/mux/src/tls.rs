@@ -3,35 +3,28 @@
 //! A cluster has its own authority and one certificate signed by it, which every node presents. So
 //! TLS proves membership, and members trust each other's word for their ids.
 
-mod stream;
-#[cfg(test)]
-mod tests;
-
 use std::io;
 use std::sync::Arc;
 
-use lg_tls::Session;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, PKCS_ED25519};
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::UnixTime;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use self::stream::TlsStream;
-
-const NODE_NAME: &str = "node.leasegrid.invalid";
+pub(crate) const NODE_NAME: &str = "node.leasegrid.invalid";
 
 /// What proves membership of a cluster.
 #[derive(Clone)]
 pub struct Credentials {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    pub(crate) connector: TlsConnector,
+    pub(crate) acceptor: TlsAcceptor,
 }
 
 impl Credentials {
@@ -48,15 +41,6 @@ impl Credentials {
                 format!("the cluster's credentials are unusable: {error}"),
             )
         })
-    }
-
-    pub(crate) async fn connect(self, socket: TcpStream) -> io::Result<TlsStream> {
-        let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
-        TlsStream::after_handshake(socket, Session::client(self.client, name)?).await
-    }
-
-    pub(crate) async fn accept(self, socket: TcpStream) -> io::Result<TlsStream> {
-        TlsStream::after_handshake(socket, Session::server(self.server)?).await
     }
 }
 
@@ -105,5 +89,5 @@ fn parse(pem: &[u8]) -> Result<Credentials, Box<dyn std::error::Error>> {
         .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
         .with_single_cert(vec![certificate], key)?;
     server.send_tls13_tickets = 0;
-    Ok(Credentials { client: client.into(), server: server.into() })
+    Ok(Credentials { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
 }

@@ -1,6 +1,8 @@
 //! What the transport needs from a network, real or in memory.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -16,14 +18,9 @@ pub(crate) const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The peer's process gets longer than its machine, since it may only be busy.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
-    /// How long the bytes read last had been on this machine.
-    fn waited(&self) -> Duration {
-        Duration::ZERO
-    }
-}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
-impl Stream for tokio::io::DuplexStream {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// An authenticated byte stream.
 pub(crate) struct Socket {
@@ -32,6 +29,8 @@ pub(crate) struct Socket {
     pub nearby: bool,
     /// The node that relays it, if it is a detour.
     pub via: Option<NodeId>,
+    /// How many microseconds the bytes read last had been on this machine.
+    pub waited: Arc<AtomicU64>,
 }
 
 pub(crate) type Connecting = BoxFuture<'static, io::Result<Socket>>;

@@ -17,7 +17,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
-pub use crate::session::{Session, Then};
+use crate::session::{Session, Then};
 
 /// As much as one TLS record holds.
 const READ_BYTES: usize = 16 << 10;

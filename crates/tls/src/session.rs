@@ -31,7 +31,7 @@ enum Side {
     Server(UnbufferedServerConnection),
 }
 
-pub struct Session {
+pub(crate) struct Session {
     side: Side,
     /// The start of a record or handshake message.
     partial: Vec<u8>,
@@ -45,7 +45,7 @@ pub struct Session {
 
 /// What to do once all that has arrived is handled.
 #[derive(Clone, Copy)]
-pub enum Then<'a> {
+pub(crate) enum Then<'a> {
     Wait,
     Send(&'a [u8]),
     Close,
