@@ -198,7 +198,15 @@ impl Binder<'_> {
                 (Type::Jsonb, Subscript::Slice(..)) => {
                     return Err(error!(DATATYPE_MISMATCH, "jsonb subscript does not support slices"));
                 }
-                (Type::Name, _) => return Err(Error::unsupported("a subscript of a name")),
+                // Its letters count from 0.
+                (Type::Name, Subscript::Index(index)) => {
+                    let (index, one) = (self.bind(index)?, Expr::constant(1, Type::Int4));
+                    let place = self.typer().call("+", vec![index, one.clone()])?;
+                    let letter = self.typer().call("substring", vec![value, place, one])?;
+                    value = self.typer().coerce(letter, &Type::Byte, Coercion::Explicit)?;
+                    continue;
+                }
+                (Type::Name, _) => return Err(Error::unsupported("a slice of a name")),
                 (ty, _) if ty.element().is_none() && *ty != Type::Jsonb => {
                     return Err(error!(DATATYPE_MISMATCH, "cannot subscript type {ty}"));
                 }

@@ -69,7 +69,7 @@ impl Definition {
         let spell = |part: &Part| match part {
             Part::Text(text) => text.clone(),
             Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
-            Part::Name(oid) => quote_literal(&relation_sql(name_in(catalog, *oid), false)),
+            Part::Name(oid) => quote_literal(&relation_sql(name_in(catalog, *oid), catalog.spells_schemas)),
             Part::Read(read) => self.read_sql(read, catalog, &mut newcomers),
         };
         self.parts.iter().map(spell).collect()
@@ -78,7 +78,8 @@ impl Definition {
     /// Aliases make the relation look as it did.
     fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut Newcomers) -> String {
         let name = name_in(catalog, read.relation);
-        let (relation, alias) = (relation_sql(name, self.words.contains(name)), quoted(&read.alias));
+        let (relation, alias) =
+            (relation_sql(name, catalog.spells_schemas || self.words.contains(name)), quoted(&read.alias));
         let today = catalog.columns(read.relation);
         if self.sealed && !today.iter().map(|own| own.0).eq(read.columns.iter().map(|own| own.0)) {
             let column = |(position, called): &(usize, String)| {
@@ -163,9 +164,9 @@ fn name_in(catalog: &Catalog, relation: Oid) -> &str {
     catalog.name_of(relation).unwrap_or_default()
 }
 
-/// With its schema if a system table could have the name, or if the query uses it for something else.
-fn relation_sql(name: &str, is_taken: bool) -> String {
-    if is_taken || name.starts_with("pg_") { format!("{SCHEMA}.{}", quoted(name)) } else { quoted(name) }
+/// With its schema if that is wanted, or if a system table could have the name.
+fn relation_sql(name: &str, wants_schema: bool) -> String {
+    if wants_schema || name.starts_with("pg_") { format!("{SCHEMA}.{}", quoted(name)) } else { quoted(name) }
 }
 
 /// `a, "B"`.

@@ -47,6 +47,8 @@ pub const MAX_NAME_BYTES: usize = 63;
 pub struct Catalog {
     /// Rises with every committed change.
     pub version: u64,
+    /// For a reader whose `search_path` lacks `public`: definitions name each relation with its schema.
+    pub spells_schemas: bool,
     entries: OrdMap<Oid, Entry>,
     // The rest is worked out from `entries`.
     names: names::Names,

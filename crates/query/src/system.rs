@@ -84,4 +84,6 @@ pub struct SystemTable {
     pub schema: String,
     pub name: String,
     pub columns: Vec<(String, Type)>,
+    /// What its hidden column `tableoid` shows, if it has one.
+    pub oid: Option<lg_catalog::Oid>,
 }

@@ -3,7 +3,7 @@
 use lg_catalog::{Catalog, Entry, Oid, Subject};
 use lg_value::{Value, quote_identifier as quoted, quote_literal};
 
-use crate::objects::{PG_AUTHID_OID, PG_CLASS_OID, PG_CONSTRAINT_OID};
+use crate::objects::{PG_AUTHID_OID, PG_CLASS_OID, PG_CONSTRAINT_OID, PG_NAMESPACE_OID, PUBLIC_OID};
 use crate::{Rows, row};
 
 pub struct Description<'a> {
@@ -14,6 +14,10 @@ pub struct Description<'a> {
     pub column: i64,
     pub text: &'a str,
 }
+
+/// As in PostgreSQL. `pg_dump` would otherwise remove it wherever its dump is restored.
+const OF_SCHEMA: Description =
+    Description { oid: PUBLIC_OID, class: PG_NAMESPACE_OID, column: 0, text: "standard public schema" };
 
 fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
     entry.comments().iter().map(move |(subject, text)| {
@@ -31,13 +35,13 @@ fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
 
 /// The comment on the object `oid`, or on one of its columns, that is `wanted`.
 pub fn find(catalog: &Catalog, oid: Oid, wanted: impl Fn(&Description) -> bool) -> Value {
-    let mut all = catalog.entry_with(oid).into_iter().flat_map(descriptions);
+    let mut all = catalog.entry_with(oid).into_iter().flat_map(descriptions).chain([OF_SCHEMA]);
     all.find(|own| own.oid == oid && wanted(own)).map(|own| own.text).into()
 }
 
 pub fn on_relations(catalog: &Catalog) -> Rows {
     let all = catalog.entries().filter(|entry| entry.role().is_none()).flat_map(descriptions);
-    all.map(|own| row![own.oid, own.class, own.column, own.text]).collect()
+    all.chain([OF_SCHEMA]).map(|own| row![own.oid, own.class, own.column, own.text]).collect()
 }
 
 pub fn on_roles(catalog: &Catalog) -> Rows {

@@ -7,7 +7,7 @@ use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 
 use crate::objects::*;
-use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
+use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE, default_grants};
 use crate::{comments, privileges};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
@@ -78,6 +78,10 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("has_any_column_privilege", "text text | text", Type::Bool, privileges::on_any_column),
     ("has_schema_privilege", "text text | text", Type::Bool, privileges::on_schema),
     ("has_database_privilege", "text text | text", Type::Bool, privileges::on_database),
+    ("acldefault", "char oid", Type::Unknown, |c| {
+        let owner = c.catalog.entry(c.args[1].as_int().unwrap_or(0) as Oid).and_then(Entry::role);
+        default_grants(c.text(0), owner.map_or("", |role| &role.name)).map(Value::Array)
+    }),
     ("pg_has_role", "text text", Type::Bool, |c| Ok(c.catalog.acts_as(c.role, c.text(0)).into())),
     ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
     ("pg_table_is_visible", "oid", Type::Bool, |c| Ok((!c.is_hidden(c.oid())).into())),
@@ -149,7 +153,11 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
         return Err(lg_value::missing::function(name, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty))));
     }
     let args = args.drain(..).zip(&types).map(|(arg, ty)| typer.coerce(arg.value, ty, Coercion::Assignment));
-    let ty = if name == "current_schemas" { Type::Name.array() } else { returns.clone() };
+    let ty = match name {
+        "current_schemas" => Type::Name.array(),
+        "acldefault" => Type::Text.array(),
+        _ => returns.clone(),
+    };
     Ok(Some(Expr::new(lg_value::Kind::External(FIRST_ID + index), ty, args.collect::<Result<_>>()?)))
 }
 
@@ -235,7 +243,9 @@ impl Call<'_> {
             "regtype" => Type::from_oid(oid)?.to_string(),
             "regprocedure" => (oid == ARRAY_IN.0).then_some(ARRAY_IN_SIGNATURE)?.into(),
             "regclass" => match self.catalog.name_of(oid).map(quote_identifier) {
-                Some(name) if self.is_hidden(oid) => format!("{SCHEMA}.{name}"),
+                Some(name) if self.is_hidden(oid) || self.catalog.spells_schemas => {
+                    format!("{SCHEMA}.{name}")
+                }
                 Some(name) => name,
                 None => system_relations().find_map(numbered)?,
             },

@@ -3,6 +3,7 @@
 //! They hold what psql and drivers ask for when they describe a database. Tables for features that
 //! Leasegrid lacks exist too, and are empty.
 
+mod absent;
 mod comments;
 mod defaults;
 mod depend;
@@ -39,7 +40,7 @@ pub struct Table {
 }
 
 fn tables() -> impl Iterator<Item = &'static Table> {
-    pg_catalog::TABLES.iter().chain(standard::TABLES)
+    pg_catalog::TABLES.iter().chain(absent::TABLES).chain(standard::TABLES)
 }
 
 /// Without a schema, only `pg_catalog` is searched.
@@ -59,6 +60,13 @@ impl Table {
 
     pub fn columns(&self) -> Vec<(String, Type)> {
         self.definitions().map(|(name, ty, _)| (name.into(), ty)).collect()
+    }
+
+    /// Its number, which the hidden column `tableoid` shows.
+    pub fn oid(&self) -> Option<lg_catalog::Oid> {
+        objects::system_relations()
+            .find(|own| self.schema == PG_CATALOG && own.1 == self.name)
+            .map(|own| own.0)
     }
 
     pub fn rows(&self, catalog: &Catalog) -> Result<Rows> {

@@ -16,17 +16,25 @@ pub const PUBLIC_OID: Oid = lg_catalog::SCHEMA_OID;
 pub const NAMESPACES: [(Oid, &str); 4] =
     [(PG_CATALOG_OID, PG_CATALOG), (PUBLIC_OID, SCHEMA), (13000, INFORMATION_SCHEMA), (13001, "leasegrid")];
 
-/// Catalog tables that other catalog tables refer to, with PostgreSQL's numbers.
+/// No catalog lists the cluster's views, and `pg_dump` would take their schema for a user's.
+pub fn listed_namespaces() -> impl Iterator<Item = (Oid, &'static str)> {
+    NAMESPACES.into_iter().filter(|(_, name)| *name != "leasegrid")
+}
+
+/// Catalog tables that other catalog tables or `pg_dump` refer to, with PostgreSQL's numbers.
 pub const PG_CLASS_OID: Oid = 1259;
 pub const PG_AUTHID_OID: Oid = 1260;
 pub const PG_ATTRDEF_OID: Oid = 2604;
 pub const PG_CONSTRAINT_OID: Oid = 2606;
 pub const PG_NAMESPACE_OID: Oid = 2615;
 pub const PG_REWRITE_OID: Oid = 2618;
-const KNOWN_TABLES: [(Oid, &str); 7] = [
+const KNOWN_TABLES: [(Oid, &str); 10] = [
     (PG_CLASS_OID, "pg_class"),
     (1247, "pg_type"),
     (1255, "pg_proc"),
+    (1262, "pg_database"),
+    (2601, "pg_am"),
+    (3456, "pg_collation"),
     (PG_ATTRDEF_OID, "pg_attrdef"),
     (PG_CONSTRAINT_OID, "pg_constraint"),
     (PG_NAMESPACE_OID, "pg_namespace"),
@@ -37,16 +45,20 @@ const KNOWN_TABLES: [(Oid, &str); 7] = [
 const FIRST_RULE: Oid = 0x4000_0000;
 const FIRST_DEFAULT: Oid = 0x6000_0000;
 
+fn numbered_tables() -> impl Iterator<Item = (Oid, &'static crate::Table)> {
+    (12000..).zip(crate::pg_catalog::TABLES).chain((12500..).zip(crate::absent::TABLES))
+}
+
 /// The number and name of each table in `pg_catalog`.
 pub fn system_relations() -> impl Iterator<Item = (Oid, &'static str)> {
-    let numbered = (12000..).zip(crate::pg_catalog::TABLES.iter().map(|table| table.name));
+    let numbered = numbered_tables().map(|(oid, table)| (oid, table.name));
     numbered.map(|own| KNOWN_TABLES.into_iter().find(|known| known.1 == own.1).unwrap_or(own))
 }
 
 /// The tables of `pg_catalog`, which `pg_class` and `pg_attribute` list beside the users'.
 pub fn system_tables(owner: &str) -> impl Iterator<Item = Relation<'_>> {
     static COLUMNS: LazyLock<Vec<Vec<(String, Type)>>> =
-        LazyLock::new(|| crate::pg_catalog::TABLES.iter().map(crate::Table::columns).collect());
+        LazyLock::new(|| numbered_tables().map(|(_, table)| table.columns()).collect());
     let described = system_relations().zip(&*COLUMNS);
     described.map(move |((oid, name), columns)| Relation { oid, name, owner, kind: Kind::System(columns) })
 }

@@ -1,6 +1,7 @@
 //! The tables of `pg_catalog`.
 
 use lg_catalog::{Catalog, Collation, DATABASE, Identity, Oid, PatternClass, Privilege, SCHEMA};
+use lg_types::{Error, Result};
 use lg_value::{Coercion, Type, Value, missing};
 
 use crate::defaults::respelt;
@@ -20,20 +21,21 @@ const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> 
     Table { schema: PG_CATALOG, name, columns, rows }
 }
 
-const fn empty(name: &'static str, columns: &'static str) -> Table {
+pub const fn empty(name: &'static str, columns: &'static str) -> Table {
     table(name, columns, |_| Vec::new())
 }
 
 pub static TABLES: &[Table] = &[
     table("pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", |catalog| {
         let grants = |oid| (oid == PUBLIC_OID).then(|| schema_grants(catalog));
-        NAMESPACES.iter().map(|&(oid, name)| row![oid, name, first_role(catalog).oid, grants(oid)]).collect()
+        listed_namespaces().map(|(oid, name)| row![oid, name, first_role(catalog).oid, grants(oid)]).collect()
     }),
     table(
         "pg_database",
         "datname name, datdba oid, oid oid=5, encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
          datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C.UTF-8, \
-         datlocale text, daticulocale text, daticurules text, datacl text[]",
+         datlocale text, daticulocale text, daticurules text, datacl text[], \
+         datcollversion text, datfrozenxid int8=0, datminmxid int8=0",
         |catalog| vec![row![DATABASE, first_role(catalog).oid]],
     ),
     table(
@@ -43,7 +45,7 @@ pub static TABLES: &[Table] = &[
          relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p, \
          relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, \
          relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, \
-         relpartbound text",
+         relpartbound text, relallvisible int4=0, relfrozenxid int8=0, relminmxid int8=0",
         classes,
     ),
     table(
@@ -51,7 +53,7 @@ pub static TABLES: &[Table] = &[
         "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, \
          attnotnull bool, atthasdef bool, attidentity char, attcollation oid, attstorage char=p, attcompression char=, \
          attgenerated char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
-         attacl text[], attoptions text[], attfdwoptions text[]",
+         attacl text[], attoptions text[], attfdwoptions text[], attalign char, atthasmissing bool=f, attmissingval text[]",
         |catalog| {
             each_attribute(all_relations(catalog), |relation, a| {
                 let identity =
@@ -82,7 +84,7 @@ pub static TABLES: &[Table] = &[
         "oid oid, typname name, typlen int2, typtype char, typcategory char, typelem oid, typarray oid, \
          typinput regclass, typcollation oid, typowner oid, typnamespace oid=11, typisdefined bool=t, typdelim char=,, \
          typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typdefault text, \
-         typacl text[]",
+         typacl text[], typstorage char=p",
         types,
     ),
     table(
@@ -186,12 +188,14 @@ pub static TABLES: &[Table] = &[
                 .collect()
         },
     ),
-    table("pg_am", "oid oid, amname name, amtype char", |_| {
+    table("pg_am", "oid oid, amname name, amtype char, amhandler oid", |_| {
         vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]]
     }),
-    table("pg_collation", "oid oid, collname name, collnamespace oid=11, collencoding int4=-1", |_| {
-        COLLATIONS.iter().map(|(oid, collation)| row![*oid, collation.name()]).collect()
-    }),
+    table(
+        "pg_collation",
+        "oid oid, collname name, collnamespace oid=11, collowner oid=10, collencoding int4=-1",
+        |_| COLLATIONS.iter().map(|(oid, collation)| row![*oid, collation.name()]).collect(),
+    ),
     table(
         "pg_tablespace",
         "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]",
@@ -232,20 +236,23 @@ pub static TABLES: &[Table] = &[
     empty("pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"),
     table(
         "pg_opclass",
-        "oid oid, opcname name, opcintype oid, opcdefault bool, opcmethod oid=403, opcnamespace oid=11",
+        "oid oid, opcname name, opcintype oid, opcdefault bool, opcmethod oid=403, opcnamespace oid=11, opcowner oid=10",
         |_| {
             let patterns = PatternClass::ALL
                 .map(|own| row![pattern_class(own).0, own.name(), pattern_class(own).1, false]);
             CLASSES.iter().map(|&(oid, name, ty)| row![oid, name, ty, true]).chain(patterns).collect()
         },
     ),
-    empty("pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
+    empty(
+        "pg_extension",
+        "oid oid, extname name, extowner oid, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[], extcondition text[]",
+    ),
     empty("pg_available_extensions", "name name, default_version text, installed_version text, comment text"),
     empty("pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"),
     empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
     empty(
         "pg_partitioned_table",
-        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector",
+        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, partclass oid[]",
     ),
     table(
         "pg_rewrite",
@@ -255,7 +262,7 @@ pub static TABLES: &[Table] = &[
     empty(
         "pg_proc",
         "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, proretset bool, \
-         provolatile char, pronargs int2, prorettype oid, proargtypes oid[], prosrc text",
+         provolatile char, pronargs int2, prorettype oid, proargtypes oid[], prosrc text, proacl text[]",
     ),
     empty(
         "pg_trigger",
@@ -268,9 +275,13 @@ pub static TABLES: &[Table] = &[
     ),
     empty(
         "pg_statistic_ext",
-        "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int2, stxkind char[]",
+        "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int2, stxkind char[]",
     ),
-    empty("pg_publication", "oid oid, pubname name, pubowner oid, puballtables bool"),
+    empty(
+        "pg_publication",
+        "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, \
+         pubtruncate bool, pubviaroot bool",
+    ),
     empty("pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
     empty("pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"),
     // A table's place in this list is its number, so new ones go last.
@@ -290,7 +301,11 @@ pub static TABLES: &[Table] = &[
             catalog.sequences().map(|sequence| describe(sequence)).collect()
         },
     ),
-    table("pg_cast", "oid oid, castsource oid, casttarget oid, castcontext char", casts),
+    table(
+        "pg_cast",
+        "oid oid, castsource oid, casttarget oid, castcontext char, castfunc oid, castmethod char",
+        casts,
+    ),
     table("pg_get_keywords", "word text, catcode char, barelabel bool", |_| {
         missing::keywords()
             .into_iter()
@@ -407,6 +422,20 @@ fn grant(grantee: &str, letters: &str, grantor: &str) -> Value {
     };
     let grantee = if grantee == lg_catalog::PUBLIC { String::new() } else { spell(grantee) };
     format!("{grantee}={letters}/{}", spell(grantor)).into()
+}
+
+/// What an object of this kind has while its list is NULL.
+pub fn default_grants(kind: &str, owner: &str) -> Result<Vec<Value>> {
+    let (of_everyone, of_owner) = match kind {
+        "r" => (None, "arwdDxtm"),
+        "s" => (None, "rwU"),
+        "n" => (None, "UC"),
+        "d" => (Some("Tc"), "CTc"),
+        "T" => (Some("U"), "U"),
+        _ => return Err(Error::unsupported(format_args!("acldefault of the kind '{kind}'"))),
+    };
+    let of_everyone = of_everyone.map(|letters| grant(lg_catalog::PUBLIC, letters, owner));
+    Ok(of_everyone.into_iter().chain([grant(owner, of_owner, owner)]).collect())
 }
 
 /// NULL while only the owner has privileges, and has them all.

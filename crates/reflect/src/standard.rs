@@ -14,7 +14,7 @@ const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> 
 
 pub static TABLES: &[Table] = &[
     table("schemata", "catalog_name name, schema_name name", |_| {
-        NAMESPACES.iter().map(|&(_, name)| row![DATABASE, name]).collect()
+        listed_namespaces().map(|(_, name)| row![DATABASE, name]).collect()
     }),
     table(
         "tables",

@@ -70,6 +70,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("statement_timeout", "0", Rule::Acts),
     // Every commit is durable before it is acknowledged, which each of its values allows.
     ("synchronous_commit", "on", Rule::Hint),
+    ("synchronize_seqscans", "off", Rule::Hint),
     ("TimeZone", "UTC", Rule::Acts),
     ("transaction_deferrable", "off", OFF),
     ("transaction_timeout", "0", Rule::Fixed(&[])),
@@ -169,6 +170,10 @@ fn timeout(name: &str, value: &str) -> Result<(Option<Duration>, String)> {
     })
 }
 
+fn schemas_in(search_path: &str) -> impl Iterator<Item = &str> {
+    search_path.split(',').map(|schema| schema.trim().trim_matches('"'))
+}
+
 /// The order that a value of `DateStyle` names, if it names one.
 fn date_order(value: &str) -> Result<Option<DateOrder>> {
     let mut named = None;
@@ -192,6 +197,10 @@ fn date_order(value: &str) -> Result<Option<DateOrder>> {
 }
 
 impl Settings {
+    pub fn searches_public(&self) -> bool {
+        schemas_in(self.get("search_path").unwrap_or_default()).any(|schema| schema == "public")
+    }
+
     /// For a transaction that began at `now`.
     pub fn context(&self, now: i64) -> Context {
         Context { now, zone: self.zone, order: self.date_order, intervals: self.intervals }
@@ -311,8 +320,7 @@ impl Settings {
                     };
             }
             "search_path" => {
-                let mut schemas = value.split(',').map(|schema| schema.trim().trim_matches('"'));
-                if !schemas.all(|schema| ["", "$user", "public", "pg_catalog"].contains(&schema)) {
+                if !schemas_in(value).all(|schema| ["", "$user", "public", "pg_catalog"].contains(&schema)) {
                     return Err(Error::unsupported("a search_path with schemas other than public"));
                 }
             }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{SCHEMA, Table, View};
+use lg_catalog::{SCHEMA, Sequence, Table, View};
 use lg_syntax::ast::{self, JoinCondition};
 use lg_types::{Error, KeyRange, Result, error};
-use lg_value::{Comparison, Expr, Kind, Type, missing};
+use lg_value::{Comparison, Expr, Kind, Type, missing, quote_identifier, quote_literal};
 
 use super::query::rename;
 use super::select::MAX_OUTPUTS;
@@ -20,6 +20,9 @@ struct Item {
     plan: Plan,
     fields: Vec<Field>,
 }
+
+/// Makes a row of each item of an array of options.
+const OPTIONS: &str = "pg_options_to_table";
 
 impl Binder<'_> {
     /// Brings the clause's names into the current level.
@@ -253,7 +256,10 @@ impl Binder<'_> {
                 self.note_relation(written, None);
                 return self.without_notes(|binder| binder.view(view)).map(item);
             }
-            refuse([(catalog.has_relation(&name), "selecting from a sequence or an index")])?;
+            if let Some(sequence) = catalog.sequence(&name) {
+                return self.without_notes(|binder| binder.sequence_row(sequence)).map(item);
+            }
+            refuse([(catalog.has_relation(&name), "selecting from an index")])?;
         }
         let missing = || match schema.as_deref() {
             Some(schema) => missing::relation(&format!("{schema}.{name}")),
@@ -263,12 +269,29 @@ impl Binder<'_> {
         self.note_relation(written, Some(&table.schema));
         self.system_tables.push(format!("{}.{}", table.schema, table.name));
         let (headings, types): (Vec<_>, Vec<_>) = table.columns.into_iter().unzip();
-        let held = self.held(
+        let mut held = self.held(
             Source::System { schema: table.schema, name: table.name },
             &headings,
             types.into_iter(),
         );
-        Ok(item((headings, held)))
+        let Some(oid) = table.oid else { return Ok(item((headings, held))) };
+        let (column, mut headings) = (self.names.column("tableoid", Type::Oid), headings);
+        held.plan = held.plan.compute(vec![(column.clone(), Expr::constant(oid, Type::Oid))]);
+        held.columns.push(column);
+        headings.push("tableoid".into());
+        let mut item = item((headings, held));
+        item.fields.iter_mut().next_back().into_iter().for_each(|field| field.reach = Reach::Named);
+        Ok(item)
+    }
+
+    /// A sequence reads as one row, of where it stands now.
+    fn sequence_row(&mut self, sequence: &Sequence) -> Result<(Vec<String>, Rooted)> {
+        let name = quote_literal(&quote_identifier(&sequence.name));
+        let query = lg_syntax::query(&format!(
+            "SELECT coalesce(given, next) AS last_value, 0::int8 AS log_cnt, given IS NOT NULL AS is_called \
+             FROM (SELECT pg_sequence_last_value({name}) AS given, leasegrid_sequence_next({name}) AS next) position"
+        ))?;
+        self.seeing(Vec::new(), |binder| binder.settled_query(&query))
     }
 
     fn stored_columns(&mut self, table: &Table, alias: &str) -> (Vec<(Column, usize)>, Vec<Field>) {
@@ -336,6 +359,13 @@ impl Binder<'_> {
         Ok((view.columns.iter().map(|(name, _)| name.clone()).collect(), rooted))
     }
 
+    /// Of an option such as `fillfactor=70`.
+    fn name_and_value(&mut self, option: &Expr) -> Result<Vec<Expr>> {
+        let part =
+            |pattern| self.typer.call("substring", vec![option.clone(), Expr::constant(pattern, Type::Text)]);
+        ["^[^=]*", "=(.*)"].into_iter().map(part).collect()
+    }
+
     /// The function need not return a set. `unnest` makes a column of each of its arguments.
     fn function_item(
         &mut self,
@@ -345,6 +375,13 @@ impl Binder<'_> {
     ) -> Result<Item> {
         let name = call.name.name.as_str();
         let calls = match call.name.builtin() {
+            Some(OPTIONS) if let [ast::Argument { name: None, value }] = &call.args[..] => {
+                let texts = ast::TypeName { array: true, ..ast::TypeName::new("text") };
+                vec![ast::Call::new(
+                    ast::Name::new("unnest"),
+                    [ast::Expr::Cast(value.clone().into(), texts.into())],
+                )]
+            }
             Some("unnest") if call.args.len() > MAX_OUTPUTS => {
                 return Err(error!(
                     TOO_MANY_COLUMNS,
@@ -372,6 +409,10 @@ impl Binder<'_> {
             ),
         ])?;
         let mut headings = vec![heading; exprs.len()];
+        if let (Some(OPTIONS), [option]) = (call.name.builtin(), &exprs[..]) {
+            exprs = self.name_and_value(option)?;
+            headings = vec!["option_name".into(), "option_value".into()];
+        }
         let ordinal = ordinality.then(|| self.names.column("ordinality", Type::Int8));
         exprs.extend(ordinal.as_ref().map(Column::expr));
         headings.extend(ordinality.then(|| "ordinality".into()));

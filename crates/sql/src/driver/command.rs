@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lg_syntax::ast;
-use lg_txn::Wait;
-use lg_types::{Error, Mode, Result, error};
+use lg_txn::{Locking, Wait};
+use lg_types::{Error, Key, Mode, Result, Span, error};
 use lg_value::Coercion;
 use lg_value::typing::Typer;
 
@@ -126,14 +126,16 @@ impl Executor<'_> {
     async fn lock_tables(
         &mut self,
         tables: &[ast::Name],
-        mode: Mode,
+        mode: Option<Mode>,
         bars_readers: bool,
         nowait: bool,
     ) -> Result<()> {
         if self.session.is_outside_block() {
             self.session.check_in_block("LOCK TABLE")?;
         }
-        self.session.check_writable("LOCK TABLE")?;
+        if mode.is_some() {
+            self.session.check_writable("LOCK TABLE")?;
+        }
         self.session.node.store.refresh().await?;
         self.session.follow_rights()?;
         self.session.follow_catalog(&self.session.catalog())?;
@@ -141,6 +143,12 @@ impl Executor<'_> {
         for name in tables {
             let stored = Stored::new(Viewer::of(self.session).namespace().table_to_write(name)?);
             self.session.catalog().check_may_lock(&self.session.role, &name.name)?;
+            let Some(mode) = mode else {
+                // No row has the empty key, and every change to a table leases it.
+                let (key, locking) = (Span::Key(Key::default()), Locking::without_rows(Mode::Shared));
+                self.session.txn.lock(stored.storage(), vec![key], Locking { wait, ..locking }).await?;
+                continue;
+            };
             self.session.txn.lock_whole(stored.storage(), mode, wait).await?;
             self.session.txn.note_table_lock(stored.table.id);
             if bars_readers {

@@ -83,6 +83,13 @@ impl Viewer {
         self.names_tables.load(Relaxed)
     }
 
+    /// The catalog, as it reads with this session's `search_path`.
+    fn described(&self) -> Catalog {
+        let mut catalog = Catalog::clone(&self.catalog);
+        catalog.spells_schemas = !self.facts.settings.searches_public();
+        catalog
+    }
+
     fn noting<T>(&self, found: Option<T>) -> Option<T> {
         found.inspect(|_| self.shows_catalog.store(true, Relaxed))
     }
@@ -95,12 +102,17 @@ fn cluster_table(schema: Option<&str>, name: &str) -> Option<SystemTable> {
         column.trim().split_once(' ').and_then(|(name, ty)| Some((name.into(), Type::from_name(ty)?)))
     };
     let columns = columns.split(',').map(column).collect::<Option<_>>()?;
-    Some(SystemTable { schema: (*schema).into(), name: name.into(), columns })
+    Some(SystemTable { schema: (*schema).into(), name: name.into(), columns, oid: None })
 }
 
 fn catalog_table(schema: Option<&str>, name: &str) -> Option<SystemTable> {
     let table = lg_reflect::table(schema, name)?;
-    Some(SystemTable { schema: table.schema.into(), name: name.into(), columns: table.columns() })
+    Some(SystemTable {
+        schema: table.schema.into(),
+        name: name.into(),
+        columns: table.columns(),
+        oid: table.oid(),
+    })
 }
 
 fn text(text: impl ToString) -> Value {
@@ -141,7 +153,7 @@ impl System for Viewer {
             }
             _ => lg_reflect::table(Some(schema), name)
                 .ok_or_else(|| error!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"))?
-                .rows(&self.catalog),
+                .rows(&self.described()),
         }
     }
 
@@ -177,7 +189,7 @@ impl System for Viewer {
 
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
         match id {
-            lg_reflect::FIRST_ID.. => lg_reflect::call(&self.catalog, &self.facts.role, id, args),
+            lg_reflect::FIRST_ID.. => lg_reflect::call(&self.described(), &self.facts.role, id, args),
             _ => self.facts.tell(Call::numbered(id)?, args),
         }
     }

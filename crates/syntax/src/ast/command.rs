@@ -63,7 +63,8 @@ pub enum Command {
     },
     Lock {
         tables: Vec<Name>,
-        mode: Mode,
+        /// `None` is `ACCESS SHARE`, which keeps the table as it is defined, and leaves its rows to others.
+        mode: Option<Mode>,
         /// `ACCESS EXCLUSIVE`, the default.
         bars_readers: bool,
         nowait: bool,

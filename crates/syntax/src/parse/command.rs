@@ -105,6 +105,10 @@ impl Parser<'_> {
     fn definition(&mut self) -> Result<Command> {
         let verb = self.expect_any(&["create or replace", "create", "alter", "drop"])?;
         let context = verb.to_uppercase();
+        // It is so already, and `pg_dump` says it.
+        if verb == "alter" && self.eat("schema public owner to leasegrid") {
+            return Ok(hint("ALTER SCHEMA"));
+        }
         self.refuse_any(&context, OBJECTS)?;
         if verb != "create or replace"
             && let Some(noun) = self.eat_any(&["role", "user"])

@@ -271,17 +271,20 @@ impl Parser<'_> {
             parser.refuse_any(
                 "a table lock in",
                 &[
-                    "access share mode",
                     "row share mode",
                     "row exclusive mode",
                     "share update exclusive mode",
                     "share row exclusive mode",
                 ],
             )?;
-            parser.expect_any(&["share mode", "exclusive mode", "access exclusive mode"])
+            parser.expect_any(&["access share mode", "share mode", "exclusive mode", "access exclusive mode"])
         })?;
         let bars_readers = matches!(mode, None | Some("access exclusive mode"));
-        let mode = if mode == Some("share mode") { Mode::Shared } else { Mode::Exclusive };
+        let mode = match mode {
+            Some("access share mode") => None,
+            Some("share mode") => Some(Mode::Shared),
+            _ => Some(Mode::Exclusive),
+        };
         Ok(Command::Lock { tables, mode, bars_readers, nowait: self.eat("nowait") })
     }
 }

@@ -103,8 +103,9 @@ pub fn command(node: &mut Node) -> Read<Command> {
             Command::Lock {
                 tables: node.all("relations", relation)?,
                 mode: match level {
-                    5 => Mode::Shared,
-                    7 | 8 => Mode::Exclusive,
+                    1 => None,
+                    5 => Some(Mode::Shared),
+                    7 | 8 => Some(Mode::Exclusive),
                     _ => return node.unknown(),
                 },
                 bars_readers: level == 8,
