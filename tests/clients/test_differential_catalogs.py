@@ -67,6 +67,7 @@ QUERIES = [
         AND (c.oid = indcollation[n] OR indcollation[n] = 0 AND c.oid = 100)""",
     "SELECT indkey::text, indclass::text, indcollation::text FROM pg_index WHERE indrelid = 'cat_t'::regclass",
     "SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'cat_t'::regclass AND attname ~ '^[a-e]$'",
+    "SELECT attname, attcollation FROM pg_attribute WHERE attrelid IN ('cat_v'::regclass, 'cat_x'::regclass)",
     "SELECT column_name, collation_name, column_default FROM information_schema.columns WHERE table_name = 'cat_t'",
     # PostgreSQL 17 added the privilege m.
     """SELECT relname, replace(replace(relacl::text, current_user, 'me'), 'xtm', 'xt')

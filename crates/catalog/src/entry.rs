@@ -3,7 +3,7 @@
 //! Fields and variants are stored under their names (docs/formats/catalog.md), so none may be renamed. A new field
 //! has `#[serde(default, skip_serializing_if = "is_default")]`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lg_types::TableId;
@@ -11,7 +11,7 @@ use lg_value::Type;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Comments, Definition, Oid, Role, Table, is_default};
+use crate::{Access, Catalog, Collation, Comments, Definition, Oid, Role, Table, is_default};
 
 /// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct View {
     /// Its output is `columns`.
     pub query: Definition,
     pub columns: Vec<(String, Type)>,
+    /// By the column's position, where one is known. Clients read it back.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub collations: BTreeMap<usize, Collation>,
     pub access: Access,
     /// How often its query was replaced.
     pub version: u32,

@@ -107,7 +107,7 @@ pub struct Attribute<'a> {
     pub ty: &'a Type,
     /// Only in a table.
     pub stored: Option<&'a Column>,
-    /// Only where a table declares it.
+    /// Where it is known.
     pub collation: Option<Collation>,
 }
 
@@ -248,7 +248,13 @@ impl<'a> Relation<'a> {
                 let visible = known.filter(|(_, (_, own))| !own.hidden);
                 visible.map(|(number, (position, _))| of_table(table, position, number)).collect()
             }
-            Kind::View(view) => computed(&view.columns),
+            Kind::View(view) => {
+                let mut all: Vec<Attribute> = computed(&view.columns);
+                all.iter_mut()
+                    .zip(0..)
+                    .for_each(|(own, at)| own.collation = view.collations.get(&at).copied());
+                all
+            }
             Kind::System(columns) => computed(columns),
             Kind::Index(index) => {
                 let attribute =

@@ -319,10 +319,11 @@ impl Settings {
                         _ => return Err(invalid(name, value)),
                     };
             }
-            "search_path" => {
-                if !schemas_in(value).all(|schema| ["", "$user", "public", "pg_catalog"].contains(&schema)) {
-                    return Err(Error::unsupported("a search_path with schemas other than public"));
-                }
+            "search_path"
+                if schemas_in(value)
+                    .any(|schema| !["", "$user", "public", "pg_catalog"].contains(&schema)) =>
+            {
+                return Err(Error::unsupported("a search_path with schemas other than public"));
             }
             _ => {}
         }

@@ -1,8 +1,8 @@
 //! `CREATE VIEW`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lg_catalog::{Catalog, Definition, Entry, Oid, View};
+use lg_catalog::{Catalog, Collation, Definition, Entry, Oid, View};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::Type;
@@ -36,9 +36,10 @@ impl Editor<'_> {
         let version = old.as_ref().map_or(0, |old| {
             old.version.wrapping_add(((&old.query, &old.columns) != (&query, &columns)).into())
         });
+        let collations = self.collations(&query);
         let (oid, access, comments) = match old {
             Some(old)
-                if self.keeps_columns(&old, &query, &columns) && self.keeps_collations(&old, &query) =>
+                if self.keeps_columns(&old, &query, &columns) && self.keeps_collations(&old, &collations) =>
             {
                 (old.oid, old.access.clone(), old.comments.clone())
             }
@@ -50,7 +51,7 @@ impl Editor<'_> {
             }
             None => (self.new_oid(), self.own_access(), Default::default()),
         };
-        self.catalog.put(View { oid, name, query, columns, access, version, comments });
+        self.catalog.put(View { oid, name, query, columns, collations, access, version, comments });
         self.check_view_depth(oid)?;
         if changes_precision {
             self.update_precisions_above(oid);
@@ -85,12 +86,17 @@ impl Editor<'_> {
     }
 
     /// False only if an output is known to get another.
-    fn keeps_collations(&self, old: &View, query: &Definition) -> bool {
-        let [old, new] = [&old.query, query].map(|query| {
-            let tree = lg_syntax::query(&query.sql(&self.catalog));
-            tree.map(|tree| Vocabulary::beside(&self.catalog).collations(&tree)).unwrap_or_default()
-        });
-        old.into_iter().zip(new).all(|(old, new)| old.zip(new).is_none_or(|(old, new)| old == new))
+    fn keeps_collations(&self, old: &View, new: &BTreeMap<usize, Collation>) -> bool {
+        self.collations(&old.query)
+            .iter()
+            .all(|(position, old)| new.get(position).is_none_or(|new| new == old))
+    }
+
+    /// By the output's position, where one is known.
+    fn collations(&self, query: &Definition) -> BTreeMap<usize, Collation> {
+        let tree = lg_syntax::query(&query.sql(&self.catalog));
+        let all = tree.map(|tree| Vocabulary::beside(&self.catalog).collations(&tree)).unwrap_or_default();
+        all.into_iter().enumerate().filter_map(|(position, own)| Some((position, own?))).collect()
     }
 
     /// With whether each type was declared. Empty if the query cannot be bound, so that such a view can still be replaced.
