@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use lg_memory::Work;
 use lg_threads::pools::{on_spare_time, thread_time};
-use lg_threads::times_run_and_queued;
+use lg_threads::{relayed, times_run_and_queued};
 use lg_types::Host;
 use rustix::thread::gettid;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -142,7 +142,7 @@ impl Tasks {
             Tier::Background => host.background_runtime(),
             Tier::Reserve => host.reserve_runtime(),
         };
-        runtime.spawn(poll_fn(move |cx| {
+        runtime.spawn(relayed(poll_fn(move |cx| {
             if tier == Tier::Background {
                 self.scheduler.look_for_stall();
             }
@@ -157,7 +157,7 @@ impl Tasks {
             };
             spent.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
             step
-        }));
+        })));
     }
 
     fn tier(&self) -> Tier {

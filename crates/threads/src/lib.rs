@@ -9,6 +9,8 @@ pub mod crowd;
 pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
+mod relay;
 mod seat;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};
+pub use relay::relayed;

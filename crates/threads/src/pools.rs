@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cores::{cores, local_nodes, own_cores, use_all_cores};
-use crate::courtesy;
+use crate::{courtesy, relay};
 
 const STACK_BYTES: usize = 16 << 20;
 /// For deeply nested statements. Untouched pages cost nothing.
@@ -15,6 +15,13 @@ const STATEMENT_STACK_BYTES: usize = 64 << 20;
 /// An idle-class thread that gets the first of these within the second has found time to spare. On a full machine it
 /// gets one slice of 3 or 4 ms every few seconds.
 const PROBE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+
+static BEFORE_LOWERING: OnceLock<fn()> = OnceLock::new();
+
+/// Has each thread of low priority call this as it starts.
+pub fn before_lowering(prepare: fn()) {
+    BEFORE_LOWERING.get_or_init(|| prepare);
+}
 
 /// Queries begin here, at normal priority.
 pub fn prompt() -> &'static Handle {
@@ -103,9 +110,15 @@ fn builder(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Bui
     builder
 }
 
+fn prepare_to_lower() {
+    use_all_cores();
+    relay::prepare_to_lower();
+    BEFORE_LOWERING.get().into_iter().for_each(|prepare| prepare());
+}
+
 /// Any waking thread of normal priority preempts this one at once.
 fn lower_priority() {
-    use_all_cores();
+    prepare_to_lower();
     #[cfg(target_os = "linux")]
     // SAFETY: the call reads one valid struct and changes only the calling thread's scheduling.
     unsafe {
@@ -116,7 +129,7 @@ fn lower_priority() {
 /// About a third of the share of a normal thread, which this one never preempts. Since Linux 6.12 the kernel must be
 /// told of the slices, or each yield would forfeit the rest of a long one.
 fn short_slices() {
-    use_all_cores();
+    prepare_to_lower();
     #[cfg(target_os = "linux")]
     // SAFETY: all zeroes are valid attributes, and the call changes only the calling thread's scheduling.
     unsafe {
@@ -133,7 +146,7 @@ fn short_slices() {
 
 /// About a tenth of the share of a normal thread.
 fn lower_share() {
-    use_all_cores();
+    prepare_to_lower();
     #[cfg(target_os = "linux")]
     // SAFETY: the call takes no pointer, and on Linux changes only the calling thread's priority.
     unsafe {
