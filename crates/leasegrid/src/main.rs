@@ -19,12 +19,12 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use lg_memory::Counting;
 use lg_types::say;
-use tikv_jemallocator::Jemalloc;
 
 use crate::local::{ClusterDir, LocalCluster};
+use crate::node::allocator::Allocator;
 
 #[global_allocator]
-static ALLOCATOR: Counting<Jemalloc> = Counting(Jemalloc);
+static ALLOCATOR: Counting<Allocator> = Counting(Allocator);
 
 /// A database cluster with fenced leases and erasure-coded shards.
 #[derive(Parser)]

@@ -156,12 +156,12 @@ impl Storage {
         (self.config.segment_bytes / lg_shard::coding::DATA) as u64
     }
 
-    /// Freeing many rows takes too long for the core thread.
+    /// Freeing many rows takes too long for the core thread, and a thread of low priority would only pass them on.
     pub(crate) fn discard(&self, garbage: impl Send + 'static, after: Duration) {
         let host = self.host.clone();
         self.core.spawn(async move {
             tokio::time::sleep(after).await;
-            host.upkeep_runtime().spawn(async { drop(garbage) });
+            host.spawn_blocking(|| drop(garbage));
         });
     }
 }
