@@ -15,9 +15,10 @@ use crate::descriptor::Extent;
 use crate::format::{Block, Index, Search};
 use crate::{Entry, Found, Limit, Segment, Segments, Weighed};
 
-/// A file enters the cache once for this many of its bytes' worth of lookups. While there is room, that is
-/// when the lookups have cost as much as the copy will. After that, it only follows a change in the load.
-const BYTES_PER_LOOKUP: u64 = 8000;
+/// A file enters the cache once for this many of its bytes' worth of lookups. While there is room, that is well before
+/// the lookups have cost as much as the copy will, since the room bounds what can be wasted. After that, it only
+/// follows a change in the load.
+const BYTES_PER_LOOKUP: u64 = 64_000;
 const BYTES_PER_LOOKUP_WHEN_FULL: u64 = 1000;
 const MAX_COPIES: usize = 4;
 const CACHE_LINE: usize = 64;
