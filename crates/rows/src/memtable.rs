@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use lg_mux::{Call, Net};
-use lg_segment::Entry;
+use lg_segment::{Entry, Filter};
 use lg_types::{Error, HashMap, Host, Key, KeyRange, Result, Timestamp, error};
 use lg_value::Row;
 use parking_lot::{Mutex, RwLock};
@@ -21,10 +21,15 @@ const VERSION_BYTES: u64 = 128;
 /// A reader on another thread lets the writer in after this many keys.
 const KEYS_PER_LOCK: usize = 128;
 
+/// At the usual 3,000 keys, about 1% of absent ones pass the filter. At 25,000 a third do.
+const FILTER_WORDS: usize = 1024;
+
 pub(crate) struct Memtable {
     /// Random, so that a scan planned before a restart finds nothing.
     pub id: u64,
     pub keys: RwLock<BTreeMap<Key, Versions>>,
+    /// A Bloom filter, from the first write on. It spares a cold key a wait for memory at each level of the tree.
+    filter: OnceLock<Box<[AtomicU64; FILTER_WORDS]>>,
     pub loan: Mutex<Weak<Loan>>,
     bytes: AtomicU64,
     all: Arc<Memtables>,
@@ -53,11 +58,21 @@ impl Memtable {
         self.bytes.load(Relaxed)
     }
 
+    /// `hash` is a key's [`Filter::hash`].
+    pub fn may_have(&self, hash: u64) -> bool {
+        let (word, bits) = Filter::place(hash, FILTER_WORDS);
+        self.filter.get().is_some_and(|filter| filter[word].load(Relaxed) & bits == bits)
+    }
+
     pub fn put(&self, key: Key, at: Timestamp, row: Option<Row>) {
         let bytes = VERSION_BYTES + row.as_ref().map_or(0, |row| row.0.len() as u64);
         self.bytes.fetch_add(bytes, Relaxed);
         self.all.bytes.fetch_add(bytes, Relaxed);
         let mut keys = self.keys.write();
+        let (word, bits) = Filter::place(Filter::hash(&key), FILTER_WORDS);
+        let word = &self.filter.get_or_init(|| Box::new([const { AtomicU64::new(0) }; _]))[word];
+        // The lock keeps other writers out, and an atomic update would stall until the word is loaded.
+        word.store(word.load(Relaxed) | bits, Relaxed);
         let Versions(versions, last_delete) = keys.entry(key).or_default();
         if row.is_none() {
             *last_delete = at;
@@ -186,8 +201,8 @@ impl Memtables {
     }
 
     pub fn create(self: &Arc<Self>, host: &Host) -> Arc<Memtable> {
-        let (keys, loan, bytes) = Default::default();
-        let memtable = Arc::new(Memtable { id: host.random(), keys, loan, bytes, all: self.clone() });
+        let (keys, filter, loan, bytes) = Default::default();
+        let memtable = Arc::new(Memtable { id: host.random(), keys, filter, loan, bytes, all: self.clone() });
         let mut by_id = self.by_id.lock();
         if by_id.len() == by_id.capacity() {
             by_id.retain(|_, memtable| memtable.strong_count() > 0);

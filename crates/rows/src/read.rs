@@ -107,7 +107,7 @@ impl Rows {
     /// When the row before the present one at `key` was deleted, as far as the versions in memory tell.
     pub fn replaced_at(&self, key: &Key) -> Timestamp {
         let (mut is_live, mut deleted) = (false, Timestamp::MIN);
-        for generation in &self.memtables {
+        for generation in self.memtables.iter().skip_while(|generation| !generation.has_deletions) {
             if let Some(versions) = generation.memtable.keys.read().get(key) {
                 (is_live, deleted) = (versions.latest().1.is_some(), deleted.max(versions.last_delete()));
             }
@@ -134,8 +134,8 @@ impl View<'_> {
         {
             return Some(cached);
         }
-        let mut newest = None;
-        for generation in memtables.iter().rev() {
+        let (mut newest, hash) = (None, Filter::hash(key));
+        for generation in memtables.iter().rev().filter(|generation| generation.memtable.may_have(hash)) {
             if let Some(versions) = generation.memtable.keys.read().get(key) {
                 let newest = *newest.get_or_insert(versions.latest().0);
                 if let Some((_, row)) = versions.at(self.at) {
@@ -146,7 +146,7 @@ impl View<'_> {
         let version = |row| Version { row, newest: newest.unwrap_or_else(|| self.rows.newest_forgotten()) };
         let row = match self.fetched.and_then(|fetched| fetched.get(key)) {
             Some(row) => row,
-            None => match self.stored(key)? {
+            None => match self.stored(key, hash)? {
                 Some(row) => row,
                 // Nothing was decoded, so caching it would save nothing.
                 None => return Some(version(None)),
@@ -161,8 +161,8 @@ impl View<'_> {
     }
 
     /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.
-    fn stored(&self, key: &Key) -> Option<Option<Option<Row>>> {
-        let (storage, hash) = (&self.rows.storage, Filter::hash(key));
+    fn stored(&self, key: &Key, hash: u64) -> Option<Option<Option<Row>>> {
+        let storage = &self.rows.storage;
         for run in self.state.manifest.runs.iter().rev() {
             let Some(file) = storage.file_for(run, key, hash) else { continue };
             if let Some(entry) = storage.segments.cached(&file.segment, file.position, key)? {

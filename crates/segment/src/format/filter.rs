@@ -25,7 +25,7 @@ impl Filter {
     pub(super) fn new(hashes: &[u64]) -> Filter {
         let mut words = vec![[0; 8]; hashes.len() * BITS_PER_KEY / 64 + 1];
         for &hash in hashes {
-            let (word, bits) = place(hash, words.len());
+            let (word, bits) = Filter::place(hash, words.len());
             words[word] = (u64::from_le_bytes(words[word]) | bits).to_le_bytes();
         }
         Filter(words.into_flattened().into())
@@ -33,14 +33,15 @@ impl Filter {
 
     pub fn may_contain(&self, hash: u64) -> bool {
         let words = self.0.as_chunks().0;
-        let (word, bits) = place(hash, words.len());
+        let (word, bits) = Filter::place(hash, words.len());
         u64::from_le_bytes(words[word]) & bits == bits
     }
-}
 
-fn place(hash: u64, words: usize) -> (usize, u64) {
-    let bits = (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));
-    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+    /// Which of so many words has a key's bits, and those bits.
+    pub fn place(hash: u64, words: usize) -> (usize, u64) {
+        let bits = (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));
+        ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+    }
 }
 
 impl crate::Weighed for Filter {
