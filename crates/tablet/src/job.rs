@@ -97,7 +97,7 @@ pub struct Progress {
     pub cut: Option<Timestamp>,
     pub skipped: Vec<u32>,
     pub fences: Vec<Fence>,
-    pub fetched: Option<Fetched>,
+    pub fetched: Option<Box<Fetched>>,
     /// A large write's rows, as far as its cursor.
     pub encoded: Record,
     /// Set from outside: the next step fails with this.
@@ -154,8 +154,14 @@ pub trait Job: Send {
     fn step(&mut self, tablet: &mut Tablet) -> Result<After, Need>;
     fn progress(&mut self) -> &mut Progress;
     fn op(&self) -> Traits<'_>;
-    /// Sends what the last step decided.
-    fn answer(self: Box<Self>);
+    /// Keeps only what the last step decided. The rest is freed while the processor still has it cached, and so the
+    /// next job is built in warm memory.
+    fn finish(self: Box<Self>) -> Box<dyn Answer>;
+}
+
+/// What is left of a job that has taken its last step. Dropping it is like dropping the job.
+pub trait Answer: Send {
+    fn send(&mut self);
 }
 
 pub struct Traits<'a> {
@@ -171,7 +177,11 @@ struct Call<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> {
     op: O,
     layout: Option<u32>,
     progress: Progress,
-    result: Option<Result<O::Answer, Refusal>>,
+    owed: Owed<O::Answer, R>,
+}
+
+struct Owed<T, R: FnOnce(Result<T, Refusal>)> {
+    result: Option<Result<T, Refusal>>,
     reply: Option<R>,
 }
 
@@ -180,7 +190,8 @@ pub fn new<O: Serve>(
     layout: Option<u32>,
     reply: impl FnOnce(Result<O::Answer, Refusal>) + Send + 'static,
 ) -> Box<dyn Job> {
-    Box::new(Call { op, layout, progress: Progress::default(), result: None, reply: Some(reply) })
+    let owed = Owed { result: None, reply: Some(reply) };
+    Box::new(Call { op, layout, progress: Progress::default(), owed })
 }
 
 impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
@@ -216,7 +227,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
     }
 }
 
-impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> {
+impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send + 'static> Job for Call<O, R> {
     fn step(&mut self, tablet: &mut Tablet) -> Result<After, Need> {
         let once = self.op.once();
         let earlier = once.and_then(|once| tablet.ledger.recall(once, tablet.uptime.now()));
@@ -229,7 +240,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
             if result.is_err() || !self.op.is_part() {
                 self.give_up(tablet);
             }
-            self.result = Some(result.map_err(Refusal::Failed));
+            self.owed.result = Some(result.map_err(Refusal::Failed));
             return Ok(After::Settled);
         }
         let is_full = matches!(tablet.saving.health(), Health::Full(_));
@@ -238,7 +249,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
             Ok((answer, after)) => (Ok(answer), after),
             Err(Stop::Wait(Need::Change)) if is_full => {
                 self.give_up(tablet);
-                self.result = Some(Err(Refusal::Unable(disks_full())));
+                self.owed.result = Some(Err(Refusal::Unable(disks_full())));
                 return Ok(After::Nothing);
             }
             Err(Stop::Wait(need)) => return Err(need),
@@ -251,7 +262,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
                 (Err(Refusal::Failed(error)), if once.is_some() { After::Saved } else { After::Settled })
             }
         };
-        self.result = Some(result);
+        self.owed.result = Some(result);
         Ok(after)
     }
 
@@ -270,14 +281,20 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
         }
     }
 
-    fn answer(mut self: Box<Self>) {
+    fn finish(self: Box<Self>) -> Box<dyn Answer> {
+        Box::new(self.owed)
+    }
+}
+
+impl<T: Send, R: FnOnce(Result<T, Refusal>) + Send> Answer for Owed<T, R> {
+    fn send(&mut self) {
         if let Some((reply, result)) = self.reply.take().zip(self.result.take()) {
             reply(result);
         }
     }
 }
 
-impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> Drop for Call<O, R> {
+impl<T, R: FnOnce(Result<T, Refusal>)> Drop for Owed<T, R> {
     fn drop(&mut self) {
         if let Some(reply) = self.reply.take() {
             // Only a step that succeeds logs what was asked for.
@@ -366,7 +383,8 @@ impl Parked {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        // A tree that was emptied keeps its root, which `first` would wait to load.
+        if self.deadlines.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) }
     }
 
     fn park(&mut self, id: JobId, mut job: Box<dyn Job>, need: Need) {
@@ -414,7 +432,7 @@ impl Tablet {
     pub fn fetched(&mut self, id: JobId, fetched: Result<Fetched, Error>) {
         let Some(job) = self.parked.jobs.get_mut(&id) else { return };
         match fetched {
-            Ok(fetched) => job.progress().fetched = Some(fetched),
+            Ok(fetched) => job.progress().fetched = Some(Box::new(fetched)),
             Err(error) => job.progress().failure = Some(error),
         }
         self.resume(id);
@@ -438,20 +456,26 @@ impl Tablet {
 
     fn run(&mut self, id: JobId, mut job: Box<dyn Job>) {
         let next = job.step(self);
-        let needs_ticket = match next {
-            Ok(after) => matches!(after, After::Confirmed | After::Settled),
-            // Asked for now, so that the round trip overlaps the wait.
-            Err(_) => !job.op().saves,
-        };
-        if needs_ticket {
-            job.progress().ticket.get_or_insert_with(|| self.saving.confirm());
-        }
+        let ticket =
+            |job: &mut Box<dyn Job>| *job.progress().ticket.get_or_insert_with(|| self.saving.confirm());
         match next {
-            Ok(After::Nothing) => job.answer(),
-            Ok(After::Confirmed) => self.saving.answer_when_confirmed(job),
-            Ok(After::Saved) => self.saving.then(Effect::Answer(job)),
-            Ok(After::Settled) => self.saving.then(Effect::Confirm(job)),
-            Err(need) => self.parked.park(id, job, need),
+            Ok(After::Nothing) => job.finish().send(),
+            Ok(After::Saved) => self.saving.then(Effect::Answer(job.finish())),
+            Ok(After::Confirmed) => {
+                let ticket = ticket(&mut job);
+                self.saving.answer_when_confirmed(ticket, job.finish());
+            }
+            Ok(After::Settled) => {
+                let ticket = ticket(&mut job);
+                self.saving.then(Effect::Confirm(ticket, job.finish()));
+            }
+            Err(need) => {
+                // Asked for now, so that the round trip overlaps the wait.
+                if !job.op().saves {
+                    ticket(&mut job);
+                }
+                self.parked.park(id, job, need);
+            }
         }
     }
 }

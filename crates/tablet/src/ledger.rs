@@ -93,7 +93,7 @@ pub enum Outcome {
     Committed(Timestamp),
     Applied(Applied),
     Leases(Vec<(Token, Span)>),
-    Used(Span, Mode),
+    Used(Box<Span>, Mode),
     /// None yet. Its gateway has settled later requests, but may still send this one.
     Awaited,
 }

@@ -84,7 +84,10 @@ impl Load {
         };
         let enough = samples.len() >= LEAST_SAMPLES;
         self.cut = self.candidate.take().filter(|cut| enough && 4 * smaller_side(cut) >= samples.len());
-        self.candidate = samples.iter().max_by_key(|cut| smaller_side(cut)).cloned();
+        // The best cut is at the median's key, or at the next one.
+        let median = samples.get(samples.len() / 2);
+        let next = samples.get(samples.partition_point(|key| Some(key) <= median));
+        self.candidate = median.into_iter().chain(next).max_by_key(|cut| smaller_side(cut)).cloned();
         self.earlier_samples = std::mem::replace(&mut self.last_samples, samples);
     }
 

@@ -8,7 +8,7 @@ use lg_types::{Key, Timestamp, Token};
 use lg_value::Row;
 use tokio::sync::oneshot;
 
-use crate::job::Job;
+use crate::job::Answer;
 use crate::record::{Entry, Record};
 
 /// Something to do once everything logged before it is saved.
@@ -24,9 +24,9 @@ pub enum Effect {
     Ceiling(Timestamp),
     /// Lets go of so many expired snapshots.
     Release(usize),
-    Answer(Box<dyn Job>),
-    /// Answers once the job's ticket is confirmed too.
-    Confirm(Box<dyn Job>),
+    Answer(Box<dyn Answer>),
+    /// Answers once the ticket is confirmed too.
+    Confirm(Ticket, Box<dyn Answer>),
     /// For a flush, or the start or end of an epoch. Only those make room in a full store, so they may overfill it.
     Signal(oneshot::Sender<()>),
 }
@@ -44,7 +44,7 @@ pub struct Saving {
     effects: VecDeque<(Lsn, Effect)>,
     /// Those that wait for the open record, which has no place in the log yet.
     unplaced: Vec<Effect>,
-    unconfirmed: VecDeque<(Ticket, Box<dyn Job>)>,
+    unconfirmed: VecDeque<(Ticket, Box<dyn Answer>)>,
 }
 
 impl Saving {
@@ -140,21 +140,21 @@ impl Saving {
         self.log.confirm()
     }
 
-    pub fn answer_when_confirmed(&mut self, mut job: Box<dyn Job>) {
-        let ticket = job.progress().ticket.expect("a job takes its ticket before it finishes");
+    pub fn answer_when_confirmed(&mut self, ticket: Ticket, mut answer: Box<dyn Answer>) {
         if ticket <= self.progress.confirmed {
-            job.answer();
+            answer.send();
         } else {
             let place = self.unconfirmed.partition_point(|(earlier, _)| *earlier <= ticket);
-            self.unconfirmed.insert(place, (ticket, job));
+            self.unconfirmed.insert(place, (ticket, answer));
         }
     }
 
     pub fn observe(&mut self, progress: &Progress) {
         self.progress.clone_from(progress);
-        while let Some((_, job)) = self.unconfirmed.pop_front_if(|(ticket, _)| *ticket <= progress.confirmed)
+        while let Some((_, mut answer)) =
+            self.unconfirmed.pop_front_if(|(ticket, _)| *ticket <= progress.confirmed)
         {
-            job.answer();
+            answer.send();
         }
     }
 

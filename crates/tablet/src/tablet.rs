@@ -542,8 +542,8 @@ impl Tablet {
                 self.parked.wake_on_change();
             }
             Effect::Release(count) => self.snapshots.release(count),
-            Effect::Answer(job) => job.answer(),
-            Effect::Confirm(job) => self.saving.answer_when_confirmed(job),
+            Effect::Answer(mut answer) => answer.send(),
+            Effect::Confirm(ticket, answer) => self.saving.answer_when_confirmed(ticket, answer),
             Effect::Signal(signal) => drop(signal.send(())),
         }
         cost

@@ -89,8 +89,13 @@ pub struct Clock {
     /// Where the pace stops. Zero until the clock has one.
     limit: AtomicI64,
     horizon: AtomicU64,
-    last: AtomicU64,
+    last: Apart,
 }
+
+/// Every busy thread writes this, so nothing that they only read shares its cache line.
+#[derive(Debug, Default)]
+#[repr(align(64))]
+struct Apart(AtomicU64);
 
 impl Clock {
     pub fn new(node: NodeId) -> Clock {
@@ -100,10 +105,16 @@ impl Clock {
 
     /// A value above every one that this clock has issued or observed.
     pub fn now(&self) -> Timestamp {
-        self.observe(self.reading_at(self.pace().unwrap_or_default()));
-        let micros = self.last.fetch_add(1, Relaxed) + 1;
+        let least = self.reading_at(self.pace().unwrap_or_default()).micros();
+        let next = |last: u64| last.max(least) + 1;
+        let micros = next(self.last.0.update(Relaxed, Relaxed, next));
         invariant!(micros <= Timestamp::MAX.micros(), "the clock has run out of values");
         Timestamp(micros << NodeId::BITS | u64::from(self.node.0))
+    }
+
+    /// Whoever observes this has observed all that this clock has. It is not a reading of its own, and far cheaper.
+    pub fn latest(&self) -> Timestamp {
+        Timestamp(self.last.0.load(Relaxed) << NodeId::BITS | u64::from(NodeId::MAX.0))
     }
 
     pub fn token(&self) -> Token {
@@ -112,7 +123,10 @@ impl Clock {
 
     /// Makes every later reading higher than `seen`.
     pub fn observe(&self, seen: Timestamp) {
-        self.last.fetch_max(seen.micros(), Relaxed);
+        // Most values are old, and a write would take the cache line from the node's other threads.
+        if self.last.0.load(Relaxed) < seen.micros() {
+            self.last.0.fetch_max(seen.micros(), Relaxed);
+        }
     }
 
     /// [`Clock::observe`] for a value that a request brings, which must not be what exhausts the clock.

@@ -92,7 +92,7 @@ impl Serve for Apply {
         }
         let (_, token) = tablet.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
         tablet.await_room(progress)?;
-        let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_ref())?)?.row;
+        let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
         let mut ride = Ride { row, changed: false };
         let applied = self.compute(tablet, &mut ride)?;
         tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });

@@ -100,7 +100,7 @@ impl Serve for Count {
         tablet.check_inside(std::iter::once(&span))?;
         // A prepared `setval` may have been acknowledged.
         tablet.await_writes(&span, |_, prepared| prepared)?;
-        let version = ready(tablet.rows.get(&self.key, None, progress.fetched.as_ref())?)?;
+        let version = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?;
         let mut known =
             tablet.counters.get_mut(&self.key).filter(|counter| counter.written == version.newest);
         let gives_back = self.step == 0 && self.unit == 0;

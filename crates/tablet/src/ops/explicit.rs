@@ -301,7 +301,7 @@ impl Serve for AcquireRow {
         let Some(key) = self.0.key().filter(|key| tablet.range.contains(key)).cloned() else {
             return Err(Error::internal("a lease was sent to the wrong tablet").into());
         };
-        let row = ready(tablet.rows.get(&key, None, progress.fetched.as_ref())?)?.row;
+        let row = ready(tablet.rows.get(&key, None, progress.fetched.as_deref())?)?.row;
         // The user of a lease that is found by its name may still be writing.
         let span = Span::Key(key);
         let is_settled =
@@ -440,7 +440,7 @@ impl Serve for Use {
             return Err(Need::Holder(holder).into());
         }
         tablet.log(Entry::Use(token, self.once.id));
-        tablet.log(Entry::Outcome(self.once.id, Outcome::Used(span.clone(), mode)));
+        tablet.log(Entry::Outcome(self.once.id, Outcome::Used(Box::new(span.clone()), mode)));
         Ok((Used { span, mode, replaced: Some(user) }, After::Saved))
     }
 
@@ -449,7 +449,11 @@ impl Serve for Use {
     }
 
     fn recall(&self, outcome: Outcome) -> Option<Used> {
-        if let Outcome::Used(span, mode) = outcome { Some(Used { span, mode, replaced: None }) } else { None }
+        if let Outcome::Used(span, mode) = outcome {
+            Some(Used { span: *span, mode, replaced: None })
+        } else {
+            None
+        }
     }
 }
 

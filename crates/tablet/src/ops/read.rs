@@ -32,9 +32,9 @@ impl Tablet {
         let (rows, is_current) = self.snapshots.rows_at(at.unwrap_or(Timestamp::MAX), &mut self.rows)?;
         let page = ready(match spans {
             [Span::Range(range)] if limit.rows <= FIRST_FEW => {
-                rows.read_first(range, at, limit, progress.fetched.as_ref())?
+                rows.read_first(range, at, limit, progress.fetched.as_deref())?
             }
-            _ => rows.read(spans, at, limit, progress.fetched.as_ref())?,
+            _ => rows.read(spans, at, limit, progress.fetched.as_deref())?,
         })?;
         // Frozen rows know nothing of later writes.
         let newest = if is_current { page.newest } else { self.host.clock.now() };

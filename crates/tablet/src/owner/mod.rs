@@ -10,7 +10,7 @@ mod slot;
 mod undecided;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +20,7 @@ use lg_log::Logs;
 use lg_mux::{Net, Responder};
 use lg_rows::{InUse, Storage};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
-use lg_types::{Epoch, HashMap, Host, Patience, TabletId};
+use lg_types::{Epoch, HashMap, Host, Patience, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
@@ -188,7 +188,7 @@ impl Node {
         let heard = host.clock.hear(request.clock);
         let is_saved = request.op.once().is_some();
         let reply =
-            move |result| guests::reply(responder, Response { clock: host.clock.now(), result }, is_saved);
+            move |result| guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved);
         if let Err(error) = heard {
             reply(Err(Refusal::Failed(error)));
             return None;
@@ -242,9 +242,10 @@ impl Node {
                         return;
                     }
                     let map = maps.borrow_and_update().clone();
-                    let concerned = |slot: &&Arc<Slot>| concerns(&known, &map, &slot.info);
+                    let tables = changed_tables(&known, &map);
+                    let concerned = |slot: &&Arc<Slot>| concerns(&known, &map, &tables, &slot.info);
                     self.all_slots().iter().filter(concerned).for_each(|slot| slot.map_changed());
-                    for info in changed_tablets(&known, &map).filter(|info| self.should_open(info)) {
+                    for info in changed_tablets(&known, &map, &tables).filter(|info| self.should_open(info)) {
                         tasks.spawn(lifecycle::take_over(self.clone(), self.add_slot(info.clone())));
                     }
                     known = map;
@@ -295,17 +296,27 @@ impl Node {
 }
 
 /// In a large cluster the map changes all the time, and nearly always for other tablets.
-fn concerns(old: &ClusterMap, new: &ClusterMap, tablet: &TabletInfo) -> bool {
+fn concerns(old: &ClusterMap, new: &ClusterMap, tables: &BTreeSet<TableId>, tablet: &TabletInfo) -> bool {
     let entry = |map: &ClusterMap| map.tablet_at(tablet.table, &tablet.range.start).map(Arc::as_ptr);
-    !old.nodes.ptr_eq(&new.nodes) || entry(old) != entry(new)
+    !old.nodes.ptr_eq(&new.nodes) || tables.contains(&tablet.table) && entry(old) != entry(new)
+}
+
+fn changed_tables(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<TableId> {
+    let table = |change| match change {
+        DiffItem::Add(&table, _)
+        | DiffItem::Remove(&table, _)
+        | DiffItem::Update { new: (&table, _), .. } => table,
+    };
+    old.tables.diff(&new.tables).map(table).collect()
 }
 
 /// Skips whatever the two maps share, so a change costs little however many tablets there are.
 fn changed_tablets<'a>(
     old: &'a ClusterMap,
     new: &'a ClusterMap,
+    tables: &'a BTreeSet<TableId>,
 ) -> impl Iterator<Item = &'a Arc<TabletInfo>> {
-    new.tables.iter().flat_map(|(table, tablets)| {
+    tables.iter().filter_map(|table| new.tables.get_key_value(table)).flat_map(|(table, tablets)| {
         let changes = old.tables.get(table).map(|before| before.diff(tablets));
         let all = changes.is_none().then(|| tablets.values());
         let changed = changes.into_iter().flatten().filter_map(|change| match change {
