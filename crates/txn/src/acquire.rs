@@ -18,7 +18,7 @@ use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::deadline::{Deadline, Overdue};
-use crate::explicit::{Errand, NO_ROWS, PART};
+use crate::explicit::{Errand, PART};
 use crate::footprint::normalize;
 use crate::holder::{Holder, await_owners};
 use crate::leases::{Lease, State, lost};
@@ -321,15 +321,11 @@ impl<'a> Acquiring<'a> {
         let holder = self.holder();
         let lock = |leg: &Leg<Span>| {
             let (mode, wait) = (self.terms.mode, self.deadline.left());
+            let began = holder.line_up(leg, spans, mode, wait, holder.id.0);
             Lock {
-                txn: holder.id,
-                spans: leg.spans(),
-                mode,
-                wait,
-                max_spans: u32::MAX,
-                window: NO_ROWS,
-                began: holder.line_up(leg, spans, mode, wait, holder.id.0),
+                began,
                 passes_table_locks: self.passes_table_locks(),
+                ..holder.lock(leg.spans(), mode, wait)
             }
         };
         self.lock_in_order(&holder, spans, lock).await?;

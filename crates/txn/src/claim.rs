@@ -169,17 +169,8 @@ impl Session {
                 let max_rows = if claims.keys.iter().any(|(_, vacant)| *vacant) { u32::MAX } else { 0 };
                 let lock = |leg: &Leg<Span>| {
                     holder.visit(&leg.tablet);
-                    let (mode, window) = (Mode::Exclusive, Window { max_rows, reverse: false });
-                    Lock {
-                        txn: holder.id,
-                        spans: leg.spans(),
-                        mode,
-                        wait: deadline.left(),
-                        max_spans: u32::MAX,
-                        window,
-                        began: None,
-                        passes_table_locks: false,
-                    }
+                    let window = Window { max_rows, reverse: false };
+                    Lock { window, ..holder.lock(leg.spans(), Mode::Exclusive, deadline.left()) }
                 };
                 let route = Route::reading(claims.table);
                 match claims.rivals {

@@ -10,13 +10,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::IsDecided;
-use lg_tablet::protocol::{KeepAlive, Obstacle, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
+use lg_tablet::protocol::{KeepAlive, Lock, Obstacle, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::deadline::{Deadline, Overdue};
+use crate::explicit::NO_ROWS;
 use crate::few::FewMap;
 use crate::gateway::TICK;
 use crate::giving_way::{GivesWay, gave_way};
@@ -273,6 +274,20 @@ impl Holder {
                 Lane::Commit,
                 &Unlock { txn: self.id, keep_leases: true },
             );
+        }
+    }
+
+    /// A request for all of `spans`, and none of their rows.
+    pub fn lock(&self, spans: Vec<Span>, mode: Mode, wait: Wait) -> Lock {
+        Lock {
+            txn: self.id,
+            spans,
+            mode,
+            wait,
+            max_spans: u32::MAX,
+            window: NO_ROWS,
+            began: None,
+            passes_table_locks: false,
         }
     }
 }

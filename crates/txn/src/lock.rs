@@ -189,14 +189,11 @@ impl Session {
                 holder.line_up(leg, spans, locking.mode, wait, began)
             };
             Lock {
-                txn: holder.id,
-                spans: leg.spans(),
-                mode: locking.mode,
-                wait: deadline.left(),
                 max_spans,
                 window,
                 began,
                 passes_table_locks,
+                ..holder.lock(leg.spans(), locking.mode, deadline.left())
             }
         };
         let mut grants = Vec::new();

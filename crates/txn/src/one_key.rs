@@ -80,16 +80,10 @@ impl Session {
         let (asker, holder, deadline) = (self.asker(), self.txn.holder(&self.gateway), Deadline::start(wait));
         let lock = |tablet: &_| {
             holder.visit(tablet);
-            let spans = vec![span.clone()];
             Lock {
-                txn: holder.id,
-                spans,
-                mode,
-                wait: deadline.left(),
-                max_spans: u32::MAX,
                 window: ALL_ROWS,
-                began: None,
                 passes_table_locks,
+                ..holder.lock(vec![span.clone()], mode, deadline.left())
             }
         };
         let route = Route::reading(table);

@@ -9,7 +9,6 @@ use lg_tablet::protocol::{AwaitTurn, Lock, Locked as Grant, Wait};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp};
 
 use crate::deadline::Deadline;
-use crate::explicit::NO_ROWS;
 use crate::holder::Holder;
 use crate::leases::Asker;
 use crate::route::{Leg, Route};
@@ -99,16 +98,7 @@ impl<'s> Turns<'_, 's> {
     }
 
     fn lock(&self, leg: &Leg<Span>, wait: Wait) -> Lock {
-        Lock {
-            txn: self.holder.id,
-            spans: leg.spans(),
-            mode: self.mode,
-            wait,
-            max_spans: u32::MAX,
-            window: NO_ROWS,
-            began: Some(self.began),
-            passes_table_locks: false,
-        }
+        Lock { began: Some(self.began), ..self.holder.lock(leg.spans(), self.mode, wait) }
     }
 
     /// Owners get their time to answer even when none is left to queue.

@@ -298,7 +298,7 @@ impl Executor<'_> {
                         "lease_use() lasts for one transaction: use it after BEGIN"
                     ));
                 }
-                self.session.txn.use_lease(table, key, token).await?;
+                Box::pin(self.session.txn.use_lease(table, key, token)).await?;
                 if let Some(table) = leased {
                     self.tell_portals(&table, &[token]).await?;
                 }

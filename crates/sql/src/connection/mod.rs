@@ -145,22 +145,29 @@ impl Connection {
     }
 
     pub async fn serve(mut self: Box<Self>) {
+        self.greet();
+        let ended = self.converse().await;
+        Box::pin(self.close(ended)).await;
+    }
+
+    fn greet(&mut self) {
         let facts = self.session.facts();
         for name in ["is_superuser", "session_authorization"] {
             self.writer.parameter_status(name, facts.setting(name).unwrap_or_default());
         }
-        drop(facts);
         self.writer.backend_key(self.activity.pid, self.activity.secret);
-        let ended = self.converse().await;
-        Box::pin(self.session.txn.statement_failed()).await;
-        Box::pin(self.session.rollback()).await;
+    }
+
+    async fn close(&mut self, ended: Result<()>) {
+        self.session.txn.statement_failed().await;
+        self.session.rollback().await;
         if let Err(error) = ended {
             self.writer.report(Severity::Fatal, &error);
         }
-        let closing = self.socket.close(&mut self.writer);
-        let _ = Box::pin(tokio::time::timeout(activity::PEER_TIMEOUT, closing)).await;
+        let _ = tokio::time::timeout(activity::PEER_TIMEOUT, self.socket.close(&mut self.writer)).await;
     }
 
+    /// All of its future is fetched into the cache whenever it wakes, so whatever is rare and large goes in a box.
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
         loop {
@@ -170,11 +177,11 @@ impl Connection {
             crowd::take_step().await;
             self.start_message();
             let left_open = self.portal_left_open();
-            let execution = if left_open.is_none() { self.take_execution() } else { None };
-            let (result, ends_request) = match execution {
+            let mut execution = if left_open.is_none() { self.take_execution() } else { None };
+            let (result, ends_request) = match &mut execution {
                 None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),
-                Some((mut bound, formats)) => {
-                    let result = self.execute_unnamed(&mut bound, formats).await;
+                Some((bound, formats)) => {
+                    let result = self.execute_unnamed(bound, formats).await;
                     (result.inspect_err(|_| self.note_unfinished(&bound.statement.text)), true)
                 }
                 None if !self.skipping
@@ -372,7 +379,6 @@ impl Connection {
         }
     }
 
-    /// The large futures are boxed, so that an idle connection does not hold room for them.
     async fn handle(&mut self, frame: &Frame) -> Result<()> {
         match frame.parse()? {
             Message::Query(script) => Box::pin(self.simple_query(script)).await?,
@@ -460,14 +466,20 @@ impl Connection {
     }
 
     /// The rest of that request: Execute and Sync.
-    async fn execute_unnamed(&mut self, bound: &mut Bound<'_>, formats: Formats) -> Result<()> {
+    async fn execute_unnamed(&mut self, bound: &mut Bound<'_>, formats: &Formats) -> Result<()> {
         self.start_statement(bound.statement.shown.clone());
         self.session.portals.close_unnamed();
-        let output = self.run(bound, &formats, None, true).await?;
+        let output = self.run(bound, formats, None, true).await?;
         if self.session.transaction.block == Block::None {
             return self.end_implicit().await;
         }
-        self.session.portals.open("", State::Running(output), bound.statement.columns.clone(), formats, false)
+        self.session.portals.open(
+            "",
+            State::Running(output),
+            bound.statement.columns.clone(),
+            formats.clone(),
+            false,
+        )
     }
 
     fn columns_of(&self, statement: &Statement) -> Option<Arc<crate::heading::Heading>> {

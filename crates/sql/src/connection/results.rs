@@ -97,13 +97,41 @@ impl Connection {
         bound: &mut Bound<'_>,
         formats: &Formats,
         limit: Option<u64>,
+        last: bool,
+    ) -> Result<Output> {
+        // Anything more in an acquire's own statement could take time, or write.
+        let is_followed = !last
+            && bound.statement.is_one_call()
+            && (bound.simple.is_some() || self.socket.reader.steps().next().is_some());
+        self.session.granted.advance(is_followed);
+        if bound.statement.kind.needs_connection() {
+            return Box::pin(self.run_with_client(bound, formats, limit, last)).await;
+        } else if let Some(Command::Close(Some(name))) = bound.statement.command() {
+            Box::pin(self.before_closing(name)).await?;
+        }
+        bound.arguments.wanted = limit.map(|rows| rows as usize);
+        bound.arguments.is_sent_at_once = limit.is_none()
+            && matches!(bound.statement.kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
+        bound.untold.take_if(|untold| !untold.holds(&self.writer));
+        let parsed = bound.untold.as_ref().map(|_| bound.statement.clone());
+        let mut output = self.execute_bound(bound, last).await?;
+        if let Some((untold, parsed)) = bound.untold.take().zip(parsed)
+            && !Arc::ptr_eq(&parsed, &bound.statement)
+        {
+            self.retell(untold, bound.statement.clone(), formats);
+        }
+        self.answer(bound, &mut output, formats, limit, last).await.map(|()| output)
+    }
+
+    /// Runs a statement that is about other statements, portals or the client's data.
+    async fn run_with_client(
+        &mut self,
+        bound: &mut Bound<'_>,
+        formats: &Formats,
+        limit: Option<u64>,
         mut last: bool,
     ) -> Result<Output> {
         let (statement, describes) = (bound.statement.clone(), bound.simple.is_some());
-        // Anything more in an acquire's own statement could take time, or write.
-        let is_followed =
-            !last && statement.is_one_call() && (describes || self.socket.reader.steps().next().is_some());
-        self.session.granted.advance(is_followed);
         let mut output = match &statement.kind {
             Kind::Utility(Command::Empty) => {
                 self.writer.empty_query();
@@ -149,39 +177,29 @@ impl Connection {
             Kind::Planned(planning) if let Purpose::Copy(options) = &planning.purpose => {
                 Box::pin(self.copy_out(bound, options, last)).await?
             }
-            kind => {
-                if let Kind::Utility(Command::Close(Some(name))) = kind {
-                    Box::pin(self.before_closing(name)).await?;
-                }
-                bound.arguments.wanted = limit.map(|rows| rows as usize);
-                bound.arguments.is_sent_at_once =
-                    limit.is_none() && matches!(kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
-                bound.untold.take_if(|untold| !untold.holds(&self.writer));
-                let output = self.execute_bound(bound, last).await?;
-                if let Some(untold) =
-                    bound.untold.take().filter(|_| !Arc::ptr_eq(&statement, &bound.statement))
-                {
-                    self.retell(untold, bound.statement.clone(), formats);
-                }
-                output
-            }
+            _ => return Err(Error::internal("this statement does not need the connection")),
         };
+        self.answer(bound, &mut output, formats, limit, last).await.map(|()| output)
+    }
+
+    async fn answer(
+        &mut self,
+        bound: &Bound<'_>,
+        output: &mut Output,
+        formats: &Formats,
+        limit: Option<u64>,
+        last: bool,
+    ) -> Result<()> {
         let columns = bound.statement.columns.as_deref();
-        if describes && columns.is_some() {
+        if bound.simple.is_some() && columns.is_some() {
             describe(&mut self.writer, columns, formats);
         }
-        if let Some((row, columns)) = output.only.take().zip(columns) {
-            let context = self.output_context();
-            Encoder { columns, formats, context }.only_row(
-                self.writer.buffer(),
-                row,
-                bound.statement.point(),
-            )?;
-            self.conclude(&mut output, 1, false, last).await?;
-        } else {
-            self.finish(&mut output, columns, formats, limit, last).await?;
-        }
-        Ok(output)
+        let Some((row, columns)) = output.only.take().zip(columns) else {
+            return self.finish(output, columns, formats, limit, last).await;
+        };
+        let encoder = Encoder { columns, formats, context: self.output_context() };
+        encoder.only_row(self.writer.buffer(), row, bound.statement.point())?;
+        self.conclude(output, 1, false, last).await
     }
 
     /// For the rarer callers, which would each make the common future larger.
