@@ -38,7 +38,7 @@ The first design kept the pieces of a lost range as leases with the old token, a
 transaction keeps one hold for each token, and a scan needs its holds sorted and apart, so one token in several pieces and tables broke
 both. With a changed key it was worse: 10,000 lost tokens would each cover the table, less 10,000 holes.
 
-So the connection refuses them itself, from a plain list (`txn/src/lost.rs`). The list is empty unless a lease was lost and not released,
+So the connection refuses them itself, from a plain list (`txn/src/leases/refused.rs`). The list is empty unless a lease was lost and not released,
 so it has no index, and a statement pays one test for it.
 
 ## `require_lease`

@@ -21,7 +21,7 @@ A commit that fails ends the transaction, which undoes `SET LOCAL`. The retry th
 another tenant's name. The reverse held too: what the failed try had done through `set_config` or `nextval` stayed.
 
 We could have split the commit in two, and ended the transaction only after the last try. That mends the first half alone. Instead each
-statement and script takes a bookmark (`sql/src/session/bookmark.rs`): a reference to the settings, and a few words. What a bookmark cannot
+statement and script takes a bookmark (now `Mark`, in `sql/src/driver/restart.rs`): a reference to the settings, and a few words. What a bookmark cannot
 restore, such as `setval` or a signal to another session, now rules out a retry, as lease calls always did.
 
 ## A Sync that ends nothing
