@@ -1,6 +1,5 @@
 """A Leasegrid cluster and a PostgreSQL server for the tests, each on free ports in a temporary directory."""
 
-import glob
 import json
 import os
 import random
@@ -17,8 +16,9 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("LEASEGRID", ROOT / "target/release/leasegrid")
-# Debian keeps PostgreSQL's own programs off the path. PG_BIN chooses another version.
-PG_BIN = Path(os.environ.get("PG_BIN") or max(glob.glob("/usr/lib/postgresql/*/bin")))
+# PostgreSQL's own programs are off the path. The newest are taken, unless PG_BIN names others.
+INSTALLED = [*Path("/usr/lib/postgresql").glob("*/bin"), *Path("/opt/postgresql").glob("*/bin")]
+PG_BIN = Path(os.environ.get("PG_BIN") or max(INSTALLED, key=lambda path: path.parent.name))
 
 
 def run(*command, stderr=subprocess.PIPE, **options):
