@@ -207,7 +207,8 @@ def test_what_only_the_first_release_allowed_restores(own_cluster, tmp_path, nam
         archive.extractall(tmp_path, filter="data")
     with connect(own_cluster) as db:
         for backup in (name, "again"):
-            own_cluster.command("restore", tmp_path / backup)
+            # Today's date may show no age for the archive.
+            own_cluster.command("restore", tmp_path / backup, "--highest-token", "0")
             assert db.execute("SELECT codes, day::text FROM stops").fetchall() == [(["abc", "de"], "-infinity")]
             assert db.execute("SELECT tableowner FROM pg_tables WHERE tablename = 'narrowed'").fetchone() == ("none",)
             with pytest.raises(psycopg.errors.CheckViolation):

@@ -100,7 +100,8 @@ async fn a_backup_of_version_3_restores_whole() {
 
 async fn check_backup(archive: &str) -> Cluster {
     let (archive, cluster) = (Cluster::start_from(archive, 6), Cluster::start_with(6, &[]));
-    cluster.succeed("restore", &[archive.dir().join("backup").to_str().unwrap()]);
+    // Today's date may show no age for it. The token is 0, so that the backup's own clock must raise the new ones.
+    cluster.succeed("restore", &[archive.dir().join("backup").to_str().unwrap(), "--highest-token", "0"]);
     check_contents(&cluster, &archive).await;
     cluster
 }
