@@ -193,7 +193,8 @@ mod tests {
         let refusal = floor(own, first, [today; 2], None).unwrap_err();
         assert!(refusal.to_string().contains("--highest-token"), "{refusal}");
         for highest in [Timestamp::MIN, own.time().plus(30 * DAY)] {
-            assert!(floor(own, first, [today; 2], Some(highest)).unwrap() > highest.max(own.time()));
+            let floor = floor(own, first, [today; 2], Some(highest)).unwrap();
+            assert_eq!(floor, highest.max(own.time()).plus(MARGIN));
         }
     }
 
