@@ -40,4 +40,4 @@ had the larger command. The gain in the main job was not measured. From the shar
 - **A queue of its own for replies made on the core thread.** Their order against other threads' replies is promised, and the store's journal relies on it.
 - **Waking callers once a turn.** It could save at most the 0.5% above, and would delay the first reply.
 - **rustls's unbuffered interface.** It would save three copies of each byte read, and an allocation for each record: perhaps 2 to 3% of the core thread.
-  It is the next thing to try.
+  It was [tried later](turns-and-wake-ups.md), and gained nothing.

@@ -34,6 +34,8 @@ thread. Everything that batches by peer stays on one thread. That thread is the 
 
 ## Seats
 
+They have since been [removed](turns-and-wake-ups.md).
+
 Core threads spent 12 to 15% of their time ready but not running, on a machine that was a fifth idle: the kernel ran what they
 woke in their place. Medians of 2 s periods that alternate inside one run, as p50 and p99 in ms:
 

@@ -4,21 +4,18 @@
 //! Sessions are about half of the work. They have the second thread, and any more are [spares](Home).
 //!
 //! A turn of the loop costs much the same for one request as for twenty: a wake-up, a read and a write
-//! for each peer, and an fsync. So a busy thread that shares its machine naps before it waits for more.
-//! Whatever arrives meanwhile shares the next turn, and its senders have no sleeping thread to wake.
+//! for each peer, and an fsync. So a node with one core at most naps before it waits for more. Whatever arrives
+//! meanwhile shares the next turn. With more cores that saves little, and delays every hop.
 
 use std::cell::Cell;
 use std::io;
-use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use rustix::process::Pid;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::cores::{cores, share_cores_among, use_all_cores};
+use crate::cores::{cores, share_cores_among};
 use crate::crowd::Home;
-use crate::seat;
 
 /// Deeply nested SQL is planned on these threads.
 const STACK_BYTES: usize = 32 << 20;
@@ -26,8 +23,6 @@ const STACK_BYTES: usize = 32 << 20;
 const BLOCKING_THREADS: usize = 112;
 /// Tasks to run before the sockets are polled and the transport writes. Tokio's 61 cuts batches short.
 const TASKS_PER_TURN: u32 = 400;
-/// With this many cores a node has some to spare, and a nap would only add delay.
-const AMPLE_CORES: usize = 8;
 /// After a shorter turn there is little to gather.
 const NAP_AFTER: Duration = Duration::from_micros(100);
 const LONGEST_NAP: Duration = Duration::from_micros(200);
@@ -41,8 +36,6 @@ pub fn default_threads(local_nodes: usize) -> usize {
 pub struct Config {
     pub threads: usize,
     pub local_nodes: usize,
-    /// Whether the core thread takes a core to itself while it is busy.
-    pub seat: bool,
     pub naps: bool,
 }
 
@@ -62,19 +55,12 @@ pub fn run<F: Future<Output: Send + 'static>>(
             home
         }
     };
-    let (core, ended) = start("core", core, || serve(home))?;
-    if config.seat && seat::most_seats(cores()) >= config.local_nodes {
-        // It gives up where the kernel keeps no figures for threads.
-        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(core))?;
-    }
-    Ok(ended.join().expect("a panic aborts"))
+    Ok(start("core", core, || serve(home))?.join().expect("a panic aborts"))
 }
 
 fn build(config: &Config) -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
-    // Measured: with one thread and over a core for it, naps slow a hot key by a quarter and gain little.
-    let is_lone = config.threads == 1 && cores() > config.local_nodes;
-    if config.naps && cores() / config.local_nodes < AMPLE_CORES && !is_lone {
+    if config.naps && cores() <= config.local_nodes {
         thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
         builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
             let worked = WOKE.get().elapsed();
@@ -84,7 +70,6 @@ fn build(config: &Config) -> io::Result<Runtime> {
         });
     }
     builder.event_interval(TASKS_PER_TURN).max_blocking_threads(BLOCKING_THREADS);
-    builder.on_thread_start(use_all_cores);
     builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()
 }
 
@@ -97,14 +82,11 @@ fn start<F: Future<Output: Send + 'static>>(
     name: &str,
     runtime: Runtime,
     work: impl FnOnce() -> F + Send + 'static,
-) -> io::Result<(Pid, JoinHandle<F::Output>)> {
-    let (started, id) = mpsc::channel();
-    let ended = thread(name).spawn(move || {
-        let _ = started.send(rustix::thread::gettid());
+) -> io::Result<JoinHandle<F::Output>> {
+    thread(name).spawn(move || {
         let result = runtime.block_on(work());
         // Dropping it would wait for a disk that may have hung.
         std::mem::forget(runtime);
         result
-    })?;
-    Ok((id.recv().map_err(io::Error::other)?, ended))
+    })
 }

@@ -1,15 +1,11 @@
 //! The cores that a process may use.
-//!
-//! A busy node keeps its core thread on one of them, and a thread inherits that from whichever started it.
 
 use std::num::NonZero;
 use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
-use rustix::process::{Pid, getpid};
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
+use rustix::process::Pid;
 
-/// Call it once before any thread is confined.
 pub fn cores() -> usize {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
@@ -30,12 +26,6 @@ pub fn local_nodes() -> usize {
 /// memory of their own, and wake to find nothing to do.
 pub fn own_cores() -> usize {
     (2 * cores()).div_ceil(local_nodes()).max(2).min(cores())
-}
-
-/// Every thread that a node starts begins with this. The main thread is never confined, so it has them all.
-pub fn use_all_cores() {
-    // A thread that stays confined is slower, but correct.
-    let _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &all));
 }
 
 /// How long a thread of this process has been on a core, and how long it has been ready but without one.

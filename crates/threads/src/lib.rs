@@ -10,7 +10,6 @@ pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
 mod relay;
-mod seat;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};
 pub use relay::relayed;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::cores::{cores, local_nodes, own_cores, use_all_cores};
+use crate::cores::{cores, local_nodes, own_cores};
 use crate::{courtesy, relay};
 
 const STACK_BYTES: usize = 16 << 20;
@@ -26,7 +26,7 @@ pub fn before_lowering(prepare: fn()) {
 /// Queries begin here, at normal priority.
 pub fn prompt() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
-    POOL.get_or_init(|| start("prompt", own_cores().min(4), STACK_BYTES, use_all_cores)).handle()
+    POOL.get_or_init(|| start("prompt", own_cores().min(4), STACK_BYTES, || {})).handle()
 }
 
 /// Large queries run here, on what every other thread leaves of the machine.
@@ -88,14 +88,14 @@ pub fn upkeep() -> &'static Handle {
 /// For a session's large statements.
 pub fn statements() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
-    POOL.get_or_init(|| start("sql", cores().clamp(2, 4), STATEMENT_STACK_BYTES, use_all_cores)).handle()
+    POOL.get_or_init(|| start("sql", cores().clamp(2, 4), STATEMENT_STACK_BYTES, || {})).handle()
 }
 
 /// A thousand gateways may dial a new owner at once, and on the core thread their signatures would silence it
 /// for long enough to be taken for dead.
 pub fn handshakes() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
-    POOL.get_or_init(|| start("handshakes", 1, STACK_BYTES, use_all_cores)).handle()
+    POOL.get_or_init(|| start("handshakes", 1, STACK_BYTES, || {})).handle()
 }
 
 fn start(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Runtime {
@@ -111,7 +111,6 @@ fn builder(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Bui
 }
 
 fn prepare_to_lower() {
-    use_all_cores();
     relay::prepare_to_lower();
     BEFORE_LOWERING.get().into_iter().for_each(|prepare| prepare());
 }

@@ -56,10 +56,10 @@ pub struct NodeArgs {
     /// How many nodes share this machine's cores and memory. Each sizes itself to its share [default: 1]
     #[arg(long, env = "LEASEGRID_LOCAL_NODES")]
     local_nodes: Option<usize>,
-    /// While busy, keep the thread for leases and writes on a core of its own [default: true]
-    #[arg(long, env = "LEASEGRID_SEAT")]
+    /// It has no effect, but must not stop a node whose settings were written for 0.3
+    #[arg(long, hide = true)]
     seat: Option<bool>,
-    /// With under eight cores, wait up to 0.2 ms a turn to gather larger batches [default: true]
+    /// With one core for this node at most, wait up to 0.2 ms a turn to gather larger batches [default: true]
     #[arg(long, env = "LEASEGRID_NAPS")]
     naps: Option<bool>,
     /// Send a lost packet to a peer again after 8 ms, not 200, where the kernel can: from Linux 6.15 [default: true]
@@ -174,12 +174,7 @@ impl NodeArgs {
             )?,
             listen: self.listen.or(file.listen),
             quick_retransmits: self.quick_retransmits.or(file.quick_retransmits).unwrap_or(true),
-            threads: busy::Config {
-                threads,
-                local_nodes,
-                seat: self.seat.or(file.seat).unwrap_or(true),
-                naps: self.naps.or(file.naps).unwrap_or(true),
-            },
+            threads: busy::Config { threads, local_nodes, naps: self.naps.or(file.naps).unwrap_or(true) },
             memory: Limits { clients: memory_mib << 20, process: process_mib << 20 },
             query_memory_bytes: query_memory_mib << 20,
             services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
