@@ -74,7 +74,7 @@ threads for an update, in µs. Cores were read to a tenth, so each is good to ab
 
 So the gain is 2 to 5%, and the saturated ranges overlap. The aim was half. The peak did not move, since the core threads set it.
 
-**The wrong guess** was that allocations and boxed futures are the cost. The allocator had 7% of the instructions. And 150,000 instructions in about 140 µs
+**The wrong guess** was that allocations and boxed futures are the cost. The allocator had 6% of the instructions. And 150,000 instructions in about 140 µs
 outside the kernel is well under one a cycle, so the thread mostly waits for memory, as [one-key-path.md](one-key-path.md) found. That is inferred: the machines have no counters.
 
 Of the 58 allocations that are left, about 26 are in TLS and the client's buffers, 5 in the transport, 15 in the lists and rows of requests and
