@@ -111,7 +111,7 @@ def flip_a_bit(path):
 
 
 def raise_version(path):
-    path.write_text(json.dumps({**json.loads(path.read_text()), "version": 4}))
+    path.write_text(json.dumps({**json.loads(path.read_text()), "version": 99}))
     (path.parent / "SHA256SUMS").write_text(run("sha256sum", path.name, cwd=path.parent))
 
 
@@ -122,7 +122,7 @@ def raise_version(path):
         ("manifest.json", flip_a_bit, "damaged: manifest.json"),
         ("transfers/00000.parquet", lambda path: path.unlink(), "partial"),
         ("SHA256SUMS", lambda path: path.unlink(), "not a complete backup"),
-        ("manifest.json", raise_version, "version 4 is unknown"),
+        ("manifest.json", raise_version, "version 99 is unknown"),
     ],
 )
 def test_a_bad_backup_is_refused_before_anything_is_loaded(source, cluster, db, tmp_path, file, harm, message):

@@ -1,5 +1,6 @@
 """A backup that reports success restores exactly, whatever it holds and whatever happened while it ran."""
 
+import json
 import os
 import signal
 import stat
@@ -136,7 +137,7 @@ def test_definitions_of_an_older_backup_keep_their_meaning(shared, empty, tmp_pa
     older, again = tmp_path / "older", tmp_path / "again"
     shared.command("backup", older)
     manifest = older / "manifest.json"
-    manifest.write_text(manifest.read_text().replace('"version": 3', '"version": 2'))
+    manifest.write_text(json.dumps({**json.loads(manifest.read_text()), "version": 2}))
     files = [path.relative_to(older) for path in older.glob("*/*.parquet")]
     (older / "SHA256SUMS").write_text(run("sha256sum", "manifest.json", *files, cwd=older))
     empty.execute("SET TIME ZONE 'Asia/Shanghai'")
