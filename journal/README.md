@@ -17,12 +17,14 @@ These entries overrule each other in places. This is what stands.
 | Question | What stands | Entries, oldest first |
 |---|---|---|
 | What could an update cost? | A budget for each stage, beside today's cost | [first-version](first-version.md), [hot-path](hot-path.md), [roofline](roofline.md) |
-| Which threads? | One core thread, one for sessions with a spare, and one for the journal. Sessions run in stages | [transport-task](transport-task.md), [sql-off-the-core-thread](sql-off-the-core-thread.md), [threads](threads.md), [sessions-in-batches](sessions-in-batches.md) |
-| Naps | Up to 0.2 ms, after a turn of over 0.1 ms, with under eight cores a node. A node of one thread naps only if it has no more than one core | [hot-path](hot-path.md), [the-tail](the-tail.md), [threads](threads.md) |
-| Seats | For the core thread alone. The generator knows nothing of them | [the-tail](the-tail.md), [threads](threads.md), [joins-and-the-core-thread](joins-and-the-core-thread.md#seats) |
-| Huge pages, other allocators, link-time optimization | None | [hot-path](hot-path.md), [the-tail](the-tail.md) |
+| Which threads? | One core thread, one for sessions with a spare, and one for the journal. Sessions run in stages | [transport-task](transport-task.md), [sql-off-the-core-thread](sql-off-the-core-thread.md), [threads](threads.md), [sessions-in-batches](sessions-in-batches.md), [turns-and-wake-ups](turns-and-wake-ups.md) |
+| Naps | Only where a node has one core at most | [hot-path](hot-path.md), [the-tail](the-tail.md), [threads](threads.md), [turns-and-wake-ups](turns-and-wake-ups.md) |
+| Seats | None | [the-tail](the-tail.md), [threads](threads.md), [joins-and-the-core-thread](joins-and-the-core-thread.md#seats), [turns-and-wake-ups](turns-and-wake-ups.md) |
+| Huge pages, other allocators | None | [hot-path](hot-path.md), [the-tail](the-tail.md) |
+| The compiler | Link-time and profile-guided optimization, for the shipped program | [shipped-build](shipped-build.md) |
+| Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md) |
 | Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
-| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md) |
+| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md) |
 | Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
@@ -34,8 +36,8 @@ These entries overrule each other in places. This is what stands.
 |---|---|
 | Leases | [lock-table](lock-table.md), [waiting](waiting.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md), [queues-and-hot-keys](queues-and-hot-keys.md) |
 | Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [write-rounds](write-rounds.md), [rights](rights.md) |
-| Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md) |
-| Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md) |
-| SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md) |
+| Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md), [rolling-upgrades](rolling-upgrades.md) |
+| Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [scrub-period](scrub-period.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md) |
+| SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md) |
 | Queries | [query-planner](query-planner.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md), [quadratic-operators](quadratic-operators.md), [memory-budget](memory-budget.md) |
-| Checking | [simulator](simulator.md), [invariants](invariants.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md) |
+| Checking | [simulator](simulator.md), [invariants](invariants.md), [generated-tests](generated-tests.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md) |
