@@ -76,9 +76,35 @@ def test_so_is_one_in_returning_that_would_see_another_row_s(url, call):
         rows(url, f"UPDATE cfg SET at = NULL RETURNING {call}, {MARKED}")
 
 
+OWN_MARKED = "(SELECT current_setting('app.n') FROM cfg o WHERE o.n = cfg.n)"
+
+
 @pytest.mark.parametrize(
     "sql",
     [
+        f"UPDATE cfg SET at = NULL WHERE n = 1 RETURNING {MARKED}, {MARK}",
+        f"DELETE FROM cfg RETURNING {LATEST} || {TOKYO}",
+        f"INSERT INTO cfg VALUES (3) RETURNING {MARKED}, {OWN_MARK}",
+        f"UPDATE cfg SET s = {OWN_MARK} RETURNING {OWN_MARKED}",
+        f"INSERT INTO cfg SELECT n + 2, {OWN_MARK} FROM cfg RETURNING {MARKED}",
+        f"INSERT INTO cfg VALUES (3, ''), (4, {MARK}) RETURNING {MARKED}",
+        f"INSERT INTO cfg VALUES (1), (2) ON CONFLICT (n) DO UPDATE SET s = {MARK} RETURNING {MARKED}",
+        f"SELECT {OWN_MARKED}, {MARK} FROM cfg",
+        f"UPDATE cfg SET s = {OWN_MARKED} RETURNING {MARK}",
+    ],
+)
+def test_so_is_one_that_would_see_a_call_too_early_or_miss_an_earlier_row_s(url, sql):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        rows(url, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"UPDATE cfg SET s = NULL RETURNING {LATEST}, {MARK} || {MARKED}",
+        f"UPDATE cfg SET s = {MARK} RETURNING {OWN_MARKED}",
+        f"UPDATE cfg SET s = {OWN_MARK} RETURNING s, {LATEST}",
+        f"INSERT INTO cfg VALUES (3, {MARK}) RETURNING {MARKED}",
         f"UPDATE cfg SET at = NULL WHERE n = 2 RETURNING upper({OWN_MARK}), {MARKED}",
         f"UPDATE cfg SET at = NULL RETURNING {MARK}, {MARKED}",
         f"UPDATE cfg SET at = NULL RETURNING {OWN_MARK}, current_setting('app.n'), {LATEST}",

@@ -125,7 +125,7 @@ impl Binder<'_> {
     /// Completes a write to `table`. Its role must also be allowed to read the table if it reads the `own` columns.
     pub(super) fn returning(
         &mut self,
-        write: Plan,
+        mut write: Plan,
         list: &[ast::Output],
         table: &Table,
         own: &Ids,
@@ -142,6 +142,7 @@ impl Binder<'_> {
         if outputs.is_empty() && !list.is_empty() {
             return Err(error!(SYNTAX_ERROR, "RETURNING must have at least one column"));
         }
+        self.name_settings_across_write(&mut write, &mut outputs);
         let plan = self.attach_after_write(write, &mut outputs);
         self.name_missed_settings(&plan, outputs.iter_mut().map(|(_, output)| output));
         let written = plan.ops().into_iter().filter(|op| !matches!(op, Op::Lock(_))).flat_map(Op::exprs);
@@ -159,6 +160,7 @@ impl Binder<'_> {
         let (later, mut calls) = (steps::adds(&self.level().steps), Vec::new());
         let (mut rest, mut recall) = (outputs.to_vec(), None);
         let by_row = outputs.iter().any(|(_, output)| self.configures_by_row(output));
+        self.name_overtaken_settings(rest.iter_mut().map(|(_, output)| output));
         // A row's calls must keep their order, so either all of them move or none does.
         if rest.iter_mut().all(|(_, output)| self.take_calls(output, &later, by_row, &mut calls)) {
             outputs.swap_with_slice(&mut rest);
