@@ -166,7 +166,7 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
         if self.known().catalog.version > 0 {
             return Ok(());
         }
-        Err(error!(CANNOT_CONNECT_NOW, "this node has not been able to read the catalog since it started"))
+        Err(error!(SYSTEM_ERROR, "this node has not been able to read the catalog since it started"))
     }
 
     /// A node that has had no client has no copy to keep up.

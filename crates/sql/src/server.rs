@@ -258,8 +258,9 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     let name = named("user").ok_or_else(|| error!(INVALID_AUTHORIZATION, "no user name was given"))?;
     Box::pin(node.last_run.pass(node)).await;
     node.store.mark_in_use();
+    let not_now = |error: Error| error!(CANNOT_CONNECT_NOW, "{}", error.message);
     if name != ADMIN {
-        node.store.try_refresh().await?;
+        node.store.try_refresh().await.map_err(not_now)?;
     }
     let find_role = || node.store.known().catalog.role(name).cloned();
     let verifier = match find_role().and_then(|role| role.verifier.clone()) {
@@ -269,7 +270,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     };
     login.authenticate(name, &verifier).await?;
     if name != ADMIN {
-        node.confirm_catalog().await.map_err(|error| error!(CANNOT_CONNECT_NOW, "{}", error.message))?;
+        node.confirm_catalog().await.map_err(not_now)?;
     }
     // The password may have changed meanwhile, or the copy have been old.
     let role = find_role().filter(|role| name == ADMIN || role.verifier.as_ref() == Some(&verifier));

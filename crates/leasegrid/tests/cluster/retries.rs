@@ -87,7 +87,7 @@ async fn a_catalog_that_was_never_read_is_not_shown_as_empty() {
     (1..=7).for_each(|node| cluster.pause(node));
     let (client, sql) = (cluster.connect(8).await, "SELECT relname FROM pg_class WHERE relname = 't'");
     let refusal = client.batch_execute(sql).await.unwrap_err();
-    assert_eq!(refusal.code().map(|state| state.code()), Some("57P03"));
+    assert_eq!(refusal.code().map(|state| state.code()), Some("58000"));
     (1..=7).for_each(|node| cluster.resume(node));
     client.batch_execute("SELECT * FROM t").await.unwrap();
     assert_eq!(lines(&client, sql).await.unwrap(), ["t"]);
