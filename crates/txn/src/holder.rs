@@ -24,6 +24,7 @@ use crate::giving_way::{GivesWay, gave_way};
 use crate::leases::Asker;
 use crate::local::{PerThread, Thread};
 use crate::route::Leg;
+use crate::stale_entries::Entries;
 use crate::{Gateway, Table};
 
 /// How long a silent owner may hold up the end of a transaction.
@@ -54,6 +55,7 @@ pub(crate) struct Holding {
     /// It is about to give way.
     pub is_in_the_way: bool,
     pub has_given_way: bool,
+    pub entries: Option<Box<Entries>>,
 }
 
 pub(crate) struct Waiting {
@@ -117,6 +119,7 @@ impl Holder {
             gives_way: None,
             is_in_the_way: false,
             has_given_way: false,
+            entries: None,
         };
         let thread = Thread::current();
         let mut holders = gateway.holders.0.of(thread).lock();
@@ -127,7 +130,7 @@ impl Holder {
         Holder { gateway: gateway.clone(), thread, id }
     }
 
-    fn with<T>(&self, change: impl FnOnce(&mut Holding) -> T) -> T {
+    pub fn with<T>(&self, change: impl FnOnce(&mut Holding) -> T) -> T {
         change(
             self.gateway
                 .holders

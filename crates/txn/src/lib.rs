@@ -38,6 +38,7 @@ mod route;
 mod session;
 mod snapshot;
 mod sources;
+mod stale_entries;
 mod statement;
 mod table_lock;
 mod turns;

@@ -357,6 +357,7 @@ impl Session {
     pub(crate) fn acted_under(&mut self, table: Table, under: &[Hold]) {
         if !under.is_empty() {
             self.txn.leased_requests += 1;
+            self.txn.share_holds(table.id, under);
             let explicit = &mut self.txn.footprint(table.id).explicit;
             for hold in under {
                 explicit.or_insert_with(hold.token, || hold.clone());

@@ -55,6 +55,8 @@ pub(crate) struct Transaction {
     pub holder: Option<Holder>,
     /// Until its holder takes it.
     pub gives_way: Option<GivesWay>,
+    /// Its holder has [`Entries`](crate::stale_entries::Entries).
+    pub shares_entries: bool,
     pub snapshot: Option<Snapshot>,
     /// Storage that it has filled from rows that are newer than that snapshot.
     pub newer_copies: Vec<TableId>,
@@ -264,6 +266,7 @@ impl Session {
 
     async fn save(&mut self) -> Result<()> {
         let txn = &self.txn;
+        txn.keep_entries()?;
         txn.holder.iter().try_for_each(Holder::stop_giving_way)?;
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
         let under: SmallVec<[Token; 2]> =

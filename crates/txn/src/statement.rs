@@ -105,6 +105,7 @@ impl Session {
             // A savepoint may let the transaction go on.
             if let Some(footprint) = self.txn.tables.get_mut(&table).filter(|_| !was_held) {
                 footprint.explicit.remove(&token);
+                self.txn.withdraw_hold(table, token);
             }
             granted.extend((!is_named).then_some(lease));
         }

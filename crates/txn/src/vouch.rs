@@ -10,7 +10,7 @@
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{Hold, Op, Vouch};
-use lg_types::{Error, KeyRange, Result, Span, TableId, Timestamp, TxnId};
+use lg_types::{Error, KeyRange, Result, Span, SqlState, TableId, Timestamp, TxnId};
 
 use crate::footprint::{Footprint, normalize};
 use crate::route::{Leg, Route};
@@ -35,7 +35,9 @@ impl Session {
 
     /// What to tell the client of a statement that failed with `error`: the loss of a lease, if that may be its cause.
     pub async fn cause_of(&mut self, error: Error) -> Error {
-        if self.txn.tables.is_empty() || !ABOUT_DATA.contains(&&error.state.as_str()[..2]) {
+        if error.state == SqlState::SERIALIZATION_FAILURE {
+            return self.txn.loss_of_entries().unwrap_or(error);
+        } else if self.txn.tables.is_empty() || !ABOUT_DATA.contains(&&error.state.as_str()[..2]) {
             return error;
         }
         Box::pin(self.vouch()).await.err().unwrap_or(error)

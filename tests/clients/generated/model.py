@@ -86,7 +86,6 @@ class Transaction:
     savepoints: list = field(default_factory=list)
     # The turn in which it read or wrote under each lease.
     relies_on: dict = field(default_factory=dict)
-    writes_under: set = field(default_factory=set)
     may_rely_on: dict = field(default_factory=dict)
     borrowed: list = field(default_factory=list)
     releases_at_end: list = field(default_factory=list)
@@ -97,8 +96,8 @@ class Transaction:
 
 
 class World:
-    def __init__(self, rows, is_indexed):
-        self.rows, self.is_indexed, self.history, self.time = dict(rows), is_indexed, [], 0
+    def __init__(self, rows):
+        self.rows, self.history, self.time = dict(rows), [], 0
         self.leases, self.waiting = {}, []
         self.clients = {name: Client(self, name) for name in "abc"}
 
@@ -192,14 +191,6 @@ class Client:
                 raise Unspecified
         return found
 
-    def avoid_stale_entries(self, keys):
-        """Leaves out the open bug stale_holder_keeps_index_entries."""
-        for txn in [other.txn for other in self.others() if other.txn and self.world.is_indexed]:
-            if any_lost(
-                {lease: (txn.may_rely_on | txn.relies_on)[lease] for lease in txn.writes_under if lease.keys & keys}
-            ):
-                raise Unspecified
-
     def await_keys(self, keys, mode, waits=True):
         for other in self.others():
             # A waiter may hold some of its keys already, and its place may or may not be passed.
@@ -218,15 +209,13 @@ class Client:
 
     def lock(self, keys, mode, waits=True):
         """Leases `keys` until the transaction ends, except those that it has under an explicit lease."""
-        txn, all_keys = self.txn, keys
+        txn = self.txn
         for lease in self.use_leases(keys):
             if clash(mode, lease.mode) and lease.mode == SHARED:
                 raise Fails("55000")
             keys -= lease.keys
-            txn.writes_under |= {lease} if mode == EXCLUSIVE else set()
         keys = frozenset(key for key in keys if txn.locks.get(key) not in (mode, EXCLUSIVE))
         yield from self.await_keys(keys, mode, waits)
-        self.avoid_stale_entries(all_keys)
         txn.locks |= dict.fromkeys(keys, mode)
 
     def lock_rows(self, keys, mode, waits=True):

@@ -103,7 +103,7 @@ class Rehearsal:
 
     def __init__(self, story):
         self.blank, self.steps, self.scenes = replace(story, steps=()), [], []
-        self.world, self.messages = World(story.rows, story.index != "plain"), {}
+        self.world, self.messages = World(story.rows), {}
         for step in story.steps:
             self.add(step)
 

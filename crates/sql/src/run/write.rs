@@ -244,6 +244,9 @@ impl Executor<'_> {
                 added?;
                 continue;
             }
+            if moves.index.is_some() {
+                self.session.txn.note_entries(table.id);
+            }
             let is_unique = moves.index.is_none_or(|at| writing.stored.table.indexes[at].is_unique());
             let rivals = match moves.index {
                 Some(_) if is_unique => Rivals::ForValues,

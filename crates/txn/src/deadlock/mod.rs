@@ -47,7 +47,10 @@ impl Gateway {
         });
         let gateway = self.clone();
         self.net.serve::<Suspects>(move |_, Suspects { table, txns }, _| {
-            txns.iter().for_each(|&txn| gateway.note_held_up(txn, table));
+            for &txn in &txns {
+                gateway.note_held_up(txn, table);
+                gateway.check_entries(txn, table);
+            }
             let waiting = gateway.waiting_at(txns);
             if !waiting.is_empty() {
                 tokio::spawn(gateway.clone().break_deadlocks(waiting));
