@@ -303,11 +303,12 @@ impl Job {
     /// New shards go to the live stores of `group`, or failing those to any others.
     pub async fn run(self, group: Vec<NodeId>) -> Result<Edit> {
         // An audit only asks questions, and need not start the upkeep threads.
-        let runtime = match self.work {
-            Work::Audit(_) => self.storage.core.clone(),
-            _ => self.storage.host.upkeep_runtime(),
+        let storage = self.storage.clone();
+        let task = match self.work {
+            Work::Audit(_) => storage.core.spawn(self.work(group)),
+            _ => storage.host.spawn_upkeep(self.work(group)),
         };
-        AbortOnDropHandle::new(runtime.spawn(self.work(group))).await.map_err(Error::internal)?
+        AbortOnDropHandle::new(task).await.map_err(Error::internal)?
     }
 
     async fn work(self, group: Vec<NodeId>) -> Result<Edit> {

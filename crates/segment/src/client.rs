@@ -106,8 +106,8 @@ impl Segments {
             if boot != segments.host.boot {
                 return responder.reply(&Err(another_run()));
             }
-            let runtime = segments.host.upkeep_runtime();
-            runtime.spawn(async move { responder.reply(&segments.restore(&segment, position).await) });
+            let host = segments.host.clone();
+            host.spawn_upkeep(async move { responder.reply(&segments.restore(&segment, position).await) });
         });
         Ok(segments)
     }

@@ -119,7 +119,7 @@ impl Segments {
         copying.insert(segment.shard(file), true);
         let (this, segment) = (self.clone(), segment.clone());
         let (shard, place) = (segment.shard(file), segment.bodies[file]);
-        let copy = self.host.upkeep_runtime().spawn(async move {
+        let copy = self.host.spawn_upkeep(async move {
             let body = this.read(segment.access(file, Lane::Background), &[place]).await?;
             Mirror::new(&body, place, segment.files[file].index)
         });

@@ -110,6 +110,11 @@ impl Host {
         self.runtime(pools::upkeep)
     }
 
+    /// For a task that serving threads will wake.
+    pub fn spawn_upkeep<F: Future<Output: Send> + Send + 'static>(&self, task: F) -> JoinHandle<F::Output> {
+        self.upkeep_runtime().spawn(lg_threads::relayed(task))
+    }
+
     fn runtime(&self, pool: fn() -> &'static Handle) -> Handle {
         if self.simulated { Handle::current() } else { pool().clone() }
     }
