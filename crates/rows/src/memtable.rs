@@ -83,13 +83,22 @@ impl Memtable {
         versions.push((at, row));
     }
 
+    fn lies_in(&self, range: &KeyRange) -> bool {
+        let keys = self.keys.read();
+        keys.keys().take(1).chain(keys.keys().next_back()).all(|key| range.contains(key))
+    }
+
+    /// Its keys in `range`. That takes no walk if it has no others.
+    pub fn count(&self, range: &KeyRange) -> usize {
+        if self.lies_in(range) { self.keys.read().len() } else { self.keys.read().range(range).count() }
+    }
+
     /// This one, or a copy without the keys that a split gave to others.
     pub fn only(self: &Arc<Self>, range: &KeyRange, host: &Host) -> Arc<Memtable> {
-        let keys = self.keys.read();
-        if keys.keys().take(1).chain(keys.keys().next_back()).all(|key| range.contains(key)) {
+        if self.lies_in(range) {
             return self.clone();
         }
-        let copy = self.all.create(host);
+        let (keys, copy) = (self.keys.read(), self.all.create(host));
         for (key, Versions(versions, _)) in keys.range(range) {
             versions.iter().for_each(|(at, row)| copy.put(key.clone(), *at, row.clone()));
         }

@@ -18,8 +18,7 @@ impl Rows {
             self.start_memtable();
         }
         let share = |whole: &Generation| {
-            let keys = whole.memtable.keys.read();
-            let [own, all] = [&range, &self.range].map(|range| keys.range(range).count() as u64);
+            let [own, all] = [&range, &self.range].map(|range| whole.memtable.count(range) as u64);
             let scale = |amount: u64| (amount * own).div_ceil(all);
             (own > 0).then(|| Generation {
                 writes: scale(whole.writes),

@@ -360,6 +360,10 @@ impl Parked {
         self.on_holder.get(&holder)?.iter().copied().find(rides)
     }
 
+    pub fn awaits_change(&self) -> bool {
+        !self.on_change.is_empty()
+    }
+
     pub fn wake_on_change(&mut self) {
         self.woken.extend(self.on_change.drain(..));
     }

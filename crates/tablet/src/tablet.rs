@@ -218,7 +218,7 @@ impl Tablet {
         self.budget = SLICE;
         self.urgent |= *self.saving.health() != progress.health;
         self.saving.observe(progress);
-        if self.has_room() {
+        if self.parked.awaits_change() && self.has_room() {
             self.parked.wake_on_change();
         }
     }
