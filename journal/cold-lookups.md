@@ -87,3 +87,11 @@ grew by 10 MiB a minute, while inserts added 5. So we believe that the growth en
 
 That belief was wrong, or not the whole story. With huge pages off, eight nodes still went from 2.2 to 3.4 GB in thirty minutes, while the table
 and its joins nearly tripled. The heap has not been profiled.
+
+## Warming up
+
+A file was mirrored once its lookups had cost about as much as its copy would. That is right for one file, and slow for a table: at 35,000 updates a second on 10 million rows, 11,000 of
+14,000 cold lookups a second went to a store at first, 3,800 after 16 s and 2,000 after 28. Beside joins, 3,000 to 7,400 still did then. Each is one more request through two core threads.
+
+While the cache has room, its size already bounds what copies can waste. So files now enter it eight times sooner, and a full cache admits them as before. On an overloaded machine, at
+under 2,000 updates a second on 1.5 million rows, two pairs of runs sent 580 and 620 lookups a second to stores before, and 260 and 430 after. It has not been timed at full size.

@@ -74,3 +74,23 @@ second now keeps ceilings ahead for 10 s after a tablet's last use, at two small
 | From 3 MiB, likewise | 1.38 | 5.7, 12.1, 35 |
 
 So it costs about 0.5 ms, and the tail is not its doing. The timer rounded up and then waited for the core thread's turn, which is why it began far below its stated rate. It is now the thread's own sleep, from 4 MiB.
+
+## A second look
+
+The aim was no allocation or boxed job for a request. A call graph with 4 million rows showed that to be the wrong aim. Tablet, lock table, rows, segments and values were 31% of the core
+thread, and the allocator under them about 0.6%. Searches of B-trees were 5.3%, all of it waiting for memory. So jobs stay boxed, and requests keep their vectors.
+
+The shares are of the core thread, in two call graphs of about 5,000 samples. The machine was overloaded and the rates differed, so they show only what has gone. None was timed alone.
+
+| Change | Before | After |
+|---|--:|--:|
+| A memtable has a Bloom filter, so a cold key searches none | 0.7% | Under 0.1% |
+| A lease looks for its row's last deletion only in memtables that have deletions | 0.4% | Under 0.1% |
+| A job that has run keeps only its answer. The rest is freed warm, and not a round trip later | 1.1% | 0.8% |
+| The next deadline is not sought in an empty tree | 0.2% | Under 0.1% |
+| An answer carries the clock's latest value, not a new reading, and old values are not written to it | Not seen apart | |
+| A window's best cut is sought at its median only | 0.4% with the sort | Not seen apart |
+| A split walks each memtable once, not once for each piece | Argued: up to 32 walks | |
+
+That is about 2% of the core thread, and the crates' sum did not measurably fall: 30%, with more cold rows decoded there. **The owner is still far from its budget.** What is left is the outcomes'
+trees at 1%, the lock table's at 1%, cold rows at 4%, and first touches of each tablet's state.
