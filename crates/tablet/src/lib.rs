@@ -23,6 +23,7 @@ mod ops;
 mod owner;
 mod participants;
 pub mod protocol;
+mod probe;
 mod record;
 mod refills;
 mod saving;
