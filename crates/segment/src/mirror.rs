@@ -134,7 +134,7 @@ impl Segments {
 
     fn admits(&self, bytes: u64) -> bool {
         let (used, capacity) = (self.mirrors.weight(), self.mirrors.capacity());
-        let worth = if used + bytes <= capacity { static W: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WORTH").map_or(BYTES_PER_LOOKUP, |w| w.parse().unwrap())); *W } else { BYTES_PER_LOOKUP_WHEN_FULL };
+        let worth = if used + bytes <= capacity { BYTES_PER_LOOKUP } else { BYTES_PER_LOOKUP_WHEN_FULL };
         bytes <= capacity / 2 && self.host.random() % bytes < worth
     }
 }

@@ -23,7 +23,6 @@ mod ops;
 mod owner;
 mod participants;
 pub mod protocol;
-mod probe;
 mod record;
 mod refills;
 mod saving;

@@ -38,8 +38,7 @@ impl Wake for Relayed {
 
 /// For all of a task that serving threads will wake. It changes nothing unless its own threads have low priority.
 pub async fn relayed<T>(task: impl Future<Output = T>) -> T {
-    static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NO_APART").is_ok());
-    if *OFF || !IS_LOWERED.get() {
+    if !IS_LOWERED.get() {
         return task.await;
     }
     // A task keeps its waker for life.

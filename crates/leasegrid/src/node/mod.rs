@@ -44,7 +44,7 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(6);
 
 pub fn run(args: NodeArgs) -> Result<ExitCode> {
     memory::avoid_huge_pages()?;
-    if std::env::var("NO_APART").is_err() { allocator::keep_priorities_apart()?; }
+    allocator::keep_priorities_apart()?;
     let config = args.resolve()?;
     let filter = std::env::var("LEASEGRID_LOG").unwrap_or("info".into());
     let filter = EnvFilter::try_new(format!("openraft=off,{filter}")).context("bad LEASEGRID_LOG")?;

@@ -80,7 +80,6 @@ impl Tablets {
             requests_per_second,
             recuts,
         });
-        crate::probe::start(node.host.node.0);
         node.serve_all();
         Tablets { follower: tokio::spawn(node.clone().follow()), node }
     }
@@ -203,7 +202,6 @@ impl Node {
         reply: impl FnOnce(Result<O::Answer, Refusal>) + Send + 'static,
     ) {
         let mut job = job::new(request.op, request.layout, reply);
-        crate::probe::JOBS.fetch_add(1, Relaxed);
         job.progress().first_sent = request.waited.and_then(|waited| Instant::now().checked_sub(waited));
         if let Some(slot) = self.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
             slot.submit(job);

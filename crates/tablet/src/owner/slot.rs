@@ -154,7 +154,6 @@ impl Slot {
     /// Stops serving, and holds new requests until the map says where to send them.
     pub fn pause(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        crate::probe::say(format!("pause {}", state.tablet.as_ref().map_or(0.0, |t| t.load.per_second) as u32));
         state.held = Some(Vec::new());
         self.run(&mut state, Tablet::stop);
     }
@@ -252,7 +251,6 @@ impl Slot {
     }
 
     fn fetch(self: Arc<Self>, job: JobId, fetch: Fetch) {
-        crate::probe::FETCHES.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         tokio::spawn(async move {
             let fetched = fetch.run().await;
             self.with(|tablet| tablet.fetched(job, fetched));
