@@ -12,6 +12,7 @@ use lg_columns::{Builder, Reader};
 use lg_types::{Error, Result};
 use lg_value::{Type, Value};
 
+use crate::exchange::pile::{self, Pile};
 use crate::plan::Column;
 
 /// Operators that choose their batches' size keep them this small, to stay in the processor's cache.
@@ -93,7 +94,16 @@ impl Batch {
 
     pub fn take(&self, rows: &UInt32Array) -> Result<Batch> {
         let take = |column: &ArrayRef| {
-            lg_memory::check().and_then(|()| compute::take(column, rows, None).map_err(Error::internal))
+            lg_memory::check()?;
+            // Arrow makes a call to copy each string, however short.
+            if strings(column).is_some() && bytes(column) < pile::SHORT * self.rows && rows.null_count() == 0
+            {
+                let data = column.to_data();
+                let mut pile = Pile::new(&data, rows.len());
+                pile.add(&data, rows.values());
+                return pile.finish();
+            }
+            compute::take(column, rows, None).map_err(Error::internal)
         };
         Ok(Batch { columns: self.columns.iter().map(take).collect::<Result<_>>()?, rows: rows.len() })
     }

@@ -20,7 +20,7 @@ mod coder;
 mod frame;
 mod inbox;
 mod outbox;
-mod pile;
+pub mod pile;
 pub mod sieve;
 pub mod split;
 pub mod symbols;

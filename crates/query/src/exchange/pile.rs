@@ -7,7 +7,7 @@ use arrow::util::bit_util::get_bit;
 use lg_types::{Result, error};
 
 /// A string this short is copied as a whole block, which is quicker than a call to copy just its bytes.
-const SHORT: usize = 32;
+pub const SHORT: usize = 32;
 
 /// One column.
 pub struct Pile {
@@ -42,7 +42,9 @@ impl Pile {
                 offsets.push(0);
                 Values::Strings(
                     offsets,
-                    Vec::with_capacity((own[data.len()] - own[0]) as usize * rows / data.len().max(1)),
+                    Vec::with_capacity(
+                        (own[data.len()] - own[0]) as usize * rows / data.len().max(1) + SHORT,
+                    ),
                 )
             }
         };
