@@ -133,6 +133,24 @@ async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
 }
 
 #[tokio::test]
+async fn parents_meet_each_of_their_children_once() {
+    let cluster = Cluster::start();
+    let client = wide(&cluster, 2, 4).await;
+    let setup = "CREATE TABLE parents (id int PRIMARY KEY, name text);
+        CREATE TABLE children (id int PRIMARY KEY, parent int);
+        INSERT INTO parents SELECT i, md5(i::text) || md5(i::text) FROM generate_series(0, 39999) i;
+        INSERT INTO children SELECT i, i % 40000 FROM generate_series(0, 99999) i";
+    client.batch_execute(setup).await.unwrap();
+
+    // Every parent has two children, and half have a third. The condition rejects all those of every tenth.
+    let join = "SELECT count(*), count(name), sum(c.id) FILTER (WHERE name IS NOT NULL)
+        FROM parents p FULL JOIN children c ON p.id = c.parent AND (p.id + c.id) % 20 > 0";
+    plan_with(&client, join, "(id = parent)").await;
+    let sum: u64 = (0..100_000).filter(|id| id % 10 > 0).sum();
+    assert_eq!(lines(&client, join).await.unwrap(), [format!("104000|94000|{sum}")]);
+}
+
+#[tokio::test]
 async fn keys_shuffled_in_stretches_meet_those_shuffled_otherwise() {
     let cluster = Cluster::start();
     let client = wide(&cluster, 2, 16).await;
