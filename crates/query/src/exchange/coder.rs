@@ -12,59 +12,78 @@ use super::wide_coder::WideCoder;
 
 /// With more, their positions no longer fit the registers.
 const LANES: usize = 6;
-const SLOT_BITS: u32 = 12;
+const SLOT_BITS: u32 = 10;
+/// How many hash functions to try for one that gives each symbol a slot.
+const TRIES: u32 = 256;
+
+/// A code, and above it the number of bytes that it stands for.
+type Match = u16;
+const ESCAPE: Match = 1 << 8 | ESCAPE_CODE as Match;
 
 pub struct Coder {
-    /// These three are by code. The escape code matches nothing, and takes one byte.
-    symbols: [u64; 256],
-    masks: [u64; 256],
-    lengths: [usize; 256],
-    /// Codes, by a hash of a text's first three bytes. A symbol that loses its slot goes unused.
-    long: [u8; 1 << SLOT_BITS],
+    /// These three are by a hash of a text's first three bytes. A symbol that loses its slot goes unused.
+    symbols: [u64; 1 << SLOT_BITS],
+    masks: [u64; 1 << SLOT_BITS],
+    long: [Match; 1 << SLOT_BITS],
+    factor: u32,
     /// By its first two.
-    short: [u8; 1 << 16],
+    short: [Match; 1 << 16],
     #[cfg(target_arch = "x86_64")]
     wide: Option<WideCoder>,
 }
 
-fn slot(word: u64) -> usize {
-    (((word as u32) << 8).wrapping_mul(0x9e37_79b1) >> (32 - SLOT_BITS)) as usize
+fn slot(word: u64, factor: u32) -> usize {
+    ((word as u32).wrapping_mul(factor) >> (32 - SLOT_BITS)) as usize
+}
+
+/// The one that gives the most of `symbols` a slot. Its low byte is zero, so that a word's fourth byte does not count.
+fn best_factor(symbols: &[u64]) -> u32 {
+    let slots_used = |&factor: &u32| {
+        let mut used = [false; 1 << SLOT_BITS];
+        symbols.iter().filter(|&&symbol| !std::mem::replace(&mut used[slot(symbol, factor)], true)).count()
+    };
+    let factors = (1..=TRIES).map(|nth| (nth.wrapping_mul(0x9e37_79b1) | 1) << 8);
+    factors.max_by_key(slots_used).expect("it tries")
 }
 
 impl Coder {
     pub fn new(trained: &Compressor) -> Box<Coder> {
-        let (long, short) = ([ESCAPE_CODE; _], [ESCAPE_CODE; _]);
+        let symbols = trained.symbol_table().iter().map(|symbol| symbol.to_u64());
+        let mut symbols: Vec<_> = trained.symbol_lengths().iter().zip(symbols).zip(0..ESCAPE_CODE).collect();
+        symbols.sort_by_key(|((length, _), _)| **length);
+        let long = symbols.iter().filter(|((length, _), _)| **length > 2).map(|((_, symbol), _)| *symbol);
         let mut coder = Box::new(Coder {
+            // An empty slot matches nothing.
             symbols: [1; _],
             masks: [0; _],
-            lengths: [1; _],
-            long,
-            short,
+            long: [ESCAPE; _],
+            factor: best_factor(&Vec::from_iter(long)),
+            short: [ESCAPE; _],
             #[cfg(target_arch = "x86_64")]
             wide: WideCoder::new(trained),
         });
-        let mut symbols: Vec<_> =
-            trained.symbol_lengths().iter().zip(trained.symbol_table()).zip(0..ESCAPE_CODE).collect();
-        symbols.sort_by_key(|((length, _), _)| **length);
         for ((&length, symbol), code) in symbols {
-            let (symbol, at) = (symbol.to_u64(), usize::from(code));
-            (coder.symbols[at], coder.lengths[at]) = (symbol, length.into());
-            coder.masks[at] = u64::MAX >> (64 - 8 * length);
+            let found = Match::from_le_bytes([code, length]);
             match length {
-                1 => coder.short[symbol as usize..].iter_mut().step_by(256).for_each(|pair| *pair = code),
-                2 => coder.short[symbol as usize] = code,
-                _ => coder.long[slot(symbol)] = code,
+                1 => coder.short[symbol as usize..].iter_mut().step_by(256).for_each(|pair| *pair = found),
+                2 => coder.short[symbol as usize] = found,
+                _ => {
+                    let at = slot(symbol, coder.factor);
+                    (coder.symbols[at], coder.long[at]) = (symbol, found);
+                    coder.masks[at] = u64::MAX >> (64 - 8 * length);
+                }
             }
         }
         coder
     }
 
-    /// The code for the longest symbol that `word` starts with.
+    /// The code and length of the longest symbol that `word` starts with.
     #[inline(always)]
-    fn step(&self, word: u64) -> u8 {
-        let long = self.long[slot(word)];
-        let fits = word & self.masks[usize::from(long)] == self.symbols[usize::from(long)];
-        select_unpredictable(fits, long, self.short[usize::from(word as u16)])
+    fn step(&self, word: u64) -> (u8, usize) {
+        let at = slot(word, self.factor);
+        let [long, short] = [self.long[at], self.short[usize::from(word as u16)]].map(usize::from);
+        let found = select_unpredictable(word & self.masks[at] == self.symbols[at], long, short);
+        (found as u8, found >> 8)
     }
 
     /// Appends the codes for `text`.
@@ -93,14 +112,14 @@ impl Coder {
                 for step in 0..steps {
                     for lane in 0..LANES {
                         let word = u64::from_le(reading[lane].cast::<u64>().read_unaligned());
-                        let code = self.step(word);
+                        let (code, length) = self.step(word);
                         writing[lane].add(step).write(code);
                         if code == ESCAPE_CODE {
                             cold_path();
                             writing[lane] = writing[lane].add(1);
                             writing[lane].add(step).write(word as u8);
                         }
-                        reading[lane] = reading[lane].add(self.lengths[usize::from(code)]);
+                        reading[lane] = reading[lane].add(length);
                     }
                 }
                 writing = writing.map(|lane| lane.add(steps));
@@ -118,11 +137,11 @@ impl Coder {
 
     fn code_slowly(&self, mut text: &[u8], out: &mut Vec<u8>) {
         while let Some(&first) = text.first() {
-            let fits = |&code: &u8| self.lengths[usize::from(code)] <= text.len();
-            let code = Some(self.step(super::bits::word(text))).filter(fits).unwrap_or(ESCAPE_CODE);
+            let found = Some(self.step(super::bits::word(text))).filter(|(_, length)| *length <= text.len());
+            let (code, length) = found.unwrap_or((ESCAPE_CODE, 1));
             out.push(code);
             out.extend((code == ESCAPE_CODE).then_some(first));
-            text = &text[self.lengths[usize::from(code)]..];
+            text = &text[length..];
         }
     }
 }
@@ -162,9 +181,11 @@ mod tests {
         let texts = [hex.as_bytes(), russian.as_bytes(), include_bytes!("outbox.rs"), &noise];
         for sample in texts {
             let trained = Compressor::train(&vec![sample]);
-            for text in texts {
+            for (text, code) in texts.into_iter().flat_map(|text| {
+                [(text, Coder::code as fn(&Coder, &[u8], &mut Vec<u8>)), (text, Coder::code_in_lanes)]
+            }) {
                 let mut codes = Vec::new();
-                Coder::new(&trained).code(text, &mut codes);
+                code(&Coder::new(&trained), text, &mut codes);
                 assert_eq!(trained.decompressor().decompress(&codes), text);
                 let usual = trained.compress(text).len();
                 assert!(
