@@ -1,0 +1,90 @@
+# A join's processor time
+
+The goal was to halve the main job's join, and to keep 70% of its speed beside updates. **Both are missed.** The query threads spend 14% less, and beside 30,000 updates
+a second the join keeps about half its speed.
+
+Unless stated, figures are for 10 million shipments on 8 nodes in the 1 Gbit/s lab, on a quiet 32-core Zen 3 machine. The join shuffles 2.7 GB, 0.77 GB on the wire.
+
+## The roofline
+
+| Limit | Least | Before |
+|---|--:|--:|
+| The links: 96 MB a node | 0.8 s | 1.0 s |
+| Text, at each loop's speed alone: 1.7 GB of LZ4 at 3 GB/s, 1.7 GB coded at 1.2, and decoded at 3 | 2.5 core-seconds | 3.3 |
+| Copies: 1.7 GB from the page cache, and 2 GB into columns, at 8 GB/s | 0.5 | 1.3 |
+| 30 million rows packed, joined and summed, at a guessed 30 ns | 0.9 | About 5 |
+| The kernel's switches, wake-ups and faults | | 1 |
+| The query threads in all | 3.9 | 11.1 |
+| The core threads, with the lab's packets and shaping | | 4.2, over half in the kernel |
+
+So a half is within the roofline. But besides the coder no function has over 7%, and the lab's alone time is set by the links.
+
+## What changed
+
+Three alternating runs, of the first six changes together. Every TPC-H answer was the same.
+
+| | Before | After |
+|---|--:|--:|
+| Query threads, core-seconds | 11.60, 11.10, 11.17 | 9.91, 9.66, 9.56 |
+| Core threads | 4.33, 4.24, 4.23 | 4.34, 4.15, 4.06 |
+| The join alone, s | 0.99, 1.00, 0.99 | 1.01, 1.00, 0.99 |
+| TPC-H at scale 2 on loopback, core-seconds | 22.7, 22.6, 22.8 | 22.0, 21.6, 21.9 |
+| The same, s | 1.55, 1.51, 1.53 | 1.49, 1.49, 1.48 |
+
+No change was run alone. Each one's gain is that of its functions, in one profile before and one after, so it is rough.
+
+| Change | Core-seconds saved |
+|---|--:|
+| Pack and unpack up to eight integers a step, and find their bounds with AVX2 | 0.3 |
+| Pair a whole batch at a time while every row has a match, so that manifests are not copied for each scan; choose a table's formula outside the loop | 0.3 for the copies, and 0.2 |
+| Read without zeroing the buffer | 0.2 |
+| Sum integers with no test for overflow; `strpos` with no call to compare | 0.1; none that shows |
+| Prefetch a band's next piece | 0.06 |
+| Code text with AVX-512 | None on Zen 3, which lacks it. See below |
+| Take short strings as whole blocks | About 0.1, within the noise |
+| The scalar coder finds a symbol in one load fewer | Not timed in a join. About 0.3, from its loop |
+
+## The coder
+
+It is a fifth of what is left. These are MB/s on manifests, on one thread.
+
+| Loop | Zen 3, quiet | Zen 5, busy | Size |
+|---|--:|--:|--:|
+| A slot gives a code, which gives the symbol and its length | 1,200 | 1,100 | 1 |
+| The same on 8 stretches | 1,290 | | 1 |
+| A slot gives all three: 512, **1,024** and 2,048 slots | 1,510, **1,510**, 1,370 | 1,150 | 1.07, 1.05, 1.03 |
+| **1,024 slots, and the best of 256 hash functions** | Not timed | 1,110 | 1 |
+| AVX-512, its tables copied by the compiler to a misaligned stack | | 2,060 | 1 |
+| **AVX-512** | | 2,440 | 1 |
+| The same, matching 16 blocks before following any | | 2,710, but slower on English | 1 |
+
+## Beside updates
+
+At 26,000 a second, before these changes, a join took 2.6 s against 1.0. Its threads ran on 5.8 cores while 20 were queued, and 4.7 cores were idle. **It waits for cores.**
+In its busiest stretches 40 to 50 threads were queued and 2 to 3 cores idle, probably in the serving threads' short pauses. It also needs 15 core-seconds and not 11:
+about 2 for newer rows, which a join alone afterwards pays too, and most of the rest in the kernel, for being preempted.
+
+After the changes, at 30,000 a second, in single runs of 11 s on a noisy host:
+
+| Option | A join, s |
+|---|--:|
+| As shipped: yield at each signal, every 1 ms | 2.3 and 2.8 |
+| Yield only after a late signal | 2.0 |
+| Sleep after a late signal, so that the kernel looks for another core | 2.1 |
+| No signals | 2.1 |
+| Four threads a node, not eight, and sleeping | 2.9 |
+| Nice 10, at 26,000 and before the changes | 2.4 against 2.6, with as many cores idle |
+
+Two other runs, with signals every 3 ms and with four threads, fell behind with the updates, and say nothing. The noise is as large as the differences, so nothing was changed.
+Batches of 500 kB of pages, not 192, saved 2% alone, which is also within it.
+
+Keeping 70% means 1.4 s, so about 9 cores at today's cost. The updates must leave them, or the join must cost less.
+
+## Argued, and not built
+
+| Option | Why not |
+|---|---|
+| Send the stored LZ4 pages | It saves a quarter of the query threads' time, but the text is 1.32 times as large, on links that are the limit |
+| Keep coded columns in a cache | It saves about 30%, but every operator would have to pass codes along |
+| Codes of 12 bits | A third fewer steps, but no fewer bytes, and larger tables to learn for each query |
+| Leave hidden rows out while decoding, not afterwards | About 2%, and only beside updates |
