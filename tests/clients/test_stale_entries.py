@@ -32,7 +32,9 @@ def by_index(db):
 
 @pytest.mark.parametrize("write", WRITES)
 @pytest.mark.parametrize("end", ["revoked", "expired", "taken over"])
-@pytest.mark.parametrize("then", ["COMMIT", "SELECT * FROM entries WHERE u = 20"])
+@pytest.mark.parametrize(
+    "then", ["COMMIT", "SELECT * FROM entries WHERE u = 20", "SELECT 1 / n FROM entries WHERE id = 2"]
+)
 def test_a_successor_passes_them(both, write, end, then):
     holder, successor = both
     ttl = "2 s" if end == "expired" else "1 min"

@@ -40,7 +40,8 @@ impl Session {
         } else if self.txn.tables.is_empty() || !ABOUT_DATA.contains(&&error.state.as_str()[..2]) {
             return error;
         }
-        Box::pin(self.vouch()).await.err().unwrap_or(error)
+        let lost = Box::pin(self.vouch()).await.err();
+        lost.map_or(error, |lost| self.txn.loss_of_entries().unwrap_or(lost))
     }
 
     /// Fails unless it still has every lease.
