@@ -72,7 +72,7 @@ fn scrubber(disk: &Arc<MemoryDisk>, spares: watch::Sender<crate::ring::Spares>) 
 
 #[tokio::test(start_paused = true)]
 async fn a_clients_bytes_pass_for_no_frame_of_any_version() {
-    for version in [1, 2, 3] {
+    for version in [1, 2, 4, 99] {
         let disk = journal().await;
         put(&disk, USED, 8, of_version(version, frame(0, 9))).await;
         put(&disk, SPARE, 1, of_version(version, frame(0, 9))).await;
