@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::{BLOCK, Disk, FileInfo, Writer};
+use super::{Disk, FileInfo, Writer};
 
 /// Several times what the journals of a busy node take.
 const RESERVE: u64 = 1 << 30;
@@ -162,18 +162,13 @@ impl Disk for RealDisk {
             let kept = root.overwritten.lock().take().filter(|(kept, _)| kept == path && offset > 0);
             let (path, file) = match kept {
                 Some(kept) => kept,
-                None => (path.into(), open_for_commits(path)?),
+                None => (path.into(), File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?),
             };
             // Filling the file left it cached in huge pages, and each commit would walk all of one.
             if offset == 0 {
                 uncache(&file)?;
             }
-            // A direct write needs memory that starts at a block.
-            let mut copy = Vec::<u8>::with_capacity(BLOCK + data.len());
-            let start = copy.as_ptr().addr().wrapping_neg() % BLOCK;
-            copy.resize(start, 0);
-            copy.extend_from_slice(&data);
-            root.stop_unless(file.write_all_at(&copy[start..], offset))?;
+            root.stop_unless(file.write_all_at(&data, offset))?;
             // A file that was deleted while it was open takes writes, and loses them.
             if file.metadata()?.nlink() == 0 {
                 return Err(ErrorKind::NotFound.into());
@@ -242,15 +237,6 @@ impl Disk for RealDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.change(name, |_, path| if_found(fs::remove_file(path)).map(drop)).await
-    }
-}
-
-/// Past the page cache, unless the file system refuses that. See journal/the-logs-cpu.md.
-fn open_for_commits(path: &Path) -> io::Result<File> {
-    let open = |flags| File::options().write(true).custom_flags(libc::O_DSYNC | flags).open(path);
-    match open(libc::O_DIRECT) {
-        Err(error) if error.kind() == ErrorKind::InvalidInput => open(0),
-        opened => opened,
     }
 }
 
