@@ -12,13 +12,9 @@ use tokio::time::Instant;
 
 use crate::tail::Sent;
 
-/// The most requests in flight to one store, unless the last was full.
+/// The most requests in flight to one store. Full ones queue on its disk, where more would only make it late.
 const WINDOW: usize = 6;
-/// Full ones queue on its disk, where more than this would only make it late. To each of five stores, it takes 8 ms on a
-/// 1 Gbit/s link.
-const WINDOW_BYTES: usize = 192 << 10;
-/// What a request counts as, which bounds their number.
-const LEAST_BYTES: usize = 16 << 10;
+const FULL_WINDOW: usize = 3;
 /// An append costs far more than a record in it, so a small one waits for the last one's answer, and
 /// takes all that has queued meanwhile. After this time, about a busy node's turn, it goes ahead anyway.
 const SPACING: Duration = Duration::from_micros(700);
@@ -106,7 +102,6 @@ struct Flight {
     sent_at: Instant,
     /// It could not take all that was queued.
     was_full: bool,
-    bytes: usize,
     presses: bool,
     parts: Vec<Part>,
 }
@@ -162,9 +157,7 @@ impl Channel {
     fn next_batch(&self) -> Option<Instant> {
         let last = self.flights.back().filter(|_| self.has_batch())?;
         match last.was_full {
-            true => (self.flights.iter().map(|flight| flight.bytes.max(LEAST_BYTES)).sum::<usize>()
-                < WINDOW_BYTES)
-                .then_some(last.sent_at),
+            true => (self.flights.len() < FULL_WINDOW).then_some(last.sent_at),
             false => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing()),
         }
     }
@@ -197,15 +190,8 @@ impl Channel {
         late
     }
 
-    pub fn sent(&mut self, id: u64, parts: Vec<Part>, bytes: usize, presses: bool, now: Instant) {
-        self.flights.push_back(Flight {
-            id,
-            sent_at: now,
-            was_full: !self.queue.is_empty(),
-            bytes,
-            presses,
-            parts,
-        });
+    pub fn sent(&mut self, id: u64, parts: Vec<Part>, presses: bool, now: Instant) {
+        self.flights.push_back(Flight { id, sent_at: now, was_full: !self.queue.is_empty(), presses, parts });
     }
 
     pub fn awaits(&self, id: u64) -> bool {

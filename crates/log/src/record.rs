@@ -93,11 +93,6 @@ impl Record {
         }
     }
 
-    /// About what it takes in a request, if it is whole.
-    pub fn bytes(&self) -> usize {
-        self.payload().len() + self.fences.len()
-    }
-
     pub fn is_coded(&self) -> bool {
         self.coded.is_some()
     }
@@ -108,7 +103,8 @@ impl Record {
             return;
         }
         let len = self.payload().len();
-        let is_whole = may_be_whole && len <= SMALL_BYTES && rounds.allows_whole(self.bytes(), now);
+        let is_whole =
+            may_be_whole && len <= SMALL_BYTES && rounds.allows_whole(len + self.fences.len(), now);
         let bytes = if is_whole { len } else { shard_len(len) } + self.fences.len();
         self.departure = Some(rounds.depart(is_whole, bytes, now));
         self.coded = (!is_whole).then(|| Coded::new(self.payload()));

@@ -26,10 +26,6 @@ use crate::{Lsn, Ticket};
 /// A successor seals all but two stores, so any three include a sealed one.
 pub(crate) const CONFIRMATIONS: usize = 3;
 
-/// A request of over 16 KiB waits for the transport's budget, which costs it a round trip or more. Whole records need none,
-/// since `rounds` bounds them. So theirs stay under this, which leaves room for the headers of logs that follow.
-const UNPACED_BYTES: usize = 15 << 10;
-
 pub(crate) struct Tail {
     id: LogId,
     /// Packed.
@@ -285,8 +281,7 @@ impl Tail {
         }
     }
 
-    /// Adds what `seat` has not been sent to a request, stopping once that has `limit` bytes. Returns too whether it
-    /// stopped short of that, to keep the request small.
+    /// Adds what `seat` has not been sent to a request, stopping once that has `limit` bytes.
     pub fn pack_news(
         &mut self,
         seat: usize,
@@ -294,10 +289,9 @@ impl Tail {
         common: &mut Common,
         now: Instant,
         request: &mut Vec<u8>,
-    ) -> (Sent, bool) {
+    ) -> Sent {
         let (last, position) = (self.last(), self.senders.iter().position(|&sender| sender == seat));
         let (seat, Common { rounds, shards, .. }) = (&mut self.seats[seat], common);
-        let mut is_cut_short = false;
         shards.clear();
         seat.sent = seat.sent.max(self.saved);
         while let Some(position) = position
@@ -305,16 +299,9 @@ impl Tail {
             && request.len() + shards.len() < limit
         {
             let record = &mut self.unsaved[(seat.sent - self.saved) as usize];
-            let (opening, before) = (*self.opening.get_or_insert(last), request.len() + shards.len());
-            record.depart(seat.sent >= opening, rounds, now);
-            // Logs that a full store turns away are always ahead of a pressed record, which would wait for ever.
-            let may_wait = !record.is_coded() && seat.sent >= self.pressed;
-            is_cut_short =
-                may_wait && (1..=UNPACED_BYTES).contains(&before) && before + record.bytes() > UNPACED_BYTES;
-            if is_cut_short {
-                break;
-            }
             seat.sent += 1;
+            let opening = *self.opening.get_or_insert(last);
+            record.depart(seat.sent > opening, rounds, now);
             let flags = if seat.sent < opening { Shard::NEXT_IS_SAVED } else { 0 };
             record.pack_shard(seat.sent, position as u8, flags, shards);
         }
@@ -333,10 +320,7 @@ impl Tail {
             request,
         );
         (seat.saved_sent, seat.notice_sent) = (self.saved, version);
-        (
-            Sent::Append { term: seat.term, through: seat.sent, saved: self.saved, notice: version },
-            is_cut_short,
-        )
+        Sent::Append { term: seat.term, through: seat.sent, saved: self.saved, notice: version }
     }
 
     pub fn succeeded(&mut self, seat: usize, sent: Sent, common: &mut Common, now: Instant) {

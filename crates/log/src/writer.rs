@@ -20,6 +20,7 @@ use crate::remains::{Recall, Recalled, Remains};
 use crate::tail::{Common, Seat, Tail};
 use crate::{Health, Progress};
 
+/// With three in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
 const REQUEST_BYTES: usize = 64 << 10;
 /// How often logs are checked for being stuck, while any has work waiting.
 const SCAN_EVERY: Duration = Duration::from_millis(100);
@@ -294,9 +295,8 @@ impl Batch {
         let is_pressing =
             |(key, seat): &(u64, usize)| logs.get(key).is_some_and(|log| log.tail.presses(*seat));
         let presses = channel.is_crowded && channel.queue.iter().any(is_pressing);
-        let mut is_full = false;
         for _ in 0..channel.queue.len() {
-            let Some((key, seat)) = channel.queue.pop_front_if(|_| !is_full) else {
+            let Some((key, seat)) = channel.queue.pop_front_if(|_| appends.len() < REQUEST_BYTES) else {
                 break;
             };
             let Some(OwnedLog { tail, monitor, .. }) = logs.get_mut(&key) else { continue };
@@ -305,11 +305,13 @@ impl Batch {
                     Kind::Append => {
                         // Even without records it brings trims, which a store that is out of memory needs.
                         let has_records = if presses { tail.presses(seat) } else { !is_probe };
-                        let limit = if has_records { REQUEST_BYTES } else { 0 };
-                        let (sent, is_cut_short) =
-                            tail.pack_news(seat, limit, common, self.now, &mut appends);
-                        is_full = is_cut_short || appends.len() >= REQUEST_BYTES;
-                        sent
+                        tail.pack_news(
+                            seat,
+                            if has_records { REQUEST_BYTES } else { 0 },
+                            common,
+                            self.now,
+                            &mut appends,
+                        )
                     }
                     Kind::Confirm => {
                         confirms.push(tail.id());
@@ -327,7 +329,7 @@ impl Batch {
         if parts.is_empty() && !is_probe {
             return;
         }
-        channel.sent(self.request.serial, parts, appends.len(), presses, self.now);
+        channel.sent(self.request.serial, parts, presses, self.now);
         let Member { node, boot } = self.to;
         match kind {
             Kind::Append => {
