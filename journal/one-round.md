@@ -59,3 +59,20 @@ The choice must tell a queue of bytes from a wait for a processor, where two rou
 
 The first version learnt a lone save's time by eighths. Under steady load there are only one or two lone saves, so a disk with syncs of 20 ms passed for a queue, and 97% of records were coded.
 The first planted bug of never falling back went uncaught too: large frames bypassed the simulated disk's limit.
+
+## Measurements
+
+The main job without joins, with 500,000 shipments, on 8 nodes and an idle 32-core AMD EPYC virtual machine. Each cell has three runs of only 2 s, most just after a restart of the cluster.
+
+| On loopback | Two rounds | One |
+|---|---|---|
+| 2,000 a second: p50, ms | 12.2 to 12.6 | 6.5 to 7.0 |
+| p99, ms | 20 to 22 | 12 to 16 |
+| The nodes' cores | 5.8 to 6.4 | 6.2 to 6.5 |
+| 35,000 offered, with a backlog from the restart: updates a second | 28,800 to 31,800 | 35,800 to 37,700 |
+
+One round costs more CPU at light load, since the journals write more often. On three overloaded cores, the log alone at 50,000 records a second had a lower median with one round
+(11 to 19 ms, against 10 to 26), but a p99 of 43 to 191 ms against 29 to 137. We did not find why.
+
+**Falling back is not shown to gain on a real link.** On links of 20 Mbit/s, saturated, the node's own choice gave 680 to 750 updates a second, and always one round 860 to 1,020. But the first ran straight
+after the load, and the runs of always two rounds were cut off by their time limit. It does gain on the simulator's busy disks, where without it a save takes seconds. Time it again, in a changing order.
