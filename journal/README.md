@@ -22,7 +22,7 @@ These entries overrule each other in places. This is what stands.
 | Seats | None | [the-tail](the-tail.md), [threads](threads.md), [joins-and-the-core-thread](joins-and-the-core-thread.md#seats), [turns-and-wake-ups](turns-and-wake-ups.md) |
 | Huge pages, other allocators | None | [hot-path](hot-path.md), [the-tail](the-tail.md) |
 | The compiler | Link-time and profile-guided optimization, for the shipped program | [shipped-build](shipped-build.md) |
-| Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md) |
+| Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md), [the-logs-cpu](the-logs-cpu.md) |
 | Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
 | A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md) |
 | Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md) |

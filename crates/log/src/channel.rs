@@ -93,8 +93,6 @@ pub(crate) struct Channel {
     flights: VecDeque<Flight>,
     /// The logs that have something to send, each with the store's seat in it.
     pub queue: VecDeque<(u64, usize)>,
-    /// Those of the last request to be answered, emptied for the next.
-    pub spare_parts: Vec<Part>,
 }
 
 struct Flight {
@@ -125,7 +123,6 @@ impl Channel {
             is_crowded: false,
             flights: VecDeque::new(),
             queue: VecDeque::new(),
-            spare_parts: Vec::new(),
         }
     }
 

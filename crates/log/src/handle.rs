@@ -20,9 +20,6 @@ use crate::tail::{Common, Tail};
 use crate::writer::{Actions, RequestId, Writer};
 use crate::{Delay, Lsn, Progress, Recovered, Superseded, Ticket};
 
-/// A turn seldom sends more than one request to each store of a group.
-const SPARE_BODIES: usize = 8;
-
 /// All the logs that one node writes. Cheap to clone.
 #[derive(Clone)]
 pub struct Logs(Arc<Shared>);
@@ -109,13 +106,7 @@ impl Shared {
         let actions = &mut *self.actions.lock();
         let deadline = self.writer.lock().poll(Instant::now(), actions);
         actions.confirms.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Lease, id, &request));
-        for (to, id, request) in actions.appends.drain(..) {
-            self.send(to, Lane::Commit, id, &request);
-            let mut body = Vec::from(request.appends);
-            body.clear();
-            actions.spare_bodies.push(body);
-        }
-        actions.spare_bodies.truncate(SPARE_BODIES);
+        actions.appends.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Commit, id, &request));
         actions.reports.drain(..).for_each(|(observer, progress)| observer(&progress));
         // Deadlines move later with every reply. Waking early now and then is cheaper than following them.
         if deadline.is_some_and(|deadline| self.alarm.borrow().is_none_or(|alarm| deadline < alarm)) {

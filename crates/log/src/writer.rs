@@ -42,8 +42,6 @@ pub(crate) struct Actions {
     pub appends: Vec<(NodeId, RequestId, Appends)>,
     pub confirms: Vec<(NodeId, RequestId, Confirm)>,
     pub reports: Vec<(Observer, Progress)>,
-    /// Emptied bodies of appends that were sent, for the next ones.
-    pub spare_bodies: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -203,12 +201,12 @@ impl Writer {
             let parts = channel.answered(serial, now, &mut self.patience[kind as usize]);
             Ok((parts.ok_or(Trouble::LostRequest)?, refusals))
         });
-        let (mut parts, refusals) = match answered {
+        let (parts, refusals) = match answered {
             Ok((parts, refusals)) => (parts, Some(refusals)),
             Err(why) => (channel.fail(why, now), None),
         };
         self.ranking += u64::from(was_prompt != channel.is_prompt());
-        for (index, part) in (0..).zip(parts.drain(..)) {
+        for (index, part) in (0..).zip(parts) {
             let Some(log) = self.logs.get_mut(&part.log) else { continue };
             log.touch(part.log, &mut self.touched);
             match refusals.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == index)) {
@@ -224,7 +222,6 @@ impl Writer {
                 }
             }
         }
-        channel.spare_parts = parts;
     }
 
     /// Fills `actions`, and returns when to poll again if nothing happens before.
@@ -289,9 +286,7 @@ impl Batch {
         actions: &mut Actions,
     ) {
         let (kind, is_probe) = (self.request.kind, channel.wants_probe(self.now));
-        let (mut parts, mut confirms) = (std::mem::take(&mut channel.spare_parts), Vec::new());
-        let body = (kind == Kind::Append).then(|| actions.spare_bodies.pop());
-        let mut appends = body.flatten().unwrap_or_default();
+        let (mut parts, mut appends, mut confirms) = (Vec::new(), Vec::new(), Vec::new());
         let is_pressing =
             |(key, seat): &(u64, usize)| logs.get(key).is_some_and(|log| log.tail.presses(*seat));
         let presses = channel.is_crowded && channel.queue.iter().any(is_pressing);
@@ -303,6 +298,7 @@ impl Batch {
             if !monitor.has_ended() && tail.has_more_for(seat, kind) {
                 let sent = match kind {
                     Kind::Append => {
+                        appends.reserve(4096);
                         // Even without records it brings trims, which a store that is out of memory needs.
                         let has_records = if presses { tail.presses(seat) } else { !is_probe };
                         tail.pack_news(

@@ -79,8 +79,6 @@ pub(crate) struct Queue {
     last: u64,
     oldest: u64,
     drafts: VecDeque<Draft>,
-    /// The next frame is likely to be about as large as the last.
-    last_size: usize,
 }
 
 struct Draft {
@@ -90,7 +88,7 @@ struct Draft {
 
 impl Queue {
     pub fn new(salt: u64, last: u64, oldest: u64, frame_bytes: usize) -> Queue {
-        Queue { salt, frame_bytes, last, oldest, drafts: VecDeque::new(), last_size: 0 }
+        Queue { salt, frame_bytes, last, oldest, drafts: VecDeque::new() }
     }
 
     /// Everything pushed so far is durable once this frame is.
@@ -125,13 +123,12 @@ impl Queue {
         let checksum = crc32fast::hash(&bytes[8..]);
         bytes[4..8].copy_from_slice(&checksum.to_le_bytes());
         bytes.resize(bytes.len().next_multiple_of(BLOCK), 0);
-        self.last_size = bytes.len().min(self.frame_bytes);
         Some(Frame { number, oldest, salt: self.salt, blocks: bytes.into(), len })
     }
 
     fn open(&mut self) -> &mut Draft {
         if self.drafts.back().is_none_or(|draft| draft.bytes.len() >= self.frame_bytes) {
-            let mut bytes = Vec::with_capacity(2 * self.last_size + BLOCK);
+            let mut bytes = Vec::with_capacity(3 * BLOCK);
             bytes.resize(HEADER_BYTES, 0);
             self.drafts.push_back(Draft { oldest: self.oldest, bytes });
             self.last += 1;

@@ -33,9 +33,9 @@ use crate::shelf::Shelf;
 const STALLED: Duration = Duration::from_secs(2);
 /// The map can change hundreds of times a second, and a sweep visits every log.
 const SWEEP_PAUSE: Duration = Duration::from_millis(200);
-/// A write costs as much as dozens of updates' records. So each further request that a write has served delays the next
-/// by this much, which lets more gather. A lone client never waits. See journal/the-logs-cpu.md.
-const GATHER_A_REQUEST: Duration = Duration::from_micros(250);
+/// A write costs as much as dozens of updates' shards, so a store that takes more than this many bytes a second
+/// lets them gather. One with fewer clients, whose delay would show, does not wait. See journal/the-owner.md.
+const BUSY_RATE: u32 = 4 << 20;
 /// The longest from the start of one write to that of the next.
 const LONGEST_GATHER: Duration = Duration::from_millis(2);
 /// A frame of this size is worth its write.
@@ -92,11 +92,9 @@ struct State {
     durable_frame: u64,
     /// Some frame up to this one is missing from the disk, so all of them must be released.
     damaged_through: u64,
-    waiting: VecDeque<Waiting>,
+    /// Replies, each with the frame that must be durable first.
+    waiting: VecDeque<(u64, Verdict, Responder<Verdict>)>,
 }
-
-/// A reply, with the frame that must be durable first.
-type Waiting = (u64, Verdict, Responder<Verdict>);
 
 impl Store {
     /// Reads the journal. The disk may be another cluster's, so nothing is written before [`Store::serve`].
@@ -151,7 +149,7 @@ impl Store {
         if let Some(frame) = first {
             let (number, oldest) = (frame.number, frame.oldest);
             ring.write(frame).await?;
-            shared.mark_durable(number, oldest, &mut Vec::new());
+            shared.acknowledge(number, oldest);
         }
 
         let store = shared.clone();
@@ -215,10 +213,10 @@ impl Store {
     }
 }
 
-/// How long after the start of a write the next may start.
-fn gathering(requests: usize, bytes: usize) -> Duration {
-    let further = if bytes < AMPLE_BYTES { requests.saturating_sub(1) } else { 0 };
-    LONGEST_GATHER.min(GATHER_A_REQUEST * further as u32)
+/// How long after the start of a write of `bytes` the next may start.
+fn gathering(bytes: usize) -> Duration {
+    let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
+    if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
 }
 
 impl Shared {
@@ -245,12 +243,12 @@ impl Shared {
     }
 
     /// This thread has slept since it last saw these tablets, and would wait for memory a dozen times for each.
-    fn prefetch(&self, arrived: &[(Appends, Responder<Verdict>)], tablets: &mut Vec<TabletId>) {
+    fn prefetch(&self, arrived: &[(Appends, Responder<Verdict>)]) {
         let lists = || arrived.iter().map(|(request, _)| &request.appends[..]);
         lists().for_each(|list| Lines::of(list).first(BLOCK).prefetch());
-        tablets.clear();
-        tablets.extend(lists().flat_map(unpack::<Append>).flatten().map(|append| append.log.tablet));
-        self.state.lock().shelf.prefetch(tablets);
+        let tablets: Vec<_> =
+            lists().flat_map(unpack::<Append>).flatten().map(|append| append.log.tablet).collect();
+        self.state.lock().shelf.prefetch(&tablets);
     }
 
     fn append(&self, request: &Appends, responder: Responder<Verdict>) {
@@ -315,10 +313,10 @@ impl Shared {
 
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
     async fn commit(self: Arc<Self>, disk: Arc<dyn Disk>, mut ring: Ring) -> io::Result<()> {
-        let (mut arrived, mut tablets, mut durable) = (Vec::new(), Vec::new(), Vec::new());
+        let mut arrived = Vec::new();
         loop {
             std::mem::swap(&mut arrived, &mut self.inbox.lock());
-            self.prefetch(&arrived, &mut tablets);
+            self.prefetch(&arrived);
             arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
                 let State { shelf, damaged_through, .. } = &mut *self.state.lock();
@@ -336,24 +334,23 @@ impl Shared {
                 continue;
             };
             let (number, oldest) = (frame.number, frame.oldest);
-            let (began, bytes) = (Instant::now(), frame.entries().len());
+            let next_write = Instant::now() + gathering(frame.entries().len());
             ring.write(frame).await?;
-            self.mark_durable(number, oldest, &mut durable);
-            let next_write = began + gathering(durable.len(), bytes);
-            durable.drain(..).for_each(|(_, verdict, responder)| responder.reply(&verdict));
+            self.acknowledge(number, oldest);
             if Instant::now() < next_write {
                 disk.pause_until(next_write).await;
             }
         }
     }
 
-    /// Adds the replies that may now be sent to `durable`.
-    fn mark_durable(&self, number: u64, oldest: u64, durable: &mut Vec<Waiting>) {
+    fn acknowledge(&self, number: u64, oldest: u64) {
         let mut state = self.state.lock();
         invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
         (state.durable_frame, *self.needed.lock()) = (number, oldest..=number);
         let count = state.waiting.partition_point(|(frame, ..)| *frame <= number);
-        durable.extend(state.waiting.drain(..count));
+        let durable: Vec<_> = state.waiting.drain(..count).collect();
+        drop(state);
+        durable.into_iter().for_each(|(_, verdict, responder)| responder.reply(&verdict));
     }
 
     /// A gap that was found at the start is closed too, or the next run would also count as lost.
