@@ -47,7 +47,7 @@ A fixed cap would waste fast links on a node with little to do. So `mux/src/rati
 | Of 1 ms, without writing small messages first | 20, 48 | 607 |
 | Of 0.7 ms | 18, 39 | 505 |
 
-These are 8 s of each, and flatter us: a whole run's p99 is set by its worst seconds. [The manual](../docs/performance.md) has whole runs. The ration also costs joins on slow machines: on twelve at 200 Mbit/s they
+These are 8 s of each, and flatter us: a whole run's p99 is set by its worst seconds. [release-figures.md](release-figures.md) has whole runs. The ration also costs joins on slow machines: on twelve at 200 Mbit/s they
 kept 34% of their speed with it, and 45 to 50% without.
 
 Compaction and repair share the ration, so a rebuild under heavy load may be slower. We have not timed that.

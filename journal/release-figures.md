@@ -1,8 +1,8 @@
-# The main job's figures at release 0.1.0
+# The main job's figures at earlier releases
 
-These were the manual's tables. Their generator chose its cores by the nodes' lock files, which today's does not.
+These were the manual's tables. The first two are 0.1.0's, whose generator chose its cores by the nodes' lock files, which no later one does.
 
-## The main job at full size
+## 0.1.0 at full size
 
 8 nodes and the generator on one idle 32-core AMD EPYC virtual machine with one disk, in `leasegrid lab up --machines 8 --rate 1gbit`,
 with `--connections 3072` (4,096 at 50,000). Runs last 10 to 15 s, after 5 to 12 s of warm-up. A join alone takes 1.2 to 1.3 s and shuffles 2.7 GB,
@@ -32,7 +32,7 @@ The generator gives each of its threads a core that no node has taken, which an 
 on 16 cores, 16,000 connections kept 88%. Renewal p99 was 18 and 40 ms. **The excess was not refused,** but waited in the clients' pools
 ([journal](overload.md)).
 
-## Against `first-version`
+## 0.1.0 against `first-version`
 
 8 nodes on loopback and 1 million shipments, on another idle 32-core machine, with today's generator for both. The middle rows have 1,024
 connections, and the others 2,048. Three alternating runs of each commit, of 3 to 5 s; cells are the median and the range.
@@ -45,3 +45,59 @@ connections, and the others 2,048. Three alternating runs of each commit, of 3 t
 | The same, p99 | 79 (77–88) | 35 (35–38) | 0.44 |
 | The same, renewal p99 | 40 (34–63) | 14 (10–18) | 0.36 |
 | 20,000 a second beside joins: p99, ms | 2,261 (1,352–2,884), not sustained | 46 (41–50) | |
+
+## Before 0.3.0: the main job at full size
+
+8 nodes and the generator on one 32-core AMD EPYC (Zen 5) virtual machine with one disk, in `leasegrid lab up --machines 8 --rate 1gbit`, with
+`--connections 3072`. Runs last 60 s unless stated, and are in order. A join alone takes 1.2 to 1.4 s and shuffles 2.7 GB, 0.8 GB on the wire. No answer was wrong, no request failed and no lease was lost.
+**No rate that was tried kept p99 under 50 ms.**
+
+| Offered a second | p50, ms | p99, ms | Renewals p50 / p99 / max, ms | Joins' speed | Cores busy |
+|---|--:|--:|--:|--:|--:|
+| 35,000, straight after loading | 24 | 135 | 9 / 31 / 108 | 48% | 26.2 |
+| 35,000 | 27 | 246 | 10 / 34 / 70 | 35% | 26.3 |
+| 35,000 | 28 | 118 | 10 / 34 / 90 | 30% | 26.0 |
+| 45,000 for 30 s | 50 | 266 | 12 / 38 / 73 | 15% | 26.9 |
+| 25,000 for 30 s | 23 | 57 | 9 / 23 / 74 | 45% | 25.3 |
+| 20,000, straight after another load | 35 | 98 | 13 / 41 / 73 | 28% | 22.1 |
+| 20,000 | 35 | 602 | 13 / 43 / 111 | 29% | 22.9 |
+| 20,000 | 27 | 79 | 11 / 38 / 203 | 37% | 23.8 |
+
+We do not know why the last three were slower at a lower rate. The host is shared, and its interference was not recorded.
+On a Zen 3 machine, three runs at 25,000 had a p99 of 71, 71 and 66 ms, and joins kept 41 to 55% of their speed.
+Cores include the generator's five, and the joins'. The generator is an ordinary client, and chooses no cores. The core threads are the limit.
+
+## 0.3.0 against 0.2.0
+
+Commit `71e1788`, with 8 nodes on loopback, 10 million shipments and 1,024 connections, on a shared 32-core AMD EPYC host. Three alternating runs of each; cells are the
+median and the range. Every answer was right, and no lease was lost. The host was busier during 0.2.0's runs. [The second round of syncs](bugs/three_old_disks.md) is the likely cause, but was not timed alone.
+
+| | 0.2.0 | 0.3.0 | Ratio |
+|---|--:|--:|--:|
+| `--rate 15000 --seconds 30`: p50, ms | 16.4 (15.8–21.0) | 24.1 (23.7–24.2) | **1.5** |
+| The same, p99 | 48 (46–61) | 59 (58–62) | **1.2** |
+| The same, renewal p99 | 34 (33–34) | 24 (23–31) | 0.71 |
+| The same, a join in s | 1.24 (1.12–1.28) | 1.12 (1.09–1.18) | 0.90 |
+| Then `--saturate --seconds 20`, beside joins, a second | 28,700 (26,100–28,900) | 22,700 (22,400–23,300) | **0.79** |
+| One `pgbench` client updating one row, at commit `6f18cb2`: p50, ms | 1.11 (1.05–1.22) | 1.84 (1.78–1.95) | **1.7** |
+
+## 0.2.0 against 0.1.0
+
+8 nodes on loopback and 1 million shipments, on an idle 32-core Zen 3 machine, with 0.2.0's generator for both and 2,048 connections unless stated.
+Three alternating runs of each, of 2 to 8 s; cells are the median and the range.
+
+| | 0.1.0 | 0.2.0 | Ratio |
+|---|--:|--:|--:|
+| Saturated, no joins, a second | 43,100 (42,900–43,700) | 53,400 (53,200–54,100) | 1.24 |
+| CPU for each, without the generator's, µs | 432 (422–433) | 347 (339–347) | 0.80 |
+| Renewal p99 then, ms | 17 (15–18) | 12 (11–15) | 0.72 |
+| 25,000 a second beside joins: p50, ms | 17.3 (17.3–20.5) | 15.3 (15.1–15.7) | 0.89 |
+| The same, p99 | 52 (50–88) | 63 (47–78) | **1.2** |
+| The same, renewal p99 | 19 (19–22) | 36 (30–38) | **1.9** |
+| The same, a join in s | 0.49 (0.43–0.53) | 0.35 (0.34–0.37) | 0.71 |
+| A join alone, s | 0.12 (0.11–0.13) | 0.14 (0.12–0.14) | **1.2** |
+| One connection: p50, ms | 3.1 (2.8–3.3) | 3.4 (2.9–3.4) | **1.1** |
+| 64 connections: p50, ms | 6.8 (6.8–7.1) | 7.0 (6.8–7.4) | 1.0 |
+
+A bare program that only sends and syncs the same messages took 87 µs (87–98) an update in those runs, so 0.2.0's cost is 4.0 times that floor.
+0.1.0's peak was 2.1 times that of `first-version` on another machine, which makes 0.2.0's about 2.6 times.

@@ -78,3 +78,30 @@ Taking a batch through each stage was built for [sessions](sessions-in-batches.m
 new lock tables arrived in the same round, and may have taken what the stages gave; we did not time them apart. What changed is the full-size run beside joins, which fell behind at 30,000 a second and now keeps up with 45,000.
 
 Against PostgreSQL, 0.1.0 had 2.7 and 5 times on 12 shared cores with up to 1,024 clients. The manual now has 32 cores and up to 256, so the two are not comparable.
+
+## After one round of syncs
+
+This is `96cf3d05` against 0.3.0, as plain release builds at full size in the lab. [The manual](../docs/performance.md#the-main-job-at-full-size) has the method and the ranges.
+These are the medians of three saturated runs without joins, from cores that were read to a tenth.
+
+| CPU for an update, µs | 0.3.0 | Now | Cores now |
+|---|--:|--:|--:|
+| Core threads | 154 | 134 | 7.7 of 8 |
+| Sessions' threads | 138 | 122 | 7.0 of 8 |
+| Their spare threads | 71 | 66 | 3.8 |
+| Threads named `worker` | 32 | 35 | 2.0 |
+| The nodes in all | 400 | 360 | 20.6 |
+| The floor, on loopback | 81 | 81 | 8.7 |
+
+The aim was half, and we saved a tenth. The floor does not pay for the lab's router and shaping, so 4.4 times is somewhat harsh.
+
+- **The peak,** 57,500 a second, finds the core threads full, and the sessions' and the generator's (7.0 of 8) nearly so. With 28 of 32 cores busy, no new layout of threads
+  reaches 75,000: at 360 µs the nodes alone would need 27 cores, and the generator 9. The work itself must shrink ([turns-and-wake-ups](turns-and-wake-ups.md), [one-driver](one-driver.md)).
+- **Latency gained most.** At 20,000 a second beside joins, p50 fell from 31.5 to 16.9 ms and p99 from 71 to 41. [One round](one-round.md), [joins in the idle class](query-threads.md), the end of naps and seats, and
+  [the locks of low-priority threads](priority-inversion.md) came together, and these runs do not tell them apart.
+- **Joins lost.** They keep 39% of their speed, and kept 57%. In 0.3.0 they had 6.2 to 7.1 cores, most of it on the reserve; now they have 4.2 to 5.6 in the idle class, while 6.5 to 8 cores stand idle.
+  So [a cheaper join](join-cpu.md) did not make up for it, and the idle cores are the thing to chase.
+- **Small batches cost far more than the peak suggests.** At 20,000 a second beside joins the core threads already use 7.7 cores, and the sessions 5.6. At 2,000 the nodes use 6.8, of which 3.9 are the core threads'.
+  That is 3,400 µs an update, and it did not move.
+
+The shipped program and 50,000 a second beside joins were to be in the same runs, but [its build took too long](shipped-build.md).

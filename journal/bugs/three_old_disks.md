@@ -7,7 +7,7 @@
 - **Tried.** A log that fell quiet told its stores within 200 ms, which left that window. No rule for recovery can close it: to stop in both
   cases would have ordinary power cuts end in `accept-loss`.
 - **Fix.** The owner acts on a record only once six stores durably know that it is saved. Recovery then names the loss, with up to five old disks.
-- **Cost.** A second round of syncs for every commit, which takes a lone update from 1.1 to 1.8 ms (docs/performance.md has the main job). On a busy tablet the next append carries the news.
+- **Cost.** A second round of syncs for every commit, which takes a lone update from 1.1 to 1.8 ms ([release-figures](../release-figures.md#030-against-020) has the main job). On a busy tablet the next append carries the news.
   Clients that wait for each answer now send fewer requests, so a node sheds tablets from 350 a second, where it was 500.
   The records that open a log are exempt: with two rounds, splits fell behind a sudden load. The journal's format is now 2.
 - **Four could still hide it,** in 2 of the 70 sets of four, with all eight nodes up. Recovery decided on the first six answers, and the two stores that knew could be the slowest.
