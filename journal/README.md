@@ -28,7 +28,7 @@ These entries overrule each other in places. This is what stands.
 | Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
-| The figures of 0.1.0 | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
+| The figures of earlier releases | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
 
 ## The rest
 

@@ -21,5 +21,6 @@ the profile does not take everything but one benchmark for cold code.
 
 We meant to time it beside the plain build of `96cf3d05`, and allowed its build 13 minutes on 32 Zen 3 cores. We had guessed 10. The instrumented build took 8, beside
 two other builds at low priority for the first 6. Training passed, and the second build was still compiling when the time ran out.
+On a busy machine with eight jobs, `dist/release.sh` did run to its end for an earlier commit, in 22 minutes and 90 of processor time.
 
 So the figures above are all that we have, and they are not this recipe's. Allow 20 minutes, then give both programs to `scripts/measure` in turn, with one `--generator`.
