@@ -36,6 +36,7 @@ pub enum Edit {
     Map(Arc<ClusterMap>),
     Release(NodeId, Release),
     Activate(Version),
+    Zone(NodeId, Option<String>),
 }
 
 /// What [`Edit::Map`] held before version 4.
@@ -57,18 +58,20 @@ struct MapOfVersion3 {
     active: Version,
     #[serde(skip)]
     releases: OrdMap<NodeId, Release>,
+    #[serde(skip)]
+    zones: OrdMap<NodeId, String>,
 }
 
 /// Brings a whole map that was encoded in an earlier `version` up to date.
 pub fn upgrade_map(map: &[u8], version: u32) -> Bytes {
-    // Each version has added fields at the end, and a zero is none: a cluster, three collections, and two more.
+    // Each version has added fields at the end, and a zero is none: a cluster, three collections, and three more.
     let added = match version {
-        1 => 6,
-        2 => 5,
-        3 => 2,
+        1 => 7,
+        2 => 6,
+        3 => 3,
         _ => 0,
     };
-    [map, &[0; 6][..added]].concat().into()
+    [map, &[0; 7][..added]].concat().into()
 }
 
 impl Delta {
@@ -158,6 +161,8 @@ impl Edit {
             Edit::Map(whole) => map.clone_from(whole),
             Edit::Release(node, release) => drop(map.releases.insert(*node, release.clone())),
             Edit::Activate(version) => map.active = *version,
+            Edit::Zone(node, Some(zone)) => drop(map.zones.insert(*node, zone.clone())),
+            Edit::Zone(node, None) => drop(map.zones.remove(node)),
         }
     }
 }

@@ -10,7 +10,7 @@ use lg_types::cluster::{Control, ControlUnavailable, Member, NodeInfo, NodePlan,
 use lg_types::{ClusterId, list};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::protocol::{Answer, Request, WhichCluster};
+use crate::protocol::{Answer, Joiner, Request, WhichCluster};
 use crate::{Config, Exit, Plane, witness};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
@@ -106,15 +106,13 @@ impl Plane {
     }
 
     async fn announce(&self) -> Result<(), Exit> {
-        let Config { machine, peer_addr, sql_addr, http_addr, .. } = self.config.clone();
+        let Config { zone, machine, peer_addr, sql_addr, http_addr, .. } = self.config.clone();
         let (id, boot, state, plan) = (self.host.node, self.host.boot, NodeState::Up, NodePlan::Stay);
-        let me = NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, plan };
+        let node = NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, plan };
+        let me = Box::new(Joiner { node, release: self.host.release.clone(), zone });
         let mut taken_since = None;
         loop {
-            match self
-                .ask(Request::Join(me.clone(), self.feed.seen(), self.host.release.clone().into()))
-                .await
-            {
+            match self.ask(Request::Join(me.clone(), self.feed.seen())).await {
                 Ok(Answer::Joined(floor)) => {
                     self.voter.trust(floor);
                     self.voter.end_recovery();

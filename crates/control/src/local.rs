@@ -87,6 +87,10 @@ impl LocalCluster {
         self.change(|planner| planner.update_node(node, |node| node.machine = machine.into()));
     }
 
+    pub fn set_zone(&self, node: NodeId, zone: &str) {
+        self.change(|planner| planner.set_zone(node, Some(zone.into())));
+    }
+
     pub fn set_plan(&self, node: NodeId, plan: NodePlan) {
         self.change(|planner| planner.set_plan(node, plan));
     }

@@ -41,6 +41,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub zone: Option<String>,
     pub machine: String,
     pub peer_addr: String,
     pub sql_addr: String,

@@ -197,6 +197,13 @@ impl Planner {
         }
     }
 
+    pub fn set_zone(&mut self, id: NodeId, zone: Option<String>) {
+        if self.map.zone(id) != zone.as_deref() {
+            self.edit(Edit::Zone(id, zone));
+            self.edit(Edit::Node(self.map.nodes[&id].clone()));
+        }
+    }
+
     /// Raises the active version, unless it is there already.
     pub fn activate(&mut self, version: Version) {
         if version > self.map.active {

@@ -73,7 +73,7 @@ pub enum Request {
     /// Asks for the cluster's id, with the marks of a disk that is not empty.
     Identify(Option<Marks>),
     /// With the latest map that the node has seen, in any run.
-    Join(NodeInfo, Mark, Box<Release>),
+    Join(Box<Joiner>, Mark),
     Command(Command),
     Refresh,
     Drain {
@@ -97,6 +97,13 @@ pub enum Request {
     Leap(Timestamp),
     /// Raises the active version to the newest that the nodes speak.
     Finalize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Joiner {
+    pub node: NodeInfo,
+    pub release: Release,
+    pub zone: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -33,6 +33,7 @@ pub async fn demo(args: DemoArgs) -> Result<()> {
         port: Some(args.port),
         detach: true,
         machines: None,
+        zones: None,
         node_flags: Vec::new(),
     };
     say(format!("Starting {NODES} nodes, one process each."))?;

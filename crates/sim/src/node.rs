@@ -50,6 +50,7 @@ pub async fn run(
     services: watch::Sender<Option<Services>>,
 ) -> Result<String, Box<dyn std::error::Error>> {
     let control = lg_control::Config {
+        zone: None,
         machine: format!("machine-{:02}", host.node.0),
         peer_addr: format!("node-{}", host.node),
         sql_addr: String::new(),

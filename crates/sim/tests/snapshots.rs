@@ -17,6 +17,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 async fn start(network: &MemoryNetwork, id: u16) -> Node {
     let control = lg_control::Config {
+        zone: None,
         machine: format!("machine-{id}"),
         peer_addr: format!("node-{id}"),
         sql_addr: String::new(),

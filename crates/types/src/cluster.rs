@@ -35,6 +35,8 @@ pub struct ClusterMap {
     pub active: Version,
     /// What each node ran when it last joined. Those that have not since 0.3.0 are missing.
     pub releases: OrdMap<NodeId, Release>,
+    /// The failure domain above the machine, of each node that names one. It changes only with the node's entry.
+    pub zones: OrdMap<NodeId, String>,
 }
 
 /// The versions of the map from one cold start to the next.
@@ -345,6 +347,18 @@ impl ClusterMap {
     /// Whether this very run of a node is believed to be answering.
     pub fn is_live(&self, member: Member) -> bool {
         self.nodes.get(&member.node).is_some_and(|node| node.boot == member.boot && node.state.is_live())
+    }
+
+    /// Whether shards are placed by zones. That waits until every member has one, or the first few nodes to get the
+    /// setting would be given most of the data. It looks at every node.
+    pub fn is_zoned(&self) -> bool {
+        let is_settled =
+            |node: &Arc<NodeInfo>| node.state.is_written_off() || self.zones.contains_key(&node.id);
+        !self.zones.is_empty() && self.nodes.values().all(is_settled)
+    }
+
+    pub fn zone(&self, node: NodeId) -> Option<&str> {
+        self.zones.get(&node).map(String::as_str)
     }
 
     /// Whether no segment could be written without the nodes that are being removed. Their removal waits meanwhile.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use lg_mux::{Lane, NetError, Responder};
 use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState};
-use lg_types::release::Release;
 use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +19,7 @@ use super::{Event, Leader};
 use crate::admin::enough_stay_up;
 use crate::history::History;
 use crate::planner::Planner;
-use crate::protocol::{Answer, Ask, Outcome, Ping, PingFor, Request};
+use crate::protocol::{Answer, Ask, Joiner, Outcome, Ping, PingFor, Request};
 use crate::raft::{Floor, voters_of};
 use crate::witness::WITNESSES;
 use crate::{MIN_NODES, releases};
@@ -46,7 +45,7 @@ pub struct Term {
 }
 
 struct ColdStart {
-    joins: BTreeMap<NodeId, (NodeInfo, Release, Responder<Outcome>)>,
+    joins: BTreeMap<NodeId, (Joiner, Responder<Outcome>)>,
     last_arrival: Instant,
 }
 
@@ -160,11 +159,11 @@ impl Term {
                 );
                 return responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
             }
-            Request::Join(_, seen, _) if !History::of(self.planner.map()).includes(seen) => {
+            Request::Join(_, seen) if !History::of(self.planner.map()).includes(seen) => {
                 tracing::warn!("node {from} cannot join: it has seen changes that the voters' map lacks");
                 return self.waiting.push((responder, Answer::Ahead));
             }
-            Request::Join(node, _, release) => return self.join(node, *release, responder),
+            Request::Join(joiner, _) => return self.join(*joiner, responder),
             Request::Health | Request::Survey(_) => {
                 let leader = self.leader.clone();
                 return drop(tokio::spawn(async move { leader.inspect(request, responder).await }));
@@ -302,14 +301,20 @@ impl Term {
         Ok(())
     }
 
-    fn join(&mut self, node: NodeInfo, release: Release, responder: Responder<Outcome>) {
+    fn join(&mut self, joiner: Joiner, responder: Responder<Outcome>) {
         if let Some(cold_start) = &mut self.cold_start {
-            if cold_start.joins.insert(node.id, (node, release, responder)).is_none() {
+            if cold_start.joins.insert(joiner.node.id, (joiner, responder)).is_none() {
                 cold_start.last_arrival = Instant::now();
             }
             return;
         }
+        let Joiner { node, release, zone } = joiner;
         let (id, map) = (node.id, self.planner.map());
+        // It would end the placement by zones.
+        if zone.is_none() && !map.nodes.contains_key(&id) && !map.tables.is_empty() && map.is_zoned() {
+            let reason = "every node of this cluster has a zone; give this one its own with --zone";
+            return self.waiting.push((responder, Answer::Refused(reason.into())));
+        }
         if let Err(misfit) = releases::may_join(&release, map.active) {
             tracing::warn!("node {id} cannot join with release {}", release.name);
             return self.waiting.push((responder, Answer::Refused(misfit.to_string())));
@@ -345,6 +350,7 @@ impl Term {
                 }
                 self.planner.join(node);
                 self.planner.set_release(id, release);
+                self.planner.set_zone(id, zone);
                 Answer::Joined(Floor::default())
             }
         };
@@ -360,14 +366,15 @@ impl Term {
                 || cold.last_arrival.elapsed() > COLD_START_QUIET
         };
         if let Some(cold) = self.cold_start.take_if(over) {
-            let joiners = cold.joins.values().map(|(_, release, _)| release);
+            let joiners = cold.joins.values().map(|(joiner, _)| &joiner.release);
             self.planner.activate(releases::first_version(map, &self.leader.host.release, joiners));
-            for (node, release, responder) in cold.joins.into_values() {
+            for (joiner, responder) in cold.joins.into_values() {
+                let node = &joiner.node;
                 // Its old self is known to be gone, wherever that listened.
                 if self.planner.map().nodes.get(&node.id).is_some_and(|old| old.peer_addr != node.peer_addr) {
                     self.planner.set_state(node.id, NodeState::Down);
                 }
-                self.join(node, release, responder);
+                self.join(joiner, responder);
             }
             self.next_review = Instant::now();
         }

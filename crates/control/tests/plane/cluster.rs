@@ -82,6 +82,7 @@ impl Cluster {
         self.hosts.insert(node, host.clone());
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(self.rng.u64(..))).clone();
         let config = Config {
+            zone: None,
             machine: format!("machine-{:04}", (node - 1) % self.machines),
             peer_addr: format!("node-{node}"),
             sql_addr: String::new(),

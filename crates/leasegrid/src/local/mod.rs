@@ -52,6 +52,8 @@ struct Layout {
     port: u16,
     /// Pretend that the nodes are spread over this many machines.
     machines: Option<u16>,
+    /// And over this many zones.
+    zones: Option<u16>,
     nodes: Vec<LocalNode>,
 }
 
@@ -178,6 +180,10 @@ impl LocalCluster {
             Some(machines) => format!("machine-{}", (node.id - 1) % machines + 1),
             None => crate::node::host_name(),
         }
+    }
+
+    fn zone(&self, node: &LocalNode) -> Option<String> {
+        self.layout.zones.map(|zones| format!("zone-{}", (node.id - 1) % zones + 1))
     }
 
     fn node_dir(&self, id: u16) -> PathBuf {

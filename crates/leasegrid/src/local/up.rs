@@ -42,6 +42,9 @@ pub struct UpArgs {
     /// Place shards as if the nodes were spread over this many machines
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub machines: Option<u16>,
+    /// Place shards as if the nodes were spread over this many zones
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub zones: Option<u16>,
     /// Flags for each `leasegrid node`, such as `-- --threads 2`
     #[arg(last = true, value_name = "NODE FLAGS")]
     pub node_flags: Vec<String>,
@@ -134,9 +137,13 @@ impl LocalCluster {
         let wanted = args.nodes.map_or(if had == 0 { GROUP_SIZE } else { had }, usize::from);
         ensure!(wanted >= had, "this cluster has {had} nodes; to shrink it, use `drain` and `remove`");
         let (port, machines) = (args.port.unwrap_or(layout.port), args.machines.or(layout.machines));
-        let unchanged = (port, machines) == (layout.port, layout.machines);
-        ensure!(unchanged || running.is_empty(), "stop the cluster before changing --port or --machines");
-        (layout.port, layout.machines) = (port, machines);
+        let zones = args.zones.or(layout.zones);
+        let unchanged = (port, machines, zones) == (layout.port, layout.machines, layout.zones);
+        ensure!(
+            unchanged || running.is_empty(),
+            "stop the cluster before changing --port, --machines or --zones"
+        );
+        (layout.port, layout.machines, layout.zones) = (port, machines, zones);
         for _ in had..wanted {
             let id = layout.nodes.len() as u16 + 1;
             ensure!(id <= NodeId::MAX.0, "a cluster can have at most {} node ids", NodeId::MAX);
@@ -235,6 +242,7 @@ impl LocalCluster {
         pid_file.lock()?;
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("node").args(["--id", &node.id.to_string(), "--machine", &self.machine(node)]);
+        command.args(self.zone(node).map(|zone| format!("--zone={zone}")));
         command.arg("--dir").arg(self.node_dir(node.id)).arg("--secrets").arg(self.dir.join("secrets"));
         command.args([
             "--peers",
@@ -304,7 +312,7 @@ fn create(dir: &Path, port: u16) -> Result<()> {
     }
     write_private(
         &dir.join(FILE),
-        &toml::to_string(&Layout { format: FORMAT, port, machines: None, nodes: Vec::new() })?,
+        &toml::to_string(&Layout { format: FORMAT, port, machines: None, zones: None, nodes: Vec::new() })?,
     )
 }
 

@@ -50,6 +50,9 @@ pub struct NodeArgs {
     /// Its failure domain: shards of one record go to different machines, if there are enough [default: the host name]
     #[arg(long, env = "LEASEGRID_MACHINE", value_name = "NAME")]
     machine: Option<String>,
+    /// The failure domain above the machine. With every node in one of three or more, the cluster survives the loss of any one
+    #[arg(long, env = "LEASEGRID_ZONE", value_name = "NAME")]
+    zone: Option<String>,
     /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 3, by cores]
     #[arg(long, env = "LEASEGRID_THREADS")]
     threads: Option<usize>,
@@ -146,9 +149,15 @@ impl NodeArgs {
 
         let machine = self.machine.or(file.machine).unwrap_or_else(host_name);
         ensure!((1..=255).contains(&machine.len()), "--machine must be from 1 to 255 bytes long");
+        let zone = self.zone.or(file.zone);
+        ensure!(
+            zone.iter().all(|zone| (1..=255).contains(&zone.len())),
+            "--zone must be from 1 to 255 bytes long"
+        );
         let remove_after =
             Duration::from_secs(self.remove_after_secs.or(file.remove_after_secs).unwrap_or(3600));
-        let control = lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after };
+        let control =
+            lg_control::Config { zone, machine, peer_addr, sql_addr, http_addr, seeds, remove_after };
         let (mut rows, mut tablet) = (lg_rows::Config::default(), lg_tablet::Config::default());
         let cache_mib = self.row_cache_mib.or(file.row_cache_mib).unwrap_or((share_mib / 4).min(512) as u32);
         let process_mib = (share_mib / 8 * 7).max(memory_mib + cache_mib as usize + LEAST_OWN_MIB);

@@ -21,6 +21,7 @@ pub fn key(id: i64) -> Key {
 
 pub async fn start(network: &MemoryNetwork, id: u16, disk: Arc<MemoryDisk>, split_rate: f32) -> Arc<Node> {
     let control = lg_control::Config {
+        zone: None,
         machine: format!("machine-{id}"),
         peer_addr: format!("node-{id}"),
         sql_addr: String::new(),
