@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lg_mux::{Call, Lane, Net};
 use lg_shard::protocol::{LogId, Origin, Verdict};
 use lg_shard::{Fence, Floor};
-use lg_types::cluster::{ClusterMap, LogRef, Member, TabletInfo};
+use lg_types::cluster::{ClusterMap, LogRef, TabletInfo};
 use lg_types::{Host, NodeId, TabletId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -65,12 +65,11 @@ impl Logs {
         // Locked first, so that no later map can reach the writer before this log does.
         let mut writer = self.0.writer.lock();
         let map = self.0.map.borrow().clone();
-        let member = |&node| Some(Member { node, boot: map.nodes.get(&node)?.boot });
-        let reference = LogRef { epoch: info.epoch, members: info.group.iter().filter_map(member).collect() };
+        let reference = LogRef::new(info.epoch, &info.group, &map);
         let parent = (id != info.id).then_some(LogId { tablet: info.id, epoch: info.epoch });
         let (log, origin) =
             (LogId { tablet: id, epoch: info.epoch }, Origin { parent, ..origin(info, &map) });
-        let key = writer.create(log, origin, &reference.members, &map, Arc::new(observer));
+        let key = writer.create(log, origin, &reference, &map, Arc::new(observer));
         self.0.poll_soon();
         Log { shared: self.0.clone(), key, reference }
     }
@@ -85,7 +84,7 @@ impl Logs {
         let Some(log) = &info.log else { return Ok(Recovered::default()) };
         let Shared { host, net, map, .. } = &*self.0;
         let (id, origin) = (LogId { tablet: info.id, epoch: log.epoch }, origin(info, &map.borrow()));
-        crate::recover::Recovery { host, net, map, id, origin, members: &log.members }.run(delayed).await
+        crate::recover::Recovery { host, net, map, id, origin, log }.run(delayed).await
     }
 }
 

@@ -1,6 +1,6 @@
 //! A tablet's coded log, as its owner writes and recovers it.
 //!
-//! Each epoch of each tablet has one log, on a group of six to eight stores. A record is coded 4+2,
+//! Each epoch of each tablet has one log, on a group of six to nine stores. A record is coded 4+2,
 //! and is saved once its six shards are durable on six stores and every earlier record is saved. The
 //! other stores are spares, which take over the position of one that is late. A recovery must tell a lost record
 //! from an unfinished one. So the owner hears of a coded record only once six stores durably know that it is saved.
@@ -9,6 +9,7 @@
 //! Two quorums overlap. An owner has authority when three stores say that its log is unsealed, or six
 //! take an append; a successor seals all but two. So once a successor has read the log, its
 //! predecessor can neither save nor confirm, however long it was paused and whatever its clock says.
+//! Where three stores share a zone, a successor may leave those out instead, and so they cannot confirm alone.
 //!
 //! - `tail` is one log's unsaved records and who holds them; `health` is whether it can go on.
 //! - `rounds` chooses between whole and coded records.
@@ -56,6 +57,8 @@ pub struct Progress {
 pub enum Health {
     #[default]
     Sound,
+    /// It works, but would not survive the loss of a zone. It turns worn once a new epoch would.
+    Crowded(String),
     /// It works, but a member restarted or is leaving. Save a last checkpoint and start a new epoch.
     Worn(String),
     /// Too few stores have answered for half a second. It keeps trying; another group might do better.

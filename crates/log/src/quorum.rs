@@ -9,11 +9,14 @@
 //!
 //! More than two of the restarted stores may have old disks. That is past the promise, so no store that is down is awaited
 //! for it. One that is up is, since it may be the only one that knows.
+//!
+//! Zones decide only which stores may stay unsealed. A silent zone counts as three stores, since a crowded log gave it three shards.
 
 use bytes::Bytes;
 use lg_shard::coding::{self, DATA, SHARDS};
 use lg_shard::protocol::{Shard, Standing, unpack};
 use lg_types::NodeId;
+use lg_types::cluster::Trios;
 
 use crate::{Delay, Lsn, Recovered};
 
@@ -55,7 +58,7 @@ pub(crate) struct Assembled {
     pub doubtful: Vec<(u64, Bytes)>,
 }
 
-pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Assembled, Delay> {
+pub(crate) fn decide(witnesses: &[(NodeId, Witness)], trios: Trios) -> Result<Assembled, Delay> {
     let nodes = |which: fn(&Witness) -> bool| -> Vec<NodeId> {
         witnesses.iter().filter(|(_, witness)| which(witness)).map(|(node, _)| *node).collect()
     };
@@ -78,7 +81,8 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Assembled, Delay
     });
     let holdings: Vec<&Holding> = sealed.collect();
     // A removed node may still be running, so it does not count as sealed.
-    if holdings.len() + TOLERATED < witnesses.len() {
+    let unsealed = (0..witnesses.len()).filter(|&seat| !matches!(witnesses[seat].1, Witness::Sealed(_)));
+    if !trios.can_do_without(unsealed) {
         return Err(delay);
     }
     if unsure.at_worst >= SHARDS && !expected.is_empty() {
@@ -174,7 +178,9 @@ mod tests {
             (NodeId(index as u16), witness)
         };
         let payloads =
-            decide(&stores.split(' ').enumerate().map(witness).collect::<Vec<_>>())?.recovered.payloads;
+            decide(&stores.split(' ').enumerate().map(witness).collect::<Vec<_>>(), Trios::default())?
+                .recovered
+                .payloads;
         assert!(payloads.iter().all(|(_, payload)| payload == "12345678"));
         Ok(payloads.len())
     }

@@ -6,9 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lg_mux::{Lane, Net};
-use lg_shard::coding::PARITY;
 use lg_shard::protocol::{LogId, Origin, Page, Seal, Standing, Vet};
-use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
+use lg_types::cluster::{ClusterMap, LogRef, MIN_NODES, Member, NodeState, TRIO};
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -32,15 +31,15 @@ pub(crate) struct Recovery<'a> {
     pub map: &'a watch::Receiver<Arc<ClusterMap>>,
     pub id: LogId,
     pub origin: Origin,
-    pub members: &'a [Member],
+    pub log: &'a LogRef,
 }
 
 impl Recovery<'_> {
     pub async fn run(&self, delayed: impl Fn(Delay)) -> Result<Recovered, Superseded> {
         let last_page = &Mutex::new(None);
         let fetch = |(seat, &member)| async move { (seat, self.fetch(member, last_page).await) };
-        let mut fetches: FuturesUnordered<_> = self.members.iter().enumerate().map(fetch).collect();
-        let mut holdings = vec![None; self.members.len()];
+        let mut fetches: FuturesUnordered<_> = self.log.members.iter().enumerate().map(fetch).collect();
+        let mut holdings = vec![None; self.log.members.len()];
         let mut report_at = Instant::now() + REPORT_EVERY;
         loop {
             let is_report_due = tokio::select! {
@@ -55,12 +54,14 @@ impl Recovery<'_> {
             if self.origin.is_superseded(self.id, &map) {
                 return Err(Superseded);
             }
-            if !is_report_due && fetches.len() > PARITY {
+            let (trios, unheard) =
+                (self.log.trios, (0..holdings.len()).filter(|&seat| holdings[seat].is_none()));
+            if !is_report_due && (fetches.len() > TRIO || !trios.can_do_without(unheard)) {
                 continue;
             }
             let witnesses = self.witnesses(&holdings, &map);
             let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
-            let outcome = match self.host.blocking(move || quorum::decide(&witnesses)).await {
+            let outcome = match self.host.blocking(move || quorum::decide(&witnesses, trios)).await {
                 Ok(assembled) => self.vet(assembled, &holdings, flowing).await,
                 Err(delay) => Err(delay),
             };
@@ -78,7 +79,7 @@ impl Recovery<'_> {
                     }
                     // An operator may yet bring back the right disk.
                     if fetches.is_empty() {
-                        fetches.extend(self.members.iter().enumerate().map(fetch));
+                        fetches.extend(self.log.members.iter().enumerate().map(fetch));
                     }
                     report_at = Instant::now() + REPORT_EVERY;
                     tracing::debug!(tablet = %self.id.tablet, epoch = %self.id.epoch, "{delay}");
@@ -95,7 +96,7 @@ impl Recovery<'_> {
     }
 
     /// Ends the log before the first doubtful record that any store calls stale. All but one of the six that saved its fence
-    /// may have forgotten it, so every store that was sealed must answer, unless it is down and one of only two that do not.
+    /// may have forgotten it, so every store that was sealed must answer, unless it is down and the log can do without it.
     async fn vet(
         &self,
         assembled: Assembled,
@@ -111,27 +112,27 @@ impl Recovery<'_> {
                 self.net.call(node, Lane::Commit, &Vet { log: self.id, boot, records: doubtful.clone() });
             async move { (node, timeout(patience, reply).await) }
         };
-        let sealed = self.members.iter().zip(holdings).filter(|(_, holding)| holding.is_some());
-        let (mut heard, mut silent) = (0, Vec::new());
+        let sealed = self.log.members.iter().zip(holdings).filter(|(_, holding)| holding.is_some());
+        let (mut heard, mut silent) = (Vec::new(), Vec::new());
         for (node, reply) in join_all(sealed.map(ask)).await {
             let Ok(Ok(stale)) = reply else {
                 silent.push(node);
                 continue;
             };
-            heard += 1;
+            heard.push(node);
             if let Some(stale) = stale {
                 tracing::warn!(tablet = %self.id.tablet, "node {node} calls record {stale} of its log stale");
                 recovered.payloads.retain(|(lsn, _)| lsn.0 < stale);
             }
         }
-        let is_awaited =
-            |node: &NodeId| heard + PARITY < self.members.len() || self.map.borrow().state(*node).is_live();
+        let are_enough = self.log.can_do_without(|member| !heard.contains(&member.node));
+        let is_awaited = |node: &NodeId| !are_enough || self.map.borrow().state(*node).is_live();
         if silent.iter().any(is_awaited) { Err(Delay::Awaiting(silent)) } else { Ok(recovered) }
     }
 
     /// The log as its owner remembers it, if that still runs.
     async fn recall(&self, map: &ClusterMap, patience: Duration) -> Option<Recovered> {
-        let owner = self.members.first().filter(|owner| map.is_live(**owner))?.node;
+        let owner = self.log.members.first().filter(|owner| map.is_live(**owner))?.node;
         let (mut pages, mut after) = (Vec::new(), 0);
         loop {
             let page = timeout(patience, self.net.call(owner, Lane::Commit, &Recall(self.id, after)));
@@ -162,7 +163,7 @@ impl Recovery<'_> {
             };
             (member.node, holding.clone().map_or(absent, Witness::Sealed))
         };
-        self.members.iter().zip(holdings).map(witness).collect()
+        self.log.members.iter().zip(holdings).map(witness).collect()
     }
 
     /// Asks until one run of the store has given every page.

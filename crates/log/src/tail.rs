@@ -6,6 +6,8 @@
 //! That alone leaves no trace: with three of those shards gone, the record looks like one that a power cut
 //! caught halfway. So a coded record is reported only once six stores have been told, by the next append or by an empty
 //! one. A record that its stores got whole needs no such round: any store that could have been told can give it back.
+//!
+//! A position stays within its trio, so no zone has more than two shards. Only a *crowded* log has given that up.
 
 use std::collections::VecDeque;
 
@@ -13,6 +15,7 @@ use bytes::Bytes;
 use lg_shard::coding::SHARDS;
 use lg_shard::protocol::{Append, LogId, Shard, pack};
 use lg_shard::{Fence, Floor};
+use lg_types::cluster::{LARGEST_GROUP, Trios};
 use lg_types::invariant;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -23,14 +26,15 @@ use crate::remains::Remains;
 use crate::rounds::Rounds;
 use crate::{Lsn, Ticket};
 
-/// A successor seals all but two stores, so any three include a sealed one.
-pub(crate) const CONFIRMATIONS: usize = 3;
+type PerSeat<T> = SmallVec<[T; LARGEST_GROUP]>;
 
 pub(crate) struct Tail {
     id: LogId,
     /// Packed.
     origin: Vec<u8>,
-    pub seats: SmallVec<[Seat; 8]>,
+    pub seats: PerSeat<Seat>,
+    trios: Trios,
+    is_crowded: bool,
     /// The seat that each position is being sent to.
     senders: [usize; SHARDS],
     saved: u64,
@@ -99,17 +103,25 @@ pub(crate) struct Common {
 }
 
 impl Tail {
-    pub fn new(id: LogId, origin: Vec<u8>, remains: Remains, links: impl Iterator<Item = usize>) -> Tail {
-        let seat = |(index, link)| Seat {
-            link,
-            position: (index < SHARDS).then_some(index as u8),
-            ..Seat::default()
-        };
+    pub fn new(
+        id: LogId,
+        origin: Vec<u8>,
+        remains: Remains,
+        trios: Trios,
+        links: impl Iterator<Item = usize>,
+    ) -> Tail {
+        let mut seats: PerSeat<Seat> = links.map(|link| Seat { link, ..Seat::default() }).collect();
+        let mut senders = [0; SHARDS];
+        for (position, seat) in trios.spread(0..seats.len()).enumerate() {
+            (senders[position], seats[seat].position) = (seat, Some(position as u8));
+        }
         Tail {
             id,
             origin,
-            seats: links.enumerate().map(seat).collect(),
-            senders: std::array::from_fn(|position| position),
+            seats,
+            trios,
+            is_crowded: false,
+            senders,
             saved: 0,
             announced: 0,
             last_coded: 0,
@@ -241,12 +253,26 @@ impl Tail {
         self.wanted
     }
 
+    fn seats_that(&self, test: impl Fn(&Seat) -> bool) -> impl Iterator<Item = usize> {
+        (0..self.seats.len()).filter(move |&seat| test(&self.seats[seat]))
+    }
+
+    /// Whether one zone may have three shards of a record.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    pub fn can_spread(&self, is_usable: impl Fn(&Seat) -> bool) -> bool {
+        self.trios.can_spread(self.seats_that(is_usable))
+    }
+
     /// Hands the positions of late stores to prompt spares. If that cannot cover them all, it would save
     /// nothing sooner, and most likely this node is the slow one.
-    pub fn call_in_spares(&mut self, rank: impl Fn(&Seat) -> Rank) {
-        let is_late = |seat: &Seat| rank(seat).0;
-        if self.seats.iter().filter(|seat| !is_late(seat)).count() >= SHARDS {
-            self.replace_senders(&rank, |sender, _| sender.0);
+    pub fn call_in_spares(&mut self, rank: impl Fn(&Seat) -> Rank, may_crowd: bool) {
+        let is_prompt = |seat: &Seat| !rank(seat).0;
+        if self.seats_that(is_prompt).count() >= SHARDS {
+            self.is_crowded |= may_crowd && !self.can_spread(is_prompt);
+            self.replace_senders(&rank, |sender, spare| sender.0 && !spare.0);
         }
     }
 
@@ -258,17 +284,23 @@ impl Tail {
 
     fn replace_senders(&mut self, rank: &impl Fn(&Seat) -> Rank, should: impl Fn(Rank, Rank) -> bool) {
         let ranked = |seats: &[Seat], seat: usize| (rank(&seats[seat]), seat);
-        while let Some(position) =
-            (0..SHARDS).max_by_key(|&position| ranked(&self.seats, self.senders[position]))
-            && let spares = (0..self.seats.len()).filter(|seat| !self.senders.contains(seat))
-            && let Some((spare_rank, spare)) = spares.map(|seat| ranked(&self.seats, seat)).min()
-            && should(rank(&self.seats[self.senders[position]]), spare_rank)
-        {
-            self.senders[position] = spare;
-            let seat = &mut self.seats[spare];
-            if seat.position != Some(position as u8) {
-                (seat.position, seat.sent, seat.durable) = (Some(position as u8), 0, 0);
-                seat.term = seat.term.wrapping_add(1);
+        let trios = if self.is_crowded { Trios::default() } else { self.trios };
+        for trio in 0..=trios.count() {
+            let is_in_trio = |seat: usize| trios.at(seat) == trio;
+            while let Some(position) = (0..SHARDS)
+                .filter(|&position| is_in_trio(self.senders[position]))
+                .max_by_key(|&position| ranked(&self.seats, self.senders[position]))
+                && let spares =
+                    (0..self.seats.len()).filter(|seat| is_in_trio(*seat) && !self.senders.contains(seat))
+                && let Some((spare_rank, spare)) = spares.map(|seat| ranked(&self.seats, seat)).min()
+                && should(rank(&self.seats[self.senders[position]]), spare_rank)
+            {
+                self.senders[position] = spare;
+                let seat = &mut self.seats[spare];
+                if seat.position != Some(position as u8) {
+                    (seat.position, seat.sent, seat.durable) = (Some(position as u8), 0, 0);
+                    seat.term = seat.term.wrapping_add(1);
+                }
             }
         }
     }
@@ -380,7 +412,7 @@ impl Tail {
 
     fn advance_announced(&mut self) {
         if self.announced < self.last_coded {
-            let mut heard: SmallVec<[u64; 8]> = self.seats.iter().map(|seat| seat.saved_heard).collect();
+            let mut heard: PerSeat<u64> = self.seats.iter().map(|seat| seat.saved_heard).collect();
             heard.sort_unstable();
             let by_six = heard.into_iter().nth_back(SHARDS - 1).unwrap_or(0);
             self.announced = self.announced.max(by_six).max(self.opening.unwrap_or(0));
@@ -391,25 +423,29 @@ impl Tail {
         }
     }
 
-    /// Whether every ticket will be confirmed if those who were asked answer.
-    pub fn has_asked_enough(&self) -> bool {
-        !self.awaits(Kind::Confirm)
-            || self.seats.iter().filter(|seat| seat.asked == self.wanted).count() >= CONFIRMATIONS
+    /// Whether a successor must have sealed one of these.
+    fn is_quorum(&self, seats: impl Iterator<Item = usize>) -> bool {
+        !self.trios.can_do_without(seats)
     }
 
-    /// The seats to ask for confirmation: the three best, or all if fewer than three are prompt.
+    /// Whether every ticket will be confirmed if those who were asked answer.
+    pub fn has_asked_enough(&self) -> bool {
+        !self.awaits(Kind::Confirm) || self.is_quorum(self.seats_that(|seat| seat.asked == self.wanted))
+    }
+
+    /// The seats to ask for confirmation: the best three that make a quorum, or all unless those are prompt.
     /// Only a store that knows the log can vouch for it.
-    pub fn confirmers(&self, rank: impl Fn(&Seat) -> Rank) -> SmallVec<[usize; 8]> {
+    pub fn confirmers(&self, rank: impl Fn(&Seat) -> Rank) -> PerSeat<usize> {
         if !self.awaits(Kind::Confirm) {
             return SmallVec::new();
         }
-        let introduced = (0..self.seats.len()).filter(|&seat| self.seats[seat].notice_heard > 0);
-        let mut seats: SmallVec<[usize; 8]> = introduced.collect();
+        let mut seats: PerSeat<usize> = self.seats_that(|seat| seat.notice_heard > 0).collect();
         seats.sort_by_key(|&seat| rank(&self.seats[seat]));
-        if seats.get(CONFIRMATIONS - 1).is_some_and(|&third| !rank(&self.seats[third]).0) {
-            seats.truncate(CONFIRMATIONS);
+        let mut threes = seats.iter().skip(2).map(|&third| [seats[0], seats[1], third]);
+        match threes.find(|three| self.is_quorum(three.iter().copied())) {
+            Some(best @ [.., third]) if !rank(&self.seats[third]).0 => SmallVec::from_slice(&best),
+            _ => seats,
         }
-        seats
     }
 
     /// A request that leaves now answers every ticket taken so far.
@@ -419,9 +455,7 @@ impl Tail {
     }
 
     fn advance_confirmed(&mut self) {
-        let has_quorum = |&ticket: &Ticket| {
-            self.seats.iter().filter(|seat| seat.confirmed >= ticket).count() >= CONFIRMATIONS
-        };
+        let has_quorum = |&ticket: &Ticket| self.is_quorum(self.seats_that(|seat| seat.confirmed >= ticket));
         let fresh = self.seats.iter().map(|seat| seat.confirmed).filter(|&ticket| ticket > self.confirmed);
         self.confirmed = fresh.filter(has_quorum).max().unwrap_or(self.confirmed);
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lg_shard::coding::SHARDS;
 use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
-use lg_types::cluster::{ClusterMap, Member};
+use lg_types::cluster::{ClusterMap, LogRef, Member};
 use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::time::Instant;
@@ -95,15 +95,16 @@ impl Writer {
         &mut self,
         id: LogId,
         origin: Origin,
-        members: &[Member],
+        reference: &LogRef,
         map: &ClusterMap,
         observer: Observer,
     ) -> u64 {
         let mut packed = Vec::new();
         pack(&origin, &mut packed);
         let remains = Remains::new(self.remains_bytes.clone());
-        let tail = Tail::new(id, packed, remains, members.iter().map(|&member| self.join(member)));
-        let (monitor, reported) = (Monitor::new(members, map), Progress::default());
+        let links = reference.members.iter().map(|&member| self.join(member));
+        let tail = Tail::new(id, packed, remains, reference.trios, links);
+        let (monitor, reported) = (Monitor::new(reference, map), Progress::default());
         let mut log = OwnedLog {
             tail,
             monitor,
@@ -234,8 +235,8 @@ impl Writer {
             }
         }
         if std::mem::replace(&mut self.ranking_applied, self.ranking) != self.ranking {
-            let waiting = self.logs.iter_mut().filter(|(_, log)| log.is_waiting());
-            waiting.for_each(|(&key, log)| log.touch(key, &mut self.touched));
+            let concerned = self.logs.iter_mut().filter(|(_, log)| log.is_waiting() || log.tail.is_crowded());
+            concerned.for_each(|(&key, log)| log.touch(key, &mut self.touched));
         }
         if self.next_scan.take_if(|at| *at <= now).is_some() {
             for (&key, log) in &mut self.logs {
@@ -375,7 +376,11 @@ impl OwnedLog {
         let (needs_spares, needs_confirmers) =
             (is_replanned(Kind::Append), is_replanned(Kind::Confirm) || !self.tail.has_asked_enough());
         if needs_spares {
-            self.tail.call_in_spares(|seat| links[seat.link].rank(Kind::Append));
+            self.tail.call_in_spares(|seat| links[seat.link].rank(Kind::Append), self.monitor.may_crowd());
+        }
+        if self.tail.is_crowded() {
+            let is_prompt = |seat: &Seat| links[seat.link].channels[Kind::Append as usize].is_prompt();
+            self.monitor.set_crowded(self.tail.can_spread(is_prompt));
         }
         let confirmers =
             needs_confirmers.then(|| self.tail.confirmers(|seat| links[seat.link].rank(Kind::Confirm)));

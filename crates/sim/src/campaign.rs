@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
-use crate::ordeal::Ordeal;
+use crate::Mode;
 
 /// A seed takes a fraction of a second. One that takes this many has a task that never yields.
 const CPU_SECONDS: u64 = 60;
@@ -22,12 +22,8 @@ pub struct Campaign {
     first: u64,
     #[arg(long, default_value_t = 1000)]
     count: u64,
-    /// One lasting trouble in place of the mixed faults, or an upgrade among them.
-    #[arg(long)]
-    ordeal: Option<Ordeal>,
-    /// Only one log and its stores, under worse faults.
-    #[arg(long, conflicts_with = "ordeal")]
-    log_alone: bool,
+    #[command(flatten)]
+    mode: Mode,
     /// How many run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<std::num::NonZeroUsize>,
@@ -47,7 +43,7 @@ impl Campaign {
                 && index < self.count
             {
                 let seed = self.first.wrapping_add(index);
-                let Output { status, stdout, stderr } = run_seed(seed, self.ordeal, self.log_alone);
+                let Output { status, stdout, stderr } = run_seed(seed, self.mode);
                 let output = String::from_utf8_lossy(&stdout);
                 let (summary, violations): (Vec<_>, Vec<_>) =
                     output.lines().partition(|line| line.starts_with("history "));
@@ -75,7 +71,7 @@ impl Campaign {
     }
 }
 
-fn run_seed(seed: u64, ordeal: Option<Ordeal>, log_alone: bool) -> Output {
+fn run_seed(seed: u64, Mode { ordeal, log_alone, zones }: Mode) -> Output {
     let mut command = Command::new(std::env::current_exe().expect("this program has a path"));
     let limit = Rlimit { current: Some(CPU_SECONDS), maximum: Some(CPU_SECONDS) };
     // SAFETY: the closure makes one system call, and neither locks nor allocates.
@@ -83,5 +79,6 @@ fn run_seed(seed: u64, ordeal: Option<Ordeal>, log_alone: bool) -> Output {
     let ordeal =
         ordeal.and_then(|ordeal| Some(format!("--ordeal={}", ordeal.to_possible_value()?.get_name())));
     command.args(["seed", &seed.to_string()]).args(ordeal).args(log_alone.then_some("--log-alone"));
+    command.args(zones.then_some("--zones"));
     command.output().expect("this program can run itself")
 }

@@ -3,6 +3,8 @@
 //! A whole cluster cannot show what this does: its control plane stops at three old disks, and its owners send no
 //! stale token. Here up to five stores forget at once, and the owner may end with a stale write.
 
+mod zones;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use lg_types::{NodeId, Token};
 use tokio::runtime::Builder;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::zones::Zones;
 use crate::check::Violation;
 use crate::harness::{Owned, fence};
 use crate::memory::{Cluster, SECOND, noise};
@@ -38,16 +41,23 @@ struct Run {
     counts: BTreeMap<&'static str, usize>,
 }
 
-pub fn run(seed: u64) -> Report {
+pub fn run(seed: u64, has_zones: bool) -> Report {
     let runtime =
         Builder::new_current_thread().enable_time().start_paused(true).build().expect("it needs no I/O");
     runtime.block_on(async {
         let mut rng = fastrand::Rng::with_seed(seed);
         let size = rng.choice([6, 7, 8, 8, 8, 8]).unwrap_or_default();
+        let zones = has_zones.then(|| Zones::draw(&mut rng));
+        let size = zones.as_ref().map_or(size, Zones::size);
         let cluster = Cluster::start(rng.u64(..), size).await;
+        zones.iter().for_each(|zones| zones.enter(&cluster));
         let (owned, (payloads, keys, counts)) = (cluster.open(OWNER).await, Default::default());
         let mut run = Run { rng, cluster, size, owned, payloads, keys, tokens: 1, counts };
-        let verdict = if run.rng.u8(..25) == 0 { run.busy_disks().await } else { run.faults().await };
+        let verdict = match zones {
+            Some(zones) => run.zone_faults(zones).await,
+            None if run.rng.u8(..25) == 0 => run.busy_disks().await,
+            None => run.faults().await,
+        };
         let counts = run.counts.iter().map(|(name, count)| (name.to_string(), *count)).collect();
         let digest =
             crc32fast::hash(format!("{:?}", (&run.keys, run.owned.progress.borrow().saved)).as_bytes());
@@ -95,7 +105,7 @@ impl Run {
         }
         let acknowledged = self.saved();
         self.crash(&bad, images).await;
-        self.recover(acknowledged, bad.len()).await
+        self.recover(OWNER, acknowledged, bad.len(), bad.len() <= SURVIVED).await
     }
 
     /// Writes while stores stall, so that spares take over. Returns an old image of each of the `bad` disks.
@@ -164,7 +174,7 @@ impl Run {
 
     /// Stores must have shed their whole copies by now. Another log then laps their journals, which rewrites this one.
     async fn rest(&mut self) -> Result<(), Violation> {
-        (1..=self.size).for_each(|id| self.cluster.disk(id).set_stalled(false));
+        self.mend_disks();
         sleep(2 * SECOND).await;
         let (held, logged) =
             (self.cluster.held_bytes(), self.payloads.values().map(Bytes::len).sum::<usize>());
@@ -179,15 +189,23 @@ impl Run {
         Ok(())
     }
 
-    /// The owner dies, and half the time all others lose power. A `bad` store is old, empty or away.
-    async fn crash(&mut self, bad: &[u16], images: Vec<Image>) {
-        let is_everywhere = self.rng.bool();
-        let is_down = |id: &u16| is_everywhere || *id == OWNER || bad.contains(id);
+    fn mend_disks(&self) {
+        (1..=self.size).for_each(|id| self.cluster.disk(id).set_stalled(false));
+    }
+
+    fn cut_power(&self, is_down: impl Fn(&u16) -> bool) -> Vec<u16> {
         let down: Vec<_> = (1..=self.size).filter(is_down).collect();
         for &id in &down {
             self.cluster.network.crash(NodeId(id));
             self.cluster.disk(id).set_stalled(true);
         }
+        down
+    }
+
+    /// The owner dies, and half the time all others lose power. A `bad` store is old, empty or away.
+    async fn crash(&mut self, bad: &[u16], images: Vec<Image>) {
+        let is_everywhere = self.rng.bool();
+        let down = self.cut_power(|id| is_everywhere || *id == OWNER || bad.contains(id));
         let (mut images, mut away) = (BTreeMap::from_iter(bad.iter().zip(images)), 0);
         for id in down {
             match (images.remove(&id), self.rng.u8(..6)) {
@@ -202,12 +220,18 @@ impl Run {
         self.cluster.network.set_delay(Duration::ZERO, Duration::from_millis(2));
     }
 
-    async fn recover(&mut self, acknowledged: Lsn, bad: usize) -> Result<(), Violation> {
-        let owner = self.cluster.node(OWNER);
+    async fn recover(
+        &mut self,
+        owner: u16,
+        acknowledged: Lsn,
+        bad: usize,
+        must_finish: bool,
+    ) -> Result<(), Violation> {
+        let owner = self.cluster.node(owner);
         let info = self.cluster.map.assign(1, owner);
         let Ok(Ok(recovered)) = timeout(5 * SECOND, owner.logs.recover(&info, |_| ())).await else {
             self.count("stopped", 1);
-            return demand(bad > SURVIVED, "progress", || format!("recovery stopped at {bad} bad stores"));
+            return demand(!must_finish, "progress", || format!("recovery stopped at {bad} bad stores"));
         };
         let recovered = BTreeMap::from_iter(recovered.payloads);
         demand(!recovered.values().any(|payload| *payload == STALE), "fencing", || {

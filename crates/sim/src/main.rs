@@ -47,15 +47,24 @@ enum Command {
     Run(campaign::Campaign),
 }
 
-#[derive(clap::Args)]
-struct Seed {
-    seed: u64,
+#[derive(Clone, Copy, clap::Args)]
+struct Mode {
     /// One lasting trouble in place of the mixed faults, or an upgrade among them.
     #[arg(long)]
     ordeal: Option<ordeal::Ordeal>,
     /// Only one log and its stores, under worse faults.
     #[arg(long, conflicts_with = "ordeal")]
     log_alone: bool,
+    /// The nodes stand in zones, and whole zones fail too.
+    #[arg(long)]
+    zones: bool,
+}
+
+#[derive(clap::Args)]
+struct Seed {
+    seed: u64,
+    #[command(flatten)]
+    mode: Mode,
     /// Prints what happens, by a filter such as `info` or `info,lg_sim=debug`.
     #[arg(long, value_name = "FILTER")]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -64,10 +73,10 @@ struct Seed {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Seed(options) => {
-            let Seed { seed, ordeal, log_alone, log } = *options;
+            let Seed { seed, mode: Mode { ordeal, log_alone, zones }, log } = *options;
             entropy::seed(seed);
             trace::install(log);
-            let run = move || if log_alone { log_alone::run(seed) } else { run::run(seed, ordeal) };
+            let run = move || if log_alone { log_alone::run(seed, zones) } else { run::run(seed, ordeal) };
             // The standard library has already keyed this thread's hash maps.
             let report = std::thread::spawn(run).join().expect("the simulator itself ran");
             println!("{report}");

@@ -467,7 +467,7 @@ impl Tablet {
     fn is_able(&self) -> bool {
         self.serving
             && !self.awaits_renewals
-            && matches!(self.saving.health(), Health::Sound | Health::Worn(_))
+            && matches!(self.saving.health(), Health::Sound | Health::Crowded(_) | Health::Worn(_))
     }
 
     fn next_round(&self) -> Instant {

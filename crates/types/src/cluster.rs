@@ -2,6 +2,8 @@
 //!
 //! Every node caches the map, and a cached map may be stale: safety never rests on it.
 
+mod log_ref;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+pub use self::log_ref::{LARGEST_GROUP, LogRef, TRIO, Trios, ZONE_SHARDS};
 use crate::release::{Release, Version};
 use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp, Unchecked};
 
@@ -93,7 +96,7 @@ pub struct TabletInfo {
     pub epoch: Epoch,
     /// The only process that may open `epoch`.
     pub owner: Member,
-    /// Where the owner should put this epoch's log and new segments: six to eight stores, itself first.
+    /// Where the owner should put this epoch's log and new segments: six to nine stores, itself first.
     pub group: Vec<NodeId>,
     /// The log that holds the tablet's state, or `None` before its first. It is an older epoch's until
     /// the owner has copied that state to a new log and [`Command::Open`] has succeeded.
@@ -108,20 +111,6 @@ pub struct TabletInfo {
 pub struct Member {
     pub node: NodeId,
     pub boot: BootId,
-}
-
-/// Where one epoch's log lives.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LogRef {
-    pub epoch: Epoch,
-    pub members: Vec<Member>,
-}
-
-impl LogRef {
-    /// The owner in that epoch, which comes first in its group.
-    pub fn writer(&self) -> Option<Member> {
-        self.members.first().copied()
-    }
 }
 
 /// A tablet that a split or merge makes. Its owner has already saved its state in `log`.

@@ -171,7 +171,7 @@ mod tests {
             .for_each(|node| drop(cluster.join(&Host::simulated(node, Duration::ZERO, node.0.into()))));
         cluster.command(Command::CreateTable { table, seen: u64::MAX });
         let tablet = cluster.map().tablets().next().unwrap().clone();
-        let (owner, log) = (tablet.owner.node, LogRef { epoch: tablet.epoch, members: Vec::new() });
+        let (owner, log) = (tablet.owner.node, LogRef { epoch: tablet.epoch, ..LogRef::default() });
         cluster.command(Command::Open { table, tablet: tablet.id, log });
         nodes
             .filter(|node| *node != owner)

@@ -46,8 +46,7 @@ fn cluster(tablets: u64) -> Planner {
         planner.command(Command::Reassign { table: TABLE, tablet: old.id, epoch: old.epoch, to });
         let (table, info) = (TABLE, last(&planner));
         let (tablet, epoch) = (info.id, info.epoch);
-        let log =
-            LogRef { epoch, members: info.group.iter().map(|n| planner.map().nodes[n].member()).collect() };
+        let log = LogRef::new(epoch, &info.group, planner.map());
         let new = [(); 2].map(|()| Heir { id: TabletId(fastrand::u64(..)), log: log.clone() });
         planner.command(Command::Open { table, tablet, log });
         planner.command(Command::Recut {

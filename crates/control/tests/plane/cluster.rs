@@ -267,8 +267,7 @@ async fn own_tablets(
             if info.is_open() {
                 return info.move_to.map(|to| Command::Reassign { table, tablet, epoch, to: Some(to) });
             }
-            let members = info.group.iter().map(|node| map.nodes[node].member()).collect();
-            Some(Command::Open { table, tablet, log: LogRef { epoch, members } })
+            Some(Command::Open { table, tablet, log: LogRef::new(epoch, &info.group, &map) })
         });
         futures::future::join_all(commands.map(|command| plane.propose(command))).await;
         let _ = timeout(ms(250), maps.changed()).await;

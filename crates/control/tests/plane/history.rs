@@ -121,7 +121,7 @@ async fn open_and_roll_back(cluster: &mut Cluster, old: impl Iterator<Item = u16
     let map = cluster.map();
     let TabletInfo { id: tablet, epoch, .. } = **map.tablet_at(TABLE, &Key::default()).unwrap();
     let members = map.nodes.values().rev().take(8).map(|node| node.member()).collect();
-    let log = LogRef { epoch, members };
+    let log = LogRef { epoch, members, ..LogRef::default() };
     cluster.plane(1).propose(Command::Open { table: TABLE, tablet, log: log.clone() }).await.unwrap();
     cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
     images.into_iter().for_each(|(node, image)| cluster.disks[&node].restore(image));

@@ -100,7 +100,7 @@ impl Cluster {
 
         let info = self.control.map().tablet_at(TABLE, &at).unwrap().clone();
         let (table, tablet, epoch) = (TABLE, info.id, info.epoch);
-        let log = LogRef { epoch, members: Vec::new() };
+        let log = LogRef { epoch, ..LogRef::default() };
         let half = |side| Heir { id: TabletId(2 * id as u64 + side), log: log.clone() };
         let (old, new) = (vec![(tablet, epoch)], vec![half(0), half(1)]);
         self.control.command(Command::Open { table, tablet, log });

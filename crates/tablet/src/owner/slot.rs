@@ -192,7 +192,7 @@ impl Slot {
             };
         };
         let worn = || match tablet.saving.health() {
-            Health::Worn(why) | Health::Full(why) => Some(why.clone()),
+            Health::Crowded(why) | Health::Worn(why) | Health::Full(why) => Some(why.clone()),
             _ if tablet.is_forfeited() => {
                 Some("it has lost rows, and `accept-loss` has yet to finish".into())
             }
@@ -245,7 +245,7 @@ impl Slot {
         state.set_trouble(match &progress.health {
             Health::Stuck(why) | Health::Ended(why) => Some(why),
             // Not a stall, since another owner could not even open it.
-            Health::Sound | Health::Worn(_) | Health::Full(_) => None,
+            Health::Sound | Health::Crowded(_) | Health::Worn(_) | Health::Full(_) => None,
         });
         self.run(&mut state, |tablet| tablet.observe(progress));
     }

@@ -302,7 +302,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
         return forfeit::is_wished(wish, &loss, &map).map(|_| Change::Forfeit(loss));
     }
     match tablet.saving.health() {
-        Health::Sound => {}
+        Health::Sound | Health::Crowded(_) => {}
         // Control asks for a fresh group when it can offer a better one. This covers what it cannot see.
         Health::Worn(_) if tablet.uptime.now() > WORN_GRACE => return Some(Change::Move(node.host.node)),
         _ => return None,

@@ -23,7 +23,7 @@ fn key(number: u64) -> Key {
 }
 
 fn log(epoch: Epoch) -> LogRef {
-    LogRef { epoch, members: Vec::new() }
+    LogRef { epoch, ..LogRef::default() }
 }
 
 fn recut(planner: &mut Planner, rng: &mut fastrand::Rng, old: &[TabletId], cuts: Vec<Key>) {
