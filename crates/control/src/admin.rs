@@ -10,8 +10,8 @@ use std::time::Duration;
 use lg_mux::Lane;
 use lg_shard::coding::PARITY;
 use lg_types::cluster::{
-    ClusterMap, Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, TabletInfo, TabletReport,
-    Wish,
+    ClusterMap, Control, ControlUnavailable, LogRef, Loss, LossKind, NodePlan, NodeState, TabletInfo,
+    TabletReport, Wish,
 };
 use lg_types::{NodeId, list};
 use tokio::time::{Instant, sleep, timeout};
@@ -111,7 +111,9 @@ impl Plane {
             // A tablet that is changing owner has yet to learn what its segments lack.
             let can_say = |report: &TabletReport| report.loss.is_some() || report.stores.is_some();
             unsettled.narrow(&map, |tablet| reports.get(&tablet.id).is_some_and(can_say));
-            let logs = map.tablets().map(|tablet| {
+            let is_unreadable =
+                |log: &LogRef| !log.can_do_without(|member| !map.state(member.node).is_live());
+            let logs = map.tablets().filter(|tablet| tablet.log.iter().any(is_unreadable)).map(|tablet| {
                 let away = tablet.log_stores().filter(|store| !map.state(*store).is_live());
                 Loss::of_log(tablet, away.collect())
             });

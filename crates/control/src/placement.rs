@@ -3,11 +3,14 @@
 //! Nodes stand on a ring in which neighbours are on different machines, and an owner's group is itself
 //! and the next seven. So there are only as many groups as nodes, each node serves in about eight, and
 //! three random failures seldom fall in one.
+//!
+//! Zones alternate on the ring too. A group takes at most three nodes of a zone, and a ninth if it takes that many,
+//! so that six are left without any zone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use lg_types::cluster::MIN_NODES;
-use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::cluster::{ClusterMap, LARGEST_GROUP, NodeState, TRIO, ZONE_SHARDS};
 use lg_types::{HashMap, NodeId};
 
 /// Six stores and two spares.
@@ -18,14 +21,29 @@ pub struct Ring {
     seats: Vec<Seat>,
     seat_of: HashMap<NodeId, usize>,
     machines: usize,
+    /// How many nodes are up in each. All are in one, unless the map is zoned.
+    zones: Vec<usize>,
     full: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy)]
 struct Seat {
     node: NodeId,
+    zone: usize,
     machine: usize,
     state: NodeState,
+}
+
+/// Spaces each list's seats evenly around the ring, however many it has.
+fn interleave(lists: impl Iterator<Item = Vec<Seat>>) -> Vec<Seat> {
+    let mut spaced = Vec::new();
+    for seats in lists {
+        spaced.extend(
+            seats.iter().enumerate().map(|(rank, seat)| (((2 * rank + 1) << 24) / seats.len(), *seat)),
+        );
+    }
+    spaced.sort_by_key(|(angle, _)| *angle);
+    spaced.into_iter().map(|(_, seat)| seat).collect()
 }
 
 impl Ring {
@@ -34,18 +52,21 @@ impl Ring {
         for node in map.nodes.values().filter(|node| !node.state.is_written_off()) {
             by_machine.entry(&node.machine).or_default().push(node);
         }
-        // Each machine's nodes are spaced evenly around the ring, however many it has.
-        let mut spaced = Vec::new();
+        let (is_zoned, mut by_zone) = (map.is_zoned(), BTreeMap::<_, Vec<_>>::new());
         for (machine, nodes) in by_machine.values().enumerate() {
-            for (rank, node) in nodes.iter().enumerate() {
-                let angle = ((2 * rank + 1) << 24) / nodes.len();
-                spaced.push((angle, Seat { node: node.id, machine, state: node.state }));
+            for node in nodes {
+                let seat = Seat { node: node.id, zone: 0, machine, state: node.state };
+                by_zone.entry(map.zone(node.id).filter(|_| is_zoned)).or_default().push(seat);
             }
         }
-        spaced.sort_by_key(|(angle, _)| *angle);
-        let seats: Vec<Seat> = spaced.into_iter().map(|(_, seat)| seat).collect();
+        let seats = interleave(by_zone.values_mut().enumerate().map(|(zone, seats)| {
+            seats.iter_mut().for_each(|seat| seat.zone = zone);
+            interleave(seats.chunk_by(|a, b| a.machine == b.machine).map(Vec::from))
+        }));
         let seat_of = seats.iter().enumerate().map(|(index, seat)| (seat.node, index)).collect();
-        Ring { seats, seat_of, machines: by_machine.len(), full: BTreeSet::new() }
+        let up = |seats: &Vec<Seat>| seats.iter().filter(|seat| seat.state == NodeState::Up).count();
+        let zones = by_zone.values().map(up).collect();
+        Ring { seats, seat_of, machines: by_machine.len(), zones, full: BTreeSet::new() }
     }
 
     pub fn with_full_disks(self, full: BTreeSet<NodeId>) -> Ring {
@@ -56,12 +77,17 @@ impl Ring {
         self.seats.len()
     }
 
-    /// `owner` and up to seven nodes that are up. Others are taken only to make six. Full disks are passed over
+    /// `owner` and up to eight nodes that are up. Others are taken only to make six. Full disks are passed over
     /// only where that is what lets the group save.
     pub fn group(&self, owner: NodeId) -> Vec<NodeId> {
-        let usual = self.filled(vec![owner]);
+        let usual = self.across_zones(owner, |_| true).unwrap_or_else(|| self.filled(vec![owner]));
         if self.full.is_empty() || self.has_room(&usual) {
             return usual;
+        }
+        if let Some(roomy) = self.across_zones(owner, |node| !self.full.contains(&node))
+            && self.has_room(&roomy)
+        {
+            return roomy;
         }
         let mut roomy = vec![owner];
         self.extend(&mut roomy, GROUP_SIZE, |node, state| {
@@ -79,6 +105,24 @@ impl Ring {
         seats.filter(|seat| seat.state.is_live() && !self.full.contains(&seat.node)).count() >= MIN_NODES
     }
 
+    /// A group of nodes that are up, if those can hold six shards two to a zone.
+    fn across_zones(&self, owner: NodeId, is_fit: impl Fn(NodeId) -> bool) -> Option<Vec<NodeId>> {
+        // A search in vain would go round the whole ring, for every tablet.
+        if self.zones.iter().map(|up| ZONE_SHARDS.min(*up)).sum::<usize>() < MIN_NODES {
+            return None;
+        }
+        let (mut group, eligible) = (vec![owner], |node, state| state == NodeState::Up && is_fit(node));
+        self.extend_within(&mut group, MIN_NODES, ZONE_SHARDS, eligible);
+        if group.len() < MIN_NODES {
+            return None;
+        }
+        self.extend_within(&mut group, GROUP_SIZE, TRIO, eligible);
+        if self.zone_crowding(&group) == TRIO {
+            self.extend_within(&mut group, LARGEST_GROUP, TRIO, eligible);
+        }
+        Some(group)
+    }
+
     fn filled(&self, mut group: Vec<NodeId>) -> Vec<NodeId> {
         self.extend(&mut group, GROUP_SIZE, |_, state| state == NodeState::Up);
         self.extend(&mut group, MIN_NODES, |_, state| state.is_live());
@@ -93,10 +137,22 @@ impl Ring {
         size: usize,
         eligible: impl Fn(NodeId, NodeState) -> bool,
     ) {
+        self.extend_within(chosen, size, size, eligible);
+    }
+
+    /// The same, but it adds no node to a zone that has `per_zone`.
+    pub fn extend_within(
+        &self,
+        chosen: &mut Vec<NodeId>,
+        size: usize,
+        per_zone: usize,
+        eligible: impl Fn(NodeId, NodeState) -> bool,
+    ) {
         let start = chosen.first().and_then(|first| self.seat_of.get(first)).copied().unwrap_or(0);
-        let mut used = vec![0; self.machines];
+        let (mut used, mut in_zone) = (vec![0; self.machines], vec![0; self.zones.len()]);
         for seat in chosen.iter().filter_map(|node| self.seat_of.get(node)) {
             used[self.seats[*seat].machine] += 1;
+            in_zone[self.seats[*seat].zone] += 1;
         }
         for per_machine in 1..=size {
             for seat in self.seats[start..].iter().chain(&self.seats[..start]) {
@@ -104,10 +160,12 @@ impl Ring {
                     return;
                 }
                 if used[seat.machine] < per_machine
+                    && in_zone[seat.zone] < per_zone
                     && eligible(seat.node, seat.state)
                     && !chosen.contains(&seat.node)
                 {
                     used[seat.machine] += 1;
+                    in_zone[seat.zone] += 1;
                     chosen.push(seat.node);
                 }
             }
@@ -123,8 +181,16 @@ impl Ring {
 
     /// The most nodes of `group` that one machine holds.
     pub fn crowding(&self, group: &[NodeId]) -> usize {
-        let machine = |node| self.seat_of.get(node).map(|seat| self.seats[*seat].machine);
-        let sharing = |node| group.iter().filter(|other| machine(other) == machine(node)).count();
+        self.most_sharing(group, |seat| seat.machine)
+    }
+
+    pub fn zone_crowding(&self, group: &[NodeId]) -> usize {
+        self.most_sharing(group, |seat| seat.zone)
+    }
+
+    fn most_sharing(&self, group: &[NodeId], domain: fn(&Seat) -> usize) -> usize {
+        let domain = |node| self.seat_of.get(node).map(|seat| domain(&self.seats[*seat]));
+        let sharing = |node| group.iter().filter(|other| domain(other) == domain(node)).count();
         group.iter().map(sharing).max().unwrap_or(0)
     }
 }

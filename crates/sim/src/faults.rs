@@ -13,7 +13,7 @@ use lg_types::{Host, KeyRange, NodeId, YEAR};
 use crate::clocks::{DateError, Expected, any_time};
 use crate::trace::NOW;
 use crate::world::{Link, World};
-use crate::{membership, table};
+use crate::{membership, table, zones};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -67,6 +67,10 @@ pub enum Fault {
     RaceMonotonicClock,
     /// A victim's monotonic clock gains up to a year at once.
     LeapMonotonicClock,
+    /// A whole zone loses power, stops or is cut off.
+    FailZone,
+    /// A node restarts in another zone, or in none, and later in its own again.
+    Rezone,
 }
 
 use Fault::*;
@@ -104,10 +108,14 @@ pub struct Faults {
 impl Faults {
     /// If `is_calm`, it enables none.
     pub fn draw(world: &mut World, is_calm: bool) -> Faults {
+        let has_zones = world.machine(NodeId(1)).zone.is_some();
         let (nodes, rng) = (world.nodes(), &mut world.rng);
         let kinds =
             rng.choice([0, 1, 2, 2, 3, 3, 4, 4, 5, 6, 8, 12]).filter(|_| !is_calm).unwrap_or_default();
-        let (enabled, victims) = (rng.choose_multiple(ALL, kinds), rng.choose_multiple(nodes.clone(), 2));
+        let (mut enabled, victims) = (rng.choose_multiple(ALL, kinds), rng.choose_multiple(nodes.clone(), 2));
+        if has_zones && !is_calm {
+            enabled.extend(&[FailZone, Rezone][..rng.usize(1..=2)]);
+        }
         let (mean_gap, delay) =
             (Duration::from_millis(100 << rng.u8(..5)), Duration::from_millis(rng.u64(..4)));
         world.network.set_delay(Duration::ZERO, delay);
@@ -247,6 +255,8 @@ impl Faults {
                 world.cut(&links);
                 Box::new(move |world| world.mend(&links))
             }
+            FailZone => zones::fail(world, node),
+            Rezone => zones::rezone(world, node),
             Defect => return self.defect(node, others, world),
             ResetConnections => {
                 let some = others.into_iter().filter(|_| world.rng.bool());

@@ -30,6 +30,7 @@ mod trace;
 mod upgrade;
 mod workload;
 mod world;
+mod zones;
 
 use std::process::ExitCode;
 
@@ -76,7 +77,8 @@ fn main() -> ExitCode {
             let Seed { seed, mode: Mode { ordeal, log_alone, zones }, log } = *options;
             entropy::seed(seed);
             trace::install(log);
-            let run = move || if log_alone { log_alone::run(seed, zones) } else { run::run(seed, ordeal) };
+            let run =
+                move || if log_alone { log_alone::run(seed, zones) } else { run::run(seed, ordeal, zones) };
             // The standard library has already keyed this thread's hash maps.
             let report = std::thread::spawn(run).join().expect("the simulator itself ran");
             println!("{report}");

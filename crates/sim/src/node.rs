@@ -46,11 +46,12 @@ pub async fn run(
     host: Arc<Host>,
     net: Net,
     disk: Arc<MemoryDisk>,
+    zone: Option<char>,
     sizes: Sizes,
     services: watch::Sender<Option<Services>>,
 ) -> Result<String, Box<dyn std::error::Error>> {
     let control = lg_control::Config {
-        zone: None,
+        zone: zone.map(String::from),
         machine: format!("machine-{:02}", host.node.0),
         peer_addr: format!("node-{}", host.node),
         sql_addr: String::new(),

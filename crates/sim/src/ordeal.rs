@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use lg_types::cluster::Wish;
+use lg_types::cluster::{Control, Wish};
 use lg_types::{NodeId, SqlState};
 
 use crate::faults::{between, set_stopped};
 use crate::history::Kind;
-use crate::table;
 use crate::trace::NOW;
 use crate::workload::{Temper, Workload};
 use crate::world::{Link, World};
+use crate::{table, zones};
 
 /// Enough for a table's tablets to spread over the nodes.
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -24,6 +24,8 @@ const STALL: Duration = Duration::from_millis(500);
 const FIRST_STALLS: Duration = Duration::from_millis(200);
 const LONGEST_STALL: Duration = Duration::from_millis(1500);
 const TAKEOVER: Duration = Duration::from_millis(900);
+const WITHOUT_A_ZONE: Duration = Duration::from_secs(2);
+const SPREADS_IN: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Ordeal {
@@ -33,12 +35,21 @@ pub enum Ordeal {
     Starvation,
     /// Under the mixed faults, nodes go to the next release, back and forward again, and the cluster is finalized
     Upgrade,
+    /// One zone fails and returns, and then another, while the clients of a third go on
+    ZoneLoss,
 }
 
 impl Ordeal {
     pub fn run(self, world: &mut World, workload: &Workload) -> Result<(), String> {
         spread(world, workload);
-        for node in world.nodes() {
+        let served = match self {
+            Ordeal::ZoneLoss => {
+                let any = NodeId(world.rng.u16(1..=world.sizes.nodes));
+                world.zone_of(any).0
+            }
+            _ => world.nodes(),
+        };
+        for &node in &served {
             let seed = world.rng.u64(..);
             world.spawn(node, |services| workload.client(services, seed).run(Temper::Steady));
         }
@@ -46,6 +57,7 @@ impl Ordeal {
         match self {
             Ordeal::PartialPartition => partial_partition(world, workload),
             Ordeal::Starvation => starvation(world, workload),
+            Ordeal::ZoneLoss => zone_loss(world, workload, served[0]),
             Ordeal::Upgrade => unreachable!("it runs among the mixed faults"),
         }
     }
@@ -77,7 +89,7 @@ fn partial_partition(world: &mut World, workload: &Workload) -> Result<(), Strin
             return Err(format!("node {node} still takes a detour to node {}", link.peer));
         }
     }
-    was_prompt(world, workload, settled)
+    was_prompt(world, workload, settled, STALL)
 }
 
 fn draw_cut(world: &mut World) -> Vec<Link> {
@@ -128,7 +140,30 @@ fn starvation(world: &mut World, workload: &Workload) -> Result<(), String> {
     if world.map().state(node).is_live() {
         return Err(format!("node {node} has stopped, and is still up at {:.1?}", NOW.get()));
     }
-    was_prompt(world, workload, NOW.get() + STALL)
+    was_prompt(world, workload, NOW.get() + STALL, STALL)
+}
+
+/// The second zone fails as soon as `status` allows it.
+fn zone_loss(world: &mut World, workload: &Workload, spared: NodeId) -> Result<(), String> {
+    let (_, mut others) = world.zone_of(spared);
+    world.rng.shuffle(&mut others);
+    while let Some(&node) = others.first() {
+        let (deadline, mut health) = (NOW.get() + SPREADS_IN, None);
+        while !health.as_ref().is_some_and(zones::is_promised) {
+            let asking = world.spawn(spared, async |services| services.plane.health().await.ok());
+            pass(world, Duration::from_millis(300));
+            health = asking.and_then(|asking| asking.now_or_never()?.ok()?);
+            if NOW.get() > deadline {
+                return Err(format!("the cluster is not ready to lose a zone: {health:?}"));
+            }
+        }
+        let (repair, lasts) = (zones::fail(world, node), LASTS.mul_f64(world.rng.f64()));
+        pass(world, lasts);
+        repair(world);
+        pass(world, MENDS_IN);
+        others.retain(|other| !world.zone_of(node).0.contains(other));
+    }
+    was_prompt(world, workload, Duration::ZERO, WITHOUT_A_ZONE)
 }
 
 fn pass(world: &mut World, time: Duration) {
@@ -163,14 +198,19 @@ where
     answer.and_then(|answer| answer.now_or_never()?.ok()).ok_or_else(|| format!("node {node} is not running"))
 }
 
-/// Ends the workload. No client may have waited long after `settled`, or been failed by the cluster since.
-fn was_prompt(world: &mut World, workload: &Workload, settled: Duration) -> Result<(), String> {
+/// Ends the workload. No client may have waited over `stall` after `settled`, or been failed by the cluster since.
+fn was_prompt(
+    world: &mut World,
+    workload: &Workload,
+    settled: Duration,
+    stall: Duration,
+) -> Result<(), String> {
     workload.end();
     pass(world, SETTLES_IN);
     for op in workload.history.ops() {
         let (began, ended) = (op.invoked.time, op.ended.as_ref().map_or(Duration::MAX, |(at, _)| at.time));
         // A snapshot takes hundreds of round trips, one after another.
-        let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { STALL };
+        let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { stall };
         let is_failure = |state| [SqlState::SYSTEM_ERROR, SqlState::OUTCOME_UNKNOWN].contains(&state);
         let has_failed = began >= settled && op.error().is_some_and(|error| is_failure(error.state));
         if has_failed || ended > began.max(settled) + limit {

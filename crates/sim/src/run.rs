@@ -20,6 +20,7 @@ use crate::trace::{ALARMS, NOW};
 use crate::upgrade::{self, Upgrade};
 use crate::workload::{self, Temper, Workload};
 use crate::world::World;
+use crate::zones;
 
 /// How long a healed cluster may take over each step towards full health.
 const PATIENCE: Duration = Duration::from_secs(40);
@@ -47,10 +48,16 @@ struct Run {
     clients: Vec<JoinHandle<()>>,
     /// Nodes that nobody restarts.
     dead: Vec<NodeId>,
+    zones_wiped: usize,
 }
 
-pub fn run(seed: u64, ordeal: Option<Ordeal>) -> Report {
-    let mut world = World::new(seed);
+pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
+    let layouts = match ordeal {
+        Some(Ordeal::ZoneLoss) => zones::AMPLE.to_vec(),
+        _ if has_zones => [&zones::AMPLE[..], &zones::SCANT].concat(),
+        _ => Vec::new(),
+    };
+    let mut world = World::new(seed, &layouts);
     let is_upgrade = ordeal == Some(Ordeal::Upgrade);
     let ordeal = ordeal.filter(|_| !is_upgrade);
     let mut run = Run {
@@ -59,6 +66,7 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>) -> Report {
         world,
         clients: Vec::new(),
         dead: Vec::new(),
+        zones_wiped: 0,
     };
     tracing::info!(
         "{} nodes; faults {:?}; victims {:?}",
@@ -157,7 +165,7 @@ impl Run {
     }
 
     /// A healed cluster must write and read every register, and return to full redundancy by itself.
-    /// Now and then that claim is put to the test, by wiping any two nodes, which may then stay dead.
+    /// Now and then that claim is put to the test, by wiping any two nodes, or a zone that it could do without. They may stay dead.
     fn conclude(&mut self, workload: &Workload, last_read: &mut Option<OpId>) -> Result<(), String> {
         *last_read = Some(self.write_and_read(workload)?);
         // A flipped bit is a loss until a scrub has found it, and a segment's scrub is too long to wait for.
@@ -166,9 +174,9 @@ impl Run {
         if awaits_scrub {
             self.rot_at_rest();
         }
-        self.insist("returning to health", async |services| {
-            let problems = services.plane.health().await.map_err(|_| services.plane.obstacle())?.problems;
-            if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
+        let health = self.insist("returning to health", async |services| {
+            let health = services.plane.health().await.map_err(|_| services.plane.obstacle())?;
+            if health.problems.is_empty() { Ok(health) } else { Err(health.problems.join("; ")) }
         })?;
         if !tests_redundancy {
             return Ok(());
@@ -177,7 +185,12 @@ impl Run {
         let stay_dead = members.len() >= lg_control::MIN_NODES + 2 && self.world.rng.bool() && !awaits_scrub;
         // Only a restart makes a node read its journals.
         members.iter().filter(|_| awaits_scrub).for_each(|&node| self.world.cut_power(node));
-        for node in self.world.rng.choose_multiple(members, 2) {
+        let mut wiped = self.world.rng.choose_multiple(members, 2);
+        if zones::is_promised(&health) {
+            wiped = self.world.zone_of(wiped[0]).0;
+            self.zones_wiped += 1;
+        }
+        for node in wiped {
             tracing::info!("wiping node {node} of a healthy cluster; it stays dead: {stay_dead}");
             self.world.cut_power(node);
             self.world.machine(node).disk.restore(Image::default());
@@ -279,6 +292,7 @@ impl Run {
             ("merges", self.world.merges),
             ("finalized", usize::from(map.active == REHEARSAL)),
             ("removals", self.world.removals),
+            ("zones_wiped", self.zones_wiped),
             ("loads", count(&|op| op.kind == Kind::Load && op.succeeded().is_some())),
             ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),
             ("succeeded", count(&|op| op.succeeded().is_some())),

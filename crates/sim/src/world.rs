@@ -50,6 +50,7 @@ pub struct Machine {
     pub foreign_disk: Option<Arc<MemoryDisk>>,
     /// What its next process runs.
     pub release: Release,
+    pub zone: Option<char>,
     pub process: Option<Process>,
 }
 
@@ -65,10 +66,15 @@ pub struct Process {
 }
 
 impl World {
-    pub fn new(seed: u64) -> World {
+    /// It takes one of `layouts`, if there are any. Each has a letter for each node's zone.
+    pub fn new(seed: u64, layouts: &[&str]) -> World {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let sizes = Sizes::draw(&mut rng);
-        World::of(rng, sizes)
+        let (mut sizes, layout) = (Sizes::draw(&mut rng), rng.choice(layouts));
+        sizes.nodes = layout.map_or(sizes.nodes, |layout| layout.len() as u16);
+        let mut world = World::of(rng, sizes);
+        let zones = layout.into_iter().flat_map(|layout| layout.chars());
+        world.machines.iter_mut().zip(zones).for_each(|(machine, zone)| machine.zone = Some(zone));
+        world
     }
 
     pub fn of(mut rng: fastrand::Rng, sizes: Sizes) -> World {
@@ -79,6 +85,7 @@ impl World {
             speed: 1,
             foreign_disk: None,
             release: Release::own(),
+            zone: None,
             process: None,
         };
         let machines = (0..sizes.nodes).map(machine).collect();
@@ -89,6 +96,12 @@ impl World {
 
     pub fn nodes(&self) -> Vec<NodeId> {
         (1..=self.sizes.nodes).map(NodeId).collect()
+    }
+
+    /// The nodes in the zone of `node`, and the others.
+    pub fn zone_of(&mut self, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
+        let zone = self.machine(node).zone;
+        self.nodes().into_iter().partition(|other| self.machine(*other).zone == zone)
     }
 
     pub fn machine(&mut self, node: NodeId) -> &mut Machine {
@@ -124,10 +137,10 @@ impl World {
         let wall_time = self.machine(node).date_error.date();
         let (host, net) = (Host::simulated(node, wall_time, self.rng.u64(..)), self.network.start(node));
         let (sender, services) = watch::channel(None);
-        let Machine { disk, foreign_disk, release, .. } = self.machine(node);
+        let Machine { disk, foreign_disk, release, zone, .. } = self.machine(node);
         let host = host.running(release.clone());
         let disk = foreign_disk.as_ref().unwrap_or(disk).clone();
-        let life = node::run(host.clone(), net, disk, self.sizes.clone(), sender);
+        let life = node::run(host.clone(), net, disk, *zone, self.sizes.clone(), sender);
         let main = runtime.spawn(async {
             let reason = life.await.unwrap_or_else(|error| error.to_string());
             tracing::warn!("exits: {reason}");

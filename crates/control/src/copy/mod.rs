@@ -186,7 +186,11 @@ impl MapCopy {
     async fn is_saved_around(&self, log: &LogRef) -> bool {
         let (map, members) = (self.feed.map(), Vec::from_iter(log.members.iter().map(|member| member.node)));
         let others = map.nodes.keys().filter(|node| !members.contains(node));
-        let nodes = members.iter().chain(others).filter(|node| map.state(**node).is_live()).take(GROUP_SIZE);
+        let nodes = members
+            .iter()
+            .chain(others)
+            .filter(|node| map.state(**node).is_live())
+            .take(GROUP_SIZE.max(members.len()));
         let ask = |node: &NodeId| match self.host.active_version() {
             REHEARSAL => self.net.call(*node, Lane::Commit, &RehearsedSave(Mark::of(&map))),
             _ => self.net.call(*node, Lane::Commit, &Save(Mark::of(&map))),

@@ -263,7 +263,9 @@ fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], unchan
     let restarted = members().any(|member| !map.is_live(*member) && map.nodes[&member.node].state.is_live());
     let urgent = restarted || (usable < available && usable < GROUP_SIZE - 1);
     let awaits = members().any(|member| map.nodes[&member.node].state == NodeState::Down);
-    let settled = unchanged >= if awaits { AWAIT_RETURN } else { SETTLE };
+    let is_spread =
+        tablet.log.iter().all(|log| log.trios.can_spread(log.seats(|member| map.is_live(member))));
+    let settled = unchanged >= if awaits && is_spread { AWAIT_RETURN } else { SETTLE };
     // A wish for a node that is no longer up is replaced, so that the owner does not wait on it.
     let stale_wish = tablet.move_to.is_some();
     available >= MIN_NODES

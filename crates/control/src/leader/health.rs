@@ -8,12 +8,11 @@ use lg_types::NodeId;
 use lg_types::cluster::{Health, NodePlan, NodeState};
 use tokio::time::timeout;
 
-use super::Leader;
 use super::census::{Census, INSPECT_TIMEOUT};
 use super::departure::Finding;
-use crate::placement::Ring;
+use super::{Leader, domains};
 use crate::protocol::{Answer, Inspected, Outcome, Recency, Request};
-use crate::raft::{VOTERS, voters_of};
+use crate::raft::voters_of;
 use crate::{MIN_NODES, releases, vitals};
 
 /// Past this many kinds of problem, the rest are only counted.
@@ -39,11 +38,12 @@ impl Leader {
             _ => {
                 let mut health = assess(this.host.node, &census);
                 health.problems.extend(weak_voters(&census, voters, &lagging));
+                health.problems.extend(domains::problems(&census));
                 let vitals =
                     census.answers.iter().map(|(node, answer)| (*node, answer.vitals.clone())).collect();
                 vitals::assess(&this.host, &vitals, &mut health);
                 health.notes.extend(
-                    this.absences(&census).chain(held_by_snapshots(&census)).chain(crowding(&census)),
+                    this.absences(&census).chain(held_by_snapshots(&census)).chain(domains::notes(&census)),
                 );
                 health.notes.extend(releases::note(&census.map));
                 Answer::Health(health)
@@ -171,28 +171,5 @@ fn weak_voters(
             Some(format!("voter {node} has a full disk, and has yet to be replaced"))
         }
         Some(_) => None,
-    })
-}
-
-/// What losing machines would cost, by where logs, segments and the map now lie.
-fn crowding(census: &Census) -> Option<String> {
-    let (map, ring) = (&census.map, Ring::new(&census.map));
-    let groups: BTreeSet<_> = map.tablets().map(|tablet| &tablet.group).collect();
-    let groups = groups.into_iter().map(|group| ring.crowding(group)).max().unwrap_or(0);
-    let segments =
-        map.tablets().filter_map(|tablet| Some(census.report(tablet)?.crowding)).max().unwrap_or(0);
-    let voters = ring.crowding(&map.voters);
-    Some(if groups > 2 {
-        format!("losing one machine could lose data: {groups} stores of one group share a machine")
-    } else if segments > 2 {
-        format!("losing one machine could lose data: {segments} shards of one segment share a machine")
-    } else if voters > VOTERS / 2 {
-        "losing one machine could stop takeovers: most voters share a machine".into()
-    } else if groups.max(segments) == 2 {
-        "data survives the loss of one machine, but not of two".into()
-    } else if voters == 2 {
-        "losing two machines could stop takeovers: two voters share a machine".into()
-    } else {
-        return None;
     })
 }

@@ -7,6 +7,7 @@ mod balance;
 mod census;
 mod court;
 mod departure;
+mod domains;
 mod era;
 mod health;
 #[cfg(test)]

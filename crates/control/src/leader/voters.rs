@@ -1,4 +1,4 @@
-//! Keeps five voters on healthy nodes, spread over machines.
+//! Keeps five voters on healthy nodes, spread over zones and machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -61,7 +61,9 @@ fn choose(
     let ring = Ring::new(map);
     let complete = |mut voters: Vec<NodeId>| {
         voters.truncate(VOTERS);
-        ring.extend(&mut voters, VOTERS, |node, state| state == NodeState::Up && !shunned.contains(&node));
+        let is_fit = |node, state| state == NodeState::Up && !shunned.contains(&node);
+        ring.extend_within(&mut voters, VOTERS, VOTERS / 2, is_fit);
+        ring.extend(&mut voters, VOTERS, is_fit);
         ring.extend(&mut voters, VOTERS, |node, state| {
             with_drained
                 && state == NodeState::Draining
@@ -73,8 +75,8 @@ fn choose(
     let keep = keep.filter(|node| *node != leader && !shunned.contains(node));
     let kept = complete([leader].into_iter().chain(keep).collect());
     let fresh = complete(vec![leader]);
-    let better =
-        if fresh.len() == VOTERS && ring.crowding(&fresh) < ring.crowding(&kept) { fresh } else { kept };
+    let crowding = |voters| (ring.zone_crowding(voters) > VOTERS / 2, ring.crowding(voters));
+    let better = if fresh.len() == VOTERS && crowding(&fresh) < crowding(&kept) { fresh } else { kept };
     (better.len() == VOTERS).then(|| better.into_iter().collect())
 }
 

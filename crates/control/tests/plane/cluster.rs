@@ -31,6 +31,8 @@ pub struct Cluster {
     /// The runs whose join has returned.
     entered: Arc<Mutex<Vec<BootId>>>,
     pub machines: u16,
+    /// A letter for each node, which it names as its zone from its next start.
+    pub zones: &'static str,
     rng: fastrand::Rng,
 }
 
@@ -64,6 +66,7 @@ impl Cluster {
             hosts: BTreeMap::new(),
             entered: Arc::default(),
             machines,
+            zones: "",
             rng,
         };
         for node in 1..=nodes {
@@ -82,7 +85,7 @@ impl Cluster {
         self.hosts.insert(node, host.clone());
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(self.rng.u64(..))).clone();
         let config = Config {
-            zone: None,
+            zone: self.zones.chars().nth(usize::from(node) - 1).map(String::from),
             machine: format!("machine-{:04}", (node - 1) % self.machines),
             peer_addr: format!("node-{node}"),
             sql_addr: String::new(),

@@ -8,3 +8,4 @@ mod removal;
 mod time;
 mod urgency;
 mod voters;
+mod zones;

@@ -1,0 +1,88 @@
+//! Where groups and voters lie once nodes name their zones, and what `status` says of it.
+
+use std::collections::BTreeMap;
+
+use lg_control::Exit;
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, Control};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, ms};
+
+/// How many of `nodes` each zone has, fewest first.
+fn shares(map: &ClusterMap, nodes: impl IntoIterator<Item = NodeId>) -> Vec<usize> {
+    let mut counts = BTreeMap::new();
+    nodes.into_iter().for_each(|node| *counts.entry(map.zone(node)).or_default() += 1);
+    let mut counts = Vec::from_iter(counts.into_values());
+    counts.sort();
+    counts
+}
+
+fn lies(map: &ClusterMap, logs: &[usize], voters: &[usize]) -> bool {
+    map.tablets().all(|tablet| shares(map, tablet.log_stores()) == logs)
+        && shares(map, map.voters.clone()) == voters
+}
+
+async fn notes(cluster: &Cluster) -> String {
+    cluster.plane(cluster.nodes()[0]).health().await.unwrap().notes.join("; ")
+}
+
+async fn healthy(cluster: &Cluster) {
+    cluster.settle().await;
+    for _ in 0..1000 {
+        if cluster.plane(1).health().await.is_ok_and(|health| health.problems.is_empty()) {
+            return;
+        }
+        sleep(ms(20)).await;
+    }
+    panic!("the cluster is not healthy");
+}
+
+async fn start_in(zones: &'static str) -> Cluster {
+    let mut cluster = Cluster::start(zones.len() as u16).await;
+    cluster.create_tables(100..=120).await;
+    cluster.restart_all(|cluster| cluster.zones = zones).await;
+    healthy(&cluster).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn zones_count_once_every_node_has_one() {
+    let mut cluster = Cluster::start(12).await;
+    cluster.create_tables(100..=120).await;
+    cluster.zones = "aaaaabbbbccc";
+    for node in 1..=12 {
+        cluster.kill(node);
+        cluster.boot(node).await;
+        healthy(&cluster).await;
+        assert_eq!(notes(&cluster).await.contains("12 have one too"), node < 12);
+    }
+    assert!(lies(&cluster.map(), &[3, 3, 3], &[1, 2, 2]));
+    cluster.boot(13).await;
+    assert!(matches!(cluster.exit_of(13).await, Exit::Failed(why) if why.contains("--zone")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_healthy_only_once_it_has_spread_into_a_zone_that_returned() {
+    let mut cluster = start_in("aaaabbbbcccc").await;
+    (1..=4).for_each(|node| cluster.kill(node));
+    cluster.until("two zones", |map| lies(map, &[4, 4], &[2, 3])).await;
+    assert!(notes(&cluster).await.contains("could lose data: some logs"));
+    for node in 1..=4 {
+        cluster.boot(node).await;
+    }
+    healthy(&cluster).await;
+    assert!(lies(&cluster.map(), &[3, 3, 3], &[1, 2, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_says_what_a_zone_would_cost() {
+    for (zones, cost) in [
+        ("aaaabbbbc", "could lose data"),
+        ("aabbcc", "no data, but stop tablets: 4 nodes"),
+        ("aaaabbbbcc", "no data, but end open transactions"),
+    ] {
+        let notes = notes(&start_in(zones).await).await;
+        assert!(notes.contains(cost), "{zones}: {notes}");
+    }
+}
