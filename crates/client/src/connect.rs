@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use lg_tls::Stream;
+use lg_tls::{Stream, certificate};
 use lg_types::SqlState;
 use lg_types::release::Release;
 use lg_types::{Error, Result, error, release};
 use postgres_protocol::message::frontend;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::crypto::{
+    WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature_with_raw_key,
+};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{DigitallySignedStruct, NamedGroup, SignatureScheme};
+use rustls::{CertificateError, DigitallySignedStruct, NamedGroup, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
@@ -155,8 +157,7 @@ async fn open(url: &Url) -> Result<Stream> {
 /// libpq's `sslmode=prefer` and `require`. The server must hold its certificate's key, but the caller has yet to
 /// learn whose that is.
 pub fn tls_with_any_certificate() -> Result<Arc<rustls::ClientConfig>> {
-    #[expect(deprecated, reason = "ring has no post-quantum algorithms, but builds with a C compiler alone")]
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = certificate::provider();
     // A key is made for the first group, and P-384's would be over half of a login's work at both ends.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     let verifier = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
@@ -197,7 +198,8 @@ impl ServerCertVerifier for AnyCertificate {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.0)
+        let key = certificate::public_key(certificate).map_err(|_| CertificateError::BadEncoding)?;
+        verify_tls13_signature_with_raw_key(message, &key, signature, &self.0)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -1,16 +1,14 @@
 //! SCRAM, in which the server too proves that it knows the password.
 
+use lg_tls::certificate::Binding;
 use lg_types::{Error, Result, error};
 use postgres_protocol::authentication::sasl::{
     ChannelBinding, SCRAM_SHA_256, SCRAM_SHA_256_PLUS, ScramSha256,
 };
 use postgres_protocol::message::backend::{AuthenticationSaslBody, Message};
 use postgres_protocol::message::frontend;
-use ring::digest::{SHA256, SHA384, SHA512, digest};
 use tokio_postgres::config::{ChannelBinding as Wish, Config};
 use tokio_postgres::fallible_iterator::FallibleIterator;
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
 
 use crate::{Client, broken, server_error};
 
@@ -55,7 +53,9 @@ impl Client {
         let binds = offer.mechanisms().any(|name| Ok(name == SCRAM_SHA_256_PLUS)).map_err(broken)?;
         let (mechanism, binding) = match certificate.filter(|_| wish != Wish::Disable) {
             Some(der) if binds => {
-                (SCRAM_SHA_256_PLUS, ChannelBinding::tls_server_end_point(fingerprint(der)?))
+                let binding =
+                    Binding::of(der).ok_or_else(|| unproved("no login can be bound to its certificate"))?;
+                (SCRAM_SHA_256_PLUS, ChannelBinding::tls_server_end_point(binding.hash))
             }
             _ if wish == Wish::Require => return Err(unproved("it offers no channel binding")),
             // By this, a server learns if its offer was struck out on the way.
@@ -81,16 +81,4 @@ impl Client {
             step => Ok(step),
         }
     }
-}
-
-/// RFC 5929 hashes a certificate as its signature does, and with SHA-256 at least.
-fn fingerprint(der: &[u8]) -> Result<Vec<u8>> {
-    let signed_with = Certificate::from_der(der).map_err(broken)?.signature_algorithm().oid.to_string();
-    // Each with RSA, and with ECDSA.
-    let hash = match &*signed_with {
-        "1.2.840.113549.1.1.12" | "1.2.840.10045.4.3.3" => &SHA384,
-        "1.2.840.113549.1.1.13" | "1.2.840.10045.4.3.4" => &SHA512,
-        _ => &SHA256,
-    };
-    Ok(digest(hash, der).as_ref().into())
 }

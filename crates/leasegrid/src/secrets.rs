@@ -62,8 +62,9 @@ impl Secrets {
     }
 
     /// What SQL clients and browsers are shown.
-    pub fn public_certificate(&self) -> Result<Certificate> {
-        Certificate::read(&self.certificate_pem, 0, &self.key_pem)
+    pub fn public_tls(&self) -> Result<ServerConfig> {
+        lg_tls::certificate::server_config(&self.certificate_pem, &self.key_pem)
+            .map_err(|cause| anyhow!(cause))
     }
 
     /// What nodes show each other. In its file, the authority's comes first.

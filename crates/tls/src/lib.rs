@@ -3,6 +3,7 @@
 //! Among hundreds of connections, one's own buffer has left the caches by the time of its next request, while the
 //! stack and the allocator's most recently freed block have not.
 
+pub mod certificate;
 mod session;
 
 use std::future::poll_fn;
@@ -18,6 +19,9 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::session::{Session, Then};
+
+/// The first byte of a TLS handshake, and of no HTTP request or PostgreSQL startup packet.
+pub const HANDSHAKE: u8 = 0x16;
 
 /// As much as one TLS record holds.
 const READ_BYTES: usize = 16 << 10;
@@ -55,6 +59,11 @@ impl Stream {
 
     pub fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
         self.tls.as_ref()?.peer_certificates()?.first()
+    }
+
+    /// What the two ends agreed on by ALPN.
+    pub fn protocol(&self) -> Option<&[u8]> {
+        self.tls.as_ref()?.protocol()
     }
 
     /// Reads once, and gives `take` whatever that yields, which may be nothing. The stream's end is an error.

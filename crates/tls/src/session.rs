@@ -83,6 +83,10 @@ impl Session {
         self.state().peer_certificates()
     }
 
+    pub fn protocol(&self) -> Option<&[u8]> {
+        self.state().alpn_protocol()
+    }
+
     /// Every whole record was decrypted as it arrived, so nothing can be read meanwhile.
     pub fn send(&mut self, then: Then) {
         self.advance(&mut [], &mut |_| {}, then);

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use lg_tls::Stream;
+use lg_tls::certificate::{Binding, server_config};
 use lg_types::{Error, Result, error};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -36,22 +37,14 @@ impl Tls {
         fn unusable(cause: impl std::fmt::Display) -> Error {
             error!(INVALID_PARAMETER_VALUE, "the certificate or key for SQL clients is unusable: {cause}")
         }
-        let certificates = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
-        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable)?;
-        #[allow(
-            deprecated,
-            reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
-        )]
-        let mut config =
-            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-                .with_safe_default_protocol_versions()
-                .map_err(unusable)?
-                .with_no_client_auth()
-                .with_single_cert(certificates.map_err(unusable)?, key)
-                .map_err(unusable)?;
+        let mut config = server_config(chain, key).map_err(unusable)?;
         config.alpn_protocols = vec![b"postgresql".to_vec()];
+        let own = CertificateDer::from_pem_slice(chain.as_bytes()).map_err(unusable)?;
         let mut scram = ScramServerAuth::new();
-        scram.configure_certificate(chain.as_bytes()).map_err(unusable)?;
+        // pgwire takes SHA-256 for all of RSA-PSS. Where that is wrong, a bound login would fail like a wrong password.
+        if Binding::of(&own).is_some_and(|binding| !binding.is_rsa_pss || binding.hash.len() == 32) {
+            scram.configure_certificate(chain.as_bytes()).map_err(unusable)?;
+        }
         Ok(Tls { config: config.into(), scram })
     }
 }
@@ -78,22 +71,14 @@ pub struct Login {
 
 /// Reads a client's first packets, and starts TLS if it asks.
 pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
-    let mut packet = read_packet(&mut socket).await;
-    let asks = |packet: &Result<Vec<u8>>, code: u32| {
-        packet.as_ref().is_ok_and(|packet| *packet == code.to_be_bytes())
-    };
-    if asks(&packet, GSS_REQUEST) {
-        socket.write_u8(b'N').await.map_err(broken)?;
-        packet = read_packet(&mut socket).await;
-    }
-    let encrypted = asks(&packet, TLS_REQUEST);
-    let mut socket = if encrypted {
-        socket.write_u8(b'S').await.map_err(broken)?;
-        let mut socket = Socket::new(Stream::accept(socket, tls.config.clone()).map_err(broken)?);
-        packet = read_encrypted_packet(&mut socket).await;
-        socket
+    let opening = negotiate(&mut socket).await?;
+    let (encrypted, is_direct) =
+        (!matches!(opening, Opening::Plain(_)), matches!(opening, Opening::DirectTls));
+    let (packet, mut socket) = if let Opening::Plain(packet) = opening {
+        (packet, Socket::new(Stream::plain(socket)))
     } else {
-        Socket::new(Stream::plain(socket))
+        let mut socket = Socket::new(Stream::accept(socket, tls.config.clone()).map_err(broken)?);
+        (read_encrypted_packet(&mut socket, is_direct).await, socket)
     };
     if let Some(key) =
         packet.as_ref().ok().and_then(|packet| packet.strip_prefix(&CANCEL_REQUEST.to_be_bytes()))
@@ -109,6 +94,35 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
     Ok(Greeting::Login(Login { socket, writer, encrypted, parameters, scram }))
 }
 
+enum Opening {
+    /// With the client's startup packet.
+    Plain(Result<Vec<u8>>),
+    RequestedTls,
+    /// The client began with the handshake, as libpq does under `sslnegotiation=direct`.
+    DirectTls,
+}
+
+async fn negotiate(socket: &mut TcpStream) -> Result<Opening> {
+    let mut first = [0];
+    socket.peek(&mut first).await.map_err(broken)?;
+    if first == [lg_tls::HANDSHAKE] {
+        return Ok(Opening::DirectTls);
+    }
+    let mut packet = read_packet(socket).await;
+    let asks = |packet: &Result<Vec<u8>>, code: u32| {
+        packet.as_ref().is_ok_and(|packet| *packet == code.to_be_bytes())
+    };
+    if asks(&packet, GSS_REQUEST) {
+        socket.write_u8(b'N').await.map_err(broken)?;
+        packet = read_packet(socket).await;
+    }
+    if !asks(&packet, TLS_REQUEST) {
+        return Ok(Opening::Plain(packet));
+    }
+    socket.write_u8(b'S').await.map_err(broken)?;
+    Ok(Opening::RequestedTls)
+}
+
 /// Reads no further than the packet, so plain text sent before TLS starts cannot pass as encrypted.
 async fn read_packet(socket: &mut TcpStream) -> Result<Vec<u8>> {
     let mut packet = vec![0; body_length(socket.read_u32().await.map_err(broken)?)?];
@@ -116,8 +130,12 @@ async fn read_packet(socket: &mut TcpStream) -> Result<Vec<u8>> {
     Ok(packet)
 }
 
-async fn read_encrypted_packet(socket: &mut Socket) -> Result<Vec<u8>> {
+async fn read_encrypted_packet(socket: &mut Socket, is_direct: bool) -> Result<Vec<u8>> {
     let length = body_length(Fields(&socket.take(4).await?).u32()?)?;
+    // Nothing else shows that such a client meant to speak this protocol.
+    if is_direct && socket.stream.protocol().is_none() {
+        return Err(violation("a direct TLS connection must name the protocol \"postgresql\" by ALPN"));
+    }
     socket.take(length).await
 }
 
@@ -157,8 +175,11 @@ impl Login {
     pub async fn authenticate(&mut self, role: &str, verifier: &str) -> Result<()> {
         let secret =
             scram::secret(verifier).ok_or_else(|| Error::internal("a stored password is damaged"))?;
-        let offer =
-            if self.encrypted { "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0" } else { "SCRAM-SHA-256\0\0" };
+        let offer = if self.scram.supports_channel_binding() {
+            "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"
+        } else {
+            "SCRAM-SHA-256\0\0"
+        };
         let reply = self.exchange(10, offer).await?;
         let mut fields = Fields(&reply);
         let (mechanism, first) = (fields.text()?, fields.value()?.unwrap_or_default());

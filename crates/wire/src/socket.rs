@@ -25,7 +25,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Dropping any of its futures loses nothing.
 pub struct Socket {
-    stream: Stream,
+    pub(crate) stream: Stream,
     pub reader: Reader,
     pub is_copying_in: bool,
     /// Runs while the client is not being read.

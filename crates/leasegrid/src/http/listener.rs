@@ -19,8 +19,6 @@ const MAX_CONNECTIONS: usize = 256;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection serves one request.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
-/// The first byte of a TLS handshake, and of no HTTP method.
-const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Whether nobody on the network could have read this request.
 #[derive(Clone, Copy)]
@@ -81,7 +79,7 @@ pub async fn accept(listener: TcpListener, tls: Tls, routes: Router) {
 async fn serve(socket: TcpStream, tls: Tls, routes: Router) -> anyhow::Result<()> {
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, socket.peek(&mut first)).await??;
-    if first == [TLS_HANDSHAKE] {
+    if first == [lg_tls::HANDSHAKE] {
         return answer(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, routes, true).await;
     }
     let peer = socket.peer_addr()?.ip().to_canonical();
@@ -111,7 +109,6 @@ mod tests {
     use super::*;
 
     /// What a client gets from a handler that takes twice the time limit.
-    #[allow(deprecated, reason = "the program uses ring too")]
     async fn slow_answer(lifts: bool) -> String {
         let slow = move |Extension(deadline): Extension<Deadline>| async move {
             if lifts {
@@ -121,7 +118,7 @@ mod tests {
             sleep(2 * CONNECTION_TIMEOUT).await;
             "done"
         };
-        let config = ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config = ServerConfig::builder_with_provider(lg_tls::certificate::provider().into());
         let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let none =
             Arc::new(config.with_cert_resolver(Arc::new(rustls::server::ResolvesServerCertUsingSni::new())));

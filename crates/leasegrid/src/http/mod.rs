@@ -40,8 +40,8 @@ const NODE_NAME: &str = "node.leasegrid.invalid";
 pub const STATUS: &str = "/api/status";
 
 pub fn serve(listener: TcpListener, site: Site) -> anyhow::Result<()> {
-    let (public, cluster) = (site.secrets.public_certificate()?, site.secrets.node_certificate()?);
-    let tls = listener::Tls { public: public.into_tls()?, cluster: cluster.into_tls()? };
+    let (public, cluster) = (site.secrets.public_tls()?, site.secrets.node_certificate()?);
+    let tls = listener::Tls { public: public.into(), cluster: cluster.into_tls()? };
     metrics::serve_readings(&site.node);
     let routes = console::routes()
         .merge(admin::routes())
