@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
+use lg_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
@@ -26,6 +27,11 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     /// is passed over, and fails with [`NetError::NoRoom`].
     fn make_room(_bytes: usize) -> Option<Room> {
         Some(Box::new(()))
+    }
+
+    /// Whether `from` may ask this though it is barred. See [`crate::Net::set_barred`].
+    fn is_open_to_barred(&self, _from: NodeId) -> bool {
+        false
     }
 }
 

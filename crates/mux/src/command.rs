@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::stream::Ends;
-use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Room, Sender};
+use crate::{Credentials, Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Room, Sender};
 
 /// Most messages are short, and so need no allocation that one thread makes and another frees.
 pub(crate) type Encoded = SmallVec<[u8; 96]>;
@@ -28,6 +28,8 @@ pub(crate) enum Command {
     Serve { method: u16, handler: Handler },
     SetAddress { node: NodeId, address: String },
     SetCluster(ClusterId),
+    SetCredentials(Box<Credentials>),
+    SetBarred { node: NodeId, is_barred: bool },
     Strangers(oneshot::Sender<BTreeMap<NodeId, ClusterId>>),
     SetVersions(Versions),
     Misfits(oneshot::Sender<BTreeMap<NodeId, Misfit>>),
@@ -88,8 +90,12 @@ type StreamHandler = dyn FnMut(NodeId, &[u8], Sender, Receiver) + Send;
 type Callback = dyn FnOnce(Result<&[u8], NetError>) + Send;
 
 pub(crate) enum Handler {
-    /// With its [`crate::Call::make_room`].
-    Call(Box<CallHandler>, fn(usize) -> Option<Room>),
+    /// The functions are those of its [`crate::Call`].
+    Call {
+        handler: Box<CallHandler>,
+        make_room: fn(usize) -> Option<Room>,
+        is_open_to_barred: fn(&[u8], NodeId) -> bool,
+    },
     Stream(Box<StreamHandler>),
 }
 

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use lg_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::tls::Proof;
 use crate::wire::Socket;
 
 pub(crate) struct Connection {
@@ -27,6 +28,10 @@ impl Connection {
 
     pub fn is_nearby(&self) -> bool {
         self.socket.nearby
+    }
+
+    pub fn proof(&self) -> Option<&Proof> {
+        self.socket.proof.as_ref()
     }
 
     pub fn via(&self) -> Option<NodeId> {

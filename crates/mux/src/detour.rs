@@ -265,7 +265,13 @@ impl Detours {
                 () = until => {}
             }
         });
-        Socket { stream: Box::new(near), nearby: false, via: Some(relay), waited: Arc::default() }
+        Socket {
+            stream: Box::new(near),
+            proof: None,
+            nearby: false,
+            via: Some(relay),
+            waited: Arc::default(),
+        }
     }
 }
 

@@ -31,6 +31,9 @@ pub enum NetError {
     /// Not delivered. See [`crate::Call::make_room`].
     #[error("the node has no memory for the request")]
     NoRoom,
+    /// Not delivered. See [`crate::Net::set_barred`].
+    #[error("this node has been removed from the cluster")]
+    Barred,
 }
 
 impl From<NetError> for Error {

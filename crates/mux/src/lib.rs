@@ -28,6 +28,7 @@
 //! # }
 //! ```
 
+mod authority;
 mod budget;
 mod call;
 mod command;
@@ -56,6 +57,7 @@ mod tls;
 mod wire;
 mod writer;
 
+pub use authority::{Authority, NODE_NAME};
 pub use call::{Arrived, Call, Reply, Responder, Room};
 pub use error::NetError;
 #[cfg(feature = "fuzz")]

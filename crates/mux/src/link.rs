@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lg_types::{HashMap, NodeId};
+use lg_types::{HashMap, HashSet, NodeId};
 use slab::Slab;
 use tokio::sync::mpsc;
 
@@ -31,6 +31,7 @@ const IDLE_SECONDS: u32 = 60;
 pub(crate) struct Shared {
     pub commands: Commands,
     pub handlers: HashMap<u16, Handler>,
+    pub barred: HashSet<NodeId>,
     pub pool: Pool,
     /// For peers on other machines, then for those on this one, whose bytes never cross its link.
     pub budgets: [Budgets; 2],
@@ -47,6 +48,7 @@ impl Shared {
         Shared {
             commands,
             handlers: HashMap::default(),
+            barred: HashSet::default(),
             pool: Pool::default(),
             budgets: Default::default(),
             past_bytes: [(0, 0); 4],
@@ -333,7 +335,7 @@ impl Link {
             if rest == 0 {
                 return self.dispatch(lane, kind, Cow::Borrowed(payload), None, shared);
             } else if let Kind::Call { method, .. } = kind
-                && let Some(Handler::Call(_, make_room)) = shared.handlers.get(&method)
+                && let Some(Handler::Call { make_room, .. }) = shared.handlers.get(&method)
             {
                 partial.room = make_room(payload.len() + rest);
                 partial.is_refused = partial.room.is_none();
@@ -364,15 +366,22 @@ impl Link {
         shared: &mut Shared,
     ) -> Result<(), Violation> {
         let peer = self.session.peer;
+        let is_barred = shared.barred.contains(&peer);
         match kind {
             Kind::Call { method, id } => match shared.handlers.get_mut(&method) {
-                Some(Handler::Call(handler, _)) => {
+                Some(Handler::Call { is_open_to_barred, .. })
+                    if is_barred && !is_open_to_barred(&body, peer) =>
+                {
+                    self.reply(lane, id, Err(NetError::Barred), shared.now)
+                }
+                Some(Handler::Call { handler, .. }) => {
                     handler(peer, body, Some(Caller { session: self.session.clone(), lane, id, _room: room }))
                 }
                 _ => self.reply(lane, id, Err(NetError::NotServed), shared.now),
             },
+            Kind::Notify { .. } if is_barred => {}
             Kind::Notify { method } => {
-                if let Some(Handler::Call(handler, _)) = shared.handlers.get_mut(&method) {
+                if let Some(Handler::Call { handler, .. }) = shared.handlers.get_mut(&method) {
                     handler(peer, body, None);
                 }
             }
@@ -387,6 +396,7 @@ impl Link {
                 let (ends, sender, receiver) = Ends::new(&shared.commands, peer, key ^ 1);
                 self.add_stream(lane, ends);
                 match shared.handlers.get_mut(&method) {
+                    _ if is_barred => self.outbox.end_stream(key ^ 1, Err(NetError::Barred), shared.now),
                     Some(Handler::Stream(handler)) => handler(peer, &body, sender, receiver),
                     _ => self.outbox.end_stream(key ^ 1, Err(NetError::NotServed), shared.now),
                 }

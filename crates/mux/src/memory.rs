@@ -171,6 +171,7 @@ impl MemoryNetwork {
             (id, incoming)
         };
         let socket = |id| Socket {
+            proof: None,
             stream: Box::new(End { network: self.clone(), id, timer: None }),
             nearby: false,
             via: None,

@@ -12,7 +12,10 @@ use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
 use crate::stream::Ends;
-use crate::{Arrived, Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
+use crate::{
+    Arrived, Call, Credentials, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder,
+    Sender,
+};
 
 /// No cluster works over longer links, so a longer measure is of a peer that was paused.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
@@ -139,12 +142,13 @@ impl Net {
 
     /// The same, for calls that may take too long to decode on the transport's task.
     pub fn serve_encoded<C: Call>(&self, mut handler: impl FnMut(NodeId, Arrived<C>) + Send + 'static) {
-        let handler = Handler::Call(
-            Box::new(move |from, body, caller| {
+        let handler = Handler::Call {
+            handler: Box::new(move |from, body, caller| {
                 handler(from, Arrived { body, responder: Responder::new(caller) })
             }),
-            C::make_room,
-        );
+            make_room: C::make_room,
+            is_open_to_barred: |body, from| decode(body).is_ok_and(|call: C| call.is_open_to_barred(from)),
+        };
         self.send(Command::Serve { method: C::METHOD, handler });
     }
 
@@ -182,6 +186,17 @@ impl Net {
     /// From now on, this node has no connection with a node of any other cluster.
     pub fn set_cluster(&self, cluster: ClusterId) {
         self.send(Command::SetCluster(cluster));
+    }
+
+    /// Connections go on, but for those made with a key whose authority these no longer trust.
+    pub fn set_credentials(&self, credentials: Credentials) {
+        self.send(Command::SetCredentials(credentials.into()));
+    }
+
+    /// A barred node's calls and streams fail with [`NetError::Barred`], and its notifications are dropped. The only
+    /// exceptions are those of [`Call::is_open_to_barred`]. It can still be called.
+    pub fn set_barred(&self, node: NodeId, is_barred: bool) {
+        self.send(Command::SetBarred { node, is_barred });
     }
 
     /// The nodes at whose address another cluster answered last.

@@ -228,6 +228,8 @@ impl Node {
             Command::Chore(chore) => self.chores.push(chore),
             Command::SetAddress { node, address } => self.detours.set_address(node, address),
             Command::SetCluster(cluster) => self.set_cluster(cluster),
+            Command::SetCredentials(credentials) => self.set_credentials(*credentials),
+            Command::SetBarred { node, is_barred } => self.set_barred(node, is_barred),
             Command::Strangers(reply) => drop(reply.send(self.strangers.clone())),
             Command::SetVersions(versions) => self.set_versions(versions),
             Command::Misfits(reply) => drop(reply.send(self.misfits.clone())),

@@ -13,19 +13,20 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use lg_types::NodeId;
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, interval, sleep, timeout};
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::reader::BurstReader;
-use crate::tls::NODE_NAME;
+use crate::tls::Proof;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Wire};
 use crate::writer::RecordWriter;
-use crate::{Credentials, Names, Net, node};
+use crate::{Credentials, NODE_NAME, Names, Net, node};
 
 /// Past this many handshakes under way the oldest is dropped, so silent strangers can neither use up the node's
 /// file descriptors nor keep its peers out.
@@ -52,7 +53,7 @@ impl Net {
         use_reno(SockRef::from(&listener));
         // The standard library keys this hasher from the operating system's entropy.
         let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
-        let (credentials, handshakes) = (credentials.clone(), VecDeque::new());
+        let (credentials, handshakes) = (Arc::new(Mutex::new(credentials.clone())), VecDeque::new());
         node::start(
             id,
             boot,
@@ -63,7 +64,7 @@ impl Net {
 
 struct Tcp {
     listener: TcpListener,
-    credentials: Credentials,
+    credentials: Arc<Mutex<Credentials>>,
     names: Arc<Names>,
     quick_retransmits: bool,
     /// Set after a failed accept, such as for want of file descriptors.
@@ -74,15 +75,23 @@ struct Tcp {
 
 impl Wire for Tcp {
     fn dialler(&self) -> Dialler {
-        let (connector, quick) = (self.credentials.connector.clone(), self.quick_retransmits);
+        let (credentials, quick) = (self.credentials.clone(), self.quick_retransmits);
         let names = self.names.clone();
         Box::new(move |_, address| {
-            let (connector, names) = (connector.clone(), names.clone());
+            let (credentials, names) = (credentials.lock().clone(), names.clone());
             Box::pin(async move {
                 let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&names, &address)).await??, quick, connector))
+                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&names, &address)).await??, quick, credentials))
             })
         })
+    }
+
+    fn set_credentials(&mut self, credentials: Credentials) {
+        *self.credentials.lock() = credentials;
+    }
+
+    fn admit(&self, proof: &Proof, id: NodeId) -> io::Result<()> {
+        self.credentials.lock().admit(proof, id)
     }
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Connecting> {
@@ -97,7 +106,7 @@ impl Wire for Tcp {
             }
             self.pause = Some(Box::pin(sleep(Duration::from_millis(100))));
         };
-        let (acceptor, quick) = (self.credentials.acceptor.clone(), self.quick_retransmits);
+        let (credentials, quick) = (self.credentials.lock().clone(), self.quick_retransmits);
         self.handshakes.retain(|handshake| !handshake.is_closed());
         if self.handshakes.len() >= MAX_HANDSHAKES {
             self.handshakes.pop_front();
@@ -106,25 +115,38 @@ impl Wire for Tcp {
         self.handshakes.push_back(place);
         Poll::Ready(Box::pin(async move {
             let (stream, nearby, waited) = prepare(stream, quick)?;
+            let acceptor = TlsAcceptor::from(credentials.server.clone());
             let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
             let stream = tokio::select! { biased;
                 stream = aside(secure) => stream??,
                 _ = displaced => return Err(io::Error::other("too many handshakes are under way")),
             };
-            Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
+            let proof = Some(credentials.proof(stream.get_ref().1)?);
+            Ok(Socket { stream: Box::new(stream), proof, nearby, via: None, waited })
         }))
     }
 }
 
-fn secure(stream: TcpStream, quick: bool, connector: TlsConnector) -> Connecting {
+fn secure(stream: TcpStream, quick: bool, credentials: Credentials) -> Connecting {
     Box::pin(async move {
         let (stream, nearby, waited) = prepare(stream, quick)?;
         let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
+        let connector = TlsConnector::from(credentials.client.clone());
         let secure =
             async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
-        let stream = aside(secure).await??;
-        Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
+        let stream = aside(secure).await?.map_err(explain)?;
+        let proof = Some(credentials.proof(stream.get_ref().1)?);
+        Ok(Socket { stream: Box::new(stream), proof, nearby, via: None, waited })
     })
+}
+
+fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(format!(
+            "it has other secrets, from an authority that this node does not trust ({error})"
+        )),
+        _ => error,
+    }
 }
 
 /// Runs a handshake off the core thread.

@@ -9,6 +9,8 @@ use futures::future::BoxFuture;
 use lg_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::tls::{Credentials, Proof};
+
 /// A dial that the peer's machine has not answered by then fails.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A dial tries again this often, so a healed partition does not wait for TCP's own back-off.
@@ -25,6 +27,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// An authenticated byte stream.
 pub(crate) struct Socket {
     pub stream: Box<dyn Stream>,
+    /// `None` in memory, and on a detour, where the relay has checked both ends.
+    pub proof: Option<Proof>,
     /// The peer is on this machine.
     pub nearby: bool,
     /// The node that relays it, if it is a detour.
@@ -41,6 +45,14 @@ pub(crate) type Dialler =
 
 pub(crate) trait Wire: Send + 'static {
     fn dialler(&self) -> Dialler;
+
+    /// For the connections that are made from now on.
+    fn set_credentials(&mut self, _: Credentials) {}
+
+    /// Fails unless today's credentials take `proof` for that of this node.
+    fn admit(&self, _proof: &Proof, _: NodeId) -> io::Result<()> {
+        Ok(())
+    }
 
     /// The next connection from a peer, still to be authenticated.
     fn poll_accept(&mut self, cx: &mut std::task::Context<'_>) -> std::task::Poll<Connecting>;

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lg_mux::{Call, Credentials, Lane, MemoryNetwork, Net, NetError, Open, PeerChange, Receiver, Sender};
+use lg_mux::{
+    Authority, Call, Credentials, Lane, MemoryNetwork, Net, NetError, Open, PeerChange, Receiver, Sender,
+};
 use lg_types::NodeId;
 use lg_types::release::{Misfit, Versions};
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,10 @@ struct Numbered(u32, Bytes);
 impl Call for Numbered {
     const METHOD: u16 = 2;
     type Reply = ();
+
+    fn is_open_to_barred(&self, from: NodeId) -> bool {
+        self.0 == u32::from(from.0)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,6 +143,71 @@ async fn tcp_refuses_another_cluster_and_the_wrong_node() {
     assert_eq!(ping(&one, NodeId(3)).await, Err(NetError::Unreachable));
     assert_eq!(ping(&one, NodeId(4)).await, Err(NetError::Unreachable));
     assert!(Credentials::from_pem("not a certificate").is_err());
+}
+
+fn issued(authority: &Authority, holder: NodeId, others: &[&Authority]) -> Credentials {
+    let anchor = |other: &&Authority| Credentials::authority_in(&other.issue(None).unwrap()).unwrap();
+    let others = Vec::from_iter(others.iter().map(anchor));
+    Credentials::trusting(&authority.issue(Some(holder)).unwrap(), &others).unwrap()
+}
+
+#[tokio::test]
+async fn a_key_serves_only_the_node_that_it_names() {
+    let authority = Authority::generate().unwrap();
+    let (one, one_address) = tcp_node(ONE, &issued(&authority, ONE, &[])).await;
+    let (impostor, address) = tcp_node(TWO, &issued(&authority, NodeId(3), &[])).await;
+    one.set_address(TWO, address);
+    assert_eq!(ping(&one, TWO).await, Err(NetError::Unreachable));
+    impostor.set_address(ONE, one_address);
+    assert_ne!(tokio::time::timeout(ms(500), ping(&impostor, ONE)).await, Ok(Ok(())));
+
+    let reread = Authority::from_key_pem(&authority.key_pem()).unwrap();
+    impostor.set_credentials(issued(&reread, TWO, &[]));
+    assert_eq!(ping(&impostor, ONE).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_connection_outlasts_new_credentials_until_its_authority_is_dropped() {
+    let (old, new) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    let (one, one_address) = tcp_node(ONE, &issued(&old, ONE, &[&new])).await;
+    let (two, two_address) = tcp_node(TWO, &issued(&old, TWO, &[])).await;
+    one.set_address(TWO, two_address);
+    two.set_address(ONE, one_address);
+    let (mut sender, mut receiver) = pipe(&one, &two).await;
+    two.set_credentials(issued(&new, TWO, &[&old]));
+    assert_eq!(ping(&two, ONE).await, Ok(()));
+    sender.send(noise(9)).await.unwrap();
+    assert_eq!(receiver.recv().await, Ok(Some(noise(9))));
+
+    two.set_credentials(issued(&new, TWO, &[]));
+    assert_eq!(receiver.recv().await, Err(NetError::Broken));
+    assert!(ping(&one, TWO).await.is_err() && ping(&two, ONE).await.is_err());
+    one.set_credentials(issued(&new, ONE, &[]));
+    // A dial with the old key may still be under way.
+    let reconnect = async { while ping(&one, TWO).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(120), reconnect).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_node_loses_its_streams_and_may_ask_only_what_is_open_to_it() {
+    let (_network, one, two) = memory_pair(1);
+    let (heard, mut numbers) = mpsc::unbounded_channel();
+    two.serve::<Numbered>(move |_, Numbered(number, _), responder| {
+        heard.send(number).unwrap();
+        responder.reply(&());
+    });
+    let (_sender, mut receiver) = pipe(&one, &two).await;
+    two.set_barred(ONE, true);
+    assert_eq!(receiver.recv().await, Err(NetError::Broken));
+    sleep(ms(100)).await;
+    assert_eq!(ping(&one, TWO).await, Err(NetError::Barred));
+    assert_eq!(one.open(TWO, Lane::Exchange, &Pipe).1.recv().await, Err(NetError::Barred));
+    one.notify(TWO, Lane::Commit, &Numbered(7, noise(0)));
+    assert_eq!(one.call(TWO, Lane::Commit, &Numbered(2, noise(0))).await, Err(NetError::Barred));
+    assert_eq!(one.call(TWO, Lane::Commit, &Numbered(1, noise(0))).await, Ok(()));
+    assert_eq!(numbers.recv().await, Some(1));
+    two.set_barred(ONE, false);
+    assert_eq!(ping(&one, TWO).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

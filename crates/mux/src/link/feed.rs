@@ -10,7 +10,11 @@ pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
     let (delivered, bodies) = std::sync::mpsc::channel();
     shared.handlers.insert(
         0,
-        Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap()), |_| None),
+        Handler::Call {
+            handler: Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap()),
+            make_room: |_| None,
+            is_open_to_barred: |_, _| false,
+        },
     );
     shared.handlers.insert(1, Handler::Stream(Box::new(|_, _, _, _| {})));
     let mut link = Link::new(NodeId(2), 1, commands.clone());

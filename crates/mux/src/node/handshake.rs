@@ -19,8 +19,9 @@ use super::Node;
 use crate::connection::Connection;
 use crate::frame::{Hello, Violation};
 use crate::link::Closing;
+use crate::tls::Proof;
 use crate::wire::{Connecting, HANDSHAKE_TIMEOUT, Socket};
-use crate::{NetError, PeerChange};
+use crate::{Credentials, NetError, PeerChange};
 
 /// The pause after a failed dial. Callers that retry at once are slowed to this pace.
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
@@ -101,7 +102,7 @@ impl Node {
         self.counter += 1;
         let current =
             |phase: &Phase| matches!(phase, Phase::Dialling { dial: current, .. } if *current == dial);
-        match socket {
+        match socket.and_then(|socket| self.admit(socket.proof.as_ref(), id).map(|()| socket)) {
             _ if !self.peers.get(&id).is_some_and(|peer| current(&peer.phase)) => {}
             Ok(socket) => {
                 let connection = self.connection(id, socket);
@@ -116,6 +117,10 @@ impl Node {
 
     fn greeted(&mut self, socket: Socket, hello: Hello) {
         let id = hello.from;
+        if let Err(error) = self.admit(socket.proof.as_ref(), id) {
+            tracing::debug!("refused a connection from node {id}: {error}");
+            return self.decline(socket, id);
+        }
         let acceptable = match self.peers.get(&id).map(|peer| &peer.phase) {
             _ if self.cluster.zip(hello.cluster).is_some_and(|(own, other)| own != other) => false,
             _ if self.versions.check(hello.versions).is_err() => false,
@@ -219,6 +224,32 @@ impl Node {
             self.misfits.clear();
         }
         self.disconnect_if(|hello| versions.check(hello.versions).is_err(), "its versions no longer fit");
+    }
+
+    pub(super) fn set_credentials(&mut self, credentials: Credentials) {
+        self.wire.set_credentials(credentials);
+        let untrusted = self.peers.iter().filter_map(|(id, peer)| match &peer.phase {
+            Phase::Open { connection, .. } | Phase::Greeting { connection, .. } => {
+                Some((*id, self.admit(connection.proof(), *id).err()?))
+            }
+            Phase::Dialling { .. } | Phase::Loopback => None,
+        });
+        for (id, error) in untrusted.collect::<Vec<_>>() {
+            self.disconnect(id, error);
+        }
+    }
+
+    fn admit(&self, proof: Option<&Proof>, id: NodeId) -> io::Result<()> {
+        proof.map_or(Ok(()), |proof| self.wire.admit(proof, id))
+    }
+
+    pub(super) fn set_barred(&mut self, id: NodeId, is_barred: bool) {
+        if !is_barred {
+            self.shared.barred.remove(&id);
+        } else if id != self.id && self.shared.barred.insert(id) {
+            // Ends the streams that it has open, and its detours with them.
+            self.disconnect_if(|hello| hello.from == id, "it has been removed");
+        }
     }
 
     fn disconnect_if(&mut self, is_unwanted: impl Fn(&Hello) -> bool, why: &str) {
