@@ -22,16 +22,23 @@ train() (
     "$program" up --detach --dir "$work/cluster" --port "${PORT:-15433}"
     LEASEGRID_URL=$("$program" urls --dir "$work/cluster" | paste -sd,)
     export LEASEGRID_URL
-    "$program" bench main-job --shipments 2000000 --rate 3000 --warmup 1 --seconds 10
-    "$program" bench main-job --reuse --saturate --analysts 0 --connections 512 --warmup 1 --seconds 20
-    "$program" bench orders --orders 100000 --clients 64 --warmup 1 --seconds 2
+    "$program" bench main-job --shipments 1000000 --rate 3000 --warmup 1 --seconds 4
+    "$program" bench main-job --reuse --saturate --analysts 0 --connections 1024 --warmup 1 --seconds 10
+    "$program" bench orders --orders 20000 --clients 64 --warmup 0 --seconds 1
     "$program" backup --dir "$work/cluster" "$work/backup"
+    # A process saves its counts as it exits, but `down` kills. A node holds the lock on its file until it has gone.
+    for file in "$work"/cluster/run/*.pid; do kill -INT "$(cat "$file")"; done
+    for file in "$work"/cluster/run/*.pid; do flock --shared --wait 60 "$file" true; done
 )
 
 rm -rf "$work"
 build "-Cprofile-generate=$work/counts"
 train >&2
 llvm-profdata merge --output "$work/profile" "$work/counts"
+llvm-profdata show --covered "$work/profile" | grep lg_tablet >/dev/null || {
+    echo "The nodes saved no profile, so their code would be compiled as if it never ran." >&2
+    exit 1
+}
 rm -r "$work/cluster" "$work/backup"
 build "-Cprofile-use=$work/profile"
 echo "$program"

@@ -17,10 +17,22 @@ An earlier trial, on an older build, gave these for a saturated update's CPU. Mo
 `dist/optimize.sh` uses **PGO with thin LTO**, to avoid those 17 minutes. It trains on the main job, with and without joins, on `bench orders` and on a backup, so that
 the profile does not take everything but one benchmark for cold code.
 
-## Its gain is not measured
+## The time that it takes
 
-We meant to time it beside the plain build of `96cf3d05`, and allowed its build 13 minutes on 32 Zen 3 cores. We had guessed 10. The instrumented build took 8, beside
-two other builds at low priority for the first 6. Training passed, and the second build was still compiling when the time ran out.
-On a busy machine with eight jobs, `dist/release.sh` did run to its end for an earlier commit, in 22 minutes and 90 of processor time.
+With one codegen unit, the instrumented build alone took 8 minutes on 32 Zen 3 cores, and all of it about 20. With Cargo's usual 16 units and a shorter training,
+it took 472 s there: 218 for the instrumented build, 83 for the training and 171 for the last build. A plain release build took 207.
+In each build the last crate, with the LTO, is the longest step, at 95 and 64 s.
 
-So the figures above are all that we have, and they are not this recipe's. Allow 20 minutes, then give both programs to `scripts/measure` in turn, with one `--generator`.
+We did not try an instrumented build without LTO. Cargo hashes that setting into every symbol's name, and a profile finds its functions by name.
+
+## The profile had no nodes in it
+
+The first timing showed no gain. These are three alternating saturated runs in the 1 Gbit/s lab, with 2 million shipments and 3,072 connections. Each program was its own generator.
+
+| | Updates a second | The nodes' CPU for each, µs | The generator's |
+|---|--:|--:|--:|
+| Plain release | 48,700; 48,600; 54,400 | 399; 407; 378 | 131; 134; 127 |
+| Shipped | 51,600; 50,400; 45,700 | 404; 410; 428 | 118; 125; 120 |
+
+An instrumented process saves its counts as it exits, and `leasegrid down` kills. So only the generator and the other commands were in the profile, and the compiler took all
+of a node's own code for cold. It gives no warning of that. The script now interrupts the nodes and waits for them, and fails if the profile has none of the tablets' code.
