@@ -6,15 +6,15 @@ import time
 import psycopg
 from generated.player import Stage
 from generated.search import FORK, Search, seeds
-from generated.stories import Author, simpler
+from generated.stories import AdvisoryAuthor, Author, simpler
 
 
-def play(cluster, seeds, flushes):
+def play(cluster, seeds, flushes, author=Author):
     # The open bug fetch_fails_for_earlier_write_after_restart.
     time.sleep(4)
     urls = cluster.urls
     search = Search(
-        lambda seed: Author(f"{seed} {flushes}").story(), lambda: Stage(urls, os.getpid(), flushes), simpler
+        lambda seed: author(f"{seed} {flushes}").story(), lambda: Stage(urls, os.getpid(), flushes), simpler
     )
     counts = search.run(seeds, at_once=6)
     # A tolerated error ends its story, so too many would leave little tested.
@@ -23,6 +23,7 @@ def play(cluster, seeds, flushes):
 
 def test_stories(own_cluster):
     play(own_cluster, seeds(500), flushes=False)
+    play(own_cluster, seeds(60), flushes=False, author=AdvisoryAuthor)
 
 
 def move_tablets(cluster, is_over, emptied):

@@ -82,6 +82,11 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
     /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
     pub async fn restore_catalog(&self) -> Result<Vec<String>> {
         let (mut txn, mut tasks) = (self.store.gateway.session(ADMIN), Vec::new());
+        if txn.confirm_layout(rows::INTACT).await.is_ok() {
+            return Ok(tasks);
+        }
+        // Advisory locks would keep it waiting for good.
+        txn.revoke(rows::TABLE.id, Span::Range(KeyRange::default())).await?;
         let everything = vec![Span::Range(KeyRange::default())];
         txn.lock(rows::TABLE, everything, Locking::without_rows(Mode::Exclusive)).await?;
         if txn.confirm_layout(rows::INTACT).await.is_ok() {

@@ -28,6 +28,8 @@ pub enum Section {
     /// These two have leases but no rows: see `sql/src/ddl/ahead.rs`.
     Guards,
     Gates,
+    /// So has this. Its names are the keys of advisory locks.
+    Advisory,
 }
 
 pub const DEFINITION: usize = 2;

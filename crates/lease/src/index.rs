@@ -10,17 +10,16 @@ use crate::tree::{Place, Slot, Tree};
 
 /// Claims by mode, so that a reader never looks at other readers.
 #[derive(Default)]
-pub struct Trees {
-    pub shared: Tree,
-    pub exclusive: Tree,
-}
+pub struct Trees([Tree; Mode::Total as usize + 1]);
 
 impl Trees {
     pub fn of(&mut self, mode: Mode) -> &mut Tree {
-        match mode {
-            Mode::Shared => &mut self.shared,
-            Mode::Exclusive => &mut self.exclusive,
-        }
+        &mut self.0[mode as usize]
+    }
+
+    /// Those that have a claim in a mode which conflicts with `mode`.
+    pub fn against(&self, mode: Mode) -> impl Iterator<Item = &Tree> {
+        mode.rivals().iter().map(|&rival| &self.0[rival as usize]).filter(|tree| !tree.is_empty())
     }
 
     /// See [`Tree::latest`]. Only claims that conflict with `mode` count.
@@ -31,11 +30,7 @@ impl Trees {
         before: Place,
         counts: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        if self.is_empty() {
-            return None;
-        }
-        let shared = if mode == Mode::Exclusive { self.shared.latest(span, before, &counts) } else { None };
-        shared.max(self.exclusive.latest(span, before, &counts)).map(|(_, claim)| claim)
+        self.against(mode).filter_map(|tree| tree.latest(span, before, &counts)).max().map(|(_, claim)| claim)
     }
 
     /// The claims ahead of `before` that conflict with one on `span`.
@@ -45,12 +40,11 @@ impl Trees {
         mode: Mode,
         before: Place,
     ) -> impl Iterator<Item = usize> {
-        let shared = self.shared.overlapping(span, if mode == Mode::Shared { Place::FRONT } else { before });
-        self.exclusive.overlapping(span, before).chain(shared).map(|(_, claim)| claim)
+        self.against(mode).flat_map(move |tree| tree.overlapping(span, before)).map(|(_, claim)| claim)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.shared.is_empty() && self.exclusive.is_empty()
+        self.0.iter().all(Tree::is_empty)
     }
 }
 
@@ -84,21 +78,22 @@ impl Held {
 
     /// The claims that conflict with one on `span`.
     pub fn conflicting<'a>(&'a self, span: &'a Span, mode: Mode) -> impl Iterator<Item = usize> {
-        self.rows_in(span).chain(self.others.conflicting(span, mode, Place::BACK))
+        self.rows_in(span, mode).chain(self.others.conflicting(span, mode, Place::BACK))
     }
 
     /// One of [`Held::conflicting`] that `counts`, and is likely to outlast the others.
     pub fn lasting(&self, span: &Span, mode: Mode, counts: impl Fn(usize) -> bool) -> Option<usize> {
         let other = self.others.latest(span, mode, Place::BACK, &counts);
-        other.or_else(|| self.rows_in(span).rfind(|&claim| counts(claim)))
+        other.or_else(|| self.rows_in(span, mode).rfind(|&claim| counts(claim)))
     }
 
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty() && self.others.is_empty()
     }
 
-    fn rows_in(&self, span: &Span) -> impl DoubleEndedIterator<Item = usize> {
+    fn rows_in(&self, span: &Span, mode: Mode) -> impl DoubleEndedIterator<Item = usize> {
         let (row, rows) = match span {
+            _ if !mode.keeps_row() => (None, None),
             Span::Key(key) => (self.rows.get(key), None),
             Span::Range(range) => (None, (!range.is_empty()).then(|| self.rows.range(range))),
         };

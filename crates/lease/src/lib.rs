@@ -1,7 +1,7 @@
 //! One tablet's lock table, free of I/O.
 //!
-//! A *holder* is a transaction or an explicit lease. It has *claims* on rows and ranges, each shared or
-//! exclusive, and each either held or waiting in line. Claims are granted first come, first served, and a
+//! A *holder* is a transaction or an explicit lease. It has *claims* on rows and ranges, each in some
+//! [`Mode`], and each either held or waiting in line. Claims are granted first come, first served, and a
 //! freed key goes straight to its next waiter, so no one polls and a mass expiry causes no stampede.
 //!
 //! A holder's claims all end together. The table only says whose term is over; the caller ends them,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lg_lease::{Grant, Holder, LockTable, Term, Turn};
-use lg_types::Mode::{self, Exclusive, Shared};
+use lg_types::Mode::{self, Exclusive, KeyChange, KeyShare, Shared, Total};
 use lg_types::{Key, KeyRange, Span, Timestamp, Token, TxnId};
 
 #[derive(Default)]
@@ -287,6 +287,34 @@ fn a_reservation_holds_up_only_later_arrivals_and_is_no_lease() {
     assert_eq!(s.table.take_granted(), [txn(4)]);
 }
 
+#[test]
+fn a_shared_key_holds_up_only_those_who_would_take_it_away() {
+    let mut s = Story::default();
+    assert!(s.lock(0, range(0, 9), Exclusive));
+    assert!((1..4).all(|n| s.lock(n, row(5), KeyShare)));
+    assert!((1..4).all(|n| !s.lock(n, row(5), Exclusive)));
+    assert_eq!(s.waits(3), [vec![0], vec![]]);
+    assert_eq!([s.end(0), s.end(1)], [[txn(1)], [txn(2)]]);
+    assert!(!s.lock(2, row(5), KeyChange));
+    assert_eq!(s.end(3), [txn(2)]);
+}
+
+#[test]
+fn a_sharer_of_a_key_updates_its_row_ahead_of_a_waiting_delete() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(5), KeyShare) && !s.lock(2, row(5), Total));
+    assert!(s.lock(1, row(5), Exclusive));
+    assert_eq!(s.end(1), [txn(2)]);
+}
+
+#[test]
+fn a_claim_that_turns_shared_admits_sharers_but_no_writer() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(5), Exclusive) && !s.lock(2, row(5), Shared) && !s.lock(3, row(5), Exclusive));
+    s.table.convert(txn(1), Grant { span: row(5), mode: Shared, token: Token(1) });
+    assert_eq!([s.table.take_granted(), s.end(2), s.end(1)], [vec![txn(2)], vec![], vec![txn(3)]]);
+}
+
 type Wish = (u64, Span, Mode);
 
 fn clash(a: &Wish, b: &Wish) -> bool {
@@ -307,11 +335,15 @@ impl Model {
 
     fn lock(&mut self, wish: Wish) -> bool {
         let own = || self.held.iter().filter(|held| held.0 == wish.0);
-        if own().any(|held| held.2 >= wish.2 && held.1.covers(&wish.1)) {
+        if own().any(|held| held.2.covers(wish.2) && held.1.covers(&wish.1)) {
             return true;
         }
         let mut wanted = self.line.iter().chain(Some(&wish)).filter(|other| other.1.overlaps(&wish.1));
-        let goes_first = wanted.any(|other| own().any(|held| held.1.overlaps(&other.1)));
+        let may_hold_up = |held: &&Wish| {
+            held.2.keeps_row()
+                || self.line.iter().any(|own| own.1.overlaps(&held.1) && own.2.conflicts_with(held.2))
+        };
+        let goes_first = wanted.any(|other| own().filter(may_hold_up).any(|held| held.1.overlaps(&other.1)));
         let place = if goes_first { 0 } else { self.line.len() };
         let is_free = self.is_free(&wish, place);
         if is_free {
@@ -344,7 +376,7 @@ impl Model {
 
 #[test]
 fn random_histories_go_as_a_brute_force_model_says() {
-    for seed in 0..300 {
+    for seed in 0..600 {
         let (mut rng, mut s, mut model) =
             (fastrand::Rng::with_seed(seed), Story::default(), Model::default());
         for _ in 0..300 {
@@ -358,7 +390,16 @@ fn random_histories_go_as_a_brute_force_model_says() {
             } else if model.line.iter().all(|wish| wish.0 != n) {
                 let start = rng.u64(0..12);
                 let span = if rng.bool() { row(start) } else { range(start, start + rng.u64(1..5)) };
-                let mode = if rng.bool() { Shared } else { Exclusive };
+                let mode = match seed {
+                    ..300 => {
+                        if rng.bool() {
+                            Shared
+                        } else {
+                            Exclusive
+                        }
+                    }
+                    _ => [Shared, Exclusive, KeyShare, KeyChange, Total][rng.usize(..5)],
+                };
                 assert_eq!(s.lock(n, span.clone(), mode), model.lock((n, span, mode)), "seed {seed}");
             }
             let held: Vec<_> = s.table.claims().filter(|claim| claim.token.is_some()).collect();

@@ -44,6 +44,7 @@ pub struct Activity {
     doing: Mutex<Doing>,
     venue: Venue,
     terminated: AtomicBool,
+    has_lost_lock: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -106,8 +107,16 @@ impl Activity {
         self.waker.wake();
     }
 
+    pub fn end_for_lost_lock(&self) {
+        self.has_lost_lock.store(true, SeqCst);
+        self.interrupt(true);
+    }
+
     pub fn interruption(&self, running: bool) -> Option<Error> {
         if self.terminated.load(SeqCst) {
+            if self.has_lost_lock.load(SeqCst) {
+                return Some(lg_txn::lost_advisory_lock());
+            }
             return Some(error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
         }
         (running && self.venue.work().is_cancelled()).then(lg_memory::cancelled)
@@ -155,7 +164,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let (doing, terminated, waker) = Default::default();
+        let (doing, terminated, has_lost_lock, waker) = Default::default();
         let (secret, connected) = (u32::from_be_bytes(secret.expose()), micros_since_1970());
         let activity = Arc::new(Activity {
             pid,
@@ -168,6 +177,7 @@ impl Sessions {
             doing,
             venue,
             terminated,
+            has_lost_lock,
             waker,
         });
         all.insert(pid, activity.clone());

@@ -121,6 +121,7 @@ ops! {
     0x40b Release => Vec<(Token, Span)>,
     0x443 ReleaseLocal => Released,
     0x40c Use => Used,
+    0x44a Convert => bool,
     0x40d Revoke => (),
     0x40e Now => Timestamp,
     0x40f Pin => (),
@@ -424,6 +425,8 @@ pub struct Blockers {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Obstacles {
     pub txns: Vec<TxnId>,
+    /// See [`WaitsFor::is_direct`].
+    pub only_direct: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -669,6 +672,15 @@ pub struct Used {
     pub mode: Mode,
     /// The user before this one. Only the request's first copy is told.
     pub replaced: Option<RequestId>,
+}
+
+/// Gives an explicit lease on one key another mode, and a new user. It does not queue: the answer is `false`, and
+/// nothing changes, if another holder is in the way or the lease has a later user.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Convert {
+    pub token: Token,
+    pub mode: Mode,
+    pub user: RequestId,
 }
 
 /// The live explicit leases that overlap `span`, with their whole spans.

@@ -560,7 +560,7 @@ impl Tablet {
         let below = Token(self.host.clock.now().minus(FLOOR_LAG).min(self.saved_ceiling).0);
         self.batches.retain(|&(txn, _)| self.locks.held_by(Holder::Txn(txn)) > 0);
         let below = self.batches.iter().map(|&(_, token)| token).chain(at_most).fold(below, Token::min);
-        let exclusive = self.locks.claims().filter(|claim| claim.mode == Mode::Exclusive);
+        let exclusive = self.locks.claims().filter(|claim| claim.mode.covers(Mode::Exclusive));
         let fences =
             exclusive.filter_map(|claim| Some(Fence { span: claim.span.clone(), token: claim.token? }));
         let few =

@@ -160,8 +160,11 @@ impl Session {
             |what| error!(NOT_IN_PREREQUISITE_STATE, "this connection already holds {what} on these keys");
         if let Some(footprint) = self.txn.tables.get(&table) {
             let locked = |span: &Span| {
-                footprint.keys.range(&span.to_range()).next().is_some()
-                    || footprint.ranges.values().any(|(range, _)| span.clip(range).is_some())
+                footprint.keys.range(&span.to_range()).any(|(_, held)| held.mode.keeps_row())
+                    || footprint
+                        .ranges
+                        .iter()
+                        .any(|((mode, _), (range, _))| mode.keeps_row() && span.clip(range).is_some())
             };
             if spans.iter().any(locked) {
                 return Err(refuse("a transaction lease"));

@@ -39,15 +39,20 @@ pub(crate) struct HeldKey {
     pub mode: Mode,
     /// Its first grant, so that a commit also finds out if it was lost before an upgrade.
     pub since: Token,
-    /// The saved row or its absence, if the grant brought it and the transaction may rely on it.
+    /// The saved row or its absence, if the grant brought it and the transaction may rely on it. Under
+    /// [`Mode::KeyShare`], only the keys of a row are sure to last.
     pub saved: Option<Option<Row>>,
+}
+
+fn modes() -> impl Iterator<Item = Mode> {
+    Mode::Total.rivals().iter().copied()
 }
 
 impl Footprint {
     pub fn holds(&self, span: &Span, mode: Mode) -> bool {
-        let in_range = |held: Mode| held >= mode && self.has_range_over(span, held);
-        matches!(span, Span::Key(key) if self.keys.get(key).is_some_and(|held| held.mode >= mode))
-            || !self.ranges.is_empty() && (in_range(Mode::Exclusive) || in_range(Mode::Shared))
+        let in_range = |held: Mode| held.covers(mode) && self.has_range_over(span, held);
+        matches!(span, Span::Key(key) if self.keys.get(key).is_some_and(|held| held.mode.covers(mode)))
+            || !self.ranges.is_empty() && modes().any(in_range)
     }
 
     fn has_range_over(&self, span: &Span, mode: Mode) -> bool {
@@ -74,7 +79,11 @@ impl Footprint {
         match span {
             Span::Key(key) => {
                 let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });
-                held.mode = held.mode.max(mode);
+                if !held.mode.keeps_row() {
+                    (held.mode, held.saved) = (mode, None);
+                } else if mode.covers(held.mode) {
+                    held.mode = mode;
+                }
             }
             // The older token stands for both.
             Span::Range(_) if self.has_range_over(&span, mode) => {}
@@ -95,7 +104,9 @@ impl Footprint {
 
     /// The row as this transaction sees it, if no owner need be asked.
     pub fn known(&self, key: &Key) -> Option<&Option<Row>> {
-        self.writes.get(key).or_else(|| self.keys.get(key)?.saved.as_ref())
+        self.writes
+            .get(key)
+            .or_else(|| self.keys.get(key).filter(|held| held.mode.keeps_row())?.saved.as_ref())
     }
 
     pub fn writes_in(&self, span: &Span) -> impl Iterator<Item = (Key, Option<Row>)> {
@@ -124,7 +135,7 @@ impl Footprint {
     fn own_holds(&self, keys: &KeyRange) -> impl Iterator<Item = Hold> {
         let own = |span, token| Hold { span, token, user: None };
         let ranges =
-            ([Mode::Shared, Mode::Exclusive].into_iter().flat_map(|mode| self.ranges_in(keys, mode)))
+            (modes().filter(|_| !self.ranges.is_empty()).flat_map(|mode| self.ranges_in(keys, mode)))
                 .filter_map(move |(range, token)| Some(own(Span::Range(range.intersect(keys)?), *token)));
         self.keys.range(keys).map(move |(key, held)| own(Span::Key(key.clone()), held.since)).chain(ranges)
     }

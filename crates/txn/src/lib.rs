@@ -9,6 +9,7 @@
 
 mod acquire;
 mod admission;
+mod advisory;
 mod apply;
 mod atlas;
 mod claim;
@@ -46,6 +47,7 @@ mod vouch;
 mod watch;
 
 pub use acquire::Terms;
+pub use advisory::{LockScope, lost_advisory_lock};
 pub use claim::{Claims, Rivals};
 pub use deadline::went_unanswered;
 pub use explicit::LeaseName;

@@ -74,7 +74,8 @@ impl Progress {
 }
 
 impl Session {
-    /// `spans` may come in any order, and overlap. Keys of attached leases are used under those.
+    /// `spans` may come in any order, and overlap. Keys of attached leases are used under those, so there
+    /// [`Mode::Total`] lacks its [`Mode::KeyChange`].
     pub async fn lock(&mut self, table: Table, spans: Vec<Span>, locking: Locking) -> Result<Locked> {
         match &spans[..] {
             [Span::Key(key)] if locking.fetch && locking.wait != Wait::Skip => {
@@ -144,7 +145,9 @@ impl Session {
                     Span::Key(key) => footprint.known(key),
                     Span::Range(_) => None,
                 });
-                too_weak |= lease.is_some_and(|lease| lease.mode < locking.mode);
+                too_weak |=
+                    lease.is_some_and(|own| own.mode == Mode::Shared && !own.mode.covers(locking.mode));
+                let lease = lease.filter(|_| locking.mode != Mode::KeyChange);
                 match known {
                     Some(row) if locking.fetch => {
                         progress.locked.rows.extend(row.clone().map(|row| (piece.start().clone(), row)));

@@ -7,6 +7,7 @@ use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, er
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
 
+use crate::advisory::Locks;
 use crate::few::FewMap;
 use crate::footprint::Footprint;
 use crate::giving_way::GivesWay;
@@ -46,6 +47,7 @@ pub struct Session {
     /// See [`Session::rely_since`].
     pub(crate) relies_since: Option<Timestamp>,
     pub leases: Leases,
+    pub(crate) locks: Option<Arc<Locks>>,
     pub(crate) txn: Transaction,
 }
 
@@ -78,6 +80,7 @@ enum Undo {
     Write(TableId, Key, Option<Option<Row>>),
     Layout(TableId, Option<Box<Layout>>),
     Release(Token),
+    AdvisoryLock,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +106,7 @@ impl Gateway {
             tried_again: Timestamp::MIN,
             relies_since: None,
             leases: Leases::default(),
+            locks: None,
             txn: Transaction::default(),
         }
     }
@@ -132,7 +136,7 @@ impl Session {
     }
 
     pub(crate) fn asker(&self) -> Asker {
-        self.leases.asker(self.number, self.txn.holder.as_ref().map(|holder| holder.id))
+        self.leases.asker(self.number, self.txn.holder.as_ref().map(|holder| holder.id), self.locks.clone())
     }
 
     /// Buffers a write, or a delete. The key must have been locked exclusively.
@@ -250,6 +254,7 @@ impl Session {
                     tables.or_insert_with(table, Footprint::default).layout = layout
                 }
                 Undo::Release(token) => self.leases.undo_deferred(token),
+                Undo::AdvisoryLock => _ = self.locks.as_deref().map(Locks::undo_last),
             }
         }
     }
@@ -257,14 +262,20 @@ impl Session {
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
     pub async fn commit(&mut self) -> Result<()> {
         let ending = Ending(self);
-        let result = if ending.0.txn.tables.is_empty() { Ok(()) } else { ending.0.save().await };
+        let result = if ending.0.txn.tables.is_empty() {
+            Ok(())
+        } else if ending.0.has_advisory_locks() {
+            Box::pin(ending.0.save_under_locks()).await
+        } else {
+            ending.0.save().await
+        };
         let holder = ending.0.txn.holder.take();
         drop(ending);
         self.end(holder, result.is_ok()).await;
         result
     }
 
-    async fn save(&mut self) -> Result<()> {
+    pub(crate) async fn save(&mut self) -> Result<()> {
         let txn = &self.txn;
         txn.keep_entries()?;
         txn.holder.iter().try_for_each(Holder::stop_giving_way)?;
@@ -308,6 +319,9 @@ impl Session {
         if !releases.is_empty() {
             Box::pin(self.release_now_or_later(releases)).await;
         }
+        if self.has_advisory_locks() {
+            Box::pin(self.end_transaction_locks()).await;
+        }
     }
 }
 
@@ -329,6 +343,10 @@ impl Transaction {
 
     pub fn note_release(&mut self, token: Token) {
         self.undo.iter_mut().for_each(|undo| undo.push(Undo::Release(token)));
+    }
+
+    pub fn note_advisory_lock(&mut self) {
+        self.undo.iter_mut().for_each(|undo| undo.push(Undo::AdvisoryLock));
     }
 
     /// Makes room for one more row or lease.

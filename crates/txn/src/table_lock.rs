@@ -14,8 +14,9 @@ use crate::footprint::Footprint;
 use crate::{Locking, Session, Table};
 
 impl Session {
-    /// Leases all of `table`.
+    /// Leases all of `table`. An exclusive lease also waits for those who share its keys.
     pub async fn lock_whole(&mut self, table: Table, mode: Mode, wait: Wait) -> Result<()> {
+        let mode = if mode == Mode::Exclusive { Mode::Total } else { mode };
         let locking = Locking { wait, keeps_places: wait.queues(), ..Locking::without_rows(mode) };
         self.lock(table, vec![Span::Range(KeyRange::default())], locking).await.map(drop)
     }
@@ -52,8 +53,8 @@ impl Session {
     /// `SHARE` lock in, which only a write minds.
     pub(crate) fn keeps_lock_out(&self, table: TableId) -> bool {
         let has_exclusive = |own: &Footprint| {
-            own.keys.values().any(|held| held.mode == Mode::Exclusive)
-                || own.ranges.keys().any(|(mode, _)| *mode == Mode::Exclusive)
+            own.keys.values().any(|held| held.mode.covers(Mode::Exclusive))
+                || own.ranges.keys().any(|(mode, _)| mode.covers(Mode::Exclusive))
         };
         match self.leases.statement_writes() {
             true => self.txn.tables.get(&table).is_some_and(has_exclusive),

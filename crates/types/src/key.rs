@@ -243,15 +243,55 @@ impl Span {
     }
 }
 
+/// An explicit lease has one of the first two. The order is that of their stored tags: compare with [`Mode::covers`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
     Shared,
     Exclusive,
+    /// Keeps a row from being deleted, and its keys from changing. Others may lease and update it meanwhile.
+    KeyShare,
+    /// What the holder of an exclusive lease needs in addition, to delete a row or change its keys.
+    KeyChange,
+    /// Both `Exclusive` and `KeyChange`, at once.
+    Total,
 }
 
 impl Mode {
     pub fn conflicts_with(self, other: Mode) -> bool {
-        self == Mode::Exclusive || other == Mode::Exclusive
+        self.rivals().contains(&other)
+    }
+
+    /// The modes that it conflicts with.
+    pub fn rivals(self) -> &'static [Mode] {
+        use Mode::*;
+        match self {
+            Shared => &[Exclusive, Total],
+            Exclusive => &[Exclusive, Total, Shared],
+            KeyShare => &[Total, KeyChange],
+            KeyChange => &[Total, KeyShare],
+            Total => &[Exclusive, Total, Shared, KeyChange, KeyShare],
+        }
+    }
+
+    /// Whether its holder has no need of `other`.
+    pub fn covers(self, other: Mode) -> bool {
+        use Mode::*;
+        self == other
+            || matches!((self, other), (Total, _) | (Exclusive, Shared | KeyShare) | (Shared, KeyShare))
+    }
+
+    /// Whether nobody else can write the row meanwhile.
+    pub fn keeps_row(self) -> bool {
+        self.covers(Mode::Shared)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Mode::Shared => "shared",
+            Mode::Exclusive | Mode::Total => "exclusive",
+            Mode::KeyShare => "key share",
+            Mode::KeyChange => "key change",
+        }
     }
 }
 

@@ -81,6 +81,7 @@ class Transaction:
     locks: dict = field(default_factory=dict)
     # Keys that it may or may not have leased, as by a statement that failed.
     unsure: set = field(default_factory=set)
+    advisory: list = field(default_factory=list)
     table_locks: dict = field(default_factory=dict)
     tables_read: set = field(default_factory=set)
     savepoints: list = field(default_factory=list)
@@ -112,6 +113,8 @@ class Client:
     def __init__(self, world, name):
         self.world, self.name, self.txn = world, name, None
         self.attached, self.cursors, self.claims = [], {}, {}
+        # A key and a mode for each call that has taken an advisory lock for the session.
+        self.advisory = []
         # Of the message that is running: the keys that it may lease, and whom it waits for.
         self.wanted, self.blockers, self.wants_one_key = frozenset(), set(), False
         self.is_alone, self.is_last_statement = False, False
@@ -185,11 +188,16 @@ class Client:
             if clash(mode, lease.mode) and lease not in self.carried()
         }
         for other in self.others():
-            if other.txn and any(clash(mode, other.txn.locks.get(key)) for key in keys):
+            if any(key in keys and clash(mode, held) for key, held in other.advisory_locks()):
+                found.add(other)
+            elif other.txn and any(clash(mode, other.txn.locks.get(key)) for key in keys):
                 found.add(other)
             elif other.txn and other.txn.unsure & keys:
                 raise Unspecified
         return found
+
+    def advisory_locks(self):
+        return self.advisory + (self.txn.advisory if self.txn else [])
 
     def await_keys(self, keys, mode, waits=True):
         for other in self.others():

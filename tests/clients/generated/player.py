@@ -166,7 +166,7 @@ class Stage:
                 self.db.execute(f"SELECT pg_cancel_backend({client.pid})")
                 client.answer(0.2)
         for client in clients.values():
-            client.db.execute("ROLLBACK")
+            client.db.execute("ROLLBACK; SELECT pg_advisory_unlock_all()")
         for name in tables.values():
             self.db.execute(f"SELECT lease_revoke_range('{name}', 0, {max(IDS) + 1})")
 

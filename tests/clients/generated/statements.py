@@ -99,14 +99,15 @@ def end(word):
 def savepoint(client):
     txn = client.txn
     require(txn.is_block)
-    txn.savepoints.append((dict(txn.writes), list(txn.releases_at_commit), dict(client.cursors)))
+    txn.savepoints.append((dict(txn.writes), list(txn.releases_at_commit), dict(client.cursors), len(txn.advisory)))
 
 
 @statement("ROLLBACK TO s", revives=True)
 def rollback_to(client):
     txn = client.txn
     require(txn.savepoints)
-    writes, releases, cursors = txn.savepoints[-1]
+    writes, releases, cursors, locks = txn.savepoints[-1]
+    del txn.advisory[locks:]
     txn.writes, txn.releases_at_commit, txn.failed = dict(writes), list(releases), False
     client.cursors = {name: cursor for name, cursor in client.cursors.items() if cursors.get(name) is cursor}
 
@@ -502,3 +503,49 @@ def revoke(where):
         return truth(found)
 
     return effect
+
+
+# Advisory locks
+
+
+def advisory_call(function, id, mode):
+    """The table's name keeps it apart from the locks of other stories."""
+    sql = f"SELECT {function}{'_shared' * (mode == SHARED)}(hashtext('{{t}}'), $1::int)"
+    return statement(sql, id, keys=keys_of("advisory", [id]))
+
+
+def advisory_lock(id, mode, for_session, waits):
+    key = ("advisory", id)
+
+    @advisory_call(f"pg_{'try_' * (not waits)}advisory_{'xact_' * (not for_session)}lock", id, mode)
+    def effect(client):
+        is_taken = True
+        try:
+            if not {(key, mode), (key, EXCLUSIVE)} & set(client.advisory_locks()):
+                require(not client.world.waiting or not client.advisory_locks())
+                yield from client.await_keys(frozenset([key]), mode, waits)
+            (client.advisory if for_session else client.txn.advisory).append((key, mode))
+        except Fails:
+            is_taken = False
+        client.take_snapshot()
+        return [""] if waits else truth(is_taken)
+
+    return effect
+
+
+def advisory_unlock(id, mode):
+    @advisory_call("pg_advisory_unlock", id, mode)
+    def effect(client):
+        client.take_snapshot()
+        if was_held := (lock := (("advisory", id), mode)) in client.advisory:
+            client.advisory.remove(lock)
+        return truth(was_held)
+
+    return effect
+
+
+@statement("SELECT pg_advisory_unlock_all()")
+def advisory_unlock_all(client):
+    client.take_snapshot()
+    client.advisory = []
+    return [""]

@@ -352,6 +352,28 @@ class Author:
         yield [self.end() if in_block else self.read()]
 
 
+class AdvisoryAuthor(Author):
+    """Its clients take advisory locks too."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.habits = [self.guard, self.guard, self.transact, self.pick(*self.habits)]
+
+    def advisory(self):
+        id, mode = self.pick(1, 1, 2), self.pick(EXCLUSIVE, SHARED)
+        lock = say.advisory_lock(id, mode, self.chance(0.5), self.chance(0.5))
+        return self.pick(lock, lock, say.advisory_unlock(id, mode))
+
+    def anything(self):
+        return self.pick(super().anything(), self.advisory())
+
+    def guard(self):
+        yield from [[self.begin()]] * self.chance(0.6)
+        yield [self.advisory()]
+        yield from self.work(lambda: self.pick(self.advisory(), self.advisory(), self.write()))
+        yield from ([self.end()], [self.pick(self.advisory(), say.advisory_unlock_all, say.advisory_unlock_all)])
+
+
 def with_literals(statement):
     return re.sub(r"\$(\d)", lambda number: str(statement.args[int(number[1]) - 1]), statement.sql)
 

@@ -163,8 +163,18 @@ impl LockTable {
     pub(super) fn goes_first(&self, holding: usize, span: &Span) -> bool {
         !self.holdings[holding].held.is_empty() && {
             let wanted = self.widened(&span.to_range(), Place::BACK).map(Span::Range);
-            self.find_held(holding, wanted.as_ref().unwrap_or(span), |_| true).is_some()
+            self.find_held(holding, wanted.as_ref().unwrap_or(span), |own| self.may_hold_up(own)).is_some()
         }
+    }
+
+    /// Whether those in line near a held claim may be waiting for it. Each of a crowd that wants to update a row may
+    /// share its key, and none of them is in the way for that.
+    pub(super) fn may_hold_up(&self, claim: &Claim) -> bool {
+        claim.mode.keeps_row() || self.is_wanted(claim)
+    }
+
+    pub(super) fn is_wanted(&self, Claim { span, mode, .. }: &Claim) -> bool {
+        self.line.claims.conflicting(span, *mode, Place::BACK).next().is_some()
     }
 
     /// `range` with the overlapping waiters ahead of `before`, unless they all lie inside it.
@@ -173,7 +183,7 @@ impl LockTable {
             return None;
         }
         let (span, mut wider) = (Span::Range(range.clone()), range.clone());
-        for tree in [&self.line.claims.shared, &self.line.claims.exclusive] {
+        for tree in self.line.claims.against(Mode::Total) {
             if let Some((_, first)) = tree.overlapping(&span, before).next() {
                 wider.start = wider.start.min(self.claims[first].span.start().clone());
             }

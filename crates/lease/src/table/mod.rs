@@ -199,6 +199,14 @@ impl LockTable {
         self.hold(id);
     }
 
+    /// Gives a live holder `grant` in place of all its claims, with no moment between. Nobody else may be in its way.
+    pub fn convert(&mut self, holder: Holder, grant: Grant) {
+        let (old, mut loose) = (std::mem::take(&mut self.holdings[self.live[&holder]].held), Loose::new());
+        self.restore(holder, grant);
+        old.into_iter().for_each(|claim| self.free(claim, &mut loose));
+        self.advance(loose);
+    }
+
     /// Lets [`Self::labelled`] find a live holder, until it ends or gets another label.
     pub fn label(&mut self, holder: Holder, label: u64) {
         let holding = self.live[&holder];
@@ -228,7 +236,7 @@ impl LockTable {
         for span in spans {
             let is_own = |&claim: &usize| self.claims[claim].holding == holding;
             let own: SmallVec<[usize; 2]> =
-                self.held.conflicting(&span, Mode::Exclusive).filter(is_own).collect();
+                self.held.conflicting(&span, Mode::Total).filter(is_own).collect();
             own.into_iter().for_each(|claim| self.free(claim, &mut loose));
         }
         self.holdings[holding].held.retain(|claim| self.claims.contains(*claim));
@@ -278,7 +286,7 @@ impl LockTable {
     /// The span and token of the claim by which `holder` holds all of `span`, in at least this mode.
     pub fn claim_on(&self, holder: Holder, span: &Span, mode: Mode) -> Option<(&Span, Token)> {
         let is_usable =
-            |claim: &Claim| claim.token.is_some() && claim.mode >= mode && claim.span.covers(span);
+            |claim: &Claim| claim.token.is_some() && claim.mode.covers(mode) && claim.span.covers(span);
         let claim = &self.claims[self.find_held(*self.live.get(&holder)?, span, is_usable)?];
         Some((&claim.span, claim.token?))
     }
@@ -311,7 +319,7 @@ impl LockTable {
         holdings.map(|holding| (holding.holder, holding.since, holding.term))
     }
 
-    /// Those who hold any key of `span`, possibly with repeats.
+    /// Those who hold any row of `span`, possibly with repeats.
     pub fn holding_any<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = Holder> {
         self.held.conflicting(span, Mode::Exclusive).map(|claim| self.holding_of(claim).holder)
     }
@@ -406,11 +414,11 @@ impl LockTable {
         if own.len() <= 8 {
             return own.find(passes);
         }
-        self.held.conflicting(span, Mode::Exclusive).zip(own).flat_map(<[usize; 2]>::from).find(passes)
+        self.held.conflicting(span, Mode::Total).zip(own).flat_map(<[usize; 2]>::from).find(passes)
     }
 
     fn covering(&self, holding: usize, span: &Span, mode: Mode) -> Option<usize> {
-        self.find_held(holding, span, |claim| claim.mode >= mode && claim.span.covers(span))
+        self.find_held(holding, span, |claim| claim.mode.covers(mode) && claim.span.covers(span))
     }
 
     fn add(&mut self, claim: Claim) -> usize {

@@ -27,12 +27,9 @@ impl LockTable {
             claims.into_iter().map(|(_, id)| id).partition(|&id| self.claims[id].waiting.is_some());
         if all {
             let everything = Span::Range(KeyRange::default());
-            waiting = self.line.claims.conflicting(&everything, Mode::Exclusive, Place::BACK).collect();
+            waiting = self.line.claims.conflicting(&everything, Mode::Total, Place::BACK).collect();
         }
-        let is_wanted = |&id: &usize| {
-            let Claim { span, mode, .. } = &self.claims[id];
-            self.line.claims.conflicting(span, *mode, Place::BACK).next().is_some()
-        };
+        let is_wanted = |&id: &usize| self.is_wanted(&self.claims[id]);
         self.running(self.held_near(waiting).into_iter().chain(granted.into_iter().filter(is_wanted)))
     }
 
@@ -43,9 +40,13 @@ impl LockTable {
     }
 
     /// The holders that one of `txns` waits for, or stands in line for. Explicit leases are among them.
-    pub fn obstacles(&self, txns: &[TxnId]) -> Vec<Holder> {
+    /// With `only_direct`, just those who have what it wants.
+    pub fn obstacles(&self, txns: &[TxnId], only_direct: bool) -> Vec<Holder> {
         let waiting = txns.iter().flat_map(|&txn| self.waiting_claims(Holder::Txn(txn)));
-        let held = waiting.flat_map(|id| self.in_the_way_of(id));
+        let held = waiting.flat_map(|id| match &self.claims[id] {
+            Claim { span, mode, .. } if only_direct => self.held.conflicting(span, *mode).collect(),
+            _ => self.in_the_way_of(id),
+        });
         Vec::from_iter(held.map(|claim| self.holding_of(claim).holder).collect::<BTreeSet<_>>())
     }
 
@@ -152,7 +153,8 @@ impl LockTable {
         }
         let spans: Vec<_> =
             KeyRange::union(reached.into_values().collect()).into_iter().map(Span::Range).collect();
-        spans.iter().flat_map(|span| self.held.conflicting(span, Mode::Exclusive)).collect()
+        let held = spans.iter().flat_map(|span| self.held.conflicting(span, Mode::Total));
+        held.filter(|&id| self.may_hold_up(&self.claims[id])).collect()
     }
 
     /// The holders of `claims` that could themselves be waiting, sorted.

@@ -103,8 +103,6 @@ a> SELECT $1
 ERROR 42P02
 
 # What is missing is refused by name.
-a> SELECT pg_advisory_lock(1)
-ERROR 0A000
 a> LISTEN news
 ERROR 0A000
 a> CREATE TYPE mood AS ENUM ('fine')

@@ -3,6 +3,7 @@
 //! Some only tell a fact about the session, and may stand anywhere in a query. The others act, so it matters
 //! how often they run: the session makes those itself, once for each row of a result or a write.
 
+mod advisory;
 mod backup;
 mod clock;
 mod counter;
@@ -59,6 +60,7 @@ pub enum Call {
     Sleep,
     Cancel,
     Terminate,
+    Advisory(advisory::Advisory),
     // From here on they only tell facts.
     Setting,
     Role,
@@ -197,6 +199,7 @@ impl Executor<'_> {
             (Call::ScanPiece, [Value::Text(name), Value::Text(start), Value::Int(bytes)]) => {
                 backup::scan_piece(self.session, name, start, *bytes).await
             }
+            (Call::Advisory(call), args) => Box::pin(self.call_advisory(call, args)).await,
             (Call::ClusterId, _) => backup::cluster_id(self.session),
             (Call::ForgetAborts, _) => {
                 backup::forget_aborts(self.session).await.map(|()| Value::Text(String::new()))

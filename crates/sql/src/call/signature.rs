@@ -3,12 +3,14 @@
 use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, DATABASE, SCHEMA};
 use lg_syntax::ast;
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Kind, Type, Value};
 
+use super::advisory::Advisory;
 use super::{Call, lease};
 use crate::settings::SERVER_VERSION;
+use lg_txn::LockScope;
 
 /// What a function takes in one place.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +46,12 @@ const fn acquiring(name: &'static str, call: Call, takes: &'static [(&'static st
     Signature { name, call, takes, required: takes.len() - TERMS, returns: Type::Int8 }
 }
 
+/// Its key is one `bigint`, or two `integer`s.
+const fn locking(name: &'static str, call: Advisory) -> Signature {
+    let returns = if matches!(call, Advisory::Lock(..)) { Type::Void } else { Type::Bool };
+    Signature { name, call: Call::Advisory(call), takes: &[INT, INT], required: 1, returns }
+}
+
 /// How many of an acquire's last arguments are its terms.
 pub(super) const TERMS: usize = 5;
 
@@ -67,7 +75,7 @@ const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
 /// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 47] = [
+static FUNCTIONS: [Signature; 58] = [
     function("", Call::RowId, &[], Type::Int8),
     function("", Call::NoteDraws, &[], Type::Unknown),
     function("", Call::RecallDraws, &[], Type::Bool),
@@ -112,6 +120,17 @@ static FUNCTIONS: [Signature; 47] = [
     function("pg_sleep", Call::Sleep, &[("", Takes::Float)], Type::Void),
     function("pg_cancel_backend", Call::Cancel, &[INT], Type::Bool),
     function("pg_terminate_backend", Call::Terminate, &[INT], Type::Bool),
+    locking("pg_advisory_lock", Advisory::Lock(LockScope::Session, Mode::Exclusive)),
+    locking("pg_advisory_lock_shared", Advisory::Lock(LockScope::Session, Mode::Shared)),
+    locking("pg_advisory_xact_lock", Advisory::Lock(LockScope::Transaction, Mode::Exclusive)),
+    locking("pg_advisory_xact_lock_shared", Advisory::Lock(LockScope::Transaction, Mode::Shared)),
+    locking("pg_try_advisory_lock", Advisory::TryLock(LockScope::Session, Mode::Exclusive)),
+    locking("pg_try_advisory_lock_shared", Advisory::TryLock(LockScope::Session, Mode::Shared)),
+    locking("pg_try_advisory_xact_lock", Advisory::TryLock(LockScope::Transaction, Mode::Exclusive)),
+    locking("pg_try_advisory_xact_lock_shared", Advisory::TryLock(LockScope::Transaction, Mode::Shared)),
+    locking("pg_advisory_unlock", Advisory::Unlock(Mode::Exclusive)),
+    locking("pg_advisory_unlock_shared", Advisory::Unlock(Mode::Shared)),
+    function("pg_advisory_unlock_all", Call::Advisory(Advisory::UnlockAll), &[], Type::Void),
     function("current_setting", Call::Setting, &[TEXT], Type::Text),
     function("current_setting", Call::Setting, &[TEXT, BOOL], Type::Text),
     function("current_user", Call::Role, &[], Type::Name),
@@ -173,10 +192,6 @@ pub fn bind(
     if let Some(constant) = constant(name).filter(|_| args.is_empty()) {
         return Ok(Some(constant));
     }
-    if name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_") {
-        return Err(Error::unsupported("an advisory lock")
-            .with_detail("lease_acquire() takes a lease on any key of a table."));
-    }
     let mut overloads = FUNCTIONS.iter().enumerate().filter(|(_, function)| function.name == name).peekable();
     if overloads.peek().is_none() {
         return Ok(None);
@@ -186,6 +201,18 @@ pub fn bind(
     let wrong_count =
         || lg_value::missing::function(name, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty)));
     let (id, function) = overloads.find(fits).ok_or_else(wrong_count)?;
+    if let Call::Advisory(_) = function.call {
+        let ty = if args.len() == 1 { Type::Int8 } else { Type::Int4 };
+        if !args.iter().all(|arg| arg.name.is_none() && Coercion::Implicit.allows(&arg.value.ty, &ty)) {
+            return Err(wrong_count());
+        }
+        let key = args.drain(..).map(|arg| typer.coerce(arg.value, &ty, Coercion::Implicit));
+        return Ok(Some(Expr::new(
+            Kind::External(id),
+            function.returns.clone(),
+            key.collect::<Result<_>>()?,
+        )));
+    }
     let mut given: Vec<Option<Expr>> = vec![None; function.takes.len()];
     for (position, argument) in args.drain(..).enumerate() {
         let named = argument.name.as_ref().map(|own| function.takes.iter().position(|(name, _)| name == own));
@@ -237,8 +264,6 @@ fn constant(name: &str) -> Option<Expr> {
         "current_database" | "current_catalog" => text(DATABASE, Type::Name),
         "current_schema" => text(SCHEMA, Type::Name),
         "pg_is_in_recovery" => Expr::constant(Value::Bool(false), Type::Bool),
-        // No advisory lock can be taken, so none is left to release.
-        "pg_advisory_unlock_all" => text("", Type::Void),
         _ => return None,
     })
 }

@@ -164,7 +164,8 @@ impl Connection {
         if let Err(error) = ended {
             self.writer.report(Severity::Fatal, &error);
         }
-        let _ = tokio::time::timeout(activity::PEER_TIMEOUT, self.socket.close(&mut self.writer)).await;
+        let closing = tokio::time::timeout(activity::PEER_TIMEOUT, self.socket.close(&mut self.writer));
+        let _ = tokio::join!(self.session.txn.advisory_unlock_all(), closing);
     }
 
     /// All of its future is fetched into the cache whenever it wakes, so whatever is rare and large goes in a box.

@@ -95,6 +95,7 @@ impl Executor<'_> {
                 "CLOSE CURSOR ALL"
             }
             Command::DiscardAll if self.session.is_outside_block() => {
+                self.session.txn.advisory_unlock_all().await?;
                 self.session.txn.leases = Default::default();
                 self.session.portals.close_since(0);
                 self.session.statements.remove_named();

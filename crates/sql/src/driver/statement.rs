@@ -174,6 +174,7 @@ impl Executor<'_> {
             && !self.attempt.follows.is_some_and(Restart::is_from_path)
             && !planning.reads_views()
             && !self.session.settings.skips_fast_paths
+            && !self.session.txn.has_advisory_locks()
             && self.session.txn.leases.are_plain();
         Ok(is_allowed
             && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))

@@ -286,7 +286,8 @@ impl Session {
             }
             TransactionControl::RollbackTo(name) => {
                 self.venue.heavy_if_rows(self.transaction.rows_written).await;
-                return self.rollback_to(name).map(|()| Output::done("ROLLBACK"));
+                self.rollback_to(name)?;
+                return Box::pin(self.txn.settle_advisory_locks()).await.map(|()| Output::done("ROLLBACK"));
             }
             TransactionControl::Commit { chain } if self.transaction.block != Block::Failed => {
                 ("COMMIT", *chain)

@@ -5,7 +5,7 @@ use std::iter::repeat;
 
 use lg_catalog::Privilege;
 use lg_tablet::protocol::{LeaseHolder, ListLeases};
-use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId};
+use lg_types::{KeyRange, Result, Span, SqlState, TableId};
 use lg_value::{Value, key};
 
 use super::{Viewer, int, millis, text};
@@ -124,7 +124,7 @@ impl Viewer {
                         millis(ttl),
                     ],
                 };
-                let mode = text(if lease.mode == Mode::Shared { "shared" } else { "exclusive" });
+                let mode = text(lease.mode.name());
                 let (token, granted) = (
                     lease.token.map_or(Value::Null, |token| int(token.0)),
                     Value::Bool(lease.token.is_some()),

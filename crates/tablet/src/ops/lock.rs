@@ -37,7 +37,12 @@ impl Serve for Lock {
             }
             progress.cursor += 1;
         }
-        // Every earlier writer kept these keys until its rows were visible, so there is nothing to wait for.
+        // In a mode that keeps rows, every earlier writer had these keys until its rows were visible.
+        if let Some(arrived) = progress.arrived.filter(|_| !self.mode.keeps_row() && self.window.max_rows > 0)
+        {
+            let may_be_acknowledged = |at, prepared| prepared && at <= arrived;
+            self.spans.iter().try_for_each(|span| tablet.await_writes(span, may_be_acknowledged))?;
+        }
         let page = if progress.skipped.is_empty() {
             tablet.page(&self.spans, None, self.window, progress)?
         } else {
@@ -161,7 +166,10 @@ impl Serve for Obstacles {
             Holder::Txn(txn) => Some(Obstacle::Txn(txn)),
             Holder::Lease(token) => Some(Obstacle::Lease(token, tablet.ledger.leases.get(&token)?.user)),
         };
-        Ok((tablet.locks.obstacles(&self.txns).into_iter().filter_map(obstacle).collect(), After::Confirmed))
+        Ok((
+            tablet.locks.obstacles(&self.txns, self.only_direct).into_iter().filter_map(obstacle).collect(),
+            After::Confirmed,
+        ))
     }
 }
 

@@ -3,6 +3,7 @@
 mod adopt;
 mod apply;
 mod commit;
+mod convert;
 mod count;
 mod explicit;
 mod lock;
@@ -123,7 +124,9 @@ impl Tablet {
         };
         let here = *progress.arrived.get_or_insert(want.fresh);
         let arrived = progress.first_sent.map_or(here, |sent| want.fresh.minus(now - sent).min(here));
-        let passes = progress.passes_table_locks && self.locks.is_behind_all_of(span, want.mode, &self.range);
+        // Whoever changes a key has its row already, so those in line are waiting for it.
+        let passes = want.mode == Mode::KeyChange
+            || progress.passes_table_locks && self.locks.is_behind_all_of(span, want.mode, &self.range);
         let turn = Turn { arrived, queues: queue, reserves: false, passes };
         if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), turn) {
             return Ok(true);

@@ -29,7 +29,7 @@ impl Call for WaitingWith {
 #[derive(Clone, Copy)]
 enum Hop {
     /// From a transaction to what it waits for.
-    Wait,
+    Wait { only_direct: bool },
     /// From what a connection keeps to the name that it waits under.
     Connection,
 }
@@ -45,13 +45,34 @@ impl Gateway {
     /// Whether `txn` waits for an explicit lease of `asker`, which is itself waiting. With `or_its_txn`, a wait for its
     /// transaction counts too, if that leads through another connection.
     pub(crate) async fn is_held_up_by(&self, txn: TxnId, asker: &Asker, or_its_txn: bool) -> bool {
-        let first = Obstacle::Txn(txn);
-        let (mut met, mut new, mut kept) = (BTreeSet::from([first]), vec![first], Vec::new());
+        self.any_is_held_up_by(BTreeSet::from([Obstacle::Txn(txn)]), asker, or_its_txn, false).await
+    }
+
+    /// Whether `asker`, which waits as `txn`, waits for another connection that waits for it.
+    pub(crate) async fn holds_up_itself(&self, txn: TxnId, asker: &Asker, only_direct: bool) -> bool {
+        let mut others = self.follow(Hop::Wait { only_direct }, &[Obstacle::Txn(txn)]).await;
+        others.retain(|obstacle| !asker.keeps(obstacle));
+        self.any_is_held_up_by(others, asker, true, only_direct).await
+    }
+
+    /// Whether `txn` waits only for those ahead of it in line, as far as can be told.
+    pub(crate) async fn is_only_in_line(&self, txn: TxnId) -> bool {
+        self.follow(Hop::Wait { only_direct: true }, &[Obstacle::Txn(txn)]).await.is_empty()
+    }
+
+    async fn any_is_held_up_by(
+        &self,
+        first: BTreeSet<Obstacle>,
+        asker: &Asker,
+        or_its_txn: bool,
+        only_direct: bool,
+    ) -> bool {
+        let (mut met, mut new, mut kept) = (first.clone(), Vec::from_iter(first.clone()), Vec::new());
         let (mut hops, mut stuck, mut counts_txn) = (Vec::new(), BTreeSet::new(), false);
         while stuck.is_empty() {
             let (hop, from) = if !new.is_empty() {
                 kept.extend(&new);
-                (Hop::Wait, take(&mut new))
+                (Hop::Wait { only_direct }, take(&mut new))
             } else if !kept.is_empty() {
                 counts_txn = or_its_txn;
                 (Hop::Connection, take(&mut kept))
@@ -70,17 +91,19 @@ impl Gateway {
             let waiting = from.iter().zip(next).filter(|(_, next)| !next.is_disjoint(&stuck));
             stuck.extend(Vec::from_iter(waiting.map(|(&one, _)| one)));
         }
-        stuck.contains(&first)
+        !stuck.is_disjoint(&first)
     }
 
     /// Leaves out the nodes that are slow to answer.
     async fn follow(&self, hop: Hop, from: &[Obstacle]) -> BTreeSet<Obstacle> {
         match hop {
-            Hop::Wait => {
+            Hop::Wait { only_direct } => {
                 let txn = |one: &Obstacle| if let Obstacle::Txn(txn) = one { Some(*txn) } else { None };
                 let waiting = self.waiters_among(from.iter().filter_map(txn).collect()).await;
-                self.gather(by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns })))
-                    .await
+                self.gather(
+                    by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns, only_direct })),
+                )
+                .await
             }
             Hop::Connection => {
                 let mut by_node = BTreeMap::<NodeId, Vec<Obstacle>>::new();

@@ -17,6 +17,7 @@ pub use refused::Heir;
 pub(crate) use refused::lost;
 pub(crate) use undo::Grant;
 
+use crate::advisory::Locks;
 use crate::few::FewMap;
 
 #[derive(Clone, Debug)]
@@ -87,6 +88,7 @@ pub(crate) struct Asker {
     /// An acquire waits under another name.
     txn: Option<TxnId>,
     starts: Starts,
+    locks: Option<Arc<Locks>>,
 }
 
 impl Asker {
@@ -94,7 +96,10 @@ impl Asker {
     pub fn keeps(&self, obstacle: &Obstacle) -> bool {
         match obstacle {
             Obstacle::Txn(txn) => self.txn == Some(*txn),
-            Obstacle::Lease(token, user) => self.starts.get(token).is_some_and(|(_, own)| own == user),
+            Obstacle::Lease(token, user) => {
+                self.starts.get(token).is_some_and(|(_, own)| own == user)
+                    || self.locks.as_ref().is_some_and(|locks| locks.has(*token))
+            }
         }
     }
 }
@@ -172,8 +177,8 @@ impl Leases {
         }
     }
 
-    pub(crate) fn asker(&self, session: u32, txn: Option<TxnId>) -> Asker {
-        Asker { session, txn, starts: self.starts.clone() }
+    pub(crate) fn asker(&self, session: u32, txn: Option<TxnId>, locks: Option<Arc<Locks>>) -> Asker {
+        Asker { session, txn, starts: self.starts.clone(), locks }
     }
 
     pub(crate) fn set_state(&mut self, token: Token, state: State) {

@@ -6,6 +6,7 @@
 //! differ.
 
 mod array;
+mod hash;
 mod json;
 mod number;
 mod pattern;

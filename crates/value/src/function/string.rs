@@ -135,6 +135,10 @@ pub const TABLE: Table = &[
     ("quote_nullable(any) text lax", |c| {
         Ok(if c.args[0].is_null() { "NULL".into() } else { quote_literal(&as_text(c, 0)?).into() })
     }),
+    ("hashtext(text) int4", |c| Ok((super::hash::lookup3(c.text(0)?.as_bytes(), 0) as i32).into())),
+    ("hashtextextended(text, int8) int8", |c| {
+        Ok((super::hash::lookup3(c.text(0)?.as_bytes(), c.int(1)? as u64) as i64).into())
+    }),
     ("md5(text) text", |c| Ok(hex::encode(Md5::digest(c.text(0)?)).into())),
     ("md5(bytea) text", |c| Ok(hex::encode(Md5::digest(c.bytes(0)?)).into())),
     ("sha256(bytea) bytea", |c| {

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use lg_client::{Client, Row};
 use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases};
 use lg_types::cluster::Control;
-use lg_types::{KeyRange, Mode, Span, SqlState, TableId};
+use lg_types::{KeyRange, Span, SqlState, TableId};
 use lg_value::key::display;
 use serde::Serialize;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -166,7 +166,7 @@ fn who(lease: &LeaseInfo) -> String {
         LeaseHolder::Txn(txn) => ("transaction", txn.0.issuer()),
         LeaseHolder::Explicit { role, user, .. } => (role.as_str(), user.0.issuer()),
     };
-    format!("{name} on node {} ({})", node.0, if lease.mode == Mode::Shared { "shared" } else { "exclusive" })
+    format!("{name} on node {} ({})", node.0, lease.mode.name())
 }
 
 fn keys(span: &Span) -> String {

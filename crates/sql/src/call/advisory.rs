@@ -1,0 +1,69 @@
+//! `pg_advisory_lock` and its kin.
+
+use std::time::Duration;
+
+use lg_catalog_store::Section;
+use lg_txn::{LockScope, Wait, went_unanswered};
+use lg_types::{Key, Mode, Result, SqlState, error};
+use lg_value::{Value, key};
+
+use crate::driver::Executor;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advisory {
+    Lock(LockScope, Mode),
+    TryLock(LockScope, Mode),
+    Unlock(Mode),
+    UnlockAll,
+}
+
+/// One `bigint` and two `integer`s never name the same lock.
+fn key_of(args: &[Value]) -> Key {
+    let name = format!("advisory {}", Vec::from_iter(args.iter().map(Value::to_string)).join(" "));
+    key::encode(&[Value::Int(Section::Advisory as i64), Value::Text(name)])
+}
+
+impl Executor<'_> {
+    pub(super) async fn call_advisory(&mut self, call: Advisory, args: &[Value]) -> Result<Value> {
+        let void = |()| Value::Text(String::new());
+        self.attempt.acted |= !matches!(
+            call,
+            Advisory::Lock(LockScope::Transaction, _) | Advisory::TryLock(LockScope::Transaction, _)
+        );
+        match call {
+            Advisory::Lock(scope, mode) => {
+                self.take_lock(args, mode, scope, self.session.patience()).await.map(void)
+            }
+            Advisory::TryLock(scope, mode) => {
+                match self.take_lock(args, mode, scope, Wait::For(Duration::ZERO)).await {
+                    // `false` would say that someone has it.
+                    Err(error) if went_unanswered(&error) => {
+                        Err(error!(SYSTEM_ERROR, "the lock's owner did not answer"))
+                    }
+                    Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => Ok(false.into()),
+                    taken => taken.map(|()| true.into()),
+                }
+            }
+            Advisory::Unlock(mode) => {
+                let was_held = self.session.txn.advisory_unlock(key_of(args), mode).await?;
+                if !was_held {
+                    let kind = if mode == Mode::Shared { "ShareLock" } else { "ExclusiveLock" };
+                    self.session.warn(error!(WARNING, "you don't own a lock of type {kind}"));
+                }
+                Ok(was_held.into())
+            }
+            Advisory::UnlockAll => self.session.txn.advisory_unlock_all().await.map(void),
+        }
+    }
+
+    async fn take_lock(&mut self, args: &[Value], mode: Mode, scope: LockScope, wait: Wait) -> Result<()> {
+        self.session.node.store.initialize().await?;
+        let (activity, had_locks) = (self.session.activity.clone(), self.session.txn.has_advisory_locks());
+        let taken = self
+            .session
+            .txn
+            .advisory_lock(key_of(args), mode, scope, wait, move || activity.end_for_lost_lock());
+        // Another attempt would keep the session's locks, and meet the same deadlock.
+        taken.await.inspect_err(|error| self.attempt.acted |= had_locks && error.state == SqlState::DEADLOCK)
+    }
+}
