@@ -156,7 +156,7 @@ async fn open(url: &Url) -> Result<Stream> {
 
 /// libpq's `sslmode=prefer` and `require`. The server must hold its certificate's key, but the caller has yet to
 /// learn whose that is.
-pub fn tls_with_any_certificate() -> Result<Arc<rustls::ClientConfig>> {
+fn tls_with_any_certificate() -> Result<Arc<rustls::ClientConfig>> {
     let mut provider = certificate::provider();
     // A key is made for the first group, and P-384's would be over half of a login's work at both ends.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);

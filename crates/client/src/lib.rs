@@ -23,7 +23,7 @@ use postgres_protocol::message::backend::{ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
-pub use connect::{Url, tls_with_any_certificate};
+pub use connect::Url;
 pub use row::Row;
 
 pub struct Client {

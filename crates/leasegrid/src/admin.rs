@@ -112,6 +112,27 @@ pub fn finalize(at: &ClusterDir) -> Result<()> {
     Ok(say(format!("Version {version} is active. Releases that do not speak it can no longer join."))?)
 }
 
+/// Waits a little, since it may follow a SIGHUP at once.
+pub fn check_secrets(dir: &Path) -> Result<()> {
+    let id = Identity::read(dir)?.with_context(|| format!("{} is not a node's directory", dir.display()))?.id;
+    let (contact, started) = (Contact::find(dir, None)?, Instant::now());
+    let wanted = contact.secrets.clone().check_for(NodeId(id))?.text.fingerprint();
+    loop {
+        let obstacle = match contact.insist("GET", crate::http::SECRETS, CALL_TIMEOUT) {
+            Ok(used) if used == wanted => {
+                return Ok(say(format!("Node {id} uses the secrets in its files."))?);
+            }
+            Ok(_) => anyhow!("it has others"),
+            Err(error) => error,
+        };
+        ensure!(
+            started.elapsed() < CALL_TIMEOUT,
+            "node {id} is not using its secret files: {obstacle:#}. SIGHUP has it read them, and its log says if it cannot"
+        );
+        sleep(Duration::from_millis(50));
+    }
+}
+
 pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &DrainArgs) -> Result<()> {
     let contact = Contact::find(&at.dir, Some(*id))?;
     if *cancel {

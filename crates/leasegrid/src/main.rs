@@ -46,14 +46,15 @@ enum Command {
     Urls(ClusterDir),
     /// Report the cluster's health. Exits with 0 only if all data is writable and no loss of redundancy is known
     Status(status::StatusArgs),
-    /// Write the secrets for a new cluster on real machines
-    Init {
-        /// Where to write them. Copy this directory to every machine
-        #[arg(long, default_value = "leasegrid-secrets")]
+    /// Write new secrets for a cluster on real machines
+    Init(secrets::InitArgs),
+    /// Write the secrets of nodes that are to be added
+    Issue(secrets::IssueArgs),
+    /// Check a node's secret files. Exits with 0 only if they are sound, and are the ones that it uses
+    CheckSecrets {
+        /// The node's data directory
+        #[arg(long)]
         dir: PathBuf,
-        /// The names and addresses by which SQL clients will reach the nodes, for the TLS certificate
-        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
-        hosts: Vec<String>,
     },
     /// Run one node in the foreground
     Node(Box<node::NodeArgs>),
@@ -102,13 +103,9 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Down(at) => say(format!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?))?,
         Command::Urls(at) => say(LocalCluster::open(&at.dir)?.urls().join("\n"))?,
         Command::Status(args) => return status::show(&args),
-        Command::Init { dir, hosts } => {
-            secrets::Secrets::create(&dir, hosts)?;
-            say(format!(
-                "Wrote the cluster's secrets to {}. Copy them to each machine, and keep them private.",
-                dir.display()
-            ))?;
-        }
+        Command::Init(args) => secrets::init(args)?,
+        Command::Issue(args) => secrets::issue(args)?,
+        Command::CheckSecrets { dir } => admin::check_secrets(&dir)?,
         Command::Node(args) => return node::run(*args),
         Command::Drain(args) => admin::drain(&args)?,
         Command::Remove(args) => admin::remove(&args)?,

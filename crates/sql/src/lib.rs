@@ -7,6 +7,7 @@
 // Proving a connection's future `Send` walks every statement's future, and then the syntax tree.
 #![recursion_limit = "256"]
 
+mod access;
 mod activity;
 mod call;
 mod connection;
@@ -26,6 +27,7 @@ mod syntax;
 mod system;
 mod watch;
 
+pub use access::Access;
 pub use heavy::in_connection;
 pub use lg_catalog::ADMIN;
 use lg_catalog_store as store;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use lg_catalog::DATABASE;
 use lg_catalog_store::{Spare, Store};
 use lg_mux::Net;
@@ -14,14 +15,13 @@ use lg_threads::crowd::Home;
 use lg_txn::Gateway;
 use lg_types::cluster::Control;
 use lg_types::{Error, Host, Result, error};
-use lg_wire::{Greeting, Login, Severity, Tls};
+use lg_wire::{Greeting, Login, Severity};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OnceCell, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::ADMIN;
 use crate::activity::{Sender, Sessions, Signal};
 use crate::connection::Connection;
 use crate::heavy::Venue;
@@ -30,6 +30,7 @@ use crate::run::Hints;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::statement::Plans;
+use crate::{ADMIN, Access};
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -58,9 +59,7 @@ pub struct Config {
     pub disk: Arc<dyn Disk>,
     pub listener: TcpListener,
     pub home: Home,
-    /// The password of [`ADMIN`], which can log in even while the catalog cannot be read.
-    pub admin_password: String,
-    pub tls: Tls,
+    pub access: Access,
 }
 
 /// What a node's sessions share.
@@ -77,9 +76,7 @@ pub struct Node {
     /// For sessions and logins together.
     max_sockets: usize,
     last_run: LastRun,
-    tls: Tls,
-    admin_password: String,
-    admin_verifier: OnceCell<String>,
+    access: ArcSwap<Access>,
     /// By order of arrival. Dropping a sender ends that login.
     logins: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
@@ -93,9 +90,9 @@ pub struct Server {
 
 /// Serves SQL on the current runtime.
 pub fn start(config: Config) -> Server {
-    let Config { host, net, control, gateway, engine, disk, listener, home, admin_password, tls } = config;
+    let Config { host, net, control, gateway, engine, disk, listener, home, access } = config;
     let store = Store::start(gateway.clone(), crate::resolve::upgrade);
-    let (hints, sessions, admin_verifier, logins) = Default::default();
+    let (hints, sessions, logins) = Default::default();
     let spare = Spare::start(gateway.clone(), control.clone(), net.clone(), disk);
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
@@ -113,9 +110,7 @@ pub fn start(config: Config) -> Server {
         sessions,
         max_sockets,
         last_run: LastRun::just_ended(),
-        tls,
-        admin_password,
-        admin_verifier,
+        access: ArcSwap::from_pointee(access),
         logins,
     });
     let own = node.clone();
@@ -130,6 +125,11 @@ impl Server {
     pub fn inventory(&self) -> Inventory {
         let Node { store, spare, control, .. } = &*self.node;
         Inventory { store: store.clone(), spare: spare.clone(), control: control.clone() }
+    }
+
+    /// For new logins. Sessions go on.
+    pub fn set_access(&self, access: Access) {
+        self.node.access.store(access.into());
     }
 
     pub fn connections(&self) -> usize {
@@ -227,7 +227,7 @@ async fn log_in(
         .with_time(Duration::from_secs(60))
         .with_interval(Duration::from_secs(10));
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).ok()?;
-    let mut login = match lg_wire::greet(socket, &node.tls).await.ok()? {
+    let mut login = match lg_wire::greet(socket, &node.access.load_full().tls).await.ok()? {
         Greeting::Login(login) => login,
         Greeting::Cancel { pid, secret, mut socket } => {
             // The sender is told nothing, but waits for the socket to close before its next statement.
@@ -263,17 +263,21 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         node.store.try_refresh().await.map_err(not_now)?;
     }
     let find_role = || node.store.known().catalog.role(name).cloned();
+    let access = node.access.load_full();
     let verifier = match find_role().and_then(|role| role.verifier.clone()) {
-        _ if name == ADMIN => node.admin_verifier().await,
+        _ if name == ADMIN => access.admin_verifier(&node.host).await,
         Some(verifier) => verifier,
-        None => lg_wire::decoy_verifier(&node.admin_password, name),
+        None => lg_wire::decoy_verifier(&access.admin_password, name),
     };
     login.authenticate(name, &verifier).await?;
     if name != ADMIN {
         node.confirm_catalog().await.map_err(not_now)?;
     }
     // The password may have changed meanwhile, or the copy have been old.
-    let role = find_role().filter(|role| name == ADMIN || role.verifier.as_ref() == Some(&verifier));
+    let role = find_role().filter(|role| match name {
+        ADMIN => node.access.load().admin_password == access.admin_password,
+        _ => role.verifier.as_ref() == Some(&verifier),
+    });
     let role =
         role.ok_or_else(|| error!(INVALID_PASSWORD, "password authentication failed for user \"{name}\""))?;
     if !role.login {
@@ -293,16 +297,6 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     }
     let activity = node.sessions.add(node.host.node, &role, limit, address, venue.clone())?;
     Ok(Session::new(node.clone(), venue, activity, settings))
-}
-
-impl Node {
-    async fn admin_verifier(&self) -> String {
-        let password = self.admin_password.clone();
-        self.admin_verifier
-            .get_or_init(|| self.host.blocking(move || lg_wire::verifier(&password)))
-            .await
-            .clone()
-    }
 }
 
 fn startup_settings(parameters: &[(String, String)]) -> Result<Settings> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_tls::Stream;
-use lg_tls::certificate::{Binding, server_config};
+use lg_tls::certificate::Binding;
 use lg_types::{Error, Result, error};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use rustls::pki_types::CertificateDer;
@@ -32,12 +32,11 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// `chain` starts with the server's own certificate.
-    pub fn from_pem(chain: &str, key: &str) -> Result<Tls> {
+    /// `chain` is the PEM of the certificates that `config` shows.
+    pub fn new(mut config: rustls::ServerConfig, chain: &str) -> Result<Tls> {
         fn unusable(cause: impl std::fmt::Display) -> Error {
-            error!(INVALID_PARAMETER_VALUE, "the certificate or key for SQL clients is unusable: {cause}")
+            error!(INVALID_PARAMETER_VALUE, "{cause}")
         }
-        let mut config = server_config(chain, key).map_err(unusable)?;
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         let own = CertificateDer::from_pem_slice(chain.as_bytes()).map_err(unusable)?;
         let mut scram = ScramServerAuth::new();

@@ -1,16 +1,17 @@
 //! How commands call a node on their own machine. HTTP/1.0 ends the body by closing, so this is all it takes.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::http::StatusCode;
+use lg_mux::NODE_NAME;
 use lg_types::list;
 use lg_types::release::Release;
 
-use super::{NODE_NAME, RELEASE, SPEAKS};
+use super::{RELEASE, SPEAKS};
 use crate::secrets::Secrets;
 
 pub struct Response {
@@ -31,12 +32,20 @@ pub fn request_as_admin(
     secrets: &Secrets,
     limit: Duration,
 ) -> Result<Response> {
-    let mut tls =
-        rustls::ClientConnection::new(lg_client::tls_with_any_certificate()?, NODE_NAME.try_into()?)?;
+    let credentials = secrets.credentials()?;
+    let mut tls = rustls::ClientConnection::new(credentials.client_config(), NODE_NAME.try_into()?)?;
     let mut socket = connect(address, limit).with_context(|| silent(address))?;
-    tls.complete_io(&mut socket).with_context(|| silent(address))?;
-    let shown = tls.peer_certificates().and_then(<[_]>::first).with_context(|| silent(address))?;
-    ensure!(secrets.node_certificate()?.is(shown), "what listens at {address} is no node of this cluster");
+    tls.complete_io(&mut socket).map_err(|error| match error.kind() {
+        ErrorKind::InvalidData => {
+            anyhow!("what listens at {address} is no node of this cluster, or has other secrets")
+        }
+        _ => anyhow!(error).context(silent(address)),
+    })?;
+    if let Some(id) = credentials.holder() {
+        credentials
+            .check_holder(&tls, id)
+            .with_context(|| format!("what listens at {address} is not node {id}"))?;
+    }
     let Release { name, oldest, newest } = Release::own();
     let (password, speaks) = (&secrets.password, list(oldest..=newest));
     let headers = format!("Authorization: Bearer {password}\r\n{RELEASE}: {name}\r\n{SPEAKS}: {speaks}\r\n");

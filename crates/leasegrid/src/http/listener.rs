@@ -41,7 +41,7 @@ impl Deadline {
     }
 }
 
-/// Commands ask for the nodes' own certificate, which cannot be replaced while they run.
+/// Commands ask for the nodes' own certificate, since others may have the public one's key.
 #[derive(Clone)]
 pub struct Tls {
     pub public: Arc<ServerConfig>,
@@ -51,12 +51,12 @@ pub struct Tls {
 impl Tls {
     async fn accept(self, socket: TcpStream) -> std::io::Result<TlsStream<TcpStream>> {
         let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
-        let is_command = start.client_hello().server_name() == Some(super::NODE_NAME);
+        let is_command = start.client_hello().server_name() == Some(lg_mux::NODE_NAME);
         start.into_stream(if is_command { self.cluster } else { self.public }).await
     }
 }
 
-pub async fn accept(listener: TcpListener, tls: Tls, routes: Router) {
+pub async fn accept(listener: TcpListener, tls: impl Fn() -> Tls, routes: Router) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(place) = room.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
@@ -65,7 +65,7 @@ pub async fn accept(listener: TcpListener, tls: Tls, routes: Router) {
             continue;
         };
         let deadline = Deadline::default();
-        let serving = serve(socket, tls.clone(), routes.clone().layer(Extension(deadline.clone())));
+        let serving = serve(socket, tls(), routes.clone().layer(Extension(deadline.clone())));
         tokio::spawn(async move {
             tokio::select! {
                 _ = serving => {}
@@ -126,7 +126,7 @@ mod tests {
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
         let tls = Tls { public: none.clone(), cluster: none };
-        tokio::spawn(accept(listener, tls, Router::new().route("/", get(slow))));
+        tokio::spawn(accept(listener, move || tls.clone(), Router::new().route("/", get(slow))));
         let mut answer = String::new();
         client.read_to_string(&mut answer).await.unwrap();
         answer

@@ -8,6 +8,7 @@ mod metrics;
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
@@ -18,14 +19,23 @@ use lg_types::cluster::{Control, Member, NodeState};
 use lg_types::{TableId, release};
 use tokio::net::TcpListener;
 
-use crate::secrets::Secrets;
+pub use self::listener::Tls;
+use crate::secrets::Checked;
 use crate::status::Status;
 
 pub struct Site {
     pub node: Arc<lg_node::Node>,
-    pub secrets: Arc<Secrets>,
-    pub own_sql: lg_client::Url,
+    pub secrets: Arc<ArcSwap<Checked>>,
+    pub sql_addr: String,
     pub inventory: lg_sql::Inventory,
+}
+
+impl Site {
+    /// As the administrator, to this node.
+    pub async fn connect(&self) -> lg_types::Result<lg_client::Client> {
+        let url = self.secrets.load().text.url(&self.sql_addr).parse()?;
+        lg_client::Client::connect(&url).await
+    }
 }
 
 type Shared = State<Arc<Site>>;
@@ -35,13 +45,10 @@ type Refusal = (StatusCode, String);
 const RELEASE: &str = "Leasegrid-Release";
 /// The one in which it lists the versions that it speaks.
 const SPEAKS: &str = "Leasegrid-Speaks";
-/// The server name by which a command asks for the nodes' certificate.
-const NODE_NAME: &str = "node.leasegrid.invalid";
+pub const SECRETS: &str = "/api/secrets";
 pub const STATUS: &str = "/api/status";
 
-pub fn serve(listener: TcpListener, site: Site) -> anyhow::Result<()> {
-    let (public, cluster) = (site.secrets.public_tls()?, site.secrets.node_certificate()?);
-    let tls = listener::Tls { public: public.into(), cluster: cluster.into_tls()? };
+pub fn serve(listener: TcpListener, site: Site) {
     metrics::serve_readings(&site.node);
     let routes = console::routes()
         .merge(admin::routes())
@@ -52,9 +59,14 @@ pub fn serve(listener: TcpListener, site: Site) -> anyhow::Result<()> {
             "/api/release",
             get(|State(site): Shared, _: Admin| async move { site.node.host.release.name.clone() }),
         )
+        .route(
+            SECRETS,
+            get(|State(site): Shared, _: Admin| async move { site.secrets.load().text.fingerprint() }),
+        )
         .route(STATUS, get(status));
+    let secrets = site.secrets.clone();
+    let tls = move || secrets.load().http.clone();
     tokio::spawn(listener::accept(listener, tls, routes.with_state(Arc::new(site))));
-    Ok(())
 }
 
 async fn scrape(State(site): Shared) -> impl IntoResponse {
@@ -101,7 +113,7 @@ impl FromRequestParts<Arc<Site>> for Admin {
         let password =
             header(header::AUTHORIZATION.as_str()).and_then(|header| header.strip_prefix("Bearer "));
         let (host, mut speaks) = (&site.node.host, header(SPEAKS).unwrap_or_default().split(", "));
-        let known = password.is_some_and(|password| site.secrets.is_password(password));
+        let known = password.is_some_and(|password| site.secrets.load().text.is_password(password));
         if !known {
             return Err((StatusCode::UNAUTHORIZED, "the password is wrong".into()));
         } else if let Some(command) = header(RELEASE)

@@ -206,7 +206,7 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
 /// Only a change to the catalog can tell abandoned storage from that of a transaction under way, and each deletes it.
 async fn sweep(site: &Site, unnamed: &BTreeSet<TableId>) -> anyhow::Result<()> {
     let view = format!("accept_loss_{:x}", site.node.host.random());
-    let mut client = lg_client::Client::connect(&site.own_sql).await?;
+    let mut client = site.connect().await?;
     client.run(&format!("CREATE VIEW {view} AS SELECT 1; DROP VIEW {view}")).await?;
     let mut maps = site.node.plane.watch();
     let gone = maps.wait_for(|map| !unnamed.iter().any(|table| map.tables.contains_key(table)));

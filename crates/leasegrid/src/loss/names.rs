@@ -20,7 +20,7 @@ pub struct Names(BTreeMap<TableId, (&'static str, String)>);
 impl Names {
     pub async fn read(site: &Site) -> Result<Names> {
         let read = async {
-            let mut client = lg_client::Client::connect(&site.own_sql).await?;
+            let mut client = site.connect().await?;
             let map = site.node.plane.map();
             let tables: BTreeMap<_, _> =
                 map.tablets().map(|tablet| (tablet.id.to_string(), tablet.table)).collect();

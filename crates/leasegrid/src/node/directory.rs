@@ -1,4 +1,4 @@
-//! A node's data directory belongs to one node of one cluster, and to one process at a time.
+//! A node's data directory belongs to one node, and to one process at a time.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -22,6 +22,7 @@ const REMOVED: &str = "removed";
 pub struct Identity {
     format: u32,
     pub id: u16,
+    /// The secrets' fingerprint at the last start. Control has the cluster's lasting id.
     cluster: String,
     pub http_addr: String,
     pub secrets: PathBuf,
@@ -76,12 +77,10 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
         result => result?,
     };
     if let Some(old) = &old {
-        ensure!(
-            old.cluster == identity.cluster,
-            "{} holds data of a cluster with other secrets",
-            dir.display()
-        );
         ensure!(old.id == id, "{} holds the data of node {}, not of node {id}", dir.display(), old.id);
+        if old.cluster != identity.cluster {
+            tracing::info!("the secrets may have changed since this node last started");
+        }
     }
     if old.as_ref() != Some(&identity)
         && let Err(error) = write_private(&dir.join(FILE), &toml::to_string(&identity)?)

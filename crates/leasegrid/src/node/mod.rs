@@ -8,6 +8,7 @@ pub mod allocator;
 mod config;
 pub mod directory;
 mod memory;
+mod reload;
 mod resident;
 
 use std::io::IsTerminal;
@@ -17,8 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use arc_swap::ArcSwap;
 use lg_control::Exit;
-use lg_mux::{Credentials, Names, Net};
+use lg_mux::{Names, Net};
 use lg_shard::RealDisk;
 use lg_threads::crowd::Home;
 use lg_types::Host;
@@ -73,10 +75,9 @@ fn abort_on_panic() {
 
 async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let secrets = Arc::new(Secrets::load(&config.secrets)?);
-    let credentials =
-        Credentials::from_pem(&secrets.cluster_pem).context("the cluster's secrets are damaged")?;
-    let _claim = directory::claim(&config, &secrets)?;
+    let hang_ups = signal(SignalKind::hangup())?;
+    let secrets = Secrets::load(&config.secrets)?.check_for(config.id)?;
+    let _claim = directory::claim(&config, &secrets.text)?;
     let addresses = config.services.control.clone();
     let names = addresses::load(&config.dir);
     let (peer_listener, sql_listener, http_listener) = tokio::try_join!(
@@ -86,8 +87,13 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
     )?;
 
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, host.release.name, host.boot);
-    let net =
-        Net::listen_with(config.id, peer_listener, &credentials, names.clone(), config.quick_retransmits);
+    let net = Net::listen_with(
+        config.id,
+        peer_listener,
+        &secrets.credentials,
+        names.clone(),
+        config.quick_retransmits,
+    );
     let disk = RealDisk::open(&config.dir)?;
     let node = Arc::new(lg_node::Node::start(host, net, disk.clone(), config.services).await?);
     let plane = &node.plane;
@@ -106,14 +112,12 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         disk,
         listener: sql_listener,
         home,
-        admin_password: secrets.password.clone(),
-        tls: lg_sql::Tls::from_pem(&secrets.certificate_pem, &secrets.key_pem)?,
+        access: lg_sql::Access::new(secrets.sql.clone(), secrets.text.password.clone()),
     });
-    let own_sql = secrets.url(&addresses.sql_addr).parse()?;
-    http::serve(
-        http_listener,
-        http::Site { node: node.clone(), secrets, own_sql, inventory: sql.inventory() },
-    )?;
+    let (secrets, sql_addr) = (Arc::new(ArcSwap::from_pointee(secrets)), addresses.sql_addr.clone());
+    let site =
+        http::Site { node: node.clone(), secrets: secrets.clone(), sql_addr, inventory: sql.inventory() };
+    http::serve(http_listener, site);
 
     let run = async {
         if let Err(reason) = node.join().await {
@@ -124,7 +128,10 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         node.failed().await
     };
     let stop = async {
-        terminate.recv().await;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            never = reload::on_each(hang_ups, config.secrets, &node, &sql, &secrets) => match never {},
+        }
         if plane.map().version > 0 {
             tracing::info!("asked to stop; handing tablets over");
             let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, plane.hand_over()).await;

@@ -4,10 +4,11 @@
 use std::fs;
 use std::process::{Command, Output};
 
-use lg_bench::main_job::{MainJob, Options, Trial};
+use lg_bench::main_job::{MainJob, Trial};
 use lg_types::release::{NEWEST, REHEARSAL, Release};
 
 use crate::common::{Cluster, PROGRAM};
+use crate::manual;
 use crate::queries::lines;
 
 const NODES: u16 = 7;
@@ -22,11 +23,9 @@ const SYSTEMCTL: &str = r#"systemctl() {
 
 /// Runs one of the manual's blocks as on the machine of `node`, to which `program` has been downloaded.
 fn follow_manual(cluster: &Cluster, block: usize, node: u16, program: &str) -> Output {
-    let (_, section) = MANUAL.split_once("\n## Upgrades\n").unwrap();
-    let (steps, _) = section.split("```sh\n").nth(1 + block).unwrap().split_once("```").unwrap();
     let bin = cluster.dir().join("bin");
     fs::create_dir_all(&bin).unwrap();
-    let steps = steps
+    let steps = manual::block(MANUAL, "Upgrades", block)
         .replace("./leasegrid", program)
         .replace("/usr/local/bin", bin.to_str().unwrap())
         .replace("/var/lib/leasegrid", cluster.node_dir(node).to_str().unwrap());
@@ -61,16 +60,8 @@ struct Upgrade<'a> {
 impl Upgrade<'_> {
     /// A trial cannot begin while a node is away, so each step has its own.
     async fn under_load(&mut self, step: impl FnOnce(&Cluster) -> Output + Send) -> Output {
-        let (job, cluster, runtime) = (&self.job, self.cluster, tokio::runtime::Handle::current());
-        let (trial, output) = std::thread::scope(|scope| {
-            let trial = scope.spawn(|| runtime.block_on(job.trial(Some(200))).unwrap());
-            let step = scope.spawn(|| {
-                runtime.block_on(job.measuring());
-                step(cluster)
-            });
-            tokio::task::block_in_place(|| (trial.join().unwrap(), step.join().unwrap()))
-        });
-        assert!(trial.updates.answered > 0, "{trial:#?}");
+        let cluster = self.cluster;
+        let (trial, output) = manual::under_load(&self.job, || step(cluster));
         self.trials.push(trial);
         output
     }
@@ -101,16 +92,7 @@ impl Upgrade<'_> {
 async fn a_cluster_goes_forward_back_and_forward_and_is_finalized_under_the_main_job() {
     let cluster = Cluster::start_with(NODES, &[]);
     let urls = cluster.urls().iter().map(|url| url.parse().unwrap()).collect();
-    let options = Options {
-        shipments: 20_000,
-        seconds: 3,
-        warmup: 0,
-        connections: 32,
-        threads: Some(1),
-        long_leases: 700,
-        ..Options::new(urls)
-    };
-    let job = MainJob::prepare(&options).await.unwrap();
+    let job = manual::small_job(urls).await;
     let mut upgrade = Upgrade { cluster: &cluster, job, trials: Vec::new() };
     let client = cluster.connect(1).await;
     client.batch_execute("CREATE TABLE held (id int PRIMARY KEY)").await.unwrap();

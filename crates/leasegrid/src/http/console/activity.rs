@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use lg_client::{Client, Row};
+use lg_client::Row;
 use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases};
 use lg_types::cluster::Control;
 use lg_types::{KeyRange, Span, SqlState, TableId};
@@ -51,7 +51,7 @@ impl Listing {
 
 pub async fn queries(site: &Site) -> Result<Listing> {
     let ask = async {
-        let mut client = Client::connect(&site.own_sql).await?;
+        let mut client = site.connect().await?;
         // Without the console's own query, which is always running when it looks.
         let distributed = client.query(DISTRIBUTED, &[&DISTRIBUTED, &MAX_CHARS]).await?.rows;
         anyhow::Ok((distributed, client.query(SESSIONS, &[&SESSIONS, &MAX_CHARS]).await?.rows))

@@ -1,0 +1,32 @@
+//! SIGHUP has a node read its secrets again. It takes all of them or none.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+
+use arc_swap::ArcSwap;
+use lg_node::Node;
+use tokio::signal::unix::Signal;
+
+use crate::secrets::{Checked, Secrets};
+
+pub async fn on_each(
+    mut hang_ups: Signal,
+    dir: PathBuf,
+    node: &Node,
+    sql: &lg_sql::Server,
+    in_use: &ArcSwap<Checked>,
+) -> Infallible {
+    loop {
+        hang_ups.recv().await;
+        let (from, id) = (dir.clone(), node.host.node);
+        match node.host.blocking(move || Secrets::load(&from)?.check_for(id)).await {
+            Ok(new) => {
+                node.net.set_credentials(new.credentials.clone());
+                sql.set_access(lg_sql::Access::new(new.sql.clone(), new.text.password.clone()));
+                in_use.store(new.into());
+                tracing::info!("reloaded the secrets from {}", dir.display());
+            }
+            Err(error) => tracing::error!("the old secrets stay in force: {error:#}"),
+        }
+    }
+}
