@@ -7,6 +7,7 @@
 //! A want of file descriptors says nothing about the disk, so the asynchronous methods wait for it to end.
 
 mod chronicle;
+mod commits;
 pub mod frames;
 mod memory;
 mod real;

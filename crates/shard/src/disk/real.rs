@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use super::commits::CommitFile;
 use super::{Disk, FileInfo, Writer};
 
 /// Several times what the journals of a busy node take.
@@ -39,7 +40,7 @@ struct Root {
     dir: PathBuf,
     stopped: AtomicBool,
     /// The last file to be overwritten. Opening it again would be a fifth of a commit's work.
-    overwritten: Mutex<Option<(PathBuf, File)>>,
+    overwritten: Mutex<Option<CommitFile>>,
 }
 
 impl RealDisk {
@@ -159,21 +160,17 @@ impl Disk for RealDisk {
 
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         self.change(name, move |root, path| {
-            let kept = root.overwritten.lock().take().filter(|(kept, _)| kept == path && offset > 0);
-            let (path, file) = match kept {
-                Some(kept) => kept,
-                None => (path.into(), File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?),
-            };
+            let kept = root.overwritten.lock().take().filter(|kept| kept.path == path && offset > 0);
+            let mut commits = kept.map_or_else(|| CommitFile::open(path), Ok)?;
             // Filling the file left it cached in huge pages, and each commit would walk all of one.
             if offset == 0 {
-                uncache(&file)?;
+                uncache(&commits.file)?;
             }
-            root.stop_unless(file.write_all_at(&data, offset))?;
-            // A file that was deleted while it was open takes writes, and loses them.
-            if file.metadata()?.nlink() == 0 {
+            root.stop_unless(commits.write(offset, &data))?;
+            if commits.is_deleted()? {
                 return Err(ErrorKind::NotFound.into());
             }
-            *root.overwritten.lock() = Some((path, file));
+            *root.overwritten.lock() = Some(commits);
             Ok(())
         })
         .await
