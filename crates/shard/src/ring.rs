@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lg_types::Host;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Disk;
 use crate::disk::{BLOCK, salvage};
@@ -17,8 +17,10 @@ use crate::scan::Scanned;
 
 pub(crate) const DIR: &str = "journal";
 const FULL_RETRY: Duration = Duration::from_millis(250);
-/// Free files beyond this many are deleted, slowly, since tails grow and shrink all the time.
+/// Free files beyond this many are deleted, slowly.
 const KEPT_SPARES: usize = 4;
+/// Tails grow and shrink all the time, so a surplus stays until it has lasted this long.
+const SURPLUS_TERM: Duration = Duration::from_secs(10);
 const SHRINK_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Ring {
@@ -191,11 +193,7 @@ impl Ring {
                     create_spare(&*disk, file_bytes, &spares).await?;
                     continue;
                 }
-                sleep(SHRINK_PAUSE).await;
-                let surplus = spares.borrow().names.len() > KEPT_SPARES;
-                if let Some(name) = surplus.then(|| take_spare(&spares)).flatten() {
-                    disk.remove(&name).await?;
-                }
+                remove_surplus(&*disk, &spares).await?;
             }
         }
     }
@@ -217,6 +215,20 @@ async fn create_spare(disk: &dyn Disk, file_bytes: usize, spares: &watch::Sender
     Ok(())
 }
 
+/// Returns as soon as there is none, since a busy journal takes dozens of files a second.
+async fn remove_surplus(disk: &dyn Disk, spares: &watch::Sender<Spares>) -> io::Result<()> {
+    let is_short_of_space = disk.is_nearly_full().await.unwrap_or(true);
+    let mut pause = if is_short_of_space { SHRINK_PAUSE } else { SURPLUS_TERM };
+    let mut changes = spares.subscribe();
+    while timeout(pause, changes.wait_for(|spares| spares.names.len() <= KEPT_SPARES)).await.is_err() {
+        if let Some(name) = take_spare(spares) {
+            disk.remove(&name).await?;
+        }
+        pause = SHRINK_PAUSE;
+    }
+    Ok(())
+}
+
 fn take_spare(spares: &watch::Sender<Spares>) -> Option<String> {
     let mut name = None;
     spares.send_modify(|spares| name = spares.names.pop());
@@ -227,5 +239,34 @@ fn has_room(written: io::Result<()>) -> io::Result<bool> {
     match written {
         Err(error) if error.kind() == ErrorKind::StorageFull => Ok(false),
         other => other.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::NodeId;
+
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::journal::Queue;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_journal_keeps_its_files_and_an_idle_one_gives_them_up() {
+        let (host, disk) = (Host::simulated(NodeId(1), Duration::ZERO, 1), MemoryDisk::new(1));
+        let (mut ring, _) = Ring::open(&host, disk.clone(), BLOCK).await.unwrap();
+        tokio::spawn(ring.keep_spares());
+        let mut queue = Queue::new(7, 0, 1, BLOCK);
+        for frame in 1..=600 {
+            queue.push(&"an entry");
+            if frame % 60 == 0 {
+                queue.release_through(frame - 1);
+            }
+            ring.write(queue.pop().unwrap()).await.unwrap();
+            sleep(Duration::from_millis(30)).await;
+        }
+        let made = ring.spares.borrow().next_number;
+        assert!(made < 65, "{made} files were made");
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(disk.list(DIR).await.unwrap().len(), 1 + KEPT_SPARES);
     }
 }
