@@ -79,6 +79,8 @@ pub(crate) struct Queue {
     last: u64,
     oldest: u64,
     drafts: VecDeque<Draft>,
+    /// The memory of a frame that has been written.
+    spare: Vec<u8>,
 }
 
 struct Draft {
@@ -88,7 +90,7 @@ struct Draft {
 
 impl Queue {
     pub fn new(salt: u64, last: u64, oldest: u64, frame_bytes: usize) -> Queue {
-        Queue { salt, frame_bytes, last, oldest, drafts: VecDeque::new() }
+        Queue { salt, frame_bytes, last, oldest, drafts: VecDeque::new(), spare: Vec::new() }
     }
 
     /// Everything pushed so far is durable once this frame is.
@@ -126,9 +128,16 @@ impl Queue {
         Some(Frame { number, oldest, salt: self.salt, blocks: bytes.into(), len })
     }
 
+    /// Spares the next frame from growing to the same size, by one copy after another.
+    pub fn reuse(&mut self, blocks: Bytes) {
+        if blocks.len() <= self.frame_bytes {
+            self.spare = blocks.into();
+        }
+    }
+
     fn open(&mut self) -> &mut Draft {
         if self.drafts.back().is_none_or(|draft| draft.bytes.len() >= self.frame_bytes) {
-            let mut bytes = Vec::with_capacity(3 * BLOCK);
+            let mut bytes = std::mem::take(&mut self.spare);
             bytes.resize(HEADER_BYTES, 0);
             self.drafts.push_back(Draft { oldest: self.oldest, bytes });
             self.last += 1;

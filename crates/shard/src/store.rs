@@ -13,11 +13,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_mux::{Net, Responder};
+use lg_threads::doorbell::{self, Doorbell};
 use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Host, TabletId, invariant};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::Disk;
@@ -74,9 +75,8 @@ struct Shared {
     needed: Mutex<RangeInclusive<u64>>,
     writing_since: Mutex<Option<Instant>>,
     inbox: Mutex<Vec<(Appends, Responder<Verdict>)>>,
-    /// The inbox is no longer empty.
-    arrivals: Notify,
-    work: Notify,
+    /// A turn of the transport rings it once, so that one write takes all of that turn's appends.
+    work: Arc<Doorbell>,
     failure: watch::Sender<Option<String>>,
 }
 
@@ -118,7 +118,7 @@ impl Store {
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
         let (open_logs, held_bytes) = (shelf.open.clone(), shelf.bytes().into());
         let state = Mutex::new(State { shelf, durable_frame, damaged_through: 0, waiting: VecDeque::new() });
-        let (writing_since, inbox, arrivals, work, failure) = Default::default();
+        let (writing_since, inbox, work, failure) = Default::default();
         let (spares, opened) =
             (ring.spares().subscribe(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
         Ok(Store(Arc::new(Shared {
@@ -133,7 +133,6 @@ impl Store {
             needed: Mutex::new(oldest..=durable_frame),
             writing_since,
             inbox,
-            arrivals,
             work,
             failure,
         })))
@@ -173,7 +172,6 @@ impl Store {
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
-        tokio::spawn(shared.clone().wake_after_turns());
         let commit = Box::pin(shared.clone().commit(disk.clone(), ring));
         tokio::spawn(shared.clone().stop_after(async move { disk.host(commit).await }));
         Ok(())
@@ -235,11 +233,8 @@ impl Shared {
         if let Err(unable) = self.check_boot(request.boot).and_then(|()| self.check_disk()) {
             return responder.reply(&Err(unable));
         }
-        let mut inbox = self.inbox.lock();
-        inbox.push((request, responder));
-        if inbox.len() == 1 {
-            self.arrivals.notify_one();
-        }
+        self.inbox.lock().push((request, responder));
+        self.work.ring();
     }
 
     /// This thread has slept since it last saw these tablets, and would wait for memory a dozen times for each.
@@ -261,14 +256,6 @@ impl Shared {
             responder.reply(&verdict);
         } else {
             state.waiting.push_back((frame, verdict, responder));
-        }
-    }
-
-    /// Woken by a turn's first append, the journal's thread would leave the others for a second write.
-    async fn wake_after_turns(self: Arc<Self>) {
-        loop {
-            self.arrivals.notified().await;
-            self.work.notify_one();
         }
     }
 
@@ -315,6 +302,7 @@ impl Shared {
     async fn commit(self: Arc<Self>, disk: Arc<dyn Disk>, mut ring: Ring) -> io::Result<()> {
         let mut arrived = Vec::new();
         loop {
+            self.work.answer();
             std::mem::swap(&mut arrived, &mut self.inbox.lock());
             self.prefetch(&arrived);
             arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
@@ -330,13 +318,14 @@ impl Shared {
                 frame
             };
             let Some(frame) = frame else {
-                self.work.notified().await;
+                self.work.rung().await;
                 continue;
             };
-            let (number, oldest) = (frame.number, frame.oldest);
+            let (number, oldest, blocks) = (frame.number, frame.oldest, frame.blocks.clone());
             let next_write = Instant::now() + gathering(frame.entries().len());
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
+            self.state.lock().shelf.queue.reuse(blocks);
             if Instant::now() < next_write {
                 disk.pause_until(next_write).await;
             }
@@ -350,7 +339,7 @@ impl Shared {
         let count = state.waiting.partition_point(|(frame, ..)| *frame <= number);
         let durable: Vec<_> = state.waiting.drain(..count).collect();
         drop(state);
-        durable.into_iter().for_each(|(_, verdict, responder)| responder.reply(&verdict));
+        doorbell::batch(|| durable.into_iter().for_each(|(_, verdict, responder)| responder.reply(&verdict)));
     }
 
     /// A gap that was found at the start is closed too, or the next run would also count as lost.
@@ -377,7 +366,7 @@ impl Shared {
             state.damaged_through = state.durable_frame;
             state.durable_frame
         };
-        self.work.notify_one();
+        self.work.ring();
         while *self.needed.lock().start() <= through {
             sleep(SWEEP_PAUSE).await;
         }
@@ -403,7 +392,7 @@ impl Shared {
                 shelf.sweep(&changes.borrow_and_update().clone());
                 self.held_bytes.store(shelf.bytes(), Relaxed);
             }
-            self.work.notify_one();
+            self.work.ring();
             sleep(SWEEP_PAUSE).await;
             if changes.changed().await.is_err() {
                 return;
