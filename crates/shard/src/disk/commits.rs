@@ -49,3 +49,16 @@ impl CommitFile {
         Ok(statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK)?.stx_nlink == 0)
     }
 }
+
+#[test]
+fn it_takes_writes_that_cannot_be_direct_and_notices_its_deletion() {
+    let path = std::env::temp_dir().join(format!("leasegrid-commits-{}", fastrand::u64(..)));
+    std::fs::write(&path, [0; 2 * BLOCK]).unwrap();
+    let mut commits = CommitFile::open(&path).unwrap();
+    commits.write(0, &[1; BLOCK]).unwrap();
+    commits.write(BLOCK as u64, &[2; 3]).unwrap();
+    assert_eq!(std::fs::read(&path).unwrap(), [&[1; BLOCK][..], &[2; 3], &[0; BLOCK - 3]].concat());
+    assert!(!commits.is_deleted().unwrap());
+    std::fs::remove_file(&path).unwrap();
+    assert!(commits.is_deleted().unwrap());
+}
