@@ -68,6 +68,16 @@ impl Plane {
         self.administer(Request::Drain { node, drain }).await
     }
 
+    /// For so long from now, the node may be down without its shards being rebuilt. `None` ends that.
+    pub async fn set_maintenance(&self, node: NodeId, length: Option<Duration>) -> Result<(), AdminError> {
+        self.administer(Request::Maintenance(node, length)).await
+    }
+
+    /// Stops or resumes the moves of shards that redundancy does not need.
+    pub async fn pause_balancing(&self, is_paused: bool) -> Result<(), AdminError> {
+        self.administer(Request::PauseBalancing(is_paused)).await
+    }
+
     /// Begins a removal, which ends once nothing depends on the node. One that does not answer is declared
     /// lost, and a cold start that is waiting for it goes on without it.
     ///

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use lg_types::cluster::{ClusterMap, Era, NodeInfo, TabletInfo};
+use lg_types::cluster::{ClusterMap, Era, NodeInfo, Placement, PlacementEdit, TabletInfo};
 use lg_types::release::{Release, Version};
 use lg_types::{ClusterId, Epoch, Key, NodeId, TableId, TabletId};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ pub enum Edit {
     Release(NodeId, Release),
     Activate(Version),
     Zone(NodeId, Option<String>),
+    Placement(PlacementEdit),
 }
 
 /// What [`Edit::Map`] held before version 4.
@@ -60,18 +61,20 @@ struct MapOfVersion3 {
     releases: OrdMap<NodeId, Release>,
     #[serde(skip)]
     zones: OrdMap<NodeId, String>,
+    #[serde(skip)]
+    placement: Placement,
 }
 
 /// Brings a whole map that was encoded in an earlier `version` up to date.
 pub fn upgrade_map(map: &[u8], version: u32) -> Bytes {
-    // Each version has added fields at the end, and a zero is none: a cluster, three collections, and three more.
+    // Each version has added fields at the end, and a zero is none: a cluster, three collections, and seven more.
     let added = match version {
-        1 => 7,
-        2 => 6,
-        3 => 3,
+        1 => 11,
+        2 => 10,
+        3 => 7,
         _ => 0,
     };
-    [map, &[0; 7][..added]].concat().into()
+    [map, &[0; 11][..added]].concat().into()
 }
 
 impl Delta {
@@ -163,6 +166,7 @@ impl Edit {
             Edit::Activate(version) => map.active = *version,
             Edit::Zone(node, Some(zone)) => drop(map.zones.insert(*node, zone.clone())),
             Edit::Zone(node, None) => drop(map.zones.remove(node)),
+            Edit::Placement(edit) => map.placement.apply(edit),
         }
     }
 }

@@ -20,6 +20,7 @@
 //! | `raft` | voters | The log, elections, and distrust of one's own disk |
 //! | `leader` | the leader | Commits, verdicts on suspects, balancing, health, removal |
 //! | `planner`, `placement` | the leader | The rules of the map |
+//! | `sets`, `ledger` | the leader | Which stores share segments, and which shards may move between them |
 
 mod admin;
 mod copy;
@@ -30,6 +31,7 @@ mod identity;
 mod join;
 mod lateness;
 mod leader;
+mod ledger;
 mod local;
 mod placement;
 mod plane;
@@ -39,6 +41,7 @@ mod raft;
 mod releases;
 mod report;
 mod room;
+mod sets;
 mod time;
 mod unsettled;
 mod vitals;

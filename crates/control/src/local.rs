@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use lg_types::cluster::{
-    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodePlan, NodeState, TabletInfo,
-    TabletReport, Wish,
+    ClusterMap, Command, Control, ControlUnavailable, Health, Holdings, Levels, NodeInfo, NodePlan,
+    NodeState, Offer, Permit, PlacementEdit, TabletInfo, TabletReport, Wish,
 };
 use lg_types::{Host, NodeId, TabletId, Timestamp, YEAR};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::ledger::Ledger;
 use crate::planner::Planner;
+use crate::sets;
 
 /// Join at least six nodes before creating a table.
 #[derive(Clone)]
@@ -22,11 +24,13 @@ pub struct LocalCluster(Arc<Shared>);
 
 struct Shared {
     planner: Mutex<Planner>,
+    ledger: Mutex<Ledger>,
     map: watch::Sender<Arc<ClusterMap>>,
     nodes: Mutex<BTreeMap<NodeId, Arc<LocalControl>>>,
 }
 
 struct LocalControl {
+    node: NodeId,
     cluster: std::sync::Weak<Shared>,
     map: watch::Sender<Arc<ClusterMap>>,
     cut_off: Mutex<bool>,
@@ -37,7 +41,12 @@ struct LocalControl {
 impl Default for LocalCluster {
     fn default() -> LocalCluster {
         let planner = Mutex::new(Planner::new(ClusterMap::default(), 0));
-        LocalCluster(Arc::new(Shared { planner, map: watch::Sender::default(), nodes: Mutex::default() }))
+        LocalCluster(Arc::new(Shared {
+            planner,
+            ledger: Mutex::default(),
+            map: watch::Sender::default(),
+            nodes: Mutex::default(),
+        }))
     }
 }
 
@@ -47,6 +56,7 @@ impl LocalCluster {
     pub fn join(&self, host: &Host) -> Arc<dyn Control> {
         host.clock.set_pace(Timestamp::of_date(host.wall.now()), YEAR);
         let control = Arc::new(LocalControl {
+            node: host.node,
             cluster: Arc::downgrade(&self.0),
             map: watch::Sender::new(self.map()),
             cut_off: Mutex::new(false),
@@ -95,6 +105,10 @@ impl LocalCluster {
         self.change(|planner| planner.set_plan(node, plan));
     }
 
+    pub fn place(&self, edit: PlacementEdit) {
+        self.change(|planner| planner.place(edit));
+    }
+
     /// Sets `move_to`, as the balancer would. [`Command::Reassign`] moves a tablet by force.
     pub fn request_move(&self, tablet: TabletId, to: NodeId) {
         self.change(|planner| planner.request_move(tablet, Some(to)));
@@ -125,9 +139,14 @@ impl LocalCluster {
         map.tablets().filter_map(report).collect()
     }
 
-    fn change(&self, event: impl FnOnce(&mut Planner)) {
+    fn change<T>(&self, event: impl FnOnce(&mut Planner) -> T) -> T {
         let mut planner = self.0.planner.lock();
-        event(&mut planner);
+        let (before, outcome) = (self.map(), event(&mut planner));
+        if sets::may_differ(&before, planner.map())
+            && let Some(sets) = sets::rearranged(planner.map())
+        {
+            planner.place(PlacementEdit::Sets(sets));
+        }
         planner.finish();
         let map = Arc::new(planner.map().clone());
         let nodes = self.0.nodes.lock();
@@ -135,6 +154,7 @@ impl LocalCluster {
         for cached in reachable.map(|node| &node.map).chain([&self.0.map]) {
             cached.send_if_modified(|old| std::mem::replace(old, map.clone()).version != map.version);
         }
+        outcome
     }
 }
 
@@ -172,6 +192,16 @@ impl Control for LocalControl {
 
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>) {
         *self.report.lock() = tablets;
+    }
+
+    async fn weigh(&self, disk_bytes: u64, holdings: Holdings) -> Result<Option<Levels>, ControlUnavailable> {
+        let cluster = self.reach().await?;
+        Ok(cluster.change(|planner| cluster.0.ledger.lock().weigh(planner, self.node, disk_bytes, holdings)))
+    }
+
+    async fn ask_to_move(&self, offers: Vec<Offer>) -> Result<Option<Permit>, ControlUnavailable> {
+        let cluster = self.reach().await?;
+        Ok(cluster.0.ledger.lock().permit(&cluster.map(), self.node, offers))
     }
 
     fn on_wish(&self, hear: Box<dyn Fn(Wish) + Send + Sync>) {

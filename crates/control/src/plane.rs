@@ -11,7 +11,8 @@ use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::{
-    ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, TabletInfo, TabletReport, Wish,
+    ClusterMap, Command, Control, ControlUnavailable, Health, Holdings, Levels, NodeState, Offer, Permit,
+    TabletInfo, TabletReport, Wish,
 };
 use lg_types::{BootId, Host, NodeId, TableId, TabletId, Timestamp, list};
 use parking_lot::Mutex;
@@ -379,6 +380,20 @@ impl Control for Plane {
 
     fn report(&self, tablets: Reports) {
         self.reporter.set(tablets);
+    }
+
+    async fn weigh(&self, disk_bytes: u64, holdings: Holdings) -> Result<Option<Levels>, ControlUnavailable> {
+        match self.ask(Request::Weigh(disk_bytes, holdings)).await? {
+            Answer::Levels(levels) => Ok(levels),
+            _ => Err(ControlUnavailable),
+        }
+    }
+
+    async fn ask_to_move(&self, offers: Vec<Offer>) -> Result<Option<Permit>, ControlUnavailable> {
+        match self.ask(Request::MoveShard(offers)).await? {
+            Answer::Permit(permit) => Ok(permit),
+            _ => Err(ControlUnavailable),
+        }
     }
 
     fn on_wish(&self, hear: Box<dyn Fn(Wish) + Send + Sync>) {

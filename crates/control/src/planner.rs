@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lg_types::cluster::{ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, TabletInfo};
+use lg_types::cluster::{
+    ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, PlacementEdit, TabletInfo,
+};
 use lg_types::release::{Release, Version};
 use lg_types::{BootId, Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
 
@@ -209,6 +211,10 @@ impl Planner {
         if version > self.map.active {
             self.edit(Edit::Activate(version));
         }
+    }
+
+    pub fn place(&mut self, edit: PlacementEdit) {
+        self.edit(Edit::Placement(edit));
     }
 
     pub fn set_voters(&mut self, voters: Vec<NodeId>) {

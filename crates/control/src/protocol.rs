@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lg_types::cluster::{Command, Health, Member, NodeInfo, TabletReport, Wish};
+use lg_types::cluster::{
+    Command, Health, Holdings, Levels, Member, NodeInfo, Offer, Permit, TabletReport, Wish,
+};
 use lg_types::release::Release;
 use lg_types::{BootId, ClusterId, NodeId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -97,6 +99,12 @@ pub enum Request {
     Leap(Timestamp),
     /// Raises the active version to the newest that the nodes speak.
     Finalize,
+    /// With the size of the asker's disk.
+    Weigh(u64, Holdings),
+    MoveShard(Vec<Offer>),
+    /// Begins a node's maintenance, to last this long from now, or ends it.
+    Maintenance(NodeId, Option<Duration>),
+    PauseBalancing(bool),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -129,6 +137,8 @@ pub enum Answer {
     Ahead,
     /// To a node that asks to join, while another with its id is up at this address.
     Taken(String),
+    Levels(Option<Levels>),
+    Permit(Option<Permit>),
 }
 
 /// A committed change. The receiver passes it on to `others`.

@@ -68,7 +68,7 @@ pub fn assess(leader: &Host, vitals: &BTreeMap<NodeId, Vitals>, health: &mut Hea
     }
 }
 
-fn in_words(time: Duration) -> String {
+pub fn in_words(time: Duration) -> String {
     let units = [(YEAR.as_secs(), "years"), (24 * 3600, "days"), (3600, "hours"), (60, "minutes")];
     let seconds = time.as_secs_f64().round() as u64;
     let (unit, name) = units.into_iter().find(|(unit, _)| seconds >= 2 * unit).unwrap_or((1, "seconds"));

@@ -140,7 +140,7 @@ fn shipment(id: i64) -> Row {
 
 impl Bench {
     async fn finish(&mut self, job: Job) {
-        self.rows.install(job.run(Vec::new()).await.unwrap());
+        self.rows.install(job.run().await.unwrap());
         self.rows.manifest_saved(self.rows.manifest().revision);
         self.rows.set_horizon(self.nodes[0].host.clock.now());
     }

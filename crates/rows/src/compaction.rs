@@ -102,10 +102,13 @@ impl Compaction {
         Compaction { broken, ..self }
     }
 
+    pub fn gives_up_rows(&self) -> bool {
+        !self.broken.is_empty()
+    }
+
     pub async fn run(self, tablet: &KeyRange, out: &mut Output<'_>) -> Result<Change> {
         let (storage, layout) = (out.storage, &*self.layout);
         (out.is_busy, out.lane) = (!self.is_quiet, Lane::Background);
-        let _turn = storage.compactions.acquire().await;
         let columns: Vec<usize> = (0..layout.columns.len()).collect();
         let wanted = Projection { layout, columns: &columns, keys: true, bounds: &[] };
         let is_missing = |source: &Source| {

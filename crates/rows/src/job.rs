@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lg_mux::Lane;
 use lg_segment::{Aim, Batch, Builder, Destinations, Entry, Filter, Layer, Segment, SegmentId, ShardRef};
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
+use lg_types::{Error, KeyRange, Result, TableId, Timestamp};
 use lg_value::Layout;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::compaction::Compaction;
@@ -22,6 +22,9 @@ use crate::spread::Spreading;
 use crate::{Rows, Storage};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// A tablet runs one job of upkeep at a time. So it leaves the line after this long, to see if another is more urgent.
+const TURN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How much of a flush is turned into columns at a time, which keeps it in the processor's cache.
 const FLUSH_STEP_BYTES: usize = 1 << 20;
@@ -76,9 +79,14 @@ pub struct Edit {
 pub(crate) enum Change {
     Flushed(Flushed),
     Frozen(Vec<(Timestamp, Flushed)>),
-    Compacted { replaced: std::ops::Range<usize>, run: Run },
+    Compacted {
+        replaced: std::ops::Range<usize>,
+        run: Run,
+    },
     Audited(Findings),
     Repaired(Vec<(Segment, Vec<usize>)>),
+    /// Its turn did not come.
+    Nothing,
 }
 
 /// The segments that a job may write. They count as in use for as long as the job or its edit lives.
@@ -126,12 +134,13 @@ impl Rows {
             return None;
         }
         let (manifest, is_undisturbed) = (self.manifest(), self.is_undisturbed(map));
+        self.update_account(map, is_undisturbed);
         let work =
             self.redundancy.next(&self.storage, &manifest, map, now, is_undisturbed).or_else(|| {
                 // Spreading and compaction take turns, since either can go on for hours.
                 let compaction = self.next_compaction(is_quiet);
                 let is_due = compaction.is_none() || !self.redundancy.has_spread;
-                let spread = is_due.then(|| self.next_spreading(map, now)).flatten();
+                let spread = is_due.then(|| self.next_spreading(map, now, is_quiet)).flatten();
                 self.redundancy.has_spread = spread.is_some();
                 spread.map(Work::Spread).or(compaction.map(Work::Compact))
             })?;
@@ -210,6 +219,10 @@ impl Rows {
                 self.redundancy.audited(findings);
                 return false;
             }
+            Change::Nothing => {
+                self.redundancy.has_failed_repair = false;
+                return false;
+            }
             Change::Repaired(repaired) if repaired.is_empty() => return false,
             Change::Repaired(repaired) => {
                 for (segment, positions) in repaired {
@@ -276,7 +289,7 @@ async fn write_frozen(
     let (ids_each, whole) = (u64::from(u32::MAX) / all.len() as u64, &*out);
     let write = |nth: usize| async move {
         let ((flush, base), first_id) = (&all[nth], whole.next_id + nth as u64 * ids_each);
-        let mut out = Output::new(whole.storage, whole.table, whole.group, whole.sent, first_id);
+        let mut out = Output::new(whole.storage, whole.table, whole.sent, first_id);
         let flushed = flush.write(range, base.map(|base| all[base].0.until), &mut out).await?;
         Ok::<_, Error>((flushed, out.filters))
     };
@@ -300,21 +313,20 @@ impl Job {
         Job { aim: Aim::Shrink, ..self }
     }
 
-    /// New shards go to the live stores of `group`, or failing those to any others.
-    pub async fn run(self, group: Vec<NodeId>) -> Result<Edit> {
-        // An audit only asks questions, and need not start the upkeep threads.
+    pub async fn run(self) -> Result<Edit> {
         let storage = self.storage.clone();
         let task = match self.work {
-            Work::Audit(_) => storage.core.spawn(self.work(group)),
-            _ => storage.host.spawn_upkeep(self.work(group)),
+            // These only send requests, and need not start the upkeep threads.
+            Work::Audit(_) | Work::Repair(_) | Work::Spread(_) => storage.core.spawn(self.work()),
+            _ => storage.host.spawn_upkeep(self.work()),
         };
         AbortOnDropHandle::new(task).await.map_err(Error::internal)?
     }
 
-    async fn work(self, group: Vec<NodeId>) -> Result<Edit> {
+    async fn work(self) -> Result<Edit> {
         let Job { storage, table, range, claim, work, aim } = self;
         let map = storage.control.map();
-        let mut out = Output::new(&storage, table, &group, &claim.sent, *claim.segments[0].start());
+        let mut out = Output::new(&storage, table, &claim.sent, *claim.segments[0].start());
         out.aim = aim;
         let change = match work {
             Work::Flush(flush) => {
@@ -326,11 +338,20 @@ impl Job {
                 write_frozen(&all, &range, &mut out).await?
             }
             Work::Compact(compaction) => {
-                compaction.run(&range, &mut out).await.inspect_err(|_| out.release(&claim))?
+                let patience = if compaction.gives_up_rows() { Duration::MAX } else { TURN_PATIENCE };
+                match timeout(patience, storage.compactions.acquire()).await {
+                    Ok(_turn) => {
+                        compaction.run(&range, &mut out).await.inspect_err(|_| out.release(&claim))?
+                    }
+                    Err(_) => Change::Nothing,
+                }
             }
             Work::Audit(audit) => Change::Audited(audit.run(&storage).await),
-            Work::Repair(repair) => Change::Repaired(repair.run(&storage, &group, &claim.sent).await?),
-            Work::Spread(spreading) => Change::Repaired(spreading.run(&storage, &group, &claim.sent).await?),
+            Work::Repair(repair) => match timeout(TURN_PATIENCE, repair.turns(&storage).acquire()).await {
+                Ok(_turn) => Change::Repaired(repair.run(&storage, &claim.sent).await?),
+                Err(_) => Change::Nothing,
+            },
+            Work::Spread(spreading) => Change::Repaired(spreading.run(&storage, &claim.sent).await?),
         };
         let filters = out.filters;
         Ok(Edit { claim, map, filters, change })
@@ -346,7 +367,6 @@ pub(crate) struct Output<'a> {
     pub lane: Lane,
     aim: Aim,
     table: TableId,
-    group: &'a [NodeId],
     sent: &'a Destinations,
     next_id: u64,
     builder: Option<Builder>,
@@ -355,13 +375,7 @@ pub(crate) struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(
-        storage: &'a Storage,
-        table: TableId,
-        group: &'a [NodeId],
-        sent: &'a Destinations,
-        next_id: u64,
-    ) -> Output<'a> {
+    pub fn new(storage: &'a Storage, table: TableId, sent: &'a Destinations, next_id: u64) -> Output<'a> {
         let (builder, segments, filters) = Default::default();
         Output {
             storage,
@@ -369,7 +383,6 @@ impl<'a> Output<'a> {
             lane: Lane::Commit,
             aim: Aim::Durable,
             table,
-            group,
             sent,
             next_id,
             builder,
@@ -433,11 +446,8 @@ impl<'a> Output<'a> {
         let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
         let id = SegmentId(self.next_id);
         self.next_id += 1;
-        let segment = self
-            .storage
-            .segments
-            .write(self.table, id, &encoded, self.aim, self.group, self.sent, self.lane)
-            .await?;
+        let segment =
+            self.storage.segments.write(self.table, id, &encoded, self.aim, self.sent, self.lane).await?;
         self.filters.extend(
             encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
         );

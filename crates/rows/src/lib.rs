@@ -23,6 +23,7 @@ mod read;
 mod recut;
 mod redundancy;
 mod rows;
+mod scales;
 mod scan;
 mod spread;
 mod storage;

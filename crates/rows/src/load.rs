@@ -59,9 +59,9 @@ impl Storage {
         let runtime = self.host.upkeep_runtime();
         let write = async move {
             let range = KeyRange { start: rows[0].0.clone(), end: Some(rows[rows.len() - 1].0.next()) };
-            let (group, first_id) = (self.group_at(table, &range.start), LOADED | self.host.random() >> 2);
+            let first_id = LOADED | self.host.random() >> 2;
             let sent = self.segments.begin_writing();
-            let mut out = Output::new(&self, table, &group, &sent, first_id);
+            let mut out = Output::new(&self, table, &sent, first_id);
             out.is_busy = false;
             out.push_entries(&layout, rows.into_iter().map(|(key, row)| (key, Some(row))).collect()).await?;
             Ok(Loaded { range, run: out.finish().await?, sent })
@@ -91,22 +91,18 @@ impl Storage {
     /// Moves what it can off the stores that take no shards. The next refusal names one that is left.
     async fn move_shards(self: Arc<Self>, mut loaded: Loaded) -> Loaded {
         for segment in &mut loaded.run.0 {
-            let (map, group) = (self.control.map(), self.group_at(segment.table, segment.first()));
+            let map = self.control.map();
             let positions =
                 Vec::from_iter((0..SHARDS).filter(|&nth| !takes_shards(&map, segment.stores[nth])));
             if positions.is_empty() {
                 continue;
             }
-            match self.segments.repair(segment, &positions, Aim::Durable, &group, &loaded.sent).await {
+            match self.segments.repair(segment, &positions, Aim::Durable, &loaded.sent).await {
                 Ok(moved) => *segment = Arc::new(moved),
                 Err(_) => break,
             }
         }
         loaded
-    }
-
-    fn group_at(&self, table: TableId, key: &Key) -> Vec<NodeId> {
-        self.control.map().tablet_at(table, key).map(|tablet| tablet.group.clone()).unwrap_or_default()
     }
 }
 

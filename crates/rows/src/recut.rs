@@ -39,6 +39,7 @@ impl Rows {
             sheds: false,
             offered: BTreeSet::new(),
             tally: Default::default(),
+            account: None,
             heads: Default::default(),
             range,
             ..*self

@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use lg_segment::{Aim, Destinations, Segment, SegmentId, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::{BootId, NodeId, Result, list};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub(crate) use self::absence::Absences;
@@ -34,6 +36,8 @@ pub(crate) struct Redundancy {
     audited_at: Option<Instant>,
     /// Holds back spreading, after a try that moved nothing.
     pub spread_at: Option<Instant>,
+    /// Likewise for moves into sets and to emptier disks.
+    pub balance_at: Option<Instant>,
     /// The last job was one of spreading.
     pub has_spread: bool,
     /// The last repair came to nothing, and no compaction has been tried since.
@@ -54,7 +58,8 @@ pub(crate) struct Findings {
 
 pub(crate) struct Repair {
     segments: Vec<(Arc<Segment>, Vec<usize>)>,
-    is_urgent: bool,
+    /// How many shards each of them lacks.
+    lacking: usize,
 }
 
 /// Only a run that has all of a store's shards is vouched for.
@@ -98,7 +103,7 @@ impl Redundancy {
     pub fn repaired(&mut self, segment: &Segment, positions: &[usize], map: &ClusterMap) {
         self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
         positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
-        self.spread_at = None;
+        (self.spread_at, self.balance_at) = (None, None);
         // With no room elsewhere, a shard goes back to a draining node.
         self.has_failed_repair &=
             positions.iter().all(|&position| map.state(segment.stores[position]) == NodeState::Draining);
@@ -182,31 +187,10 @@ impl Redundancy {
     }
 
     fn repair(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> Option<Repair> {
-        let state = |store: NodeId| map.state(store);
         let mut needy = Vec::new();
         for segment in manifest.segments() {
             let missing = self.missing(segment, map);
-            let wait = storage.config.rebuild_after / if missing.len() < PARITY { 1 } else { 4 };
-            let must_move = |store| match state(store) {
-                NodeState::Removed | NodeState::Lost | NodeState::Draining => true,
-                _ => storage.absences.down_for(map, store).is_some_and(|time| time >= wait),
-            };
-            let mut moving: Vec<usize> =
-                (0..SHARDS).filter(|&position| must_move(segment.stores[position])).collect();
-            if !moving.is_empty() {
-                let spares = || map.nodes.values().filter(|node| !segment.stores.contains(&node.id));
-                let up = spares().filter(|node| node.state == NodeState::Up).take(SHARDS).count();
-                // A drained node is better than none, but only for a shard that is missing.
-                let drained =
-                    spares().filter(|node| node.state == NodeState::Draining && map.takes_shards(node));
-                let gone = moving.iter().filter(|position| missing.contains(position)).count();
-                moving.sort_by_key(|position| !missing.contains(position));
-                moving.truncate(up + drained.take(gone.saturating_sub(up)).count());
-            }
-            // A live store that has lost a shard can take it again itself.
-            let in_place =
-                |position: &&usize| state(segment.stores[**position]).is_live() && !moving.contains(position);
-            let positions: Vec<usize> = missing.iter().filter(in_place).chain(&moving).copied().collect();
+            let positions = to_replace(storage, segment, &missing, map);
             if !positions.is_empty() && segment.count_needed(&missing) <= PARITY {
                 needy.push((missing.len(), segment, positions));
             }
@@ -214,8 +198,46 @@ impl Redundancy {
         let worst = needy.iter().map(|(missing, ..)| *missing).max()?;
         let first = needy.into_iter().filter(|(missing, ..)| *missing == worst).take(SEGMENTS_PER_REPAIR);
         let segments = first.map(|(_, segment, positions)| (segment.clone(), positions)).collect();
-        Some(Repair { segments, is_urgent: worst >= PARITY })
+        Some(Repair { segments, lacking: worst })
     }
+}
+
+/// The missing shards that are due to be rebuilt, or if there are none, those on draining nodes.
+fn to_replace(storage: &Storage, segment: &Segment, missing: &[usize], map: &ClusterMap) -> Vec<usize> {
+    let state = |position: usize| map.state(segment.stores[position]);
+    let spares = |state| {
+        let others = map.nodes.values().filter(|node| !segment.stores.contains(&node.id));
+        others.filter(move |node| node.state == state && map.takes_shards(node))
+    };
+    let is_expected = |position: usize| map.placement.maintenance.contains_key(&segment.stores[position]);
+    let in_danger = missing.len() >= PARITY;
+    let wait = storage.config.rebuild_after / if in_danger { 4 } else { 1 };
+    let has_waited = |&position: &usize| {
+        state(position) != NodeState::Down
+            || storage.absences.down_for(map, segment.stores[position]) >= Some(wait)
+    };
+    let is_due = |&position: &usize| match state(position) {
+        NodeState::Down if storage.absences.is_with_its_zone(map, segment.stores[position]) => false,
+        NodeState::Down if is_expected(position) => in_danger && missing.iter().all(has_waited),
+        _ => has_waited(&position),
+    };
+    let mut due = Vec::from_iter(missing.iter().copied().filter(is_due));
+    due.sort_by_key(|&position| is_expected(position));
+    // A drained node is better than none. A live store that has lost a shard can take it again itself.
+    let mut takers = spares(NodeState::Up).chain(spares(NodeState::Draining));
+    due.retain(|&position| state(position).is_live() || takers.next().is_some());
+    // One ends the danger. A zone takes so long to rebuild that all segments get their fifth before any gets its sixth.
+    let zone = |position: usize| map.zone(segment.stores[position]);
+    if let [first, second] = due[..]
+        && (is_expected(second) || zone(first).is_some() && zone(first) == zone(second))
+    {
+        due.pop();
+    }
+    if !due.is_empty() {
+        return due;
+    }
+    let draining = (0..SHARDS).filter(|&position| state(position) == NodeState::Draining);
+    draining.zip(spares(NodeState::Up)).map(|(position, _)| position).collect()
 }
 
 impl Audit {
@@ -233,18 +255,26 @@ impl Repair {
         self.segments.iter().map(|(segment, _)| segment.id)
     }
 
+    pub fn turns<'a>(&self, storage: &'a Storage) -> &'a Semaphore {
+        &storage.repairs[self.lacking.min(PARITY)]
+    }
+
     /// Fails only if no segment could be repaired.
-    pub async fn run(
-        self,
-        storage: &Storage,
-        group: &[NodeId],
-        sent: &Destinations,
-    ) -> Result<Vec<(Segment, Vec<usize>)>> {
-        let _turn = if self.is_urgent { &storage.urgent_repairs } else { &storage.repairs }.acquire().await;
+    pub async fn run(self, storage: &Storage, sent: &Destinations) -> Result<Vec<(Segment, Vec<usize>)>> {
+        // A drain has one source for all owners, and a rebuild has dozens.
+        let at_once = if self.lacking == 0 { 1 } else { SEGMENTS_PER_REPAIR };
+        let repair = |(segment, positions): (Arc<Segment>, Vec<usize>)| async move {
+            storage
+                .segments
+                .repair(&segment, &positions, Aim::Durable, sent)
+                .await
+                .map(|new| (new, positions))
+        };
+        let mut outcomes = stream::iter(self.segments).map(repair).buffered(at_once);
         let (mut repaired, mut failure) = (Vec::new(), None);
-        for (segment, positions) in self.segments {
-            match storage.segments.repair(&segment, &positions, Aim::Durable, group, sent).await {
-                Ok(segment) => repaired.push((segment, positions)),
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(segment) => repaired.push(segment),
                 Err(error) => failure = Some(error),
             }
         }

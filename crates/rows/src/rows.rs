@@ -59,6 +59,8 @@ pub struct Rows {
     pub(crate) sheds: bool,
     pub(crate) last_scan: Option<Instant>,
     pub(crate) redundancy: Redundancy,
+    /// From its first upkeep on.
+    pub(crate) account: Option<Arc<crate::scales::Account>>,
     pub(crate) heads: Heads,
     pub(crate) tally: parking_lot::Mutex<Option<crate::tally::Tally>>,
 }
@@ -108,6 +110,7 @@ impl Rows {
             quiet_since: None,
             sheds: false,
             tally: Default::default(),
+            account: None,
             heads: Heads::default(),
             kept_from: 0,
             last_scan: None,
@@ -233,7 +236,11 @@ impl Rows {
             let place = |segment: &Arc<Segment>| (segment.id, segment.stores);
             let mut seen: BTreeSet<_> = next.manifest.segments().map(place).collect();
             let all = expired.iter().flat_map(|state| state.manifest.segments());
-            self.storage.segments.release(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
+            let kept: BTreeSet<_> = next.manifest.segments().map(|segment| segment.id).collect();
+            let replaced = all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref);
+            let (moved, gone): (Vec<_>, Vec<_>) = replaced.partition(|segment| kept.contains(&segment.id));
+            self.storage.segments.release_stores(moved);
+            self.storage.segments.release(gone);
         }
     }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use lg_mux::Net;
 use lg_segment::{Cache, Filter, Segments, ShardRef};
 use lg_shard::Disk;
-use lg_types::cluster::Control;
+use lg_shard::coding::PARITY;
+use lg_types::cluster::{Control, Holdings};
 use lg_types::{Host, NodeId, Result, TableId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cache::RowCache;
 use crate::memtable::Memtables;
 use crate::redundancy::Absences;
+use crate::scales::Scales;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -32,6 +34,12 @@ pub struct Config {
     /// How long a store may be down before its shards are rebuilt elsewhere.
     /// A segment that lacks two waits a quarter as long.
     pub rebuild_after: Duration,
+    /// The same for a store whose whole zone is down.
+    pub rebuild_zone_after: Duration,
+    /// How long disks must have been uneven, and a store up, before shards move to it to even them.
+    pub balance_after: Duration,
+    /// The size of this node's disk. Nodes get shards in proportion to theirs.
+    pub disk_bytes: u64,
     /// How often stores are asked whether they still have a tablet's shards, if nothing prompts it.
     pub audit_every: Duration,
     pub segments: lg_segment::Config,
@@ -46,6 +54,9 @@ impl Default for Config {
             segment_bytes: 32 << 20,
             tidy_after: Duration::from_secs(10),
             rebuild_after: Duration::from_secs(20),
+            rebuild_zone_after: Duration::from_secs(1800),
+            balance_after: Duration::from_secs(10),
+            disk_bytes: 1 << 40,
             audit_every: Duration::from_secs(60),
             segments: lg_segment::Config::default(),
         }
@@ -61,6 +72,8 @@ impl Config {
             segment_bytes: 4 << 10,
             tidy_after: 2 * second,
             rebuild_after: 4 * second,
+            rebuild_zone_after: 60 * second,
+            balance_after: second,
             audit_every: 5 * second,
             segments: lg_segment::Config {
                 block_cache_bytes: 4 << 10,
@@ -88,13 +101,14 @@ pub struct Storage {
     // Each kind of job has turns of its own, so that none waits behind a less urgent kind.
     pub(crate) flushes: Semaphore,
     pub(crate) compactions: Semaphore,
-    pub(crate) repairs: Semaphore,
-    pub(crate) urgent_repairs: Semaphore,
+    /// By the number of shards that their segments lack.
+    pub(crate) repairs: [Semaphore; PARITY + 1],
     pub(crate) spreads: Arc<Semaphore>,
     /// Has a permit for each byte of long rows that may be on their way from stores.
     pub(crate) long_lookups: Semaphore,
     pub(crate) absences: Arc<Absences>,
-    _tracking: AbortOnDropHandle<()>,
+    pub(crate) scales: Arc<Scales>,
+    _tasks: [AbortOnDropHandle<()>; 2],
 }
 
 impl Storage {
@@ -107,9 +121,9 @@ impl Storage {
         config: Config,
     ) -> Result<Arc<Storage>> {
         let memtables = Memtables::serve(host.clone(), &net);
-        let absences = Arc::new(Absences::default());
-        let tracking =
-            absences.clone().track(host.clone(), net.clone(), control.watch(), config.rebuild_after);
+        let (absences, scales) = (Arc::new(Absences::new(&config)), Scales::new(control.clone(), &config));
+        let tracking = absences.clone().track(host.clone(), net.clone(), control.watch());
+        let reporting = scales.clone().report_forever(host.clone(), config.disk_bytes);
         let segments = Segments::start(host.clone(), net, disk, control.clone(), config.segments.clone());
         Ok(Arc::new(Storage {
             segments: segments.await?,
@@ -121,11 +135,11 @@ impl Storage {
             flushes: Semaphore::new(4),
             compactions: Semaphore::new(2),
             spreads: Arc::new(Semaphore::new(2)),
-            repairs: Semaphore::new(1),
+            repairs: [2, 1, 2].map(Semaphore::new),
             long_lookups: Semaphore::new(crate::fetch::LONG_LOOKUP_BYTES as usize),
-            urgent_repairs: Semaphore::new(3),
             absences,
-            _tracking: AbortOnDropHandle::new(tokio::spawn(tracking)),
+            scales,
+            _tasks: [tokio::spawn(tracking), tokio::spawn(reporting)].map(AbortOnDropHandle::new),
             host,
             control,
             config,
@@ -145,6 +159,16 @@ impl Storage {
     /// The tables that this node's own store has shards of.
     pub fn stored_tables(&self) -> BTreeSet<TableId> {
         self.segments.stored_tables()
+    }
+
+    /// What this node's own store has on disk.
+    pub fn stored_bytes(&self) -> u64 {
+        self.segments.stored_bytes()
+    }
+
+    /// Where the shards of this node's tablets lie.
+    pub fn holdings(&self) -> Holdings {
+        self.scales.total()
     }
 
     pub fn has_stalled_reads(&self) -> bool {

@@ -2,6 +2,7 @@
 //! are kept: otherwise an idle node's work would grow with its data.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use lg_segment::File;
 use lg_types::NodeId;
@@ -19,7 +20,7 @@ pub(crate) struct Tally {
     /// For older snapshots too.
     pub stores: BTreeSet<NodeId>,
     pub current_stores: BTreeSet<NodeId>,
-    pub spread: Option<Spread>,
+    pub spread: Option<Arc<Spread>>,
 }
 
 impl Rows {

@@ -5,26 +5,26 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use arc_swap::ArcSwapOption;
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
-use lg_types::cluster::Control;
-use lg_types::{BootId, HashMap, Host, NodeId, Result, Span, TableId};
-use tokio::sync::{Mutex, Semaphore};
+use lg_types::cluster::{Control, Member};
+use lg_types::{HashMap, Host, NodeId, Result, Span, TableId};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
-use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
+use crate::protocol::{Damaged, Lookup, Probe, Released};
 use crate::scrub::Scrubber;
 use crate::store::{Store, another_run};
+use crate::transfer::Transfers;
 use crate::upkeep::Upkeep;
-use crate::{Cache, Config, Destinations, Filter, Found, Limit, Segment, ShardRef};
+use crate::{Cache, Config, Destinations, Filter, Found, Limit, Placer, Segment, ShardRef};
 
 /// When stores are slow because they are busy, more rebuilds than this would only make it worse.
 const MAX_HEDGES: usize = 32;
-/// Each holds four shards in memory. Those that wait are bounded by the owners' turns at repair.
-const MAX_RESTORES: usize = 4;
 
 pub struct Segments {
     pub(crate) host: Arc<Host>,
@@ -35,8 +35,8 @@ pub struct Segments {
     pub(crate) hedges: Arc<Semaphore>,
     /// When each store last answered on the commit lane.
     pub(crate) last_answers: parking_lot::Mutex<HashMap<NodeId, Instant>>,
-    /// A segment always takes the same one of these turns.
-    pub(crate) restores: [Mutex<()>; MAX_RESTORES],
+    pub(crate) transfers: Transfers,
+    pub(crate) placer: ArcSwapOption<Placer>,
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
     pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
     pub(crate) scan_bounds: Cache<ShardRef, Arc<Bounds>>,
@@ -92,7 +92,8 @@ impl Segments {
             store,
             hedges,
             last_answers: Default::default(),
-            restores: Default::default(),
+            transfers: Default::default(),
+            placer: Default::default(),
             copying: Default::default(),
             destinations: Default::default(),
             scan_indexes,
@@ -100,15 +101,7 @@ impl Segments {
             probes: Default::default(),
             _upkeep: tasks,
         });
-        let weak = Arc::downgrade(&segments);
-        segments.net.serve(move |_, Restore { boot, segment, position }, responder| {
-            let Some(segments) = weak.upgrade() else { return };
-            if boot != segments.host.boot {
-                return responder.reply(&Err(another_run()));
-            }
-            let host = segments.host.clone();
-            host.spawn_upkeep(async move { responder.reply(&segments.restore(&segment, position).await) });
-        });
+        segments.serve_transfers();
         Ok(segments)
     }
 
@@ -117,8 +110,8 @@ impl Segments {
     }
 
     /// The run of `store` that is a member.
-    pub(crate) fn boot_of(&self, store: NodeId) -> Result<BootId> {
-        self.control.map().nodes.get(&store).map(|node| node.boot).ok_or_else(another_run)
+    pub(crate) fn member(&self, store: NodeId) -> Result<Member> {
+        self.control.map().nodes.get(&store).map(|node| node.member()).ok_or_else(another_run)
     }
 
     /// Makes a call that changes nothing. A broken connection earns a second try: it may have led to an
@@ -175,7 +168,7 @@ impl Segments {
 
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.
     pub async fn lost(&self, store: NodeId, shards: Vec<ShardRef>) -> Option<Vec<ShardRef>> {
-        let probe = Probe(self.boot_of(store).ok()?, shards);
+        let probe = Probe(self.member(store).ok()?.boot, shards);
         let sound = self.probes.wait(self.ask(store, Lane::Commit, &probe)).await?.ok()??;
         Some(probe.1.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
     }
@@ -183,6 +176,11 @@ impl Segments {
     /// The tables that this node's own store has shards of.
     pub fn stored_tables(&self) -> BTreeSet<TableId> {
         self.store.files.load().values().map(|file| file.table).collect()
+    }
+
+    /// What this node's own store has on disk.
+    pub fn stored_bytes(&self) -> u64 {
+        self.store.files.load().values().map(|file| file.len).sum()
     }
 
     /// Whether this node's own disk has stopped answering reads of shards.
@@ -197,9 +195,13 @@ impl Segments {
 
     /// Hints to their stores that these segments may no longer be needed there.
     pub fn release<'a>(&self, segments: impl IntoIterator<Item = &'a Segment>) {
+        self.release_stores(segments.into_iter().inspect(|segment| self.forget(segment)));
+    }
+
+    /// The same for segments that live on elsewhere, and so stay in this node's caches.
+    pub fn release_stores<'a>(&self, segments: impl IntoIterator<Item = &'a Segment>) {
         let mut by_store: BTreeMap<NodeId, Vec<ShardRef>> = BTreeMap::new();
         for segment in segments {
-            self.forget(segment);
             for (position, store) in segment.stores.into_iter().enumerate() {
                 by_store.entry(store).or_default().push(segment.shard(position));
             }

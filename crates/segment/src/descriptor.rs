@@ -86,9 +86,13 @@ impl Segment {
         positions.iter().filter(|&&position| self.bodies[position].len > 0).count()
     }
 
-    /// What its six shards take on disk.
+    /// What one shard takes on disk.
+    pub fn shard_bytes(&self, position: usize) -> u64 {
+        self.bodies[position].range().end
+    }
+
     pub fn stored_bytes(&self) -> u64 {
-        self.bodies.iter().map(|body| body.range().end).sum()
+        (0..SHARDS).map(|position| self.shard_bytes(position)).sum()
     }
 }
 

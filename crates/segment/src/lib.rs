@@ -19,6 +19,7 @@ mod rebuild;
 mod scan;
 mod scrub;
 mod store;
+mod transfer;
 mod upkeep;
 mod writer;
 
@@ -31,7 +32,7 @@ pub use descriptor::{File, Segment, SegmentId, ShardRef};
 pub use destinations::Destinations;
 pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use layer::Layer;
-pub use placement::{Machines, crowding};
+pub use placement::Placer;
 pub use protocol::{InUse, ScrubNow, ScrubProgress};
 pub use rebuild::BULK_PATIENCE;
 pub use scan::{Projection, Scan};
@@ -51,6 +52,14 @@ pub struct Config {
     pub scrub_rest: Duration,
     /// No file goes unchecked for longer, if the disk is fast enough.
     pub scrub_period: Duration,
+    /// The bytes a second that a store may fetch to rebuild shards, and as many again that it may send to move them.
+    pub repair_rate: u64,
+}
+
+impl Config {
+    pub fn time_to_repair(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.repair_rate as f64)
+    }
 }
 
 impl Default for Config {
@@ -62,6 +71,7 @@ impl Default for Config {
             sweep_every: Duration::from_secs(20),
             scrub_rest: Duration::from_secs(60),
             scrub_period: Duration::from_secs(7 * 24 * 3600),
+            repair_rate: 80 << 20,
         }
     }
 }

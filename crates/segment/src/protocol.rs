@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lg_mux::{Call, Open};
+use lg_types::cluster::Member;
 use lg_types::{BootId, Result, Span, TableId, TabletId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ calls! {
     0x308 Restore => Result<()>,
     0x309 HasRoom => bool,
     0x30a ScrubNow => ScrubProgress,
+    0x30b Forward => Option<Result<()>>,
+    0x30c HasFile => bool,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -60,6 +63,18 @@ pub struct Restore {
     pub segment: Segment,
     pub position: usize,
 }
+
+/// Asks a store to send its copy of this shard to another. The answer is `None` if it has no sound one.
+#[derive(Serialize, Deserialize)]
+pub struct Forward {
+    pub segment: Segment,
+    pub position: usize,
+    pub to: Member,
+}
+
+/// Does the store have a file for this shard, sound or not?
+#[derive(Serialize, Deserialize)]
+pub struct HasFile(pub ShardRef);
 
 /// Raw bytes of a shard, end to end. The caller checks them.
 #[derive(Serialize, Deserialize)]

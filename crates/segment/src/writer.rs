@@ -9,14 +9,15 @@ use futures::future::{OptionFuture, select_all};
 use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{DATA, SHARDS};
+use lg_types::cluster::Member;
 use lg_types::{Error, NodeId, Result, SqlState, TableId, error};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::descriptor::Extent;
 use crate::format::Label;
-use crate::protocol::{HasRoom, Put, Restore};
-use crate::rebuild::BULK_PATIENCE;
-use crate::{Destinations, Encoded, Segment, SegmentId, Segments, placement};
+use crate::placement::Former;
+use crate::protocol::{HasRoom, Put};
+use crate::{Destinations, Encoded, Segment, SegmentId, Segments};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -36,8 +37,20 @@ pub enum Aim {
     Durable,
     /// The same, for a shard that is written to free more. If no other will do, even a nearly full one.
     Shrink,
-    /// Only one on a machine that holds fewer of the other shards than its present one does.
+    /// Only one that shares its zone or machine with fewer of the other shards than the present one does.
     Spread,
+    /// Only this one, and only while it is a spare of the segment's set.
+    At(NodeId),
+}
+
+/// Where a shard comes from.
+#[derive(Clone)]
+enum Source {
+    Body(Bytes),
+    /// Its present store if that `has_file`, or else the other shards.
+    Stores {
+        has_file: bool,
+    },
 }
 
 impl Segments {
@@ -53,14 +66,12 @@ impl Segments {
     }
 
     /// Returns once all six shards are durable. `id` must already count as in use.
-    #[expect(clippy::too_many_arguments)]
     pub async fn write(
         &self,
         table: TableId,
         id: SegmentId,
         encoded: &Encoded,
         aim: Aim,
-        group: &[NodeId],
         sent: &Destinations,
         lane: Lane,
     ) -> Result<Segment> {
@@ -68,61 +79,32 @@ impl Segments {
         let files = encoded.files.as_slice().into();
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
-        let bodies = encoded.bodies.iter().cloned().map(Some).enumerate().collect();
-        self.place(segment, bodies, aim, group, sent, lane).await
+        let bodies = encoded.bodies.iter().cloned().map(Source::Body).enumerate().collect();
+        self.place(segment, bodies, aim, sent, lane).await
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
-    /// on every store meanwhile. It blocks and computes, so poll it off the core thread.
+    /// on every store meanwhile. No shard passes through this node.
     pub async fn repair(
         &self,
         segment: &Segment,
         positions: &[usize],
         aim: Aim,
-        group: &[NodeId],
         sent: &Destinations,
     ) -> Result<Segment> {
-        // After splits, every tablet that shares the segment comes here. Its new stores can do the work
-        // once for all of them. Otherwise the owner does it, which spares those stores' links.
-        if self.control.map().tablets_in(segment.table, &segment.range()).nth(1).is_some() {
-            let bodies = positions.iter().map(|&position| (position, None)).collect();
-            return self.place(segment.clone(), bodies, aim, group, sent, Lane::Background).await;
+        let mut sources = BTreeMap::new();
+        for &position in positions {
+            sources.insert(position, Source::Stores { has_file: self.has_file(segment, position).await });
         }
-        let read = |&position: &usize| async move {
-            let body =
-                self.read(segment.access(position, Lane::Background), &[segment.bodies[position]]).await;
-            body.map(|body| (position, body))
-        };
-        let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
-        let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
-        let bodies = bodies.into_iter().map(|(position, body)| (position, Some(body))).collect();
-        let repaired = self.place(segment.clone(), bodies, aim, group, sent, Lane::Background).await?;
-        self.host.meters.segment_bytes_repaired.add(bytes);
-        Ok(repaired)
+        self.place(segment.clone(), sources, aim, sent, Lane::Background).await
     }
 
-    /// Gives this node's store a new copy of a shard, which only the first request has to rebuild.
-    /// A copy that is already here is written again, since a sweep may have decided to delete it.
-    pub(crate) async fn restore(&self, segment: &Segment, position: usize) -> Result<()> {
-        let extent = *segment.bodies.get(position).ok_or_else(|| error!(IO_ERROR, "no such shard"))?;
-        let _turn = self.restores[segment.id.0 as usize % self.restores.len()].lock().await;
-        let (body, fetched) = match self.store.read_own(segment.shard(position), &[extent.range()]).await {
-            Ok(body) if Extent::verify(&[extent], &body) => (body, 0),
-            _ => (self.read(segment.access(position, Lane::Background), &[extent]).await?, extent.len),
-        };
-        self.put(segment, position, self.host.node, body, Lane::Background, false).await?;
-        self.host.meters.segment_bytes_repaired.add(fetched.into());
-        Ok(())
-    }
-
-    /// A shard that comes without its body is restored by the store that takes it.
     /// A late store loses its shard only to one that has not been tried, so slow links cannot fail this.
     async fn place(
         &self,
         mut segment: Segment,
-        mut bodies: BTreeMap<usize, Option<Bytes>>,
+        mut bodies: BTreeMap<usize, Source>,
         aim: Aim,
-        group: &[NodeId],
         sent: &Destinations,
         lane: Lane,
     ) -> Result<Segment> {
@@ -143,16 +125,28 @@ impl Segments {
                     .filter(|&other| other != position)
                     .filter_map(|other| stores[other])
                     .collect();
-                // Tablets that share a segment have different groups, and must agree on the store.
-                let group = if body.is_some() { group } else { &labelled.stores[position..=position] };
+                // A damaged file is replaced where it is. A store that lacks one may lack all, and rebuilding them
+                // there would bring four times its disk through one link.
+                let former = match *body {
+                    Source::Body(_) => None,
+                    Source::Stores { has_file } => {
+                        Some(Former { store: labelled.stores[position], is_preferred: has_file })
+                    }
+                };
                 shunned.extend(late);
                 let store = sent.add(|| {
-                    let map = self.control.map();
-                    let sharing = |store| placement::sharing(&map, &holders, store);
-                    let best =
-                        placement::choose(&map, segment.id, group, &holders, &shunned).filter(|&best| {
-                            aim != Aim::Spread || sharing(best) < sharing(labelled.stores[position])
-                        });
+                    let placer = self.placer(&self.control.map());
+                    let company = |store| placer.company(labelled, position, store);
+                    let best = || placer.choose(segment.id, &holders, &shunned, former);
+                    let best = match aim {
+                        Aim::Durable | Aim::Shrink => best(),
+                        Aim::Spread => {
+                            best().filter(|&best| company(best) < company(labelled.stores[position]))
+                        }
+                        Aim::At(store) => placer
+                            .spares(labelled, position)
+                            .find(|&spare| spare == store && shunned.is_empty()),
+                    };
                     best.filter(|best| late.is_none_or(|late| !shunned.contains(best) || !self.is_live(late)))
                 });
                 if store.is_none() && late.is_some_and(|late| self.is_live(late)) {
@@ -176,13 +170,20 @@ impl Segments {
                                 format!("fewer than six nodes can store a segment{cause}")
                             }
                             Aim::Spread => format!("no other machine takes a crowded shard{cause}"),
+                            Aim::At(store) => format!("node {store} does not take a shard{cause}"),
                         },
                     )
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
-                let put = match body.clone() {
-                    Some(body) => self.put(labelled, position, store, body, lane, uses_reserve).left_future(),
-                    None => self.have_restored(labelled, position, store).right_future(),
+                let source = body.clone();
+                let put = async move {
+                    let to = self.member(store)?;
+                    match source {
+                        Source::Body(body) => {
+                            self.put(labelled, position, to, body, lane, uses_reserve).await
+                        }
+                        Source::Stores { has_file } => self.transfer(labelled, position, has_file, to).await,
+                    }
                 };
                 puts.insert(position, Box::pin(put.map(move |put| (position, put))));
             }
@@ -211,21 +212,16 @@ impl Segments {
         Ok(segment)
     }
 
-    async fn have_restored(&self, segment: &Segment, position: usize, store: NodeId) -> Result<()> {
-        let restore = Restore { boot: self.boot_of(store)?, segment: segment.clone(), position };
-        timeout(BULK_PATIENCE, self.ask(store, Lane::Commit, &restore)).await.map_err(|_| no_answer())??
-    }
-
-    async fn put(
+    pub(crate) async fn put(
         &self,
         segment: &Segment,
         position: usize,
-        store: NodeId,
+        Member { node: store, boot }: Member,
         body: Bytes,
         lane: Lane,
         uses_reserve: bool,
     ) -> Result<()> {
-        let (boot, from_reserve) = (self.boot_of(store)?, uses_reserve.then_some(body.len() as u64));
+        let from_reserve = uses_reserve.then_some(body.len() as u64);
         let put = Put { boot, table: segment.table, shard: segment.shard(position), from_reserve };
         let (mut sender, mut done) = self.net.open(store, lane, &put);
         let (label, waits_for_link) = (Bytes::from(Label::encode(segment, position)), sender.watch_link());
@@ -257,6 +253,6 @@ impl Segments {
     }
 }
 
-fn no_answer() -> Error {
+pub(crate) fn no_answer() -> Error {
     error!(SYSTEM_ERROR, "it did not answer")
 }

@@ -3,6 +3,7 @@
 //! Every node caches the map, and a cached map may be stale: safety never rests on it.
 
 mod log_ref;
+mod placement;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use self::log_ref::{LARGEST_GROUP, LogRef, TRIO, Trios, ZONE_SHARDS};
+pub use self::placement::{
+    Company, Holdings, Level, Levels, Offer, Permit, Placement, PlacementEdit, Sets, Sites,
+};
 use crate::release::{Release, Version};
 use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp, Unchecked};
 
@@ -40,6 +44,7 @@ pub struct ClusterMap {
     pub releases: OrdMap<NodeId, Release>,
     /// The failure domain above the machine, of each node that names one. It changes only with the node's entry.
     pub zones: OrdMap<NodeId, String>,
+    pub placement: Placement,
 }
 
 /// The versions of the map from one cold start to the next.
@@ -96,7 +101,7 @@ pub struct TabletInfo {
     pub epoch: Epoch,
     /// The only process that may open `epoch`.
     pub owner: Member,
-    /// Where the owner should put this epoch's log and new segments: six to nine stores, itself first.
+    /// Where the owner should put this epoch's log: six to nine stores, itself first.
     pub group: Vec<NodeId>,
     /// The log that holds the tablet's state, or `None` before its first. It is an older epoch's until
     /// the owner has copied that state to a new log and [`Command::Open`] has succeeded.
@@ -207,6 +212,8 @@ pub struct TabletReport {
     pub stores_of_snapshots: Vec<NodeId>,
     /// The most shards of one of its segments that one machine holds.
     pub crowding: usize,
+    /// The same for one zone, once every node has one.
+    pub zone_crowding: usize,
     pub loss: Option<Loss>,
 }
 
@@ -234,6 +241,8 @@ pub struct Health {
     /// Worth knowing, but no threat to data.
     pub notes: Vec<String>,
     pub oldest_unchecked: Option<Unchecked>,
+    /// Of all tablets, as of a few seconds ago.
+    pub shards: Holdings,
 }
 
 /// The control plane did not answer in time. The command may still apply.
@@ -260,6 +269,13 @@ pub trait Control: Send + Sync + 'static {
 
     /// Replaces this node's account of the tablets it owns. Called a few times a second.
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>);
+
+    /// Tells control the size of this node's disk, and where the shards of its tablets lie. Returns how full each
+    /// store is, while shards should move to even that out.
+    async fn weigh(&self, disk_bytes: u64, holdings: Holdings) -> Result<Option<Levels>, ControlUnavailable>;
+
+    /// Has control choose at most one of these moves.
+    async fn ask_to_move(&self, offers: Vec<Offer>) -> Result<Option<Permit>, ControlUnavailable>;
 
     /// Names what to call with each wish for this node. It must not block.
     fn on_wish(&self, hear: Box<dyn Fn(Wish) + Send + Sync>);

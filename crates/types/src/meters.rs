@@ -25,8 +25,10 @@ pub struct Meters {
     pub reads_rebuilt: Counter,
     /// Of new segments, parity included, by this node's flushes and compactions.
     pub segment_bytes_written: Counter,
-    /// Of shards that this node's tablets rebuilt or moved.
+    /// Of shards that this node's store has rebuilt for itself.
     pub segment_bytes_repaired: Counter,
+    /// Of shards that it has sent to other stores.
+    pub segment_bytes_moved: Counter,
     /// Files that this node's store found damaged.
     pub shards_damaged: Counter,
     /// Times that a scrub found the store's journal or control's damaged.

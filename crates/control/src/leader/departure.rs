@@ -108,7 +108,8 @@ impl Departures {
         // Such time does not count, or the last to return from an outage would be removed.
         let counts = up >= GROUP_SIZE && down <= (up / 20).max(2);
         let since = |node: &Arc<NodeInfo>| (node.id, self.down_since.get(&node.id).copied().unwrap_or(now));
-        self.down_since = in_state(NodeState::Down).filter(|_| counts).map(since).collect();
+        let is_counted = |node: &&Arc<NodeInfo>| counts && !map.placement.maintenance.contains_key(&node.id);
+        self.down_since = in_state(NodeState::Down).filter(is_counted).map(since).collect();
         self.returned.retain(|node| map.state(*node) == NodeState::Removed);
 
         let is_due = |node: &NodeInfo| {

@@ -46,6 +46,7 @@ impl Leader {
                     this.absences(&census).chain(held_by_snapshots(&census)).chain(domains::notes(&census)),
                 );
                 health.notes.extend(releases::note(&census.map));
+                this.describe_shards(&census.map, &mut health);
                 Answer::Health(health)
             }
         };
@@ -146,13 +147,7 @@ fn assess(leader: NodeId, census: &Census) -> Health {
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
-    Health {
-        leader,
-        problems,
-        troubled_tablets: troubled.values().sum(),
-        notes: disks,
-        oldest_unchecked: None,
-    }
+    Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: disks, ..Health::default() }
 }
 
 /// The map survives two more losses only if all five voters have it. The map's list of them follows Raft's.

@@ -12,6 +12,7 @@ mod era;
 mod health;
 #[cfg(test)]
 mod scale;
+mod seating;
 mod shape;
 mod term;
 mod voters;
@@ -20,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_mux::{Lane, Net, Responder};
-use lg_types::cluster::{ClusterMap, Member, NodeInfo};
+use lg_types::cluster::{ClusterMap, Member, NodeInfo, Sets};
 use lg_types::{ClusterId, Host, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::Config;
 use crate::delta::{Delta, Edit};
 use crate::feed::Feed;
+use crate::ledger::Ledger;
 use crate::protocol::{Accuse, Answer, Ask, Outcome, Reign};
 use crate::raft::{Raft, Vote, Voter};
 
@@ -43,6 +45,7 @@ enum Event {
     FullDisks(BTreeSet<NodeId>),
     /// It is due to go, and no segment depends on it.
     Free(Arc<NodeInfo>),
+    Sets(Sets),
 }
 
 /// What the tasks of one term share.
@@ -57,6 +60,7 @@ struct Leader {
     events: mpsc::Sender<Event>,
     accounts: Mutex<balance::Accounts>,
     departures: Mutex<departure::Departures>,
+    ledger: Mutex<Ledger>,
     asking_time: Mutex<Vec<Responder<Outcome>>>,
     time_is_asked: Notify,
 }
@@ -103,6 +107,7 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
             events,
             accounts,
             departures,
+            ledger: Mutex::default(),
             asking_time: Mutex::default(),
             time_is_asked: Notify::new(),
         });
@@ -151,6 +156,7 @@ impl Leader {
             () = term::Term::new(self.clone(), map).await.run(queue) => {}
             () = self.keep_balance() => {}
             () = self.keep_voters() => {}
+            () = self.keep_sets() => {}
             () = self.see_nodes_off() => {}
             () = self.tell_time() => {}
         }

@@ -1,5 +1,6 @@
 //! The leader's main loop: requests in, one delta out.
 
+mod maintenance;
 mod refresh;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::{Lane, NetError, Responder};
-use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState};
+use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState, PlacementEdit};
 use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -142,6 +143,7 @@ impl Term {
             Event::Moves(moves) => moves.into_iter().for_each(|step| self.start_move(step)),
             Event::FullDisks(nodes) => self.planner.set_full_disks(nodes),
             Event::Free(node) => self.remove(&node),
+            Event::Sets(sets) => self.planner.place(PlacementEdit::Sets(sets)),
         }
     }
 
@@ -157,7 +159,7 @@ impl Term {
                     || Answer::Refused("its leader knows nothing of that data".into()),
                     Answer::Cluster,
                 );
-                return responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
+                return self.answer_at_once(responder, answer);
             }
             Request::Join(_, seen) if !History::of(self.planner.map()).includes(seen) => {
                 tracing::warn!("node {from} cannot join: it has seen changes that the voters' map lacks");
@@ -179,11 +181,20 @@ impl Term {
             }
             Request::Report(report) => {
                 self.leader.accounts.lock().insert(from, report);
-                return responder.reply(&Outcome {
-                    reign: self.leader.reign(),
-                    version: 0,
-                    answer: Answer::Done,
-                });
+                return self.answer_at_once(responder, Answer::Done);
+            }
+            Request::Weigh(disk, holdings) => {
+                let levels = self.leader.ledger.lock().weigh(&mut self.planner, from, disk, holdings);
+                return self.answer_at_once(responder, Answer::Levels(levels));
+            }
+            Request::MoveShard(offers) => {
+                let permit = self.leader.ledger.lock().permit(self.planner.map(), from, offers);
+                return self.answer_at_once(responder, Answer::Permit(permit));
+            }
+            Request::Maintenance(node, length) => self.set_maintenance(node, length),
+            Request::PauseBalancing(is_paused) => {
+                self.planner.place(PlacementEdit::Pause(is_paused));
+                Ok(())
             }
             Request::Refresh => Ok(()),
             Request::Command(command) => {
@@ -232,6 +243,11 @@ impl Term {
             }
         };
         self.waiting.push((responder, result.map_or_else(Answer::Refused, |()| Answer::Done)));
+    }
+
+    /// For an answer that rests on no commit.
+    fn answer_at_once(&self, responder: Responder<Outcome>, answer: Answer) {
+        responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
     }
 
     fn knows(&self, node: NodeId) -> Result<(), String> {
@@ -441,5 +457,6 @@ impl Term {
         let seen = self.planner.map().version;
         self.planner.command(Command::CreateTable { table: TableId::CATALOG, seen });
         self.planner.set_voters(voters_of(&self.leader.raft).into_iter().collect());
+        self.end_maintenance();
     }
 }

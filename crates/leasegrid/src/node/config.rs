@@ -1,7 +1,7 @@
 //! A node's settings. Flags override the environment, which overrides the file.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -89,6 +89,18 @@ pub struct NodeArgs {
     /// Check every segment file for rot at least this often. The scrub speeds up to keep it [default: 604800, a week]
     #[arg(long, env = "LEASEGRID_SCRUB_PERIOD_SECS", value_name = "SECONDS")]
     scrub_period_secs: Option<u32>,
+    /// Rebuild a node's shards elsewhere once it has been down for this long [default: 20]
+    #[arg(long, env = "LEASEGRID_REBUILD_AFTER_SECS", value_name = "SECONDS")]
+    rebuild_after_secs: Option<u32>,
+    /// The same while all of its zone is down [default: 1800]
+    #[arg(long, env = "LEASEGRID_REBUILD_ZONE_AFTER_SECS", value_name = "SECONDS")]
+    rebuild_zone_after_secs: Option<u32>,
+    /// The most that this node fetches to rebuild shards, or sends to move them. Balancing fills a node at half of it [default: 80]
+    #[arg(long, env = "LEASEGRID_REPAIR_MIB_PER_SEC", value_name = "MIB")]
+    repair_mib_per_sec: Option<std::num::NonZeroU32>,
+    /// Nodes get shards in proportion to this size, in MiB. It is no limit [default: that of the file system of --dir]
+    #[arg(long, env = "LEASEGRID_DISK_MIB", value_name = "MIB")]
+    disk_mib: Option<std::num::NonZeroU32>,
 }
 
 pub struct Config {
@@ -175,9 +187,23 @@ impl NodeArgs {
         if let Some(kib) = self.split_kib.or(file.split_kib) {
             tablet.split_bytes = u64::from(kib.get()) << 10;
         }
+        if let Some(seconds) = self.rebuild_after_secs.or(file.rebuild_after_secs) {
+            rows.rebuild_after = Duration::from_secs(seconds.into());
+        }
+        if let Some(seconds) = self.rebuild_zone_after_secs.or(file.rebuild_zone_after_secs) {
+            rows.rebuild_zone_after = Duration::from_secs(seconds.into());
+        }
+        if let Some(mib) = self.repair_mib_per_sec.or(file.repair_mib_per_sec) {
+            rows.segments.repair_rate = u64::from(mib.get()) << 20;
+        }
+        let dir = self.dir.or(file.dir).context("--dir is required")?;
+        rows.disk_bytes = match self.disk_mib.or(file.disk_mib) {
+            Some(mib) => u64::from(mib.get()) << 20,
+            None => file_system_bytes(&dir).with_context(|| format!("cannot use {}", dir.display()))?,
+        };
         Ok(Config {
             id,
-            dir: self.dir.or(file.dir).context("--dir is required")?,
+            dir,
             secrets: std::path::absolute(
                 self.secrets.or(file.secrets).unwrap_or("leasegrid-secrets".into()),
             )?,
@@ -205,6 +231,13 @@ fn budgets(share_mib: usize, clients: Option<usize>, queries: Option<usize>) -> 
     let queries = queries.unwrap_or((clients / 2).min(2048));
     ensure!(queries <= clients, "--query-memory-mib is a part of --memory-mib, and cannot be more");
     Ok([clients, queries])
+}
+
+/// The size of the file system that `dir` is in, or will be made in.
+fn file_system_bytes(dir: &Path) -> Result<u64> {
+    let dir = std::path::absolute(dir)?;
+    let disk = rustix::fs::statvfs(dir.ancestors().find(|path| path.exists()).unwrap_or(&dir))?;
+    Ok(disk.f_blocks * disk.f_frsize)
 }
 
 pub fn host_name() -> String {

@@ -3,6 +3,7 @@
 //! A tablet that reopens or a node that restarts must not begin that wait again, or a cluster in which something
 //! keeps restarting would never rebuild. So each node keeps the times for all its tablets, and asks others for theirs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,16 +15,30 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use crate::Config;
+
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A zone's nodes do not return all at once. After the first, the others get this many times a lone node's wait.
+const STRAGGLERS_WAIT: u32 = 3;
 
-#[derive(Default)]
-pub(crate) struct Absences(Mutex<HashMap<Member, Absence>>);
+pub(crate) struct Absences {
+    known: Mutex<HashMap<Member, Absence>>,
+    node_wait: Duration,
+    zone_wait: Duration,
+}
 
-/// It had `lasted` so long `at` that time. Its start may lie before any instant of this machine's clock.
+/// So things stood `at` that time. Its start may lie before any instant of this machine's clock.
 #[derive(Clone, Copy)]
 struct Absence {
-    lasted: Duration,
+    ages: Ages,
     at: Instant,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Ages {
+    down_for: Duration,
+    /// Since all of its zone was last seen down with it.
+    since_outage: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,42 +46,65 @@ struct DownFor;
 
 impl Call for DownFor {
     const METHOD: u16 = 0x311;
-    type Reply = Vec<(Member, Duration)>;
+    type Reply = Vec<(Member, Ages)>;
 }
 
 impl Absence {
-    fn from_now(lasted: Duration) -> Absence {
-        Absence { lasted, at: Instant::now() }
+    fn from_now(ages: Ages) -> Absence {
+        Absence { ages, at: Instant::now() }
     }
 
-    fn length(&self) -> Duration {
-        self.lasted.saturating_add(self.at.elapsed())
+    fn ages(&self) -> Ages {
+        let now = |age: Duration| age.saturating_add(self.at.elapsed());
+        Ages { down_for: now(self.ages.down_for), since_outage: now(self.ages.since_outage) }
     }
 }
 
 impl Absences {
-    /// `None` unless the node is down.
-    pub fn down_for(&self, map: &ClusterMap, node: NodeId) -> Option<Duration> {
-        let node = map.nodes.get(&node).filter(|node| node.state == NodeState::Down)?;
-        self.0.lock().get(&node.member()).map(Absence::length)
+    pub fn new(config: &Config) -> Absences {
+        Absences {
+            known: Mutex::default(),
+            node_wait: config.rebuild_after,
+            zone_wait: config.rebuild_zone_after,
+        }
     }
 
-    /// Follows the map. While an absence is shorter than `wait`, it asks others whether they know better.
+    fn of(&self, map: &ClusterMap, node: NodeId) -> Option<Ages> {
+        let node = map.nodes.get(&node).filter(|node| node.state == NodeState::Down)?;
+        self.known.lock().get(&node.member()).map(Absence::ages)
+    }
+
+    /// `None` unless the node is down.
+    pub fn down_for(&self, map: &ClusterMap, node: NodeId) -> Option<Duration> {
+        self.of(map, node).map(|ages| ages.down_for)
+    }
+
+    /// Whether the node is down with all of its zone, which is still expected back. Rebuilding a zone moves a third of
+    /// all data, and needs half as much disk again.
+    pub fn is_with_its_zone(&self, map: &ClusterMap, node: NodeId) -> bool {
+        self.of(map, node).is_some_and(|ages| self.awaits_zone(ages))
+    }
+
+    fn awaits_zone(&self, ages: Ages) -> bool {
+        ages.since_outage < STRAGGLERS_WAIT * self.node_wait.max(ASK_EVERY) && ages.down_for < self.zone_wait
+    }
+
+    /// Follows the map. While it waits for a node, it asks others whether they know better.
     pub async fn track(
         self: Arc<Self>,
         host: Arc<Host>,
         net: Net,
         mut maps: watch::Receiver<Arc<ClusterMap>>,
-        wait: Duration,
     ) {
         let served = self.clone();
-        net.serve(move |_, DownFor, responder| responder.reply(&served.lengths()));
+        net.serve(move |_, DownFor, responder| responder.reply(&served.all()));
         let mut turns = interval(ASK_EVERY);
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let map = maps.borrow_and_update().clone();
             self.note(&map);
-            let is_waiting = self.lengths().iter().any(|(_, length)| *length < wait);
+            let is_waiting =
+                self.all().iter().any(|&(_, ages)| ages.down_for < self.node_wait || self.awaits_zone(ages));
             let nodes_change = async { maps.wait_for(|next| !next.nodes.ptr_eq(&map.nodes)).await.is_ok() };
             tokio::select! { biased;
                 is_running = nodes_change => if !is_running { return },
@@ -75,14 +113,28 @@ impl Absences {
         }
     }
 
-    fn lengths(&self) -> Vec<(Member, Duration)> {
-        self.0.lock().iter().map(|(member, absence)| (*member, absence.length())).collect()
+    fn all(&self) -> Vec<(Member, Ages)> {
+        self.known.lock().iter().map(|(member, absence)| (*member, absence.ages())).collect()
     }
 
     fn note(&self, map: &ClusterMap) {
-        let (mut known, new) = (self.0.lock(), Absence::from_now(Duration::ZERO));
-        let down = map.nodes.values().filter(|node| node.state == NodeState::Down).map(|node| node.member());
-        *known = down.map(|member| (member, known.get(&member).copied().unwrap_or(new))).collect();
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        map.nodes.values().for_each(|node| zones.entry(map.zone(node.id)).or_default().push(node.state));
+        let is_zoned = map.is_zoned();
+        zones.retain(|_, states| {
+            let down = states.iter().filter(|state| **state == NodeState::Down);
+            is_zoned && down.count() > 1 && !states.iter().any(|state| state.is_live())
+        });
+        let mut known = self.known.lock();
+        let down = map.nodes.values().filter(|node| node.state == NodeState::Down).map(|node| {
+            let new = Ages { down_for: Duration::ZERO, since_outage: Duration::MAX };
+            let mut ages = known.get(&node.member()).map_or(new, Absence::ages);
+            if zones.contains_key(&map.zone(node.id)) {
+                ages.since_outage = Duration::ZERO;
+            }
+            (node.member(), Absence::from_now(ages))
+        });
+        *known = down.collect();
     }
 
     fn ask_another(self: &Arc<Self>, host: &Host, net: &Net, map: &ClusterMap) {
@@ -91,11 +143,14 @@ impl Absences {
         let Some(nth) = (host.random() as usize).checked_rem(others.len()) else { return };
         let this = self.clone();
         net.call_then(others[nth], Lane::Commit, &DownFor, move |theirs| {
-            for (member, length) in theirs.unwrap_or_default() {
-                this.0
-                    .lock()
-                    .entry(member)
-                    .and_modify(|own| *own = Absence::from_now(own.length().max(length)));
+            for (member, theirs) in theirs.unwrap_or_default() {
+                this.known.lock().entry(member).and_modify(|absence| {
+                    let own = absence.ages();
+                    *absence = Absence::from_now(Ages {
+                        down_for: own.down_for.max(theirs.down_for),
+                        since_outage: own.since_outage.min(theirs.since_outage),
+                    });
+                });
             }
         });
     }

@@ -80,6 +80,13 @@ impl Cluster {
         self.nodes.insert(node, (host, storage.await.unwrap()));
     }
 
+    /// Starts a node on an empty disk.
+    pub async fn add(&mut self, node: NodeId, disk_bytes: u64) {
+        self.disks.insert(node, MemoryDisk::new(self.seed));
+        self.config.disk_bytes = disk_bytes;
+        self.boot(node).await;
+    }
+
     pub fn kill(&mut self, node: NodeId) {
         self.network.crash(node);
         self.nodes.remove(&node);
@@ -140,7 +147,7 @@ impl Cluster {
     }
 
     pub async fn finish(&self, key: &Key, job: Job) -> Result<()> {
-        let edit = job.run(self.disks.keys().copied().collect()).await?;
+        let edit = job.run().await?;
         self.with(key, |rows| {
             rows.install(edit);
             rows.manifest_saved(rows.manifest().revision);

@@ -52,15 +52,15 @@ async fn an_audit_does_not_vouch_for_a_segment_that_was_added_while_it_ran() {
     cluster.load(0..10, &mut table).await;
     cluster.settle(2).await;
     let old_disk = cluster.disks[&NodeId(2)].image();
-    let (start, group) = (Key::default(), Vec::from_iter(cluster.disks.keys().copied()));
+    let start = Key::default();
     cluster.put(1, cluster.now(), None);
-    let flushed = cluster.with(&start, Rows::flush).unwrap().run(group.clone()).await.unwrap();
+    let flushed = cluster.with(&start, Rows::flush).unwrap().run().await.unwrap();
 
     cluster.kill(NodeId(2));
     cluster.disks[&NodeId(2)].restore(old_disk);
     cluster.boot(NodeId(2)).await;
     let audit = cluster.with(&start, |rows| rows.maintain(&cluster.control.map())).unwrap();
-    let audited = audit.run(group).await.unwrap();
+    let audited = audit.run().await.unwrap();
     cluster.with(&start, |rows| [flushed, audited].map(|edit| rows.install(edit)));
     assert_eq!(cluster.trouble().unwrap(), "its shards on nodes 2 have yet to be checked");
     cluster.settle(3).await;
@@ -109,7 +109,10 @@ async fn a_segment_that_many_tablets_share_is_rebuilt_once() {
 
 #[tokio::test(start_paused = true)]
 async fn shards_of_absent_stores_move_to_spares_most_endangered_first() {
-    let (mut cluster, mut table) = loaded(2).await;
+    // No runs overlap, so no compaction does the work of the repairs.
+    let (mut cluster, mut table) = (Cluster::start(2, Config::tiny()).await, Table::new());
+    cluster.load((0..800).step_by(2), &mut table).await;
+    cluster.settle(4).await;
     cluster.kill(NodeId(2));
     cluster.kill(NodeId(3));
     assert!(cluster.trouble().unwrap().contains("no more losses"));
@@ -355,7 +358,7 @@ async fn the_stores_of_a_flush_are_known_until_a_manifest_names_them() {
     let storage = cluster.nodes[&NodeId(1)].1.clone();
     cluster.put(1, cluster.now(), Some(&[lg_value::Value::Int(1)]));
     let job = cluster.with(&key(1), Rows::flush).unwrap();
-    let edit = job.run(cluster.disks.keys().copied().collect()).await.unwrap();
+    let edit = job.run().await.unwrap();
     let written = Vec::from_iter(storage.writing_to());
     assert_eq!((written.len(), cluster.with(&key(1), |rows| rows.stores())), (6, Vec::new()));
     cluster.with(&key(1), |rows| rows.install(edit));

@@ -3,7 +3,7 @@
 use lg_rows::Config;
 use lg_shard::Disk;
 use lg_types::NodeId;
-use lg_types::cluster::NodeState;
+use lg_types::cluster::{NodeState, PlacementEdit};
 
 use crate::cluster::{Cluster, SECOND, Table};
 
@@ -14,9 +14,10 @@ fn arrange(cluster: &Cluster, machines: &str) {
     }
 }
 
-/// Its segments are never rewritten.
+/// Its segments are never rewritten, nor moved to even the disks.
 async fn on(machines: &str) -> (Cluster, Table) {
     let cluster = Cluster::start(1, Config { tidy_after: 1000 * SECOND, ..Config::tiny() }).await;
+    cluster.control.place(PlacementEdit::Pause(true));
     arrange(&cluster, machines);
     (cluster, Table::new())
 }

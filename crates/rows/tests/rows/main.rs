@@ -5,6 +5,7 @@ mod defaults;
 mod faults;
 mod machines;
 mod model;
+mod placement;
 mod queues;
 mod space;
 mod twins;

@@ -211,7 +211,7 @@ impl Run {
         if let Some(job) =
             self.cluster.with(&key, |rows| if flush { rows.flush() } else { rows.maintain(&map) })
         {
-            self.edits.push((key, job.run(Vec::new()).await.unwrap()));
+            self.edits.push((key, job.run().await.unwrap()));
         }
     }
 

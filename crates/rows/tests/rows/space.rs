@@ -78,7 +78,7 @@ async fn several_loaders_in_one_tablet_do_not_rewrite_each_others_rows() {
 async fn a_jobs_segments_stay_while_it_lives_and_go_when_it_is_dropped() {
     let cluster = start().await;
     cluster.put(1, cluster.now(), Some(&[lg_value::Value::Int(1)]));
-    let edit = cluster.with(&key(1), Rows::flush).unwrap().run(Vec::new()).await.unwrap();
+    let edit = cluster.with(&key(1), Rows::flush).unwrap().run().await.unwrap();
     let written = disk_bytes(&cluster).await;
     tokio::time::sleep(10 * SECOND).await;
     assert!(written > 0 && disk_bytes(&cluster).await == written);

@@ -42,7 +42,7 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
             .and_then(|_| tablet.rows.forfeit(&map))
     };
     let job = slot.on(start).await.ok_or_else(|| Error::internal("its loss has changed"))?;
-    let edit = job.run(slot.info.group.clone()).await?;
+    let edit = job.run().await?;
     let save = |tablet: &mut Tablet| {
         tablet.rows.install(edit);
         tablet.log(Entry::Segments { manifest: tablet.rows.manifest(), flushed: Lsn::default() });

@@ -211,6 +211,7 @@ impl Slot {
             stores: (is_open && tablet.rows.is_audited(map)).then(|| tablet.stores()),
             stores_of_snapshots: tablet.stores_of_snapshots(),
             crowding: tablet.rows.crowding(map),
+            zone_crowding: tablet.rows.zone_crowding(map),
             loss: tablet.loss(self, map),
         }
     }

@@ -104,7 +104,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             slot.on(Tablet::keep_snapshots_for_move).await;
         }
         if (!flush_due || change.is_some() && !failed)
-            && let Err(error) = freeze_snapshots(node, slot, false).await
+            && let Err(error) = freeze_snapshots(slot, false).await
         {
             tracing::warn!("tablet {} could not save a snapshot: {error}", slot.info.id);
             must_rest = true;
@@ -182,7 +182,7 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
     loop {
         let job =
             slot.until(|| slot.with(|tablet| tablet.rows.maintain(&node.control.map())).flatten()).await;
-        if let Err(error) = install(node, slot, Some(job), Lsn::default()).await {
+        if let Err(error) = install(slot, Some(job), Lsn::default()).await {
             tracing::warn!("tablet {} could not compact or repair: {error}", slot.info.id);
             // Compactions that fit the reserve only one at a time must not keep meeting.
             let extra = if error.state == SqlState::DISK_FULL { node.host.random() % FULL_DELAYS } else { 0 };
@@ -215,12 +215,12 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
         }
     };
     // The flush may be one that frees space.
-    freeze_snapshots(node, slot, true)
+    freeze_snapshots(slot, true)
         .await
         .or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })?;
     let job = slot.on(|tablet| tablet.rows.flush()).await;
     let manifest_bytes =
-        install(node, slot, if is_cramped { job.map(Job::shrinking) } else { job }, before).await?;
+        install(slot, if is_cramped { job.map(Job::shrinking) } else { job }, before).await?;
     *checkpoint = None;
     let trim = |tablet: &mut Tablet| {
         tablet.saving.log().trim(before);
@@ -234,21 +234,21 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     Ok(())
 }
 
-async fn freeze_snapshots(node: &Node, slot: &Arc<Slot>, is_flushing: bool) -> Result<()> {
+async fn freeze_snapshots(slot: &Arc<Slot>, is_flushing: bool) -> Result<()> {
     for _ in 0..FREEZE_ROUNDS {
         let start = |tablet: &mut Tablet| {
             let times: Vec<_> = tablet.snapshots_to_freeze(is_flushing).collect();
             (!times.is_empty()).then(|| (tablet.snapshots.freeze(&times, &tablet.rows), times))
         };
         let Some((job, times)) = slot.on(start).await else { break };
-        save_frozen(node, slot, &times, job).await?;
+        save_frozen(slot, &times, job).await?;
     }
     Ok(())
 }
 
 /// A flush's own entry comes later in the log, so these need not be awaited.
-async fn save_frozen(node: &Node, slot: &Arc<Slot>, times: &[Timestamp], job: Option<Job>) -> Result<()> {
-    let edit = run(node, slot, job).await;
+async fn save_frozen(slot: &Arc<Slot>, times: &[Timestamp], job: Option<Job>) -> Result<()> {
+    let edit = run(job).await;
     let save = |tablet: &mut Tablet| {
         // Full disks may stay so, and their memtables with them.
         if edit.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL) {
@@ -262,15 +262,15 @@ async fn save_frozen(node: &Node, slot: &Arc<Slot>, times: &[Timestamp], job: Op
     slot.on(save).await
 }
 
-async fn run(node: &Node, slot: &Slot, job: Option<Job>) -> Result<Option<Edit>> {
+async fn run(job: Option<Job>) -> Result<Option<Edit>> {
     let Some(job) = job else { return Ok(None) };
-    job.run(stores_for(&node.control.map(), slot)).await.map(Some)
+    job.run().await.map(Some)
 }
 
 /// Runs a job and saves the list of segments that results, which holds all rows logged up to `flushed`.
 /// Returns how many bytes of log that took.
-async fn install(node: &Node, slot: &Arc<Slot>, job: Option<Job>, flushed: Lsn) -> Result<u64> {
-    let edit = run(node, slot, job).await?;
+async fn install(slot: &Arc<Slot>, job: Option<Job>, flushed: Lsn) -> Result<u64> {
+    let edit = run(job).await?;
     let log = |tablet: &mut Tablet| {
         let changed = edit.is_some_and(|edit| tablet.rows.install(edit));
         (changed || flushed != Lsn::default()).then(|| {

@@ -1,0 +1,118 @@
+//! Times the rebuild of a dead node, and then the moves that fill its empty successor, with the bytes on each link.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
+
+use super::failover::{beside, segment_bytes};
+use super::main_job::{check, describe, job_options};
+use super::{Options, freight, upheaval};
+use crate::cluster::Cluster;
+use crate::figures::Report;
+use crate::shape::Shape;
+
+const TABLES: u16 = 6;
+const SHIPMENTS: u64 = 1_000_000;
+/// Longer than tablets wait before they tidy up, than owners before they even the disks, and than groups for a dead node.
+const QUIET: Duration = Duration::from_secs(13);
+const PATIENCE: Duration = Duration::from_secs(600);
+
+pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
+    let shape = |shape: &Shape| cluster.network.all().try_for_each(|machine| cluster.network.shape(machine, shape));
+    shape(&Shape { rate: None, ..options.layout.shape.clone() })?;
+    let loaders = (1..=TABLES).map(|table| tokio::spawn(load(cluster.clone(), table, options.rows() / u64::from(TABLES))));
+    try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
+    let job = lg_bench::main_job::Options { shipments: SHIPMENTS, ..job_options(options, cluster, 4 * options.seconds) };
+    let job = match options.updates {
+        Some(_) => Some(lg_bench::main_job::MainJob::prepare(&job).await?),
+        None => None,
+    };
+    let (_, sizes) = until_at_rest(cluster).await?;
+    report.figure("mb_a_node", [sizes.start, sizes.end]);
+    shape(&options.layout.shape)?;
+
+    // Maintenance keeps the takeovers out of the rebuild's figures.
+    maintenance(cluster, "--for=1h")?;
+    block_in_place(|| upheaval::kill(cluster, cluster.nodes..=cluster.nodes))?;
+    sleep(QUIET).await;
+    let Some(job) = job else { return replace_node(options, cluster, report).await.map(drop) };
+    let replacing = async {
+        job.measuring().await;
+        let before = Instant::now()..Instant::now() + options.phase() - Duration::from_secs(1);
+        sleep(options.phase()).await;
+        replace_node(options, cluster, report).await.map(|[rebuild, refill]| [before, rebuild, refill])
+    };
+    let (trial, phases) = beside(&job, options, replacing).await?;
+    describe(&trial, report);
+    let second = |at: Instant| (at - phases[0].start).as_secs() as usize;
+    for (name, phase) in ["before", "rebuild", "refill"].into_iter().zip(&phases) {
+        let seconds = trial.updates_p99_ms_by_second.iter().take(second(phase.end) + 1).skip(second(phase.start));
+        report.figure(format!("{name}_update_p99_ms_by_second"), Vec::from_iter(seconds.map(|ms| ms.round() as u64)));
+    }
+    check(&job, trial, report).await
+}
+
+/// Returns when the rebuild ran, and when the refill.
+async fn replace_node(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<[Range<Instant>; 2]> {
+    let dir = cluster.file(cluster.nodes, "");
+    let (lost, at_first) = (segment_bytes(&dir)? as f64, link_bytes(cluster)?);
+    report.figure("lost_mb", lost / 1e6);
+    let began = Instant::now();
+    maintenance(cluster, "--cancel")?;
+    block_in_place(|| cluster.wait_until_healthy())?;
+    let (rebuild, between) = (began..Instant::now(), link_bytes(cluster)?);
+
+    std::fs::remove_dir_all(&dir)?;
+    block_in_place(|| Cluster::start(cluster.network.clone(), &options.layout))?;
+    let began = Instant::now();
+    let (ended, sizes) = until_at_rest(cluster).await?;
+    let (refill, at_last) = (began..ended, link_bytes(cluster)?);
+    for (name, time, before, after) in [("rebuild", &rebuild, &at_first, &between), ("refill", &refill, &between, &at_last)] {
+        let carried = || before.iter().zip(after).map(|(before, after)| (after - before) as f64 / lost);
+        report.figure(format!("{name}_s"), (time.end - time.start).as_secs_f64());
+        report.figure(format!("{name}_sent_a_lost_byte"), carried().sum::<f64>() / 2.0);
+        report.figure(format!("{name}_busiest_link_percent_of_lost"), 100.0 * carried().fold(0.0, f64::max));
+    }
+    report.figure("mb_a_node_afterwards", [sizes.start, sizes.end]);
+    report.promise("the disks end within 10% of each other", sizes.end * 10 <= sizes.start * 11);
+    Ok([rebuild, refill])
+}
+
+async fn load(cluster: Cluster, table: u16, rows: u64) -> Result<()> {
+    let mut client = cluster.connect(table).await?;
+    client.run(&format!("CREATE TABLE lab_stored_{table} (id bigint PRIMARY KEY, pair bigint, cargo text)")).await?;
+    client.copy_in(&format!("COPY lab_stored_{table} FROM STDIN"), freight::pieces(0..rows, rows)).await?;
+    Ok(())
+}
+
+fn maintenance(cluster: &Cluster, flag: &str) -> Result<()> {
+    let output = block_in_place(|| cluster.ask(&["maintenance", &cluster.nodes.to_string(), flag]))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// For each direction of each machine's link.
+fn link_bytes(cluster: &Cluster) -> Result<Vec<u64>> {
+    let all = block_in_place(|| cluster.network.all().map(|machine| cluster.network.counters(machine)).collect::<Result<Vec<_>>>())?;
+    Ok(all.concat().iter().map(|counters| counters.bytes).collect())
+}
+
+/// Returns when the disks last changed by a megabyte, and the megabytes on the emptiest and the fullest.
+async fn until_at_rest(cluster: &Cluster) -> Result<(Instant, Range<u64>)> {
+    let (began, mut changed, mut before) = (Instant::now(), Instant::now(), Vec::new());
+    while changed.elapsed() < QUIET {
+        ensure!(began.elapsed() < PATIENCE, "shards are still moving after {PATIENCE:?}");
+        sleep(Duration::from_millis(500)).await;
+        // An empty node has no such directory, and a file may go while it is listed.
+        let now = Vec::from_iter(cluster.all().map(|node| segment_bytes(&cluster.file(node, "")).unwrap_or(0) / 1_000_000));
+        if now != before {
+            (changed, before) = (Instant::now(), now);
+        }
+    }
+    before.sort_unstable();
+    Ok((changed, before[0]..before[before.len() - 1]))
+}

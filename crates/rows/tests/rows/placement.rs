@@ -1,0 +1,162 @@
+//! Disks even out, rebuilds draw on many nodes, and neither happens without need.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use lg_rows::Config;
+use lg_types::cluster::{NodePlan, PlacementEdit};
+use lg_types::{NodeId, Timestamp};
+
+use crate::cluster::{Cluster, SECOND, Table};
+
+const DISK: u64 = 1 << 40;
+
+async fn add(cluster: &mut Cluster, ids: RangeInclusive<u16>, disk_bytes: u64) {
+    for id in ids {
+        cluster.add(NodeId(id), disk_bytes).await;
+    }
+}
+
+/// Its segments are never rewritten.
+async fn loaded(nodes: u16) -> (Cluster, Table) {
+    let config = Config { tidy_after: 10_000 * SECOND, disk_bytes: DISK, ..Config::tiny() };
+    let (mut cluster, mut table) = (Cluster::start(1, config).await, Table::new());
+    add(&mut cluster, 9..=nodes, DISK).await;
+    cluster.load(0..200 * i64::from(nodes), &mut table).await;
+    cluster.settle(20).await;
+    (cluster, table)
+}
+
+fn moved(cluster: &Cluster) -> u64 {
+    cluster.nodes.values().map(|(host, _)| host.meters.segment_bytes_moved.get()).sum()
+}
+
+fn rebuilt(cluster: &Cluster) -> impl Iterator<Item = u64> {
+    cluster.nodes.values().map(|(host, _)| host.meters.segment_bytes_repaired.get())
+}
+
+async fn held(cluster: &Cluster, ids: RangeInclusive<u16>) -> u64 {
+    futures::future::join_all(ids.map(|id| cluster.disk_bytes(NodeId(id)))).await.into_iter().sum()
+}
+
+async fn assert_even_and_at_rest(cluster: &Cluster, table: &Table) {
+    cluster.settle(30).await;
+    let mut shares = BTreeMap::new();
+    for node in cluster.nodes.keys() {
+        shares.insert(
+            node.0,
+            cluster.disk_bytes(*node).await * DISK / cluster.control.map().placement.disks[node],
+        );
+    }
+    assert!(shares.values().max().unwrap() * 10 <= shares.values().min().unwrap() * 11, "{shares:?}");
+    let before = moved(cluster);
+    cluster.settle(60).await;
+    assert_eq!(moved(cluster), before);
+    cluster.check(table).await.unwrap();
+}
+
+fn zone_crowding(cluster: &Cluster) -> usize {
+    cluster.tablets.lock()[0].1.zone_crowding(&cluster.control.map())
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_nodes_get_their_share_whatever_the_size_of_their_disks() {
+    let (mut cluster, table) = loaded(16).await;
+    assert_even_and_at_rest(&cluster, &table).await;
+    let before = moved(&cluster);
+    add(&mut cluster, 17..=18, 2 * DISK).await;
+    add(&mut cluster, 19..=20, DISK / 2).await;
+    assert_even_and_at_rest(&cluster, &table).await;
+    assert!(moved(&cluster) - before < 3 * held(&cluster, 17..=20).await);
+    assert_eq!(rebuilt(&cluster).sum::<u64>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_is_rebuilt_by_many_and_then_refilled() {
+    let (mut cluster, table) = loaded(24).await;
+    let lost = held(&cluster, 7..=7).await;
+    cluster.kill(NodeId(7));
+    add(&mut cluster, 7..=7, DISK).await;
+    assert_even_and_at_rest(&cluster, &table).await;
+    assert!((lost / 2..=lost).contains(&rebuilt(&cluster).sum()));
+    assert!(rebuilt(&cluster).filter(|bytes| *bytes > 0).count() >= 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_stops_balancing_but_no_drain() {
+    let (mut cluster, table) = loaded(10).await;
+    cluster.control.place(PlacementEdit::Pause(true));
+    let before = moved(&cluster);
+    add(&mut cluster, 11..=12, DISK).await;
+    cluster.settle(30).await;
+    assert_eq!(moved(&cluster), before);
+    let leaving = held(&cluster, 5..=5).await;
+    cluster.control.set_plan(NodeId(5), NodePlan::Leave);
+    cluster.settle(30).await;
+    assert_eq!((held(&cluster, 5..=5).await, rebuilt(&cluster).sum()), (0, 0u64));
+    assert!(moved(&cluster) - before <= leaving);
+    cluster.control.set_plan(NodeId(5), NodePlan::Stay);
+    cluster.control.place(PlacementEdit::Pause(false));
+    assert_even_and_at_rest(&cluster, &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_that_is_full_holds_up_no_other() {
+    let (mut cluster, table) = loaded(10).await;
+    add(&mut cluster, 11..=12, DISK).await;
+    cluster.disks[&NodeId(12)].set_full(true);
+    cluster.settle(30).await;
+    assert!(11 * held(&cluster, 11..=11).await > held(&cluster, 1..=10).await);
+    cluster.disks[&NodeId(12)].set_full(false);
+    cluster.settle(30).await;
+    assert_even_and_at_rest(&cluster, &table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_in_maintenance_is_rebuilt_only_where_a_segment_has_no_shard_to_spare() {
+    let (mut cluster, table) = loaded(10).await;
+    let outlook = |cluster: &Cluster| cluster.trouble().unwrap().split_once("; ").unwrap().1.to_owned();
+    let mark =
+        |cluster: &Cluster, id, until| cluster.control.place(PlacementEdit::Maintenance(NodeId(id), until));
+    [2, 3].into_iter().for_each(|id| mark(&cluster, id, Some(Timestamp::MAX)));
+    cluster.kill(NodeId(2));
+    cluster.settle(100).await;
+    assert_eq!(rebuilt(&cluster).sum::<u64>(), 0);
+    cluster.kill(NodeId(3));
+    assert_eq!(outlook(&cluster), "no more losses can be borne");
+    cluster.settle(10).await;
+    assert_eq!(outlook(&cluster), "one more loss can be borne");
+    [2, 3].into_iter().for_each(|id| mark(&cluster, id, None));
+    cluster.settle(2).await;
+    assert_eq!(cluster.trouble(), None);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_lie_two_to_a_zone_and_a_zone_that_is_down_is_long_awaited() {
+    let (mut cluster, mut table) = loaded(12).await;
+    (1..=12).for_each(|id| cluster.control.set_zone(NodeId(id), &(id % 3).to_string()));
+    assert!(zone_crowding(&cluster) > 2);
+    assert_even_and_at_rest(&cluster, &table).await;
+    assert_eq!(zone_crowding(&cluster), 2);
+
+    let zone = [3, 6, 9, 12].map(NodeId);
+    zone.into_iter().for_each(|node| cluster.kill(node));
+    cluster.load(5000..5500, &mut table).await;
+    cluster.settle(40).await;
+    assert_eq!(zone_crowding(&cluster), 3);
+    cluster.check(&table).await.unwrap();
+    for node in zone {
+        cluster.boot(node).await;
+        cluster.settle(3).await;
+    }
+    assert_even_and_at_rest(&cluster, &table).await;
+    assert_eq!((zone_crowding(&cluster), rebuilt(&cluster).sum()), (2, 0u64));
+
+    cluster.kill(zone[0]);
+    cluster.settle(6).await;
+    assert_eq!((zone_crowding(&cluster), cluster.trouble()), (2, None));
+    zone[1..].iter().for_each(|node| cluster.kill(*node));
+    cluster.settle(65).await;
+    assert_eq!((zone_crowding(&cluster), cluster.trouble()), (3, None));
+}
