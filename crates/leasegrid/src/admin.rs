@@ -20,11 +20,11 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_FOR: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
-struct NodeTarget {
+pub struct NodeTarget {
     /// The node's id, as `status` shows it
-    id: u16,
+    pub id: u16,
     #[command(flatten)]
-    at: ClusterDir,
+    pub at: ClusterDir,
 }
 
 #[derive(clap::Args)]

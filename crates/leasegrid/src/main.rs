@@ -7,6 +7,7 @@ mod http;
 mod local;
 mod loss;
 mod node;
+mod placement;
 mod scrub;
 mod secrets;
 mod status;
@@ -62,6 +63,11 @@ enum Command {
     Drain(admin::DrainArgs),
     /// Take a node out of the cluster, once no data depends on it. Nothing waits for one that is down
     Remove(admin::RemoveArgs),
+    /// Let a node be down for a while, as for a reboot, without its shards being rebuilt
+    Maintenance(placement::MaintenanceArgs),
+    /// Pause or resume the moves that keep the disks even
+    #[command(subcommand)]
+    Balance(placement::Balance),
     /// Check every stored segment now, at full speed. Exits with 0 only if all were read and are sound
     Scrub(ClusterDir),
     /// End an upgrade, once every node runs the new release: turn its formats on. There is no going back
@@ -109,6 +115,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => return node::run(*args),
         Command::Drain(args) => admin::drain(&args)?,
         Command::Remove(args) => admin::remove(&args)?,
+        Command::Maintenance(args) => placement::maintenance(&args)?,
+        Command::Balance(command) => placement::balance(&command)?,
         Command::Scrub(at) => return scrub::scrub(&at),
         Command::Finalize(at) => admin::finalize(&at)?,
         Command::AcceptLoss(args) => return loss::accept_loss(&args),

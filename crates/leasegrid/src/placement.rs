@@ -1,7 +1,5 @@
 //! Commands that hold back the moving of shards.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use lg_types::say;
 
@@ -13,10 +11,10 @@ pub struct MaintenanceArgs {
     #[command(flatten)]
     target: NodeTarget,
     /// How long from now, such as 90s, 15m or 2h, up to 24h
-    #[arg(long = "for", value_name = "TIME", default_value = "15m", value_parser = humantime::parse_duration)]
-    length: Duration,
+    #[arg(long = "for", value_name = "TIME", default_value = "15m", value_parser = parse_seconds)]
+    seconds: u64,
     /// End it now. If the node is down, its shards are rebuilt
-    #[arg(long, conflicts_with = "length")]
+    #[arg(long, conflicts_with = "seconds")]
     cancel: bool,
 }
 
@@ -28,14 +26,27 @@ pub enum Balance {
     Resume(ClusterDir),
 }
 
-pub fn maintenance(MaintenanceArgs { target: NodeTarget { id, at }, length, cancel }: &MaintenanceArgs) -> Result<()> {
-    let seconds = if *cancel { 0 } else { length.as_secs_f64().ceil() as u64 };
-    Contact::find(&at.dir, Some(*id))?.insist("POST", &format!("/api/maintenance/{id}/{seconds}"), CALL_TIMEOUT)?;
+fn parse_seconds(text: &str) -> Result<u64, &'static str> {
+    let in_unit = |(unit, seconds)| Some(u64::from(text.strip_suffix(unit)?.parse::<u32>().ok()?) * seconds);
+    [('s', 1), ('m', 60), ('h', 3600)]
+        .into_iter()
+        .find_map(in_unit)
+        .ok_or("expected a whole number, and s, m or h")
+}
+
+pub fn maintenance(
+    MaintenanceArgs { target: NodeTarget { id, at }, seconds, cancel }: &MaintenanceArgs,
+) -> Result<()> {
+    let seconds = if *cancel { 0 } else { *seconds };
+    Contact::find(&at.dir, Some(*id))?.insist(
+        "POST",
+        &format!("/api/maintenance/{id}/{seconds}"),
+        CALL_TIMEOUT,
+    )?;
     Ok(say(match seconds {
         0 => format!("Node {id} is not in maintenance."),
         _ => format!(
-            "Node {id} is in maintenance for {}. While it is down, only segments that lack two shards are rebuilt.",
-            humantime::format_duration(*length)
+            "Node {id} is in maintenance for {seconds} s. While it is down, only segments that lack two shards are rebuilt."
         ),
     })?)
 }
@@ -43,7 +54,9 @@ pub fn maintenance(MaintenanceArgs { target: NodeTarget { id, at }, length, canc
 pub fn balance(command: &Balance) -> Result<()> {
     let (at, path, outcome) = match command {
         Balance::Pause(at) => (at, "/api/balance/pause", "Balancing is paused."),
-        Balance::Resume(at) => (at, "/api/balance/resume", "Balancing goes on. `status` shows how much is left."),
+        Balance::Resume(at) => {
+            (at, "/api/balance/resume", "Balancing goes on. `status` shows how much is left.")
+        }
     };
     Contact::find(&at.dir, None)?.insist("POST", path, CALL_TIMEOUT)?;
     Ok(say(outcome)?)

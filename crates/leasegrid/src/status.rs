@@ -60,6 +60,9 @@ pub struct NodeStatus {
     /// What it ran when it last joined.
     pub release: Option<String>,
     pub tablets: Option<usize>,
+    /// Its shards of the latest rows, as of a few seconds ago. Both are unknown when asked over SQL.
+    pub shard_bytes: Option<i64>,
+    pub disk_bytes: Option<u64>,
     pub pid: Option<i32>,
     pub dir: Option<PathBuf>,
 }
@@ -81,8 +84,13 @@ impl Status {
             voter: map.voters.contains(&node.id),
             release: map.releases.get(&node.id).map(|release| release.name.clone()),
             tablets: Some(owned.get(&node.id).copied().unwrap_or(0)),
+            shard_bytes: health
+                .as_ref()
+                .map(|health| health.shards.by_store.get(&node.id).copied().unwrap_or(0)),
+            disk_bytes: map.placement.disks.get(&node.id).copied(),
             ..NodeStatus::default()
         });
+        let nodes = nodes.collect();
         let tablets_troubled = health.as_ref().map(|health| health.troubled_tablets);
         let oldest_unchecked = health.as_ref().and_then(|health| health.oldest_unchecked.clone());
         let (problems, notes) = match health {
@@ -93,7 +101,7 @@ impl Status {
             healthy: problems.is_empty(),
             problems,
             notes,
-            nodes: nodes.collect(),
+            nodes,
             active_version: (map.version > 0).then_some(map.active),
             leader,
             tablets: Some(owned.values().sum()),
@@ -161,8 +169,8 @@ impl Status {
             if index == 0 {
                 writeln!(
                     text,
-                    "{:>4}  {:<9} {:<7} {:>7}  {:<21} {:<8} MACHINE",
-                    "ID", "STATE", "CONTROL", "TABLETS", "SQL", "RELEASE"
+                    "{:>4}  {:<9} {:<7} {:>7} {:>9}  {:<21} {:<8} MACHINE",
+                    "ID", "STATE", "CONTROL", "TABLETS", "SHARD-MIB", "SQL", "RELEASE"
                 )?;
             }
             let role = if self.leader == Some(node.id) {
@@ -173,11 +181,12 @@ impl Status {
                 ""
             };
             let tablets = node.tablets.map(|count| count.to_string()).unwrap_or_default();
+            let mib = node.shard_bytes.map(|bytes| (bytes >> 20).to_string()).unwrap_or_default();
             let release = node.release.as_deref().unwrap_or_default();
             let NodeStatus { id, state, sql_addr, machine, .. } = node;
             writeln!(
                 text,
-                "{id:>4}  {state:<9} {role:<7} {tablets:>7}  {sql_addr:<21} {release:<8} {}",
+                "{id:>4}  {state:<9} {role:<7} {tablets:>7} {mib:>9}  {sql_addr:<21} {release:<8} {}",
                 machine.escape_debug()
             )?;
         }

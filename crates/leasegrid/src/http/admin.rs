@@ -1,7 +1,8 @@
-//! What `drain`, `remove`, `scrub`, `finalize` and `accept-loss` ask of a node.
+//! What `drain`, `remove`, `maintenance`, `balance`, `scrub`, `finalize` and `accept-loss` ask of a node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -19,6 +20,8 @@ use crate::scrub;
 pub fn routes() -> Router<Arc<Site>> {
     Router::new()
         .route("/api/nodes/{id}/{action}", post(administer))
+        .route("/api/maintenance/{id}/{seconds}", post(maintenance))
+        .route("/api/balance/{action}", post(balance))
         .route("/api/scrubs/{id}", post(scrub))
         .route("/api/finalize", post(finalize))
         .route("/api/losses", get(assess))
@@ -39,6 +42,22 @@ async fn administer(
         _ => return Err(no_such_action()),
     };
     explain(&site, result).await
+}
+
+async fn maintenance(
+    State(site): Shared,
+    _: Admin,
+    Path((id, seconds)): Path<(u16, u64)>,
+) -> Result<(), Refusal> {
+    let length = (seconds > 0).then(|| Duration::from_secs(seconds));
+    explain(&site, site.node.plane.set_maintenance(NodeId(id), length).await).await
+}
+
+async fn balance(State(site): Shared, _: Admin, Path(action): Path<String>) -> Result<(), Refusal> {
+    match action.as_str() {
+        "pause" | "resume" => explain(&site, site.node.plane.pause_balancing(action == "pause").await).await,
+        _ => Err(no_such_action()),
+    }
 }
 
 async fn scrub(

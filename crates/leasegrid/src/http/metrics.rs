@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use lg_mux::{Call, Lane};
 use lg_node::Node;
-use lg_types::cluster::{Control, NodeState};
+use lg_types::cluster::{Control, Holdings, NodeState};
 use lg_types::release::{Release, Version};
 use lg_types::{Latencies, Meters, Unchecked};
 use prometheus_client::collector::Collector;
@@ -91,6 +91,9 @@ struct Scrape {
     states: Vec<NodeState>,
     tablets_owned: u64,
     tablets_opening: u64,
+    shard_bytes: u64,
+    disk_bytes: u64,
+    holdings: Holdings,
     leads: bool,
     release: Release,
     active_version: Version,
@@ -105,7 +108,8 @@ fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
         ("cold_lookups", "Lookups that went to segments.", &meters.cold_lookups),
         ("reads_rebuilt", "Reads rebuilt from four other shards.", &meters.reads_rebuilt),
         ("segment_written_bytes", "Flushed and compacted, with parity.", &meters.segment_bytes_written),
-        ("segment_repaired_bytes", "Shards rebuilt or moved.", &meters.segment_bytes_repaired),
+        ("segment_repaired_bytes", "Shards rebuilt on this node.", &meters.segment_bytes_repaired),
+        ("segment_moved_bytes", "Shards that it has sent to other stores.", &meters.segment_bytes_moved),
         ("shards_damaged", "Files that this node's store found damaged.", &meters.shards_damaged),
         ("journals_damaged", "Times that a scrub found a journal damaged.", &meters.journals_damaged),
         ("journals_repaired", "Times that a damaged journal was written again.", &meters.journals_repaired),
@@ -131,6 +135,9 @@ pub async fn scrape(node: &Node) -> String {
         states,
         tablets_owned,
         tablets_opening,
+        shard_bytes: node.storage.stored_bytes(),
+        disk_bytes: node.plane.map().placement.disks.get(&me).copied().unwrap_or(0),
+        holdings: node.storage.holdings(),
         leads,
         release: node.host.release.clone(),
         active_version: node.host.active_version(),
@@ -175,6 +182,14 @@ impl Collector for Scrape {
             ("client_memory_budget_bytes", "The most that they may.", memory.budget as u64),
             ("links", "Open connections to other nodes.", reading.links),
             ("log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
+            ("shard_bytes", "Segment files on this node's disk.", self.shard_bytes),
+            ("disk_bytes", "The size of that disk, by which it gets its share.", self.disk_bytes),
+            ("missing_shard_bytes", "Shards that this node's tablets lack.", self.holdings.to_rebuild as u64),
+            (
+                "misplaced_shard_bytes",
+                "Those that must move, however full the disks are.",
+                self.holdings.to_move as u64,
+            ),
             (
                 "disk_trouble",
                 "1 while the disk is full, stalled or failed.",
