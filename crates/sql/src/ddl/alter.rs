@@ -1,10 +1,10 @@
-//! `ALTER TABLE`. Most changes touch only the definition; a new key or column type copies the rows.
+//! `ALTER TABLE`. Most changes touch only the definition; a new key, and most new column types, copy the rows.
 
 use lg_catalog::{Catalog, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
-use lg_value::{Expr, Kind, Value};
+use lg_value::{Expr, Kind, Type, Value};
 
 use super::Editor;
 use super::column::{check_storable, hide_column, names_precision, reset_collation};
@@ -259,7 +259,22 @@ impl Editor<'_> {
                 computed.push((position, self.change_type(&old, table, position, ty, using.as_ref()).await?));
             }
         }
-        self.rewrite(&old, table, &computed).await?;
+        let is_kept = |(at, value): &(usize, Expr)| {
+            keeps_values(value, *at) && takes_all_of(&table.columns[*at].ty, &old.columns[*at].ty)
+        };
+        if computed.iter().all(is_kept) {
+            computed
+                .iter()
+                .for_each(|&(at, _)| table.columns[at].missing.clone_from(&old.columns[at].missing));
+            // Beside a `char(n)`, text and varchar compare differently.
+            let is_retyped =
+                |&at: &usize| (table.columns[at].ty == Type::Text) != (old.columns[at].ty == Type::Text);
+            if table.checks.iter().any(|check| check.columns.iter().any(is_retyped)) {
+                self.validate(table).await?;
+            }
+        } else {
+            self.rewrite(&old, table, &computed).await?;
+        }
         self.put_table(table);
         Ok(())
     }
@@ -305,6 +320,22 @@ impl Editor<'_> {
         reset_collation(table, position);
         self.default_of(table, position)?;
         Ok(value)
+    }
+}
+
+/// Whether every value of the type `old` is one of `new` too, and is stored and ordered alike.
+fn takes_all_of(new: &Type, old: &Type) -> bool {
+    match (new, old) {
+        (Type::Text | Type::Varchar(None), Type::Text | Type::Varchar(_)) => true,
+        (Type::Varchar(Some(new)), Type::Varchar(Some(old))) => new >= old,
+        _ => false,
+    }
+}
+
+fn keeps_values(value: &Expr, column: usize) -> bool {
+    match (&value.kind, &value.args[..]) {
+        (Kind::Cast(_), [inner]) => takes_all_of(&value.ty, &inner.ty) && keeps_values(inner, column),
+        (kind, _) => *kind == Kind::Column(column),
     }
 }
 
