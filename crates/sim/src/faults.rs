@@ -52,6 +52,9 @@ pub enum Fault {
     /// A cold start on disks from before clusters had ids.
     ForgetIds,
     Drain,
+    /// A node may be down for a while without a rebuild. Half the time its power is then cut.
+    Maintenance,
+    PauseBalancing,
     /// Control takes a tablet from an owner that is doing well.
     FalseAlarm,
     /// Neighbouring tablets are brought to one owner, and asked to merge.
@@ -76,11 +79,12 @@ pub enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 34] = [
+const ALL: [Fault; 36] = [
     Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
     ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
     Remove, Drain, FalseAlarm, Merge, Cut, WrongDate, LiftTime, JumpMonotonicClock,
     RaceMonotonicClock, LeapMonotonicClock, RotJournals, LongOutage, ForeignDisk, ForgetIds, RemoveBesideLoad,
+    Maintenance, PauseBalancing,
 ];
 
 pub type Repair = Box<dyn FnOnce(&mut World)>;
@@ -301,6 +305,23 @@ impl Faults {
                 };
                 drain(world, true);
                 Box::new(move |world| drain(world, false))
+            }
+            Maintenance => {
+                let length = Duration::from_millis(world.rng.u64(..10_000));
+                world.spawn(any, async move |services| {
+                    services.plane.set_maintenance(node, Some(length)).await
+                });
+                if world.rng.bool() {
+                    world.cut_power(node);
+                }
+                start
+            }
+            PauseBalancing => {
+                let pause = move |world: &mut World, is_paused| {
+                    world.spawn(any, async move |services| services.plane.pause_balancing(is_paused).await);
+                };
+                pause(world, true);
+                Box::new(move |world| pause(world, false))
             }
             FalseAlarm => {
                 let Some(tablet) = tablet else { return };

@@ -24,6 +24,7 @@ mod membership;
 mod memory;
 mod node;
 mod ordeal;
+mod placement;
 mod run;
 mod table;
 mod trace;

@@ -20,6 +20,8 @@ pub struct Sizes {
     pub nodes: u16,
     pub shape: Shape,
     remove_after: Duration,
+    /// Each start of a node finds a disk of up to this many times the least size, which keeps shards moving.
+    largest_disk: u64,
     tablet: lg_tablet::Config,
     rows: lg_rows::Config,
 }
@@ -37,7 +39,7 @@ impl Sizes {
         let rows = lg_rows::Config { row_cache_bytes: 1000 << rng.u8(..8), ..lg_rows::Config::tiny() };
         let nodes = rng.choice([6, 7, 8, 8, 8, 8, 10, 10, 12]).unwrap_or_default();
         let remove_after = Duration::from_millis(rng.choice([100, 2000, 3_600_000]).unwrap_or_default());
-        Sizes { nodes, shape, remove_after, tablet, rows }
+        Sizes { nodes, shape, remove_after, largest_disk: rng.u64(1..=4), tablet, rows }
     }
 }
 
@@ -60,7 +62,8 @@ pub async fn run(
         remove_after: sizes.remove_after,
     };
     let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
-    let config = Config { control, store, rows: sizes.rows, tablet: sizes.tablet };
+    let rows = lg_rows::Config { disk_bytes: (1 + host.random() % sizes.largest_disk) << 30, ..sizes.rows };
+    let config = Config { control, store, rows, tablet: sizes.tablet };
     let node = Arc::new(Node::start(host, net, disk, config).await?);
     let join = async {
         node.join().await?;

@@ -33,6 +33,8 @@ pub enum Ordeal {
     PartialPartition,
     /// Some nodes, or all, get a core ever more seldom, until they stall for over a second at a time
     Starvation,
+    /// A node is away for longer than its maintenance, and returns with an empty disk
+    Placement,
     /// Under the mixed faults, nodes go to the next release, back and forward again, and the cluster is finalized
     Upgrade,
     /// One zone fails and returns, and then another, while the clients of a third go on
@@ -58,6 +60,7 @@ impl Ordeal {
             Ordeal::PartialPartition => partial_partition(world, workload),
             Ordeal::Starvation => starvation(world, workload),
             Ordeal::ZoneLoss => zone_loss(world, workload, served[0]),
+            Ordeal::Placement => crate::placement::ordeal(world, workload),
             Ordeal::Upgrade => unreachable!("it runs among the mixed faults"),
         }
     }
@@ -166,7 +169,7 @@ fn zone_loss(world: &mut World, workload: &Workload, spared: NodeId) -> Result<(
     was_prompt(world, workload, Duration::ZERO, WITHOUT_A_ZONE)
 }
 
-fn pass(world: &mut World, time: Duration) {
+pub fn pass(world: &mut World, time: Duration) {
     let end = NOW.get() + time;
     while NOW.get() < end {
         world.step();
@@ -185,7 +188,7 @@ fn stays_whole(world: &mut World, time: Duration) -> Result<(), String> {
     Ok(())
 }
 
-fn ask<F>(
+pub fn ask<F>(
     world: &mut World,
     node: NodeId,
     question: impl FnOnce(crate::node::Services) -> F,
@@ -194,7 +197,9 @@ where
     F: Future<Output: Send> + Send + 'static,
 {
     let answer = world.spawn(node, question);
-    world.step();
+    while answer.as_ref().is_some_and(|answer| !answer.is_finished()) {
+        world.step();
+    }
     answer.and_then(|answer| answer.now_or_never()?.ok()).ok_or_else(|| format!("node {node} is not running"))
 }
 

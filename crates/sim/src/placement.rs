@@ -64,5 +64,7 @@ fn total(world: &mut World, read: impl Fn(&Meters) -> u64) -> u64 {
 }
 
 fn health(world: &mut World, contact: NodeId) -> Result<Health, String> {
-    ask(world, contact, async |services| services.plane.health().await.map_err(|_| services.plane.obstacle()))?
+    ask(world, contact, async |services| {
+        services.plane.health().await.map_err(|_| services.plane.obstacle())
+    })?
 }

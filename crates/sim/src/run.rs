@@ -282,7 +282,7 @@ impl Run {
         Ok(())
     }
 
-    fn counts(&self, ops: &[Op]) -> Vec<(String, usize)> {
+    fn counts(&mut self, ops: &[Op]) -> Vec<(String, usize)> {
         let map = self.world.map();
         let count = |test: &dyn Fn(&Op) -> bool| ops.iter().filter(|op| test(op)).count();
         let counts = [
@@ -293,6 +293,7 @@ impl Run {
             ("finalized", usize::from(map.active == REHEARSAL)),
             ("removals", self.world.removals),
             ("zones_wiped", self.zones_wiped),
+            ("moved_bytes", crate::placement::moved_bytes(&mut self.world) as usize),
             ("loads", count(&|op| op.kind == Kind::Load && op.succeeded().is_some())),
             ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),
             ("succeeded", count(&|op| op.succeeded().is_some())),

@@ -23,6 +23,7 @@ fn the_first_seeds_keep_every_promise() {
         ("merges=", 8),
         ("removals=", 10),
         ("loads=", 100),
+        ("moved_bytes=", 100_000),
         ("succeeded=", 40_000),
         ("unknown=", 1000),
     ] {
@@ -46,6 +47,11 @@ fn a_partial_partition_settles_and_mends() {
 #[test]
 fn starved_nodes_are_not_taken_for_dead() {
     simulate(&["run", "--count", "4", "--ordeal", "starvation"]);
+}
+
+#[test]
+fn maintenance_holds_a_rebuild_back_and_moves_come_to_rest() {
+    simulate(&["run", "--count", "6", "--ordeal", "placement"]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::main_job::{check, describe, job_options};
 use super::{Options, freight, upheaval};
 use crate::cluster::Cluster;
 use crate::figures::Report;
-use crate::shape::Shape;
+use crate::shape::{Rate, Shape};
 
 const TABLES: u16 = 6;
 const SHIPMENTS: u64 = 1_000_000;
@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let shape = |shape: &Shape| cluster.network.all().try_for_each(|machine| cluster.network.shape(machine, shape));
-    shape(&Shape { rate: None, ..options.layout.shape.clone() })?;
+    shape(&Shape { rate: Rate(None), ..options.layout.shape })?;
     let loaders = (1..=TABLES).map(|table| tokio::spawn(load(cluster.clone(), table, options.rows() / u64::from(TABLES))));
     try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
     let job = lg_bench::main_job::Options { shipments: SHIPMENTS, ..job_options(options, cluster, 4 * options.seconds) };
