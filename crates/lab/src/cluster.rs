@@ -21,11 +21,25 @@ pub struct Layout {
     /// Nodes in all, spread evenly over the machines [default: one a machine]
     #[arg(long, value_parser = clap::value_parser!(u16).range(6..=1000))]
     pub nodes: Option<u16>,
+    /// Deal the machines out over this many zones. `--rtt` and `--jitter` then apply only between zones
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    pub zones: Option<u8>,
     #[command(flatten)]
     pub shape: Shape,
     /// Flags for each `leasegrid node`, such as `-- --threads 2`
     #[arg(last = true, value_name = "NODE FLAGS")]
     pub node_flags: Vec<String>,
+}
+
+impl Layout {
+    fn zone(&self, machine: Machine) -> Option<u8> {
+        self.zones.map(|zones| (machine - 1) % zones + 1)
+    }
+
+    /// The machines in the zone of `machine`.
+    pub fn zone_of(&self, network: &Network, machine: Machine) -> Vec<Machine> {
+        network.all().filter(|other| self.zone(*other) == self.zone(machine)).collect()
+    }
 }
 
 #[derive(Clone)]
@@ -41,6 +55,9 @@ impl Cluster {
         let (nodes, dir) = (layout.nodes.unwrap_or(network.machines.into()), network.dir());
         if !dir.join("secrets").exists() {
             ensure!(nodes >= 6, "a cluster needs six nodes; give more --machines or --nodes");
+            for machine in network.all().filter(|_| layout.zones.is_some()) {
+                network.spare_delay(machine, &layout.zone_of(&network, machine))?;
+            }
             tool::run(
                 Command::new(std::env::current_exe()?).args(["init", "--dir"]).arg(dir.join("secrets")),
                 "",
@@ -49,7 +66,7 @@ impl Cluster {
         let mut cluster = Cluster::open(network)?;
         cluster.nodes = cluster.nodes.max(nodes);
         for node in cluster.all().filter(|node| cluster.pid(*node).is_none()) {
-            cluster.spawn(node, &layout.node_flags)?;
+            cluster.spawn(node, layout)?;
         }
         cluster.wait_until_healthy()?;
         Ok(cluster)
@@ -142,7 +159,7 @@ impl Cluster {
         )
     }
 
-    fn spawn(&self, node: u16, flags: &[String]) -> Result<()> {
+    fn spawn(&self, node: u16, layout: &Layout) -> Result<()> {
         let seeds: Vec<_> =
             self.all().take(8).map(|seed| format!("{seed}={}", self.address(seed, 12_000))).collect();
         let mut command = self.network.command(self.machine(node), std::env::current_exe()?);
@@ -161,7 +178,8 @@ impl Cluster {
         command.args(["--peers", &seeds.join(","), "--peer-addr", &self.address(node, 12_000)]);
         command
             .args(["--sql-addr", &self.address(node, 10_000), "--http-addr", &self.address(node, 14_000)])
-            .args(flags)
+            .args(layout.zone(self.machine(node)).map(|zone| format!("--zone=zone-{zone}")))
+            .args(&layout.node_flags)
             .env("LEASEGRID_LOCAL_NODES", self.nodes.to_string());
         // The node inherits this lock as its standard input, so the lock ends exactly when it does.
         let mut pid_file = File::create(self.file(node, ".pid"))?;

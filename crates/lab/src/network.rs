@@ -166,6 +166,12 @@ impl Network {
         Ok(())
     }
 
+    /// Lets what `m` sends to `near` machines pass its delay line by.
+    pub fn spare_delay(&self, m: Machine, near: &[Machine]) -> Result<()> {
+        let route = |to: &Machine| format!("route replace throw {} table {}\n", address(*to), table(m));
+        self.batch(ROUTER, "ip", &String::from_iter(near.iter().map(route)))
+    }
+
     /// Has every allowed core handle what comes out of a machine's delay line. Otherwise its one thread runs
     /// each receiver's TCP stack too, which stops at a few Gbit/s, but spares an interrupt for every packet.
     pub fn spread(&self, m: Machine) -> Result<()> {

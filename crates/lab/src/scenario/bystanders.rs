@@ -65,10 +65,10 @@ impl Bystanders {
         Bystanders { clients, period: Duration::from_secs(1) / per_second }
     }
 
-    /// Connects to every node but `victim`, and prepares the statements there.
-    pub async fn avoid(&mut self, cluster: &Cluster, victim: Option<u16>) -> Result<()> {
+    /// Connects to every node but the `victims`, and prepares the statements there.
+    pub async fn avoid(&mut self, cluster: &Cluster, victims: &[u16]) -> Result<()> {
         let connect = async |(id, (node, client)): (u64, &mut (u16, Option<Client>))| {
-            if Some(*node) == victim {
+            if victims.contains(node) {
                 *client = None;
             } else if client.is_none() {
                 let client = client.insert(cluster.connect(*node).await?);
@@ -86,17 +86,18 @@ impl Bystanders {
         &mut self,
         during: Range<Instant>,
         owners: &Arc<Owners>,
-        wanted: impl Fn(u16) -> bool + Copy + Send + 'static,
+        wanted: impl Fn(u16) -> bool + Clone + Send + 'static,
     ) -> Result<Vec<Latencies>> {
         let (arrivals, period, mut tasks) = (Arc::new(AtomicU32::new(0)), self.period, JoinSet::new());
         for (place, (_, client)) in self.clients.iter_mut().enumerate() {
             let Some(mut client) = client.take() else { continue };
             let (arrivals, owners, during) = (arrivals.clone(), owners.clone(), during.clone());
+            let wanted = wanted.clone();
             tasks.spawn(async move {
                 let mut timed = Vec::new();
                 while let due = during.start + period * arrivals.fetch_add(1, Relaxed)
                     && due < during.end
-                    && let Some(id) = owners.draw(wanted)
+                    && let Some(id) = owners.draw(&wanted)
                 {
                     sleep_until(due).await;
                     let saved = update(&mut client, id, fastrand::bool()).await;

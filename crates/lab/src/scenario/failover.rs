@@ -41,7 +41,16 @@ type Slowest = Arc<Mutex<Vec<Duration>>>;
 /// Spares stand in for a failed store well within this time, and no takeover after a pause or cut has begun.
 const ONSET: Duration = Duration::from_millis(200);
 
+const WITHOUT_A_ZONE_MS: f64 = 2000.0;
+
+/// In a lab with zones, each fault strikes its victim's whole zone.
 pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
+    let with_its_zone = |node: u16| -> Vec<u16> {
+        let zone = options.layout.zone_of(&cluster.network, cluster.machine(node));
+        let shares_it =
+            |other: &u16| options.layout.zones.is_some() && zone.contains(&cluster.machine(*other));
+        cluster.all().filter(|other| *other == node || shares_it(other)).collect()
+    };
     let length = (2 * FAULTS.len() as u32 + 1) * options.seconds;
     let job = prepare(options, cluster, length).await?;
     let (mut watch, mut rounds) = (Watch::start(cluster, options.phase() * 2 / 5).await?, Report::default());
@@ -54,17 +63,18 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
         for (round, (fault, leader)) in (1..).zip(plan) {
             sleep_until(began + round * options.phase()).await;
             let (owners, is_leader) = (watch.owners().await?, block_in_place(|| leader_of(cluster))?);
-            let wanted = |node: &&u16| **node != GATEWAY && (**node == is_leader) == leader;
-            let any = owners.iter().find(|node| **node != GATEWAY);
-            let victim = *owners.iter().find(wanted).or(any).context("the gateway owns every table")?;
-            let who = format!("{round}_{fault:?}_{}", if victim == is_leader { "leader" } else { "node" });
-            let struck = watch.round(&who.to_lowercase(), Some((fault, victim)), &mut rounds).await?;
+            let mut choices = owners.into_iter().map(with_its_zone).filter(|nodes| !nodes.contains(&GATEWAY));
+            let wanted = choices.clone().find(|nodes| nodes.contains(&is_leader) == leader);
+            let victims = wanted.or(choices.next()).context("the gateway owns every table")?;
+            let who =
+                format!("{round}_{fault:?}_{}", if victims.contains(&is_leader) { "leader" } else { "node" });
+            let struck = watch.round(&who.to_lowercase(), Some((fault, &victims)), &mut rounds).await?;
             ensure!(
                 struck + watch.window <= began + Duration::from_secs(length.into()),
                 "repairs took so long that the load ended before the faults did; give more --seconds"
             );
-            block_in_place(|| fault.mend(cluster, victim, options))?;
-            outages.push((victim, struck..Instant::now()));
+            block_in_place(|| fault.mend(cluster, &victims, options))?;
+            outages.extend(victims.into_iter().map(|victim| (victim, struck..Instant::now())));
         }
         Ok(outages)
     };
@@ -77,6 +87,10 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
     let failure = watch.probes.try_join_next().transpose()?;
     report.figure("probe_error", failure.as_ref().map(ToString::to_string).unwrap_or_default());
     report.promise("a failover shows only as delay to a one-row statement", failure.is_none());
+    if options.layout.zones.is_some() {
+        report.figure("longest_stall_ms", watch.longest_stall_ms);
+        report.promise("without a zone, no write stalls for 2 s", watch.longest_stall_ms < WITHOUT_A_ZONE_MS);
+    }
     check(&job, trial, report).await
 }
 
@@ -86,6 +100,7 @@ struct Watch<'a> {
     window: Duration,
     admin: Client,
     slowest: Slowest,
+    longest_stall_ms: f64,
     probes: JoinSet<lg_types::Error>,
     healthy: Bystanders,
     stricken: Bystanders,
@@ -101,8 +116,8 @@ impl<'a> Watch<'a> {
             probes.spawn(probe(cluster.connect(GATEWAY).await?, table, slowest.clone()));
         }
         let (mut healthy, mut stricken) = (Bystanders::new(cluster, 500), Bystanders::new(cluster, 50));
-        tokio::try_join!(healthy.avoid(cluster, None), stricken.avoid(cluster, None))?;
-        Ok(Watch { cluster, window, admin, slowest, probes, healthy, stricken })
+        tokio::try_join!(healthy.avoid(cluster, &[]), stricken.avoid(cluster, &[]))?;
+        Ok(Watch { cluster, window, admin, slowest, longest_stall_ms: 0.0, probes, healthy, stricken })
     }
 
     /// Of the probes' tables.
@@ -119,32 +134,37 @@ impl<'a> Watch<'a> {
     async fn round(
         &mut self,
         who: &str,
-        fault: Option<(Fault, u16)>,
+        fault: Option<(Fault, &[u16])>,
         report: &mut Report,
     ) -> Result<Instant> {
-        let (cluster, victim) = (self.cluster, fault.map(|(_, victim)| victim));
-        tokio::try_join!(self.healthy.avoid(cluster, victim), self.stricken.avoid(cluster, victim))?;
+        let (cluster, victims) = (self.cluster, fault.map_or(&[][..], |(_, victims)| victims));
+        tokio::try_join!(self.healthy.avoid(cluster, victims), self.stricken.avoid(cluster, victims))?;
         let (owners, shipments) = (self.owners().await?, Arc::new(Owners::look_up(&mut self.admin).await?));
         let slowest = |own: bool| {
             let times = self.slowest.lock().unwrap();
-            let times = times.iter().zip(&owners).filter(|(_, owner)| (Some(**owner) == victim) == own);
+            let times = times.iter().zip(&owners).filter(|(_, owner)| victims.contains(owner) == own);
             times.map(|(took, _)| took.as_secs_f64() * 1e3).fold(0.0, f64::max)
         };
         let during = Instant::now()..Instant::now() + self.window;
         let strike = async {
             self.slowest.lock().unwrap().fill(Duration::ZERO);
-            fault.map(|(fault, victim)| block_in_place(|| fault.strike(cluster, victim))).transpose()?;
+            fault.map(|(fault, _)| block_in_place(|| fault.strike(cluster, victims))).transpose()?;
             sleep(ONSET).await;
             let at_onset = slowest(false);
             sleep_until(during.end).await;
             Ok((at_onset, slowest(false), slowest(true)))
         };
+        let is_victim = |wanted: bool| {
+            let victims = victims.to_vec();
+            move |owner| victims.contains(&owner) == wanted
+        };
         let (healthy, stricken, (at_onset, others, own)) = tokio::try_join!(
             biased;
-            self.healthy.run(during.clone(), &shipments, move |owner| Some(owner) != victim),
-            self.stricken.run(during.clone(), &shipments, move |owner| Some(owner) == victim),
+            self.healthy.run(during.clone(), &shipments, is_victim(false)),
+            self.stricken.run(during.clone(), &shipments, is_victim(true)),
             strike,
         )?;
+        self.longest_stall_ms = self.longest_stall_ms.max(others).max(own);
         report.figure(format!("{who}_other_keys_at_onset_ms"), at_onset);
         report.figure(format!("{who}_other_keys_ms"), others);
         report.latencies(&format!("{who}_healthy_update"), &Latencies::merged(&healthy));
@@ -165,10 +185,10 @@ pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) 
         sleep(options.phase()).await;
         block_in_place(|| {
             let started = Instant::now();
-            Fault::Killed.strike(cluster, victim)?;
+            Fault::Killed.strike(cluster, &[victim])?;
             let lost = segment_bytes(&dir)?;
             std::fs::remove_dir_all(&dir)?;
-            Fault::Killed.mend(cluster, victim, options)?;
+            Fault::Killed.mend(cluster, &[victim], options)?;
             Ok((lost as f64 / 1e6, started..Instant::now()))
         })
     };
@@ -212,24 +232,26 @@ async fn beside<T>(
 }
 
 impl Fault {
-    fn strike(self, cluster: &Cluster, node: u16) -> Result<()> {
-        let (network, machine) = (&cluster.network, [cluster.machine(node)]);
+    fn strike(self, cluster: &Cluster, nodes: &[u16]) -> Result<()> {
+        let (network, machines) =
+            (&cluster.network, Vec::from_iter(nodes.iter().map(|node| cluster.machine(*node))));
+        let signal = |signal| nodes.iter().try_for_each(|node| cluster.signal(*node, signal));
         match self {
-            Fault::Killed => cluster.signal(node, Signal::KILL),
-            Fault::Paused => cluster.signal(node, Signal::STOP),
-            Fault::CutOff => network.partition(&machine, &network.others(&machine), false),
+            Fault::Killed => signal(Signal::KILL),
+            Fault::Paused => signal(Signal::STOP),
+            Fault::CutOff => network.partition(&machines, &network.others(&machines), false),
         }
     }
 
     /// Returns once the cluster is healthy.
-    fn mend(self, cluster: &Cluster, node: u16, options: &Options) -> Result<()> {
+    fn mend(self, cluster: &Cluster, nodes: &[u16], options: &Options) -> Result<()> {
         match self {
             Fault::Killed => {
-                while cluster.pid(node).is_some() {
+                while nodes.iter().any(|node| cluster.pid(*node).is_some()) {
                     std::thread::sleep(Duration::from_millis(1));
                 }
             }
-            Fault::Paused => cluster.signal(node, Signal::CONT)?,
+            Fault::Paused => nodes.iter().try_for_each(|node| cluster.signal(*node, Signal::CONT))?,
             Fault::CutOff => cluster.network.heal()?,
         }
         Cluster::start(cluster.network.clone(), &options.layout).map(drop)

@@ -37,6 +37,8 @@ enum Scenario {
     Partitions,
     /// The main job while nodes are killed, paused and cut off; times how long writes stall
     Failover,
+    /// The same while whole zones fail. It has three zones and nine machines, or more if asked
+    ZoneLoss,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,
     /// The main job on capped links
@@ -76,6 +78,10 @@ pub struct Options {
 impl Options {
     /// Adds the conditions that the scenario itself sets.
     pub fn complete(&mut self) {
+        if self.scenario == Scenario::ZoneLoss {
+            let Layout { machines, zones, .. } = &mut self.layout;
+            (*machines, *zones) = (9.max(*machines), Some(3).max(*zones));
+        }
         if self.scenario == Scenario::PacketLoss {
             let Layout { shape, node_flags, .. } = &mut self.layout;
             shape.loss = if shape.loss > 0.0 { shape.loss } else { 1.0 };
@@ -97,6 +103,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
         options.scenario,
         Scenario::Partitions
             | Scenario::Failover
+            | Scenario::ZoneLoss
             | Scenario::Rebuild
             | Scenario::MainJob
             | Scenario::Overload
@@ -123,7 +130,9 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::SlowCoordinator => slow_coordinator::run(options, &cluster, &mut report).await,
                 Scenario::PausedHolder => paused_holder::run(options, &cluster, &mut report).await,
                 Scenario::Partitions => main_job::partitions(options, &cluster, &mut report).await,
-                Scenario::Failover => failover::failover(options, &cluster, &mut report).await,
+                Scenario::Failover | Scenario::ZoneLoss => {
+                    failover::failover(options, &cluster, &mut report).await
+                }
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
                 Scenario::Overload => overload::run(options, &cluster, &mut report).await,
