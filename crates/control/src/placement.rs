@@ -21,7 +21,7 @@ pub struct Ring {
     seats: Vec<Seat>,
     seat_of: HashMap<NodeId, usize>,
     machines: usize,
-    /// How many nodes are up in each. All are in one, unless the map is zoned.
+    /// How many nodes are up in each. Unless the map is zoned, each machine counts as one.
     zones: Vec<usize>,
     full: BTreeSet<NodeId>,
 }
@@ -56,7 +56,8 @@ impl Ring {
         for (machine, nodes) in by_machine.values().enumerate() {
             for node in nodes {
                 let seat = Seat { node: node.id, zone: 0, machine, state: node.state };
-                by_zone.entry(map.zone(node.id).filter(|_| is_zoned)).or_default().push(seat);
+                let zone = map.zone(node.id).filter(|_| is_zoned).unwrap_or(&node.machine);
+                by_zone.entry(zone).or_default().push(seat);
             }
         }
         let seats = interleave(by_zone.values_mut().enumerate().map(|(zone, seats)| {

@@ -30,11 +30,12 @@ pub struct LogRef {
 pub struct Trios([u8; LARGEST_GROUP]);
 
 impl LogRef {
-    /// The log that `group` would begin now.
+    /// The log that `group` would begin now. Unless all have zones, each machine counts as one.
     pub fn new(epoch: Epoch, group: &[NodeId], map: &ClusterMap) -> LogRef {
         let members = Vec::from_iter(group.iter().filter_map(|node| Some(map.nodes.get(node)?.member())));
         let zones: Option<Vec<_>> = members.iter().map(|member| map.zone(member.node)).collect();
-        LogRef { epoch, members, trios: zones.and_then(|zones| Trios::of(&zones)).unwrap_or_default() }
+        let machines = || members.iter().map(|member| map.nodes[&member.node].machine.as_str()).collect();
+        LogRef { epoch, trios: Trios::of(&zones.unwrap_or_else(machines)).unwrap_or_default(), members }
     }
 
     /// The owner in that epoch, which comes first in its group.
