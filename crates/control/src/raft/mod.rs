@@ -42,6 +42,8 @@ use crate::history::Mark;
 use crate::{Config, Exit};
 
 pub const VOTERS: usize = 5;
+/// Only the first seeds look for a cluster by asking all the others. If hundreds did, they would do little else.
+pub const POLLING_SEEDS: usize = 16;
 const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A leader commits only while a majority has answered within this. `election` says why it is long.
 const LEADER_LEASE: Duration = Duration::from_secs(5);
@@ -143,7 +145,17 @@ impl Voter {
 
     /// Nodes that are likely to know the leader.
     pub fn contacts(&self) -> Vec<NodeId> {
-        self.journal.read(|saved| saved.contacts.keys().chain(self.seeds.keys()).copied().collect())
+        self.voters_and_seeds(usize::MAX)
+    }
+
+    /// Those of them to ask. While the cluster starts, only the ones that poll can know anything.
+    pub fn informants(&self) -> Vec<NodeId> {
+        self.voters_and_seeds(if self.is_being_polled() { POLLING_SEEDS } else { usize::MAX })
+    }
+
+    fn voters_and_seeds(&self, seeds: usize) -> Vec<NodeId> {
+        self.journal
+            .read(|saved| saved.contacts.keys().chain(self.seeds.keys().take(seeds)).copied().collect())
     }
 
     /// Never returns if the disk has failed, as the node is then stopping.

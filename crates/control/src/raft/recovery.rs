@@ -20,11 +20,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::account::Account;
 use super::cold_start::{self, Accounts, Decision, lost_voters_obstacle};
-use super::{Floor, Voter, members};
+use super::{Floor, POLLING_SEEDS, Voter, members};
 use crate::copy::Found;
 use crate::identity::Marks;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
+/// So that a long list of seeds is polled less often.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(3);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that has not polled for this long may have moved again.
 const ADDRESS_TERM: Duration = Duration::from_secs(3);
@@ -34,6 +36,8 @@ pub struct Poll {
     address: String,
     cluster: Option<ClusterId>,
     given_up: BTreeSet<NodeId>,
+    /// The nodes that should poll too: the first seeds, and all that any disk names as voters.
+    fellows: BTreeSet<NodeId>,
 }
 
 /// Asks whether a node waits because too many voters have lost their logs, and which.
@@ -145,9 +149,14 @@ impl Voter {
         [&progress.lost_voters[..], &progress.outdated].concat()
     }
 
-    pub(super) fn answer_poll(&self, from: NodeId, Poll { address, cluster, given_up }: Poll) -> Account {
+    pub(super) fn is_being_polled(&self) -> bool {
+        self.recovery.lock().pollers.values().any(|(_, heard)| heard.elapsed() < ADDRESS_TERM)
+    }
+
+    pub(super) fn answer_poll(&self, from: NodeId, poll: Poll) -> Account {
+        let Poll { address, cluster, given_up, fellows } = poll;
         let mut progress = self.recovery.lock();
-        progress.polled = true;
+        progress.polled |= fellows.contains(&self.host.node);
         // An empty disk is polled by any cluster that has its address.
         if self.feed.version() == 0 && cluster.is_none_or(|cluster| Some(cluster) == self.feed.identity.get())
         {
@@ -162,19 +171,22 @@ impl Voter {
     /// Runs while the node is trying to join, in case there is no leader to join.
     pub async fn recover(self: &Arc<Self>) -> Infallible {
         let me = self.host.node;
-        let (mut known, mut last_family) = (BTreeSet::new(), None::<Marks>);
+        let (mut known, mut fellows, mut last_family) = (BTreeSet::new(), BTreeSet::new(), None::<Marks>);
         loop {
-            sleep(POLL_EVERY).await;
+            sleep((PAUSE_PER_NODE * known.len() as u32).clamp(POLL_EVERY, POLL_TIMEOUT)).await;
+            let is_first_seed = self.seeds.keys().take(POLLING_SEEDS).any(|seed| *seed == me);
             let has_log = self.journal.read(|saved| saved.last().is_some());
             let Progress { polled, verdicts, .. } = self.recovery.lock().clone();
-            if !(has_log || polled || self.seeds.contains_key(&me) || !verdicts.given_up.is_empty()) {
+            if !(has_log || polled || is_first_seed || !verdicts.given_up.is_empty()) {
                 continue;
             }
             known.extend(self.contacts().into_iter().chain([me]));
+            fellows.extend(self.voters_and_seeds(POLLING_SEEDS));
             let request = Poll {
                 address: self.address.clone(),
                 cluster: self.feed.identity.get(),
                 given_up: verdicts.given_up,
+                fellows: fellows.clone(),
             };
             let poll = |node: NodeId| {
                 let reply = timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &request));
@@ -194,6 +206,7 @@ impl Voter {
             for (node, address) in
                 accounts.values().flat_map(|account| account.contacts.iter().chain(&account.voters))
             {
+                fellows.insert(*node);
                 if known.insert(*node) {
                     self.net.set_address(*node, address);
                 }

@@ -49,7 +49,7 @@ impl Voter {
     pub async fn is_led_by_twin(&self) -> bool {
         let leads = || self.started.borrow().as_ref().is_some_and(|raft| raft.is_leader());
         let request = HearsFrom { leader: self.host.node, relayed: false };
-        let answers = self.ask_all(self.contacts(), request, 2 * PATIENCE).await;
+        let answers = self.ask_all(self.informants(), request, 2 * PATIENCE).await;
         !leads() && 2 * answers.iter().filter(|hears| **hears).count() > answers.len()
     }
 
