@@ -41,6 +41,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     let room: usize = up.values().map(|up| ZONE_SHARDS.min(*up)).sum();
     let kinds = [
         ("logs", logs.any(|(owner, log)| worst(map, log).0 > least_harm(owner))),
+        ("segments", room >= MIN_NODES && zone_crowding(census) > ZONE_SHARDS),
         ("voters", room >= VOTERS && ring.zone_crowding(&map.voters) > VOTERS / 2),
     ];
     let behind = kinds.into_iter().filter(|(_, is_behind)| *is_behind);
@@ -79,6 +80,10 @@ fn worst<'a>(map: &'a ClusterMap, log: &LogRef) -> (Harm, &'a str) {
     zones.into_iter().map(harm).max().unwrap_or((Harm::None, ""))
 }
 
+fn zone_crowding(census: &Census) -> usize {
+    census.map.tablets().filter_map(|tablet| Some(census.report(tablet)?.zone_crowding)).max().unwrap_or(0)
+}
+
 fn zones(census: &Census) -> Option<String> {
     let map = &*census.map;
     let members = map.nodes.keys().filter(|node| !map.state(**node).is_written_off());
@@ -97,6 +102,8 @@ fn zones(census: &Census) -> Option<String> {
         map.tablets().any(|tablet| census.report(tablet).is_none_or(|report| report.trouble.is_some()));
     Some(if harm == Harm::Loss {
         format!("losing zone {zone:?} could lose data: some logs have too few stores elsewhere")
+    } else if let shards @ TRIO.. = zone_crowding(census) {
+        format!("losing one zone could lose data: {shards} shards of one segment share a zone")
     } else if is_weakened {
         "losing one zone could lose data until every tablet is at full redundancy".into()
     } else if let (zone, left @ ..MIN_NODES) = largest(map, map.nodes.keys()) {
@@ -112,7 +119,7 @@ fn zones(census: &Census) -> Option<String> {
             "losing zone {zone:?} would lose no data, but end open transactions: another zone has under {TRIO} nodes"
         )
     } else {
-        return None;
+        "every row stays readable and writable if any one zone fails".into()
     })
 }
 
