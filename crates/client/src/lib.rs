@@ -31,13 +31,17 @@ pub struct Client {
     input: BytesMut,
     output: BytesMut,
     /// Statements by their text. A position is the name that the server knows one by.
-    prepared: Vec<(&'static str, String)>,
+    prepared: Vec<&'static str>,
     /// If the server is silent for this long, the connection counts as broken.
     pub patience: Option<Duration>,
 }
 
 /// How the message ends when a client runs out of patience.
 pub const NO_ANSWER: &str = "no answer";
+
+const USUAL_STATEMENTS: usize = 12;
+/// Of a request.
+const USUAL_BYTES: usize = 512;
 
 pub type Param<'a> = &'a (dyn Display + Sync);
 
@@ -78,25 +82,32 @@ impl Client {
         &mut self,
         statements: impl IntoIterator<Item = (&'static str, &'a [Param<'a>])>,
     ) -> Result<Answer> {
+        self.output.reserve(USUAL_BYTES);
         for (sql, params) in statements {
-            let known = self.prepared.iter().position(|(text, _)| *text == sql);
-            let position = known.unwrap_or(self.prepared.len());
+            let known = self.prepared.iter().position(|text| std::ptr::eq(*text, sql) || *text == sql);
+            let name = format!("s{}", known.unwrap_or(self.prepared.len()));
             if known.is_none() {
-                let (name, earlier) = (format!("s{position}"), self.output.split());
-                frontend::parse(&name, sql, [], &mut self.output).map_err(broken)?;
-                frontend::sync(&mut self.output);
-                self.answer().await?;
-                self.prepared.push((sql, name));
-                self.output.unsplit(earlier);
+                Box::pin(self.prepare(&name, sql)).await?;
             }
+            crowd::run_beside(sql);
             let as_text =
                 |param: &Param, out: &mut BytesMut| Ok(write!(out, "{param}").map(|()| IsNull::No)?);
-            frontend::bind("", &self.prepared[position].1, [], params, as_text, [], &mut self.output)
+            frontend::bind("", &name, [], params, as_text, [], &mut self.output)
                 .map_err(|_| broken("a parameter is too large"))?;
             frontend::execute("", 0, &mut self.output).map_err(broken)?;
         }
         frontend::sync(&mut self.output);
         self.answer().await
+    }
+
+    async fn prepare(&mut self, name: &str, sql: &'static str) -> Result<()> {
+        let earlier = self.output.split();
+        frontend::parse(name, sql, [], &mut self.output).map_err(broken)?;
+        frontend::sync(&mut self.output);
+        self.answer().await?;
+        self.prepared.push(sql);
+        self.output.unsplit(earlier);
+        Ok(())
     }
 
     /// Runs `COPY … FROM STDIN` with these pieces of data. An error among them cancels it.
@@ -130,8 +141,10 @@ impl Client {
     }
 
     /// Where the state lies that each statement needs.
-    pub fn state(&self) -> Vec<Lines> {
-        self.socket.tls().map(Lines::of).into_iter().collect()
+    pub fn state(&mut self) -> Vec<Lines> {
+        // So that the list stays where it is.
+        self.prepared.reserve(USUAL_STATEMENTS);
+        [&self.socket.state()[..], &[Lines::after(&self.prepared, USUAL_STATEMENTS)]].concat()
     }
 
     async fn answer(&mut self) -> Result<Answer> {
@@ -155,9 +168,11 @@ impl Client {
     }
 
     async fn flush(&mut self) -> Result<()> {
-        crowd::reach(Stage::Send).await;
-        self.socket.write_all(&self.output).await.map_err(broken)?;
-        self.output.clear();
+        // By the next statement, this buffer would have left the caches.
+        let output = std::mem::take(&mut self.output);
+        if !self.socket.queue(&output) {
+            self.socket.write_all(&output).await.map_err(broken)?;
+        }
         Ok(())
     }
 

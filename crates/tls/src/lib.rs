@@ -8,14 +8,13 @@ mod session;
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::mem::MaybeUninit;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use lg_threads::crowd::Socket;
+use lg_threads::prefetch::Lines;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::session::{Session, Then};
@@ -29,19 +28,22 @@ const READ_BYTES: usize = 16 << 10;
 /// How much is encrypted ahead of a peer that is not reading.
 const ENCRYPT_BYTES: usize = 64 << 10;
 
+/// A whole batch's messages stay in the core's own cache.
+const QUEUE_BYTES: usize = 4 << 10;
+
 pub struct Stream {
-    socket: TcpStream,
+    socket: Socket,
     tls: Option<Box<Session>>,
 }
 
 impl Stream {
     pub fn plain(socket: TcpStream) -> Stream {
-        Stream { socket, tls: None }
+        Stream { socket: Socket::new(socket), tls: None }
     }
 
     /// The handshake runs as bytes are read.
     pub fn accept(socket: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
-        Ok(Stream { socket, tls: Some(Session::server(config)?.into()) })
+        Ok(Stream { socket: Socket::new(socket), tls: Some(Session::server(config)?.into()) })
     }
 
     /// Returns after the handshake. The server must not speak first.
@@ -50,7 +52,8 @@ impl Stream {
         config: Arc<ClientConfig>,
         name: ServerName<'static>,
     ) -> io::Result<Stream> {
-        let mut stream = Stream { socket, tls: Some(Session::client(config, name)?.into()) };
+        let mut stream =
+            Stream { socket: Socket::new(socket), tls: Some(Session::client(config, name)?.into()) };
         while stream.tls.as_ref().is_some_and(|tls| tls.is_handshaking()) {
             poll_fn(|context| stream.poll_read(context, |_| {})).await?;
         }
@@ -69,35 +72,49 @@ impl Stream {
     /// Reads once, and gives `take` whatever that yields, which may be nothing. The stream's end is an error.
     pub fn poll_read(&mut self, context: &mut Context, mut take: impl FnMut(&[u8])) -> Poll<io::Result<()>> {
         // A peer that is not reading may still have something to say, so this does not wait.
-        let _ = self.poll_flush(context)?;
+        let _ = self.poll_records(context)?;
         if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
             return Poll::Ready(Err(closed()));
         }
-        let mut room = [MaybeUninit::uninit(); READ_BYTES];
-        let mut bytes = ReadBuf::uninit(&mut room);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut bytes))?;
-        match (bytes.filled_mut(), &mut self.tls) {
-            ([], _) => return Poll::Ready(Err(closed())),
-            (bytes, None) => take(bytes),
-            (bytes, Some(tls)) => tls.advance(bytes, &mut take, Then::Wait),
+        self.socket.poll_read::<READ_BYTES, _>(context, |bytes| {
+            match (bytes, &mut self.tls) {
+                ([], _) => return Err(closed()),
+                (bytes, None) => take(bytes),
+                (bytes, Some(tls)) => tls.advance(bytes, &mut take, Then::Wait),
+            }
+            Ok(())
+        })?
+    }
+
+    /// Leaves `bytes` for the caller's crowd to send, as [`Socket::queue`] does. With `false`, write them instead.
+    pub fn queue(&mut self, bytes: &[u8]) -> bool {
+        match &mut self.tls {
+            _ if bytes.len() > QUEUE_BYTES => false,
+            None => self.socket.queue(|out| out.extend_from_slice(bytes)),
+            Some(tls) if !tls.unsent.is_empty() => false,
+            Some(tls) => self.socket.queue(|out| tls.seal(bytes, out)),
         }
-        Poll::Ready(Ok(()))
     }
 
     /// Sends or encrypts the first of `bytes`, and counts them. Flush before the next write, and after the last.
     pub fn poll_write(&mut self, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let Some(tls) = &mut self.tls else { return poll_send(&mut self.socket, context, bytes) };
+        let Some(tls) = &mut self.tls else { return self.socket.poll_write(context, bytes) };
         let bytes = &bytes[..bytes.len().min(ENCRYPT_BYTES)];
         tls.send(Then::Send(bytes));
         Poll::Ready(Ok(bytes.len()))
     }
 
-    /// Sends all that is already encrypted.
+    /// Sends all that is already queued or encrypted.
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.socket.poll_flush(context))?;
+        self.poll_records(context)
+    }
+
+    fn poll_records(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let Some(tls) = &mut self.tls else { return Poll::Ready(Ok(())) };
         let mut sent = Poll::Ready(());
         while !tls.unsent.is_empty() && sent.is_ready() {
-            sent = poll_send(&mut self.socket, context, &tls.unsent)?.map(|count| {
+            sent = self.socket.poll_write(context, &tls.unsent)?.map(|count| {
                 tls.unsent = tls.unsent[count..].into();
             });
         }
@@ -124,20 +141,13 @@ impl Stream {
     pub async fn close(&mut self) -> io::Result<()> {
         self.tls.iter_mut().for_each(|tls| tls.send(Then::Close));
         poll_fn(|context| self.poll_flush(context)).await?;
-        self.socket.shutdown().await
+        self.socket.shut_down()
     }
 
     /// The state that it keeps elsewhere in memory.
-    pub fn tls(&self) -> Option<&impl Sized> {
-        self.tls.as_deref()
+    pub fn state(&self) -> [Lines; 2] {
+        [self.socket.state(), self.tls.as_deref().map(Lines::of).unwrap_or_default()]
     }
-}
-
-fn poll_send(socket: &mut TcpStream, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-    Pin::new(socket).poll_write(context, bytes).map(|written| match written {
-        Ok(0) => Err(ErrorKind::WriteZero.into()),
-        written => written,
-    })
 }
 
 fn closed() -> io::Error {

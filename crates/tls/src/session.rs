@@ -92,6 +92,13 @@ impl Session {
         self.advance(&mut [], &mut |_| {}, then);
     }
 
+    /// Encrypts `bytes` onto the end of `out`. Nothing may be `unsent`, since they would overtake it.
+    pub fn seal(&mut self, bytes: &[u8], out: &mut Vec<u8>) {
+        self.unsent = std::mem::take(out);
+        self.send(Then::Send(bytes));
+        *out = std::mem::take(&mut self.unsent);
+    }
+
     /// Decrypts `arrived` for `take`, and adds any answer to `unsent`. An error is left in `failure`.
     pub fn advance(&mut self, arrived: &mut [u8], take: &mut dyn FnMut(&[u8]), then: Then) {
         if self.failure.is_some() {

@@ -1,5 +1,7 @@
 //! Cuts what a client sends into frames.
 
+use std::cell::Cell;
+
 use bytes::{Buf, Bytes, BytesMut};
 use lg_types::{Result, error};
 
@@ -15,6 +17,12 @@ const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 const DESCRIBE_UNNAMED_PORTAL: &[u8] = b"D\0\0\0\x06P\0";
 const EXECUTE_ALL: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
 const EXECUTE_ALL_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
+
+/// A buffer that has held more is not used again.
+const SPARE_BYTES: usize = 1 << 10;
+
+// The buffer that was emptied last, which is still in the cache.
+thread_local!(static SPARE: Cell<BytesMut> = Cell::default());
 
 pub struct Frame {
     pub tag: u8,
@@ -88,7 +96,10 @@ impl Reader {
             let passed = bytes.len().min(*left as usize);
             (*left, bytes) = (*left - passed as u32, &bytes[passed..]);
         }
-        if self.buffer.is_empty() { self.buffer = bytes.into() } else { self.buffer.extend_from_slice(bytes) }
+        if self.buffer.is_empty() {
+            self.buffer = SPARE.take();
+        }
+        self.buffer.extend_from_slice(bytes);
     }
 
     /// The buffer holds the start of one message, and may have to double.
@@ -161,7 +172,14 @@ impl Reader {
     }
 
     pub fn skip(&mut self, length: usize) {
-        if length == self.buffer.len() { self.buffer = BytesMut::new() } else { self.buffer.advance(length) }
+        self.buffer.advance(length);
+        if self.buffer.is_empty() {
+            let mut buffer = std::mem::take(&mut self.buffer);
+            // A frame that still shares the block would keep it from being reclaimed.
+            if buffer.try_reclaim(buffer.capacity() + 1) && buffer.capacity() <= SPARE_BYTES {
+                SPARE.set(buffer);
+            }
+        }
     }
 
     /// Whether a Sync has arrived as the very next message.

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use lg_threads::prefetch::Lines;
 use lg_tls::Stream;
 use lg_types::{Error, Result};
 use tokio::time::{Sleep, sleep};
@@ -120,6 +121,18 @@ impl Socket {
         }
     }
 
+    /// For a caller that will now wait for the client's next request. With `false`, it must send the replies itself.
+    pub fn queue(&mut self, writer: &mut Writer) -> bool {
+        let is_queued = self.reader.unread_bytes() == 0
+            && self.unsent_probe.is_empty()
+            && self.stream.queue(writer.unsent());
+        if is_queued {
+            writer.advance(writer.unsent().len());
+            self.is_sending = false;
+        }
+        is_queued
+    }
+
     pub async fn send(&mut self, writer: &mut Writer) -> Result<()> {
         poll_fn(|context| self.poll_send(context, writer)).await
     }
@@ -131,8 +144,8 @@ impl Socket {
     }
 
     /// The state that it keeps elsewhere in memory.
-    pub fn tls(&self) -> Option<&impl Sized> {
-        self.stream.tls()
+    pub fn state(&self) -> [Lines; 2] {
+        self.stream.state()
     }
 }
 

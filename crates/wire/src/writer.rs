@@ -1,5 +1,7 @@
 //! Builds replies in one buffer, which goes out at [`Socket::send`](crate::Socket::send).
 
+use std::cell::Cell;
+
 use bytes::BufMut;
 use lg_types::{Error, SqlState};
 
@@ -10,6 +12,9 @@ const FULL_BYTES: usize = 32 << 10;
 const FIRST_BYTES: usize = 1 << 10;
 
 const BIND_COMPLETE: &[u8] = b"2\0\0\0\x04";
+
+// The buffer that was sent last. Unlike one that a connection kept for itself, it is still in the cache.
+thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
 #[derive(Default)]
 pub struct Writer {
@@ -91,7 +96,8 @@ impl Writer {
     /// For appending whole messages.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
         if self.buffer.capacity() == 0 {
-            self.buffer = Vec::with_capacity(FIRST_BYTES);
+            self.buffer = SPARE.take();
+            self.buffer.reserve_exact(FIRST_BYTES);
             if std::mem::take(&mut self.owes_bind) {
                 self.buffer.put_slice(BIND_COMPLETE);
             }
@@ -133,7 +139,12 @@ impl Writer {
     pub(crate) fn advance(&mut self, count: usize) {
         self.sent += count;
         if self.unsent().is_empty() {
-            *self = Writer { before: self.position(), ..Writer::default() };
+            let Writer { mut buffer, .. } =
+                std::mem::replace(self, Writer { before: self.position(), ..Writer::default() });
+            if buffer.capacity() == FIRST_BYTES {
+                buffer.clear();
+                SPARE.set(buffer);
+            }
         }
     }
 

@@ -211,7 +211,7 @@ impl Pool {
 
     async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
         let (crowd, connections) = (Crowd::default(), clients.len());
-        for (node, client) in clients {
+        for (node, mut client) in clients {
             let state = client.state();
             crowd.add(Box::pin(self.clone().serve(node, client, pace)), state);
         }

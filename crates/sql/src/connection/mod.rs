@@ -133,10 +133,11 @@ impl Connection {
     }
 
     /// What each of its statements touches, wherever that lies.
-    pub fn state(&self) -> [Lines; 5] {
-        let (tls, session) = (self.socket.tls().map(Lines::of).unwrap_or_default(), &self.session);
+    pub fn state(&self) -> [Lines; 6] {
+        let ([socket, tls], session) = (self.socket.state(), &self.session);
         [
             Lines::of(self),
+            socket,
             tls,
             Lines::of(&*self.activity),
             Lines::of(&*session.settings),
@@ -173,12 +174,13 @@ impl Connection {
         self.ready().await?;
         loop {
             self.wait_until(Client::Sends, false).await?;
-            crowd::reach(Stage::Run).await;
             // A long pipeline of statements that never wait must not keep the thread.
             crowd::take_step().await;
             self.start_message();
             let left_open = self.portal_left_open();
             let mut execution = if left_open.is_none() { self.take_execution() } else { None };
+            execution.iter().for_each(|(bound, _)| crowd::run_beside(&*bound.statement));
+            crowd::reach(Stage::Run).await;
             let (result, ends_request) = match &mut execution {
                 None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),
                 Some((bound, formats)) => {
@@ -342,8 +344,9 @@ impl Connection {
         self.writer.ready(transaction.status());
         self.session.sequences.end_request();
         self.attempt.catalog = None;
-        crowd::reach(Stage::Send).await;
-        self.flush().await?;
+        if !self.socket.queue(&mut self.writer) {
+            self.flush().await?;
+        }
         self.session.venue.light().await;
         self.session.venue.awaits_statement();
         Ok(())

@@ -8,20 +8,25 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::{Batch, Crowd, PER_PASS};
+use super::{Batch, Crowd, Outbox, PER_PASS};
 use crate::prefetch::Lines;
 
 /// A shorter line is left to one thread.
 const LONG_LINE: usize = 40;
+/// Fewer are not worth waking a spare to send.
+const MANY_MESSAGES: usize = 24;
 
 type Shared = Arc<Crowd<dyn Future<Output = ()> + Send>>;
 
 #[derive(Clone)]
 pub struct Home {
     crowd: Shared,
+    /// Messages for a spare to send. It keeps the lock while it does.
+    handed: Arc<Mutex<Outbox>>,
     /// It watches the members' sockets and timers, and runs the tasks that they start.
     pub runtime: Handle,
 }
@@ -29,13 +34,13 @@ pub struct Home {
 impl Home {
     /// `runtime` has one thread.
     pub fn start(runtime: Handle, spare_threads: usize) -> io::Result<Home> {
-        let home = Home { crowd: Shared::default(), runtime };
+        let home = Home { crowd: Shared::default(), handed: Arc::default(), runtime };
         let start_spare = |_| {
             let home = home.clone();
             crate::busy::thread("spare").spawn(move || home.help()).map(|spare| spare.thread().clone())
         };
-        let (spares, crowd) =
-            ((0..spare_threads).map(start_spare).collect::<io::Result<Vec<_>>>()?, home.crowd.clone());
+        let spares = (0..spare_threads).map(start_spare).collect::<io::Result<Vec<_>>>()?;
+        let Home { crowd, handed, .. } = home.clone();
         home.runtime.spawn(async move {
             let mut batch = Batch::default();
             let share = |ready: usize| {
@@ -43,8 +48,18 @@ impl Home {
                 called.iter().for_each(std::thread::Thread::unpark);
                 ready.div_ceil(1 + called.len()).min(PER_PASS)
             };
+            let hand_over = |outbox: &mut Outbox| {
+                if outbox.len() >= MANY_MESSAGES
+                    && let (Some(spare), Some(mut handed)) = (spares.last(), handed.try_lock())
+                {
+                    // If the spare has had no core since the last pass, this takes those back.
+                    std::mem::swap(outbox, &mut handed);
+                    drop(handed);
+                    spare.unpark();
+                }
+            };
             loop {
-                crowd.pass(&mut batch, share).await;
+                crowd.pass(&mut batch, share, hand_over).await;
             }
         });
         Ok(home)
@@ -54,7 +69,11 @@ impl Home {
         let (_home, mut batch) = (self.runtime.enter(), Batch::default());
         loop {
             std::thread::park();
-            while self.crowd.serve(&mut batch, PER_PASS) >= LONG_LINE / 2 {}
+            self.handed.lock().send();
+            while self.crowd.line.lock().gather() >= LONG_LINE / 2 {
+                self.crowd.serve(&mut batch, PER_PASS, |_| {});
+                self.handed.lock().send();
+            }
         }
     }
 

@@ -1,13 +1,14 @@
 //! Runs the hundreds of connections that share a thread, a batch at a time and a stage at a time.
 //!
 //! One statement passes through more code than a core's caches hold, half of it the kernel's. So a pass first lets
-//! each member of its batch read, then lets each run, and then lets each send.
+//! each member of its batch read, then lets each run, like beside like, and then sends what they have queued.
 //!
 //! A pass takes only a few of those that are ready, and the rest keep their place in line. Urgent members, and the
 //! thread's other tasks, therefore never wait behind more than one pass, even when 10,000 are woken at once.
 
 mod home;
 mod line;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod wishes;
@@ -19,7 +20,9 @@ use parking_lot::Mutex;
 
 pub use self::home::Home;
 use self::line::{Line, Member};
-pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, take_step};
+pub use self::socket::Socket;
+use self::socket::{OUTBOX, Outbox};
+pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, run_beside, take_step};
 use crate::doorbell::{self, Doorbell};
 use crate::prefetch::Lines;
 
@@ -32,7 +35,7 @@ pub struct Crowd<T: ?Sized> {
 }
 
 /// The members that one thread has taken, by the stage that each waits for, and then those that are done.
-struct Batch<T: ?Sized>([Vec<Member<T>>; 4]);
+struct Batch<T: ?Sized>([Vec<Member<T>>; 3]);
 
 impl<T: ?Sized> Default for Crowd<T> {
     fn default() -> Self {
@@ -57,12 +60,17 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
     pub async fn run(&self) {
         let mut batch = Batch::default();
         while self.line.lock().has_members() {
-            self.pass(&mut batch, |_| PER_PASS).await;
+            self.pass(&mut batch, |_| PER_PASS, |_| {}).await;
         }
     }
 
     /// Waits until some members are ready, and takes its `share` of them through the stages.
-    async fn pass(&self, batch: &mut Batch<T>, share: impl FnOnce(usize) -> usize) {
+    async fn pass(
+        &self,
+        batch: &mut Batch<T>,
+        share: impl FnOnce(usize) -> usize,
+        hand_over: impl FnOnce(&mut Outbox),
+    ) {
         let most = loop {
             self.doorbell.answer();
             let ready = self.line.lock().gather();
@@ -72,32 +80,38 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
             }
         };
         // Members would share this task's budget. Each has its own in `poll_step`.
-        let left = tokio::task::coop::unconstrained(async { self.serve(batch, most) }).await;
+        let left = tokio::task::coop::unconstrained(async { self.serve(batch, most, hand_over) }).await;
         // Unlike a wake-up, this lets the runtime look at its sockets and timers first.
         if left > 0 {
             tokio::task::yield_now().await;
         }
     }
 
-    /// Returns how many are ready afterwards.
-    fn serve(&self, Batch(batch): &mut Batch<T>, most: usize) -> usize {
+    /// Sends the messages that `hand_over` leaves, and returns how many members are ready afterwards.
+    fn serve(&self, Batch(batch): &mut Batch<T>, most: usize, hand_over: impl FnOnce(&mut Outbox)) -> usize {
         self.line.lock().take(most, |member| batch[member.wishes.stage as usize].push(member));
-        for stage in [Stage::Read, Stage::Run, Stage::Send] {
+        for stage in [Stage::Read, Stage::Run] {
             let mut members = std::mem::take(&mut batch[stage as usize]);
+            if stage == Stage::Run {
+                members.sort_unstable_by_key(|member| member.kind);
+            }
             members.first().into_iter().for_each(Member::prefetch);
             let mut rest = members.drain(..);
             doorbell::batch(|| {
                 while let Some(mut member) = rest.next() {
                     rest.as_slice().first().into_iter().for_each(Member::prefetch);
                     member.poll(stage);
-                    batch[if member.wishes.at_once { member.wishes.stage as usize } else { 3 }].push(member);
+                    batch[if member.wishes.at_once { member.wishes.stage as usize } else { 2 }].push(member);
                 }
             });
             drop(rest);
             batch[stage as usize] = members;
         }
         let mut line = self.line.lock();
-        batch[3].drain(..).for_each(|member| line.give_back(member));
-        line.gather()
+        batch[2].drain(..).for_each(|member| line.give_back(member));
+        drop(line);
+        OUTBOX.with_borrow_mut(hand_over);
+        OUTBOX.with_borrow_mut(Outbox::send);
+        self.line.lock().gather()
     }
 }
