@@ -88,11 +88,13 @@ impl Tidewater {
         self.rng(3, shipment * SCANS_PER_SHIPMENT + seq).u64(..) >> 16
     }
 
+    /// Every read is held against one, so it is made with little formatting.
     pub fn shipment(&self, id: u64) -> Shipment {
-        let mut rng = self.rng(4, id);
+        let (mut rng, mut short, mut long) = (self.rng(4, id), itoa::Buffer::new(), itoa::Buffer::new());
         let mut address = || {
             let (street, town) = (STREETS[rng.usize(..8)], TOWNS[rng.usize(..8)]);
-            format!("{} {street} Road, {town} {}", rng.u32(1..1000), rng.u32(10_000..100_000))
+            let (house, postcode) = (short.format(rng.u32(1..1000)), long.format(rng.u32(10_000..100_000)));
+            [house, " ", street, " Road, ", town, " ", postcode].concat()
         };
         let (origin, destination) = (address(), address());
         let mut manifest = String::with_capacity(192);
@@ -100,12 +102,8 @@ impl Tidewater {
             let _ = write!(manifest, "PK{:012X}:", self.parcel(id, seq));
             for _ in 0..2 {
                 let (packing, goods) = (PACKING[rng.usize(..8)], GOODS[rng.usize(..16)]);
-                let _ = write!(
-                    manifest,
-                    " {} {packing} of {goods} ({});",
-                    rng.u32(2..100),
-                    rng.u32(100_000..1_000_000)
-                );
+                let (count, code) = (short.format(rng.u32(2..100)), long.format(rng.u32(100_000..1_000_000)));
+                manifest.extend([" ", count, " ", packing, " of ", goods, " (", code, ");"]);
             }
         }
         let (hub, weight_grams) = (rng.u64(1..=HUBS), rng.u32(100..2_000_000));
