@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_mux::{Lane, Net};
-use lg_types::cluster::ClusterMap;
+use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::release::Version;
 use lg_types::{Host, NodeId, Timestamp};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::Exit;
-use crate::delta::Delta;
+use crate::delta::{Delta, Edit};
 use crate::history::{History, Mark};
 use crate::identity::Identity;
 use crate::lateness::Lateness;
@@ -53,6 +53,8 @@ pub struct Feed {
     reign: watch::Sender<Option<Reign>>,
     /// Raised when the map seems stale and no neighbour says so.
     pub doubts: Notify,
+    /// Raised when a peer takes this node for removed. It can then fetch no map that would say so.
+    pub barred: Notify,
     /// When a neighbour or a voter last answered. `None` until the first neighbour has.
     heard: Mutex<Option<Instant>>,
     lateness: Mutex<Lateness>,
@@ -87,6 +89,7 @@ impl Feed {
             seen: Mutex::default(),
             reign: watch::Sender::default(),
             doubts: Notify::new(),
+            barred: Notify::new(),
             heard: Mutex::default(),
             lateness: Mutex::default(),
             recent: Mutex::default(),
@@ -195,11 +198,19 @@ impl Feed {
         let others = map.nodes.values().filter(|node| node.state.is_live() && node.id != self.host.node);
         let nodes: Vec<NodeId> = others.map(|node| node.id).collect();
         let (lane, horizon) = (lane_for(&delta), self.time.horizon());
+        let spread = |others| Spread { reign, delta: delta.clone(), mark: Mark::of(&map), horizon, others };
         for (first, relay) in nodes.iter().enumerate().take(FAN_OUT) {
             // Neighbours get different relays, so those of a dead one catch up at the next beat.
             let others = nodes.iter().skip(first + FAN_OUT).step_by(FAN_OUT).copied().collect();
-            let spread = Spread { reign, delta: delta.clone(), mark: Mark::of(&map), horizon, others };
-            self.net.notify(*relay, lane, &spread);
+            self.net.notify(*relay, lane, &spread(others));
+        }
+        // A node that it removes can no longer fetch it.
+        for edit in &delta.edits {
+            if let Edit::Node(node) = edit
+                && node.state == NodeState::Removed
+            {
+                self.net.notify(node.id, lane, &spread(Vec::new()));
+            }
         }
     }
 
@@ -260,6 +271,7 @@ impl Feed {
             | imbl::ordmap::DiffItem::Update { new: (_, node), .. } = change
             {
                 self.net.set_address(node.id, &node.peer_addr);
+                self.net.set_barred(node.id, node.state == NodeState::Removed);
             }
         }
         *self.seen.lock() = Mark::of(&map);

@@ -154,8 +154,13 @@ impl Plane {
     pub(crate) async fn stay_joined(self: Arc<Self>) {
         let me = Member { node: self.host.node, boot: self.host.boot };
         let mut maps = self.feed.watch();
-        while maps.wait_for(|map| !map.is_live(me)).await.is_ok() {
-            if self.map().state(me.node) != NodeState::Removed {
+        loop {
+            let seems_removed = tokio::select! {
+                biased;
+                () = self.feed.barred.notified() => true,
+                Ok(map) = maps.wait_for(|map| !map.is_live(me)) => map.state(me.node) == NodeState::Removed,
+            };
+            if !seems_removed {
                 if !witness::would_vouch(me.node, &self.net, &self.feed).await {
                     sleep(LOOK_AGAIN).await;
                     let _ = self.refresh().await;

@@ -293,6 +293,9 @@ impl Plane {
                     Some((via, result)) = sent.next() => match result {
                         Ok(outcome) => break (via, outcome),
                         Err(error) => {
+                            if error == NetError::Barred {
+                                self.feed.barred.notify_one();
+                            }
                             if is_newcomer && error != NetError::Unreachable {
                                 route = Some(via);
                             }
@@ -313,7 +316,7 @@ impl Plane {
         let answered = async {
             let (via, outcome): (NodeId, crate::protocol::Outcome) = attempts.await;
             // This node cannot take the leader's map.
-            if is_identifying || matches!(outcome.answer, Answer::Ahead) {
+            if is_identifying || matches!(outcome.answer, Answer::Ahead | Answer::Removed) {
                 return outcome.answer;
             }
             if self.feed.reign() == Some(outcome.reign) && self.feed.version() > 0 {

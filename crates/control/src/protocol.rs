@@ -31,14 +31,12 @@ macro_rules! calls {
 pub(crate) use calls;
 
 calls! {
-    0x200 Ask => Outcome,
     0x201 Spread => (),
     0x202 Fetch => Update,
     0x203 Ping => Pong,
     0x204 Accuse => (),
     0x205 Inspect => Inspected,
     0x206 Alarm => (),
-    0x207 WhichCluster => Option<ClusterId>,
     0x20c IsDiskFull => bool,
     0x20d ReportOf => Option<TabletReport>,
     0x20e PingFor => Pong,
@@ -68,6 +66,20 @@ pub struct Ask {
     pub cluster: Option<ClusterId>,
     pub request: Request,
     pub relayed: bool,
+}
+
+impl lg_mux::Call for Ask {
+    const METHOD: u16 = 0x200;
+    type Reply = Outcome;
+
+    /// That is how it learns that it was removed, or that its shards are wanted after all.
+    fn is_open_to_barred(&self, from: NodeId) -> bool {
+        match &self.request {
+            Request::Identify(_) => self.from == from,
+            Request::Join(joiner, ..) => self.from == from && joiner.node.id == from,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -200,6 +212,15 @@ pub struct Accuse {
 
 #[derive(Serialize, Deserialize)]
 pub struct WhichCluster;
+
+impl lg_mux::Call for WhichCluster {
+    const METHOD: u16 = 0x207;
+    type Reply = Option<ClusterId>;
+
+    fn is_open_to_barred(&self, _: NodeId) -> bool {
+        true
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Wished(pub Wish);

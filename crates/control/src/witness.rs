@@ -208,6 +208,8 @@ impl Witness {
                 pong.reign.into_iter().for_each(|reign| feed.learn(reign));
                 feed.time.hear_horizon(pong.horizon);
                 feed.notice(member.node, pong.version);
+            } else if let Err(NetError::Barred) = result {
+                feed.barred.notify_one();
             }
             match result {
                 Ok(pong) if pong.boot == member.boot => (slices, accuse_from) = (0, Instant::now()),

@@ -150,7 +150,7 @@ fn step(number: usize) -> &'static str {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn all_secrets_are_replaced_twice_under_the_main_job() {
+async fn all_secrets_are_replaced_twice_under_the_main_job_and_a_removed_nodes_key_is_barred() {
     let cluster = Cluster::start();
     let (mut machines, dir) = (Machine::all(&cluster), |name: &str| -> PathBuf { cluster.dir().join(name) });
     let session = cluster.connect(1).await;
@@ -192,6 +192,23 @@ async fn all_secrets_are_replaced_twice_under_the_main_job() {
     assert_eq!(machines[7].exit_code(), Some(3));
     machines[7].start();
     assert_eq!(machines[7].exit_code(), Some(3));
+    assert_only_node_8_is_barred(&machines[0]).await;
+
+    // So it stays for a node that has started alone, and has no map.
+    machines[0].succeed("until test -e /var/lib/leasegrid/barred.toml; do sleep 0.1; done");
+    cluster.kill_all();
+    machines[0].start();
+    machines[0].succeed("until leasegrid check-secrets --dir /var/lib/leasegrid; do sleep 0.1; done");
+    assert_only_node_8_is_barred(&machines[0]).await;
+}
+
+async fn assert_only_node_8_is_barred(machine: &Machine<'_>) {
+    let dir = machine.cluster.dir();
+    for (id, key, expected) in
+        [(8, "secrets-8", Err(lg_mux::NetError::Barred)), (9, "new-secrets/node-9", Ok(false))]
+    {
+        assert_eq!(machine.answers(id, &dir.join(key)).await, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
