@@ -8,7 +8,7 @@ use lg_value::Row;
 
 use crate::manifest::{Run, Source};
 use crate::rows::State;
-use crate::{Rows, Storage};
+use crate::{Page, Rows, Storage};
 
 /// Of each run. Later spans wait for another fetch.
 const MAX_FILES: usize = 32;
@@ -23,7 +23,8 @@ pub struct Fetch {
 
 /// Rows from segments. Writes, flushes and compactions since the fetch do not spoil it.
 pub struct Fetched {
-    lineage: u64,
+    /// With the time of its last load.
+    lineage: (u64, Timestamp),
     /// Of the state that it was read from.
     unflushed: u64,
     newest: Timestamp,
@@ -43,9 +44,17 @@ impl Fetch {
                 limit.rows = limit.rows.saturating_add(256);
             }
         }
-        let (lineage, unflushed, newest) = (rows.lineage, state.unflushed, state.manifest.newest);
+        let (lineage, unflushed, newest) =
+            ((rows.lineage, rows.adopted_at), state.unflushed, state.manifest.newest);
         let fetched = Fetched { lineage, unflushed, newest, spans, limit, rest: None, entries: Vec::new() };
         Fetch { storage: rows.storage.clone(), runs: state.manifest.runs.clone(), fetched }
+    }
+
+    /// For rows that are in no tablet.
+    pub(crate) fn of_run(storage: Arc<Storage>, run: Run, spans: Vec<Span>, limit: Limit) -> Fetch {
+        let (lineage, unflushed, newest, rest, entries) = Default::default();
+        let fetched = Fetched { lineage, unflushed, newest, spans, limit, rest, entries };
+        Fetch { storage, runs: Arc::new(vec![run]), fetched }
     }
 
     /// Bounded in time. Fails with `SYSTEM_ERROR` if more than two stores of a segment are away.
@@ -88,9 +97,8 @@ impl Fetched {
             for source in point.into_iter().chain(range.into_iter().flatten()) {
                 let is_enough = rows > limit.rows || bytes > limit.bytes;
                 (rows, bytes) = (rows + source.file().rows as usize, bytes + source.file().bytes as usize);
-                let shard = |source: &Source| source.segment.shard(source.position);
                 if let Some((_, spans)) =
-                    lookups[first..].last_mut().filter(|(last, _)| shard(last) == shard(&source))
+                    lookups[first..].last_mut().filter(|(last, _)| last.shard() == source.shard())
                 {
                     spans.insert(if limit.reverse { 0 } else { spans.len() }, span.clone());
                 } else if is_enough || lookups.len() - first == MAX_FILES {
@@ -104,6 +112,12 @@ impl Fetched {
         None
     }
 
+    pub(crate) fn into_page(self) -> Page {
+        let is_reached = |key: &Key| !self.rest.as_ref().is_some_and(|rest| rest.contains(key));
+        let rows = self.entries.into_iter().filter_map(|(key, row)| is_reached(&key).then_some((key, row?)));
+        Page { rows: rows.collect(), rest: self.rest, ..Page::default() }
+    }
+
     fn stop_at(&mut self, rest: Option<KeyRange>) {
         if rest.as_ref().is_some_and(|rest| self.rest.as_ref().is_none_or(|old| rest.covers(old))) {
             self.rest = rest;
@@ -112,7 +126,9 @@ impl Fetched {
 
     /// Whether it and the tablet's memtables together give the snapshot `at`.
     pub(crate) fn suits(&self, rows: &Rows, at: Timestamp) -> bool {
-        self.lineage == rows.lineage && self.unflushed >= rows.kept_from && self.newest <= at
+        self.lineage == (rows.lineage, rows.adopted_at)
+            && self.unflushed >= rows.kept_from
+            && self.newest <= at
     }
 
     fn span_at(&self, key: &Key) -> Option<&Span> {

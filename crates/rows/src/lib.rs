@@ -34,7 +34,10 @@ pub use job::{Edit, Job};
 pub use lg_segment::{
     ColumnBounds, Config as SegmentConfig, InUse, Limit, ScrubNow, ScrubProgress, ShardRef,
 };
-pub use load::Loaded;
+pub use load::{
+    Clashes, Crew, Differences, Duplicate, Load, LoadId, LoadKind, LoadProgress, Loaded, Phase, Sorted,
+    Sorter, Stack, Target, Task, Unsorted, persist,
+};
 pub use loan::Loans;
 pub use manifest::Manifest;
 pub use memtable::Written;

@@ -1,135 +1,172 @@
-//! Bulk loads that skip the log and the memtables: any node writes segments, and the tablets adopt them.
+//! Bulk loads, which skip the log and the memtables: any nodes write segments, and the tablets adopt them.
+//!
+//! `sort` and `combine` turn rows in any order into one run, and `stack` compares that with the table. What they set
+//! aside meanwhile is segments too, so it is spread over all disks, and a node that fails takes none of it along.
 
-use std::sync::Arc;
-use std::time::Duration;
+mod adopt;
+mod combine;
+mod crew;
+mod loaded;
+mod progress;
+mod sort;
+mod stack;
 
-use lg_segment::{Aim, Destinations, SegmentId};
-use lg_shard::coding::SHARDS;
-use lg_types::cluster::ClusterMap;
-use lg_types::{Error, Key, KeyRange, NodeId, Result, SqlState, TableId, Timestamp, error};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use lg_mux::{Lane, Net};
+use lg_segment::{Destinations, Segment, SegmentId};
+use lg_types::{Error, TableId};
 use lg_value::{Layout, Row};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+pub use self::crew::{Crew, Task, persist};
+pub use self::loaded::Loaded;
+pub use self::progress::{LoadProgress, Phase};
+pub use self::sort::{Sorted, Sorter, Unsorted};
+pub use self::stack::{Clashes, Differences, Stack};
+use crate::Storage;
 use crate::job::Output;
 use crate::manifest::Run;
-use crate::{Manifest, Rows, Storage};
 
-/// Set in the ids of a load's segments, and in no others.
-const LOADED: u64 = 1 << 63;
+/// The segment ids of one load, of one of its tasks, and of one run of a task.
+const IDS_A_LOAD: u64 = 1 << 48;
+const IDS_A_TASK: u64 = 1 << 20;
+const IDS_A_RUN: u64 = 1 << 8;
 
-/// An owner's map may lag behind the writer's, and stores may be down for a moment.
-const MAX_OFFERS: usize = 20;
-const OFFER_PAUSE: Duration = Duration::from_millis(250);
+/// The first of the ids that a load's segments have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LoadId(u64);
 
-/// Durable segments that no tablet names yet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Loaded {
-    pub range: KeyRange,
-    run: Run,
-    /// Keeps its stores in the cluster for as long as its writer keeps it.
-    #[serde(skip)]
-    sent: Arc<Destinations>,
-}
-
-impl Loaded {
-    /// Fails if `rows` may not adopt it. A writer that was taken for dead has kept no store from being removed, and
-    /// control may already have found that this tablet has no use for one that takes no shards.
-    pub fn check_stores(&self, rows: &Rows) -> Result<()> {
-        let map = rows.storage.control.map();
-        let mut stores = self.run.0.iter().flat_map(|segment| segment.stores);
-        stores.find(|&store| !takes_shards(&map, store)).map_or(Ok(()), |store| {
-            Err(error!(SERIALIZATION_FAILURE, "node {store} left or went down while the load wrote to it"))
-        })
+impl LoadId {
+    pub fn covers(self, segment: SegmentId) -> bool {
+        segment.0.wrapping_sub(self.0) < IDS_A_LOAD
     }
 }
 
-fn takes_shards(map: &ClusterMap, store: NodeId) -> bool {
-    map.nodes.get(&store).is_some_and(|node| map.takes_shards(node))
+/// What a node's loads share.
+pub(crate) struct Loads {
+    net: Net,
+    turns: Arc<Semaphore>,
+    running: Mutex<Vec<Weak<Load>>>,
+}
+
+impl Loads {
+    pub fn new(net: Net) -> Loads {
+        Loads { net, turns: Arc::new(Semaphore::new(crew::TASKS_A_NODE)), running: Mutex::default() }
+    }
 }
 
 impl Storage {
-    /// Writes one or more rows, sorted by key, for a table whose layout is [`Layout::FILLING`].
-    pub async fn load(
-        self: Arc<Self>,
-        table: TableId,
-        layout: Layout,
-        rows: Vec<(Key, Row)>,
-    ) -> Result<Loaded> {
-        let runtime = self.host.upkeep_runtime();
-        let write = async move {
-            let range = KeyRange { start: rows[0].0.clone(), end: Some(rows[rows.len() - 1].0.next()) };
-            let first_id = LOADED | self.host.random() >> 2;
-            let sent = self.segments.begin_writing();
-            let mut out = Output::new(&self, table, &sent, first_id);
-            out.is_busy = false;
-            out.push_entries(&layout, rows.into_iter().map(|(key, row)| (key, Some(row))).collect()).await?;
-            Ok(Loaded { range, run: out.finish().await?, sent })
-        };
-        AbortOnDropHandle::new(runtime.spawn(write)).await.map_err(Error::internal)?
+    pub(crate) fn serve_loads(self: &Arc<Self>) {
+        self.serve::<combine::Merge>();
+        self.serve::<loaded::Mend>();
+        self.serve::<Clashes>();
+        self.serve::<Differences>();
     }
 
-    /// Has `adopt` bring a load to its tablets. While they refuse its stores, it moves those shards and tries again.
-    /// The segments keep their ids, so a tablet that has them already, or gets a late copy, adopts nothing twice.
-    pub async fn offer<T, F: Future<Output = Result<T>>>(
-        self: Arc<Self>,
-        mut loaded: Loaded,
-        adopt: impl Fn(Loaded) -> F,
-    ) -> Result<T> {
-        for _ in 1..MAX_OFFERS {
-            match adopt(loaded.clone()).await {
-                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {}
-                outcome => return outcome,
-            }
-            tokio::time::sleep(OFFER_PAUSE).await;
-            let moving = self.host.upkeep_runtime().spawn(self.clone().move_shards(loaded));
-            loaded = AbortOnDropHandle::new(moving).await.map_err(Error::internal)?;
-        }
-        adopt(loaded).await
-    }
-
-    /// Moves what it can off the stores that take no shards. The next refusal names one that is left.
-    async fn move_shards(self: Arc<Self>, mut loaded: Loaded) -> Loaded {
-        for segment in &mut loaded.run.0 {
-            let map = self.control.map();
-            let positions =
-                Vec::from_iter((0..SHARDS).filter(|&nth| !takes_shards(&map, segment.stores[nth])));
-            if positions.is_empty() {
-                continue;
-            }
-            match self.segments.repair(segment, &positions, Aim::Durable, &loaded.sent).await {
-                Ok(moved) => *segment = Arc::new(moved),
-                Err(_) => break,
-            }
-        }
-        loaded
+    /// The rows that one task takes. One that gets somewhat more still writes a single segment.
+    pub fn piece_bytes(&self) -> usize {
+        self.config.segment_bytes / 4 * 3
     }
 }
 
-impl Rows {
-    /// Adds rows whose keys it has never had, as if they were put at `at`, and returns the manifest to save.
-    /// Doing it twice changes no row.
-    pub fn adopt(&mut self, loaded: &Loaded, at: Timestamp) -> Manifest {
-        let mut next = self.current().clone();
-        let mut run = Run(loaded.run.segments_in(&self.range).to_vec());
-        // A late copy comes to the same epoch as the one that was answered, after which rows may be removed.
-        run.0.retain(|new| self.offered.insert(new.id));
-        run.0.retain(|new| next.manifest.segments().all(|old| old.id != new.id));
-        if !run.0.is_empty() {
-            self.redundancy.doubt(run.0.iter().flat_map(|segment| segment.stores));
-            Arc::make_mut(&mut next.manifest.runs).push(run);
-            next.manifest.newest = next.manifest.newest.max(at);
-            self.advance(next);
-            (self.adopted_at, self.heads) = (at, Default::default());
-            // The cache, or a fetch that is out, may hold that one of these keys is absent.
-            (self.lineage, self.quiet_since) = (self.storage.host.random(), None);
-        }
-        self.manifest()
+/// Makes the error for a row whose key is taken.
+pub type Duplicate = Arc<dyn Fn(&Row) -> Error + Send + Sync>;
+
+#[derive(Clone)]
+pub struct LoadKind {
+    pub table: TableId,
+    /// For [`LoadProgress`].
+    pub name: String,
+    pub layout: Arc<Layout>,
+    pub duplicate: Duplicate,
+}
+
+/// Rows on their way into one table or index. Its tablets must expect it, or stores would delete what it writes.
+pub struct Load {
+    pub id: LoadId,
+    pub table: TableId,
+    pub storage: Arc<Storage>,
+    pub crew: Crew,
+    pub duplicate: Duplicate,
+    layout: Arc<Layout>,
+    next_id: AtomicU64,
+    written: Mutex<Vec<Arc<Segment>>>,
+    /// Keeps those stores in the cluster.
+    sent: Arc<Destinations>,
+    progress: Mutex<LoadProgress>,
+    began: Instant,
+}
+
+/// Where one task writes.
+#[derive(Serialize, Deserialize)]
+pub struct Target {
+    table: TableId,
+    layout: Arc<Layout>,
+    next_id: AtomicU64,
+}
+
+impl Target {
+    /// For each of several runs.
+    pub fn next(&self) -> Target {
+        let next_id = self.next_id.fetch_add(IDS_A_RUN, Relaxed).into();
+        Target { table: self.table, layout: self.layout.clone(), next_id }
     }
 
-    /// Whether a load may have written this segment, and be about to offer it.
-    pub(crate) fn awaits(&self, segment: SegmentId) -> bool {
-        segment.0 & LOADED != 0
-            && self.layout.as_ref().is_some_and(|layout| layout.version == Layout::FILLING)
+    fn output<'a>(&self, storage: &'a Storage, sent: &'a Destinations) -> Output<'a> {
+        let mut out = Output::new(storage, self.table, sent, self.next_id.load(Relaxed));
+        (out.is_busy, out.lane) = (false, Lane::Background);
+        out
+    }
+}
+
+impl Load {
+    pub fn new(storage: &Arc<Storage>, LoadKind { table, name, layout, duplicate }: LoadKind) -> Arc<Load> {
+        let id = LoadId(storage.host.random() >> 2);
+        let load = Arc::new(Load {
+            id,
+            table,
+            storage: storage.clone(),
+            crew: Crew::new(storage.clone()),
+            duplicate,
+            layout,
+            next_id: id.0.into(),
+            written: Mutex::default(),
+            sent: storage.segments.begin_writing(),
+            progress: Mutex::new(LoadProgress { name, ..LoadProgress::default() }),
+            began: Instant::now(),
+        });
+        let mut running = storage.loads.running.lock();
+        running.retain(|other| other.strong_count() > 0);
+        running.push(Arc::downgrade(&load));
+        load
+    }
+
+    /// Each try of a task needs its own, since an earlier one may still be writing.
+    pub fn target(&self) -> Target {
+        let next_id = self.next_id.fetch_add(IDS_A_TASK, Relaxed).into();
+        Target { table: self.table, layout: self.layout.clone(), next_id }
+    }
+
+    /// Has stores soon delete what no tablet has adopted. Call it once none expects the load any more.
+    pub fn release(&self) {
+        self.storage.segments.release(std::mem::take(&mut *self.written.lock()).iter().map(Arc::as_ref));
+    }
+
+    fn wrote(&self, run: &Run) {
+        self.written.lock().extend_from_slice(&run.0);
+        self.hold_stores(run);
+    }
+
+    /// A store that takes no shards may have its proof for removal already. See [`Load::make_whole`].
+    fn hold_stores(&self, run: &Run) {
+        for store in std::collections::BTreeSet::from_iter(run.0.iter().flat_map(|segment| segment.stores)) {
+            self.sent.add(|| loaded::takes_shards(&self.storage.control.map(), store).then_some(store));
+        }
     }
 }

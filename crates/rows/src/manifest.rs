@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_segment::{File, Segment};
+use lg_segment::{File, Segment, ShardRef};
 use lg_types::{Key, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,10 @@ impl Manifest {
 }
 
 impl Run {
+    pub fn rows(&self) -> u64 {
+        self.0.iter().flat_map(|segment| segment.files.iter()).map(|file| u64::from(file.rows)).sum()
+    }
+
     pub fn segments_in(&self, range: &KeyRange) -> &[Arc<Segment>] {
         let from_start = &self.0[self.0.partition_point(|segment| *segment.last() < range.start)..];
         &from_start[..from_start.partition_point(|segment| range.ends_after(segment.first()))]
@@ -81,6 +85,10 @@ impl Source {
     pub fn all_in(segment: &Arc<Segment>, range: &KeyRange) -> impl DoubleEndedIterator<Item = Source> {
         let positions = (0..segment.files.len()).filter(|&position| segment.files[position].overlaps(range));
         positions.map(|position| Source { segment: segment.clone(), position })
+    }
+
+    pub fn shard(&self) -> ShardRef {
+        self.segment.shard(self.position)
     }
 
     pub fn file(&self) -> &File {

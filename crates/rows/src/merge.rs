@@ -7,7 +7,7 @@ use std::ops::Range;
 use arrow::array::{Array, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder};
 use arrow::compute::{FilterBuilder, interleave};
 use lg_segment::{Batch, Layer};
-use lg_types::{Error, Result};
+use lg_types::{Error, Key, Result};
 
 /// A key's newest version so far, by layer and row.
 type Winner<'a> = (&'a [u8], (usize, usize));
@@ -70,8 +70,25 @@ pub(crate) fn ordered<'a>(
     }))
 }
 
+/// Every row of many layers, by layer and row, in key order. The error is one whose key came before.
+pub(crate) fn all_in_order(layers: &[Layer]) -> Result<Vec<(usize, usize)>, (usize, usize)> {
+    let mut rows = Vec::with_capacity(layers.iter().map(Layer::len).sum());
+    for (number, layer) in layers.iter().enumerate() {
+        rows.extend(
+            (0..layer.len()).map(|row| (Key::from(layer.keys.value(row)), number as u32, row as u32)),
+        );
+    }
+    // The sort merges stretches that are already in order.
+    rows.sort_by(|a, b| a.0.cmp(&b.0));
+    let pick = |&(_, layer, row): &(Key, u32, u32)| (layer as usize, row as usize);
+    match rows.array_windows().find(|[a, b]| a.0 == b.0) {
+        Some([_, again]) => Err(pick(again)),
+        None => Ok(rows.iter().map(pick).collect()),
+    }
+}
+
 /// The rows that `picks` name by layer and row. Those of each layer ascend.
-fn gather(layers: &[Layer], mut picks: Vec<(usize, usize)>) -> Result<Batch> {
+pub(crate) fn gather(layers: &[Layer], mut picks: Vec<(usize, usize)>) -> Result<Batch> {
     let mut spans = vec![None::<Range<usize>>; layers.len()];
     for (layer, row) in &mut picks {
         let span = spans[*layer].get_or_insert(*row..*row);

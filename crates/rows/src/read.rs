@@ -5,7 +5,8 @@ use lg_types::{Key, KeyRange, Result, Span, Timestamp};
 use lg_value::Row;
 
 use crate::fetch::keep_first_of_each_key;
-use crate::rows::State;
+use crate::memtable::too_old;
+use crate::rows::{Generation, State};
 use crate::{Fetch, Fetched, Rows};
 
 /// Bounds the time that one read holds the tablet, however many of the keys are deleted.
@@ -93,6 +94,9 @@ impl Rows {
     /// The keys in `range` that were written after the snapshot `since`, in any order and perhaps more than once.
     /// It may stop before a key, which it then returns too.
     pub fn changed_since(&self, since: Timestamp, range: &KeyRange) -> Result<(Vec<Key>, Option<Key>)> {
+        if self.adopted_at > since {
+            return Err(too_old());
+        }
         let (mut changed, mut next) = (Vec::new(), None);
         for generation in self.memtables_from(self.state_at(since)?.unflushed) {
             let (keys, end) = (generation.memtable.keys.read(), next.clone().or(range.end.clone()));
@@ -130,16 +134,23 @@ impl View<'_> {
     /// `None` if only a segment can tell.
     fn get(&self, key: &Key) -> Option<Version> {
         let Rows { storage, lineage, memtables, .. } = self.rows;
-        if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(|cached| cached.newest <= self.at)
-        {
+        let is_current = |cached: &Version| {
+            cached.newest <= self.at && (cached.row.is_some() || cached.newest >= self.rows.adopted_at)
+        };
+        if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(is_current) {
             return Some(cached);
         }
         let (mut newest, hash) = (None, Filter::hash(key));
         for generation in memtables.iter().rev().filter(|generation| generation.memtable.may_have(hash)) {
             if let Some(versions) = generation.memtable.keys.read().get(key) {
-                let newest = *newest.get_or_insert(versions.latest().0);
-                if let Some((_, row)) = versions.at(self.at) {
-                    return Some(Version { row: row.clone(), newest });
+                let newest = newest.get_or_insert(versions.latest().0);
+                match versions.at(self.at) {
+                    Some(version) if self.may_be_reloaded(generation, version) => {
+                        *newest = self.rows.adopted_at.max(*newest);
+                        break;
+                    }
+                    Some((_, row)) => return Some(Version { row: row.clone(), newest: *newest }),
+                    None => {}
                 }
             }
         }
@@ -158,6 +169,11 @@ impl View<'_> {
             storage.rows.lock().put(*lineage, key, version.newest, version.row.as_ref());
         }
         Some(version)
+    }
+
+    /// Whether this is a deletion that a load may have followed. Segments then know better.
+    fn may_be_reloaded(&self, generation: &Generation, (at, row): &(Timestamp, Option<Row>)) -> bool {
+        row.is_none() && *at < self.rows.adopted_at && generation.number < self.state.unflushed
     }
 
     /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.
@@ -231,10 +247,13 @@ impl View<'_> {
                 filling.page.rest = Some(limit.rest_from(key));
                 return;
             }
-            let mut row = stored.next_if(|(own, _)| own == key).map_or(&None, |(_, row)| row);
-            let mut newest = Timestamp::MIN;
-            for (_, versions) in layers.iter_mut().filter_map(|layer| layer.next_if(|(own, _)| *own == key)) {
-                row = versions.at(self.at).map_or(row, |(_, row)| row);
+            let flushed = stored.next_if(|(own, _)| own == key).map_or(&None, |(_, row)| row);
+            let (mut row, mut newest) = (flushed, Timestamp::MIN);
+            for (layer, generation) in layers.iter_mut().zip(&self.rows.memtables) {
+                let Some((_, versions)) = layer.next_if(|(own, _)| *own == key) else { continue };
+                if let Some(version) = versions.at(self.at) {
+                    row = if self.may_be_reloaded(generation, version) { flushed } else { &version.1 };
+                }
                 newest = versions.latest().0;
             }
             filling.add(key, Version { row: row.clone(), newest });

@@ -37,7 +37,6 @@ impl Rows {
             maintaining: Weak::new(),
             redundancy: self.redundancy.clone(),
             sheds: false,
-            offered: BTreeSet::new(),
             tally: Default::default(),
             account: None,
             heads: Default::default(),

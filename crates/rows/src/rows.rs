@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lg_segment::{Segment, SegmentId, ShardRef};
+use lg_segment::{Segment, ShardRef};
 use lg_types::{Key, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::{Layout, Row};
 use tokio::time::Instant;
@@ -45,8 +45,6 @@ pub struct Rows {
     pub(crate) until: Timestamp,
     /// When it last adopted a load, whose rows are in no memtable and in no earlier state.
     pub(crate) adopted_at: Timestamp,
-    /// The loaded segments that it has been offered, which compaction may since have replaced.
-    pub(crate) offered: BTreeSet<SegmentId>,
     /// The last timestamp that was put, and how many rows in a row had it.
     pub(crate) streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
@@ -102,7 +100,6 @@ impl Rows {
             inherited_at: (manifest.revision > 0).then(|| storage.host.clock.now()),
             until: Timestamp::MAX,
             adopted_at: Timestamp::MIN,
-            offered: BTreeSet::new(),
             streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),
@@ -301,9 +298,7 @@ impl Rows {
         let segments = self.states.iter().flat_map(|state| state.manifest.segments());
         let named: BTreeSet<_> = segments.filter_map(|segment| segment.shard_on(store)).collect();
         let claims = [self.flushing.upgrade(), self.maintaining.upgrade()];
-        let is_claimed = |shard: &ShardRef| {
-            self.awaits(shard.segment) || claims.iter().flatten().any(|claim| claim.covers(shard.segment))
-        };
+        let is_claimed = |shard: &ShardRef| claims.iter().flatten().any(|claim| claim.covers(shard.segment));
         shards
             .iter()
             .map(|shard| self.inherited_at.is_some() || named.contains(shard) || is_claimed(shard))

@@ -4,7 +4,6 @@
 //! keys, and the owner's unflushed rows, are brought to it. Where those are many, the part can be
 //! scattered: they are then read where they are, and only their keys travel, to hide the older versions.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -20,7 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::manifest::{Piece, Source, pieces};
 use crate::memtable::Recent;
-use crate::{Rows, Storage, merge};
+use crate::{Loaded, Rows, Stack, Storage, merge};
 
 const BATCH_ROWS: usize = 8192;
 /// Decoded, this much still fits a core's own cache.
@@ -43,7 +42,9 @@ pub struct ScanPart {
     /// Oldest first.
     sources: Vec<Source>,
     recent: Option<(NodeId, Recent)>,
-    /// For each source, and then for the recent rows.
+    /// So many of the last sources are the reader's own loads, which go above the recent rows.
+    loaded: usize,
+    /// For each source, and then for the recent rows. A part with loads has none, and shows all.
     shares: Vec<Share>,
 }
 
@@ -58,6 +59,37 @@ struct Share {
 }
 
 impl ScanPart {
+    pub fn into_stack(self) -> Stack {
+        Stack { range: self.range, sources: self.sources, recent: self.recent }
+    }
+
+    /// Parts that also have the rows of a transaction's own loads.
+    pub fn with_loads(self, loads: &[Arc<Loaded>], storage: &Storage) -> Vec<ScanPart> {
+        let own = Vec::from_iter(loads.iter().flat_map(|loaded| loaded.run.sources_in(&self.range)));
+        if own.is_empty() {
+            return vec![self];
+        }
+        let pieces = pieces(&own, &self.range, storage.file_bytes());
+        let share = |saved: u64, of: fn(&File) -> u32| {
+            (saved + own.iter().map(|source| u64::from(of(source.file()))).sum::<u64>()) / pieces.len() as u64
+        };
+        let (rows, bytes) = (share(self.rows, |file| file.rows), share(self.bytes, |file| file.bytes));
+        let (node, saved) = (self.node, self.into_stack());
+        let part = |Piece { range, sources: own }| {
+            let (Stack { range, mut sources, recent }, loaded) = (saved.within(&range), own.len());
+            let is_live = |store: &NodeId| storage.control.map().state(*store).is_live();
+            let node =
+                own.first().map(|own| own.segment.stores[own.position]).filter(is_live).unwrap_or(node);
+            sources.extend(own);
+            ScanPart { range, node, rows, bytes, sources, recent, loaded, shares: Vec::new() }
+        };
+        pieces.into_iter().map(part).collect()
+    }
+
+    fn shows(&self, nth: usize) -> bool {
+        self.shares.get(nth).is_none_or(|share| share.is_shown)
+    }
+
     /// Parts that together return the same rows. Each layer of `least_bytes` that is on another node gets
     /// its own. They share a range, so they cannot be run in order, nor with an overlay.
     pub fn scatter(self, least_bytes: u64) -> Vec<ScanPart> {
@@ -119,12 +151,12 @@ impl Rows {
         let pieces = pieces(&sources, &range, self.storage.file_bytes());
         let mut sharers = HashMap::<_, u64>::default();
         for source in pieces.iter().flat_map(|piece| &piece.sources) {
-            *sharers.entry(source.segment.shard(source.position)).or_default() += 1;
+            *sharers.entry(source.shard()).or_default() += 1;
         }
 
         let (owner, map, parts) = (self.storage.host.node, self.storage.control.map(), pieces.len() as u64);
         let stored = |source: &Source| {
-            let (file, sharers) = (source.file(), sharers[&source.segment.shard(source.position)]);
+            let (file, sharers) = (source.file(), sharers[&source.shard()]);
             // Should its store be down, another of the segment's has a quarter of what a rebuild needs.
             let mut stores = source.segment.stores.into_iter().cycle().skip(source.position).take(3);
             let live = stores.find(|store| map.nodes.get(store).is_some_and(|node| node.state.is_live()));
@@ -150,7 +182,7 @@ impl Rows {
             let shares: Vec<_> =
                 sources.iter().map(stored).chain(recent.as_ref().map(|_| unflushed)).collect();
             let node = shares.iter().max_by_key(|share| share.bytes).map_or(owner, |share| share.node);
-            ScanPart { range, node, rows: 0, bytes: 0, sources, recent, shares }.totalled()
+            ScanPart { range, node, rows: 0, bytes: 0, sources, recent, loaded: 0, shares }.totalled()
         };
         Ok(pieces.into_iter().map(plan).collect())
     }
@@ -225,30 +257,34 @@ impl Storage {
         let stored = part.sources.iter().enumerate().map(|(nth, source)| {
             // A row that is passed over could not hide the older version of itself.
             let bounds = if hides_older(nth) { &[][..] } else { &options.bounds };
-            let wanted =
-                Projection { layout, columns: columns_if(part.shares[nth].is_shown), keys: overlap, bounds };
+            let wanted = Projection { layout, columns: columns_if(part.shows(nth)), keys: overlap, bounds };
             self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
         });
         // The large, local file comes last, so that the other requests are under way while it is read.
         let stored = futures::future::try_join_all(stored.rev());
-        let (recent, mut stored) = futures::future::try_join(self.recent(part), stored).await?;
-        let (oldest, mut newer) = (stored.pop(), Vec::new());
-        for (scan, share) in stored.into_iter().rev().zip(part.shares.iter().skip(1)) {
-            newer.push((scan.rest()?, share.is_shown));
+        let recent = async {
+            let Some((owner, recent)) = &part.recent else { return Ok(Vec::new()) };
+            self.recent(*owner, recent).await
+        };
+        let (recent, mut stored) = futures::future::try_join(recent, stored).await?;
+        let (oldest, mut newer) = (stored.pop_if(|_| part.loaded < part.sources.len()), Vec::new());
+        for (scan, nth) in stored.into_iter().rev().zip(1..) {
+            newer.push((scan.rest()?, part.shows(nth)));
         }
-        let shows_recent = part.recent.as_ref().is_some_and(|(_, recent)| !recent.keys_only);
-        for (entries, is_shown) in [(Cow::Owned(recent), shows_recent), (Cow::Borrowed(overlay), true)] {
-            if !entries.is_empty() {
-                newer.push((Layer::of_entries(layout, columns_if(is_shown), entries), is_shown));
-            }
+        if !recent.is_empty() {
+            let is_shown = part.recent.as_ref().is_some_and(|(_, recent)| !recent.keys_only);
+            let layer = Layer::of_entries(layout, columns_if(is_shown), recent.into());
+            newer.insert(newer.len() - part.loaded, (layer, is_shown));
+        }
+        if !overlay.is_empty() {
+            newer.push((Layer::of_entries(layout, columns, overlay.into()), true));
         }
         Ok(Layers { oldest, newer, overlap })
     }
 
-    async fn recent(&self, part: &ScanPart) -> Result<Vec<Entry>> {
-        let Some((owner, recent)) = &part.recent else { return Ok(Vec::new()) };
+    pub(crate) async fn recent(&self, owner: NodeId, recent: &Recent) -> Result<Vec<Entry>> {
         let reply =
-            timeout(lg_segment::BULK_PATIENCE, self.segments.ask(*owner, Lane::Exchange, recent)).await;
+            timeout(lg_segment::BULK_PATIENCE, self.segments.ask(owner, Lane::Exchange, recent)).await;
         let lost = || error!(SYSTEM_ERROR, "node {owner} did not send its latest rows");
         reply.map_err(|_| lost())?.map_err(|cause| lost().with_detail(cause.to_string()))?
     }

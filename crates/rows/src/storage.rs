@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::RowCache;
+use crate::load::Loads;
 use crate::memtable::Memtables;
 use crate::redundancy::Absences;
 use crate::scales::Scales;
@@ -106,6 +107,7 @@ pub struct Storage {
     pub(crate) spreads: Arc<Semaphore>,
     /// Has a permit for each byte of long rows that may be on their way from stores.
     pub(crate) long_lookups: Semaphore,
+    pub(crate) loads: Loads,
     pub(crate) absences: Arc<Absences>,
     pub(crate) scales: Arc<Scales>,
     _tasks: [AbortOnDropHandle<()>; 2],
@@ -120,12 +122,13 @@ impl Storage {
         control: Arc<dyn Control>,
         config: Config,
     ) -> Result<Arc<Storage>> {
+        let loads = Loads::new(net.clone());
         let memtables = Memtables::serve(host.clone(), &net);
         let (absences, scales) = (Arc::new(Absences::new(&config)), Scales::new(control.clone(), &config));
         let tracking = absences.clone().track(host.clone(), net.clone(), control.watch());
         let reporting = scales.clone().report_forever(host.clone(), config.disk_bytes);
         let segments = Segments::start(host.clone(), net, disk, control.clone(), config.segments.clone());
-        Ok(Arc::new(Storage {
+        let storage = Arc::new(Storage {
             segments: segments.await?,
             core: Handle::current(),
             rows: Mutex::new(RowCache::new(config.row_cache_bytes as usize)),
@@ -137,13 +140,16 @@ impl Storage {
             spreads: Arc::new(Semaphore::new(2)),
             repairs: [2, 1, 2].map(Semaphore::new),
             long_lookups: Semaphore::new(crate::fetch::LONG_LOOKUP_BYTES as usize),
+            loads,
             absences,
             scales,
             _tasks: [tokio::spawn(tracking), tokio::spawn(reporting)].map(AbortOnDropHandle::new),
             host,
             control,
             config,
-        }))
+        });
+        storage.serve_loads();
+        Ok(storage)
     }
 
     /// The stores that this node's running jobs and loads have sent shards to.

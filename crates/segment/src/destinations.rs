@@ -15,7 +15,7 @@ pub struct Destinations(Mutex<BTreeSet<NodeId>>);
 impl Destinations {
     /// `choose` reads the map under the lock. So whoever has seen a later map, and then looks here, finds
     /// every store that an earlier map allowed.
-    pub(crate) fn add(&self, choose: impl FnOnce() -> Option<NodeId>) -> Option<NodeId> {
+    pub fn add(&self, choose: impl FnOnce() -> Option<NodeId>) -> Option<NodeId> {
         let mut stores = self.0.lock();
         choose().inspect(|store| _ = stores.insert(*store))
     }

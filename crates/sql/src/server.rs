@@ -118,6 +118,7 @@ pub fn start(config: Config) -> Server {
     node.serve_announcements();
     crate::system::serve(&node);
     crate::call::serve(&node);
+    node.engine.storage.serve::<crate::ddl::SortEntries>();
     Server { accepting: tokio::spawn(accept(node.clone(), listener, home)), node }
 }
 

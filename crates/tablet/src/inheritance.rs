@@ -55,7 +55,7 @@ impl Inheritance {
         self.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         let mut checkpoint = Record::first(active);
         checkpoint.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&self.ledger), manifest, rows });
-        self.snapshots.entries().for_each(|entry| checkpoint.push(&entry));
+        self.snapshots.entries().chain(self.ledger.load_entries()).for_each(|entry| checkpoint.push(&entry));
         let ledger_bytes = postcard::experimental::serialized_size(&self.ledger).unwrap_or_default() as u64;
         Unpacked { from: self, locks, checkpoint, ledger_bytes }
     }

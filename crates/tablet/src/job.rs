@@ -97,6 +97,7 @@ pub struct Progress {
     pub cut: Option<Timestamp>,
     pub skipped: Vec<u32>,
     pub fences: Vec<Fence>,
+    pub load_fences: Vec<Fence>,
     pub fetched: Option<Box<Fetched>>,
     /// A large write's rows, as far as its cursor.
     pub encoded: Record,

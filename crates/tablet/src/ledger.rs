@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_lease::Grant;
+use lg_rows::{LoadId, Loaded};
 use lg_types::{
     Error, HashMap, Key, KeyRange, Mode, NodeId, RequestId, Span, TableId, Timestamp, Token, TxnId, error,
 };
 use lg_value::{Layout, Row};
 use serde::{Deserialize, Serialize};
 
+use crate::arrivals::Expected;
 use crate::participants::{self, Participants};
-use crate::protocol::{Applied, Once, Settled};
+use crate::protocol::{Applied, LOAD_TERM, Once, Settled};
 use crate::record::Entry;
 
 /// A gateway that has been silent for this long is taken to have given up on all its requests.
@@ -46,6 +48,9 @@ pub struct Ledger {
     /// Its table is about to be dropped, after which others would take a vote here for a refusal.
     pub retired: bool,
     gateways: BTreeMap<NodeId, Gateway>,
+    /// A checkpoint has these in [`Ledger::load_entries`].
+    #[serde(skip)]
+    pub expected: BTreeMap<LoadId, Expected>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,6 +71,9 @@ pub struct Prepared {
     /// Its leases, apart from those on single rows that it writes.
     pub grants: Vec<Grant>,
     pub participants: Participants,
+    /// They are logged in an entry of their own.
+    #[serde(skip)]
+    pub loads: Vec<Loaded>,
     /// When to stop waiting for the gateway, in [`crate::time::Uptime`].
     #[serde(skip)]
     pub resolve_at: Duration,
@@ -160,9 +168,29 @@ impl Ledger {
             Entry::Grant(token, lease) => drop(self.leases.insert(token, lease)),
             Entry::Use(token, user) => self.leases.get_mut(&token)?.user = user,
             Entry::Retire => self.retired = true,
+            Entry::Expect(load, since) => {
+                self.expected.insert(load, Expected { since, heard: Duration::ZERO });
+            }
+            Entry::StopExpecting(load) => drop(self.expected.remove(&load)),
+            Entry::Loads(id, loads) => self.prepared.get_mut(&id)?.loads = loads,
             Entry::End(token) => drop(self.leases.remove(&token)),
         }
         None
+    }
+
+    /// What follows each checkpoint.
+    pub fn load_entries(&self) -> impl Iterator<Item = Entry<'static>> {
+        let prepared = self.prepared.iter().filter(|(_, open)| !open.loads.is_empty());
+        let expected = self.expected.iter().map(|(&id, load)| Entry::Expect(id, load.since));
+        expected.chain(prepared.map(|(&id, open)| Entry::Loads(id, open.loads.clone())))
+    }
+
+    pub fn prepared_loads(&self) -> impl Iterator<Item = &Loaded> {
+        self.prepared.values().flat_map(|open| &open.loads)
+    }
+
+    pub fn silent_loads(&self, now: Duration) -> Vec<LoadId> {
+        self.expected.iter().filter(|(_, load)| load.heard + LOAD_TERM < now).map(|(&id, _)| id).collect()
     }
 
     pub fn outcome(&self, id: RequestId) -> Option<Outcome> {
@@ -243,13 +271,16 @@ impl Ledger {
             prepared: self.prepared.clone(),
             committed: self.committed.clone(),
             gateways: self.gateways.clone(),
+            expected: self.expected.clone(),
             ..*self
         };
         part.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
+        part.expected.values_mut().for_each(|load| load.heard = Duration::ZERO);
         let takes_part = |all: &Participants| all.iter().any(|one| participants::lies_in(one, table, range));
         part.committed.retain(|_, (_, participants)| takes_part(participants));
         part.prepared.retain(|_, prepared| {
             prepared.batch.rows.retain(|(key, _)| range.contains(key));
+            prepared.loads = prepared.loads.iter().filter_map(|loaded| loaded.within(range)).collect();
             prepared.grants = clip(&prepared.grants, range);
             takes_part(&prepared.participants)
         });

@@ -13,6 +13,7 @@
 //! never waits; `job` and `ops` run requests against it. `record` and `ledger` are what its log holds.
 //! `owner` is the shell around them: it follows the map, and opens, flushes, moves and splits tablets.
 
+mod arrivals;
 mod doubts;
 mod guests;
 mod inheritance;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use lg_lease::WaitsFor;
 use lg_mux::{Lane, Room};
-use lg_rows::ScanPart;
+use lg_rows::{LoadId, Loaded, ScanPart};
 use lg_types::cluster::TabletInfo;
 use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, SqlState, TableId, TabletId, Timestamp,
@@ -110,7 +110,6 @@ ops! {
     0x401 Lock => Locked,
     0x402 Unlock => (),
     0x403 KeepAlive => (),
-    0x41f Adopt => (),
     0x404 Blockers => Vec<TxnId>,
     0x405 Commit => Timestamp,
     0x406 Prepare => Vote,
@@ -153,6 +152,9 @@ ops! {
     0x439 Obstacles => Vec<Obstacle>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
+    0x460 Expect => (),
+    0x461 StopExpecting => (),
+    0x462 LockGaps => Gaps,
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -458,6 +460,9 @@ pub struct Writes {
     pub holds: Vec<Hold>,
     /// `None` deletes.
     pub rows: Vec<(Key, Option<Row>)>,
+    /// Rows with new keys, which go beneath `rows`. Only a [`Prepare`] takes them, after [`LockGaps`]. Each comes with
+    /// a time by which the tablet was [expecting](Expect) it.
+    pub loads: Vec<(Loaded, Timestamp)>,
     /// A new layout, under an exclusive lease on the whole tablet. A tablet takes no rows before its first.
     pub layout: Option<Layout>,
     /// The transaction changed the key of some row in this table.
@@ -764,9 +769,35 @@ pub struct Inquire {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenPrepares;
 
-/// Adds a bulk load's segments to a table that is being filled, and has none of their keys.
+/// How long a tablet expects a load after the last word of it.
+pub const LOAD_TERM: Duration = Duration::from_secs(60);
+
+/// Has stores keep a load's segments for another [`LOAD_TERM`], though no tablet names them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Adopt(pub lg_rows::Loaded);
+pub struct Expect(pub LoadId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopExpecting(pub LoadId);
+
+/// Gets the tablet ready to adopt a load, and lists what others hold of its range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockGaps {
+    pub txn: TxnId,
+    pub range: KeyRange,
+    /// It also leases all the rest, ahead of any waiters. Without this, the list leaves out other loads.
+    pub takes: bool,
+    /// The owner's answer, and how many deletions it must first trim from its log.
+    #[serde(skip)]
+    pub found: Option<(Gaps, u64)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gaps {
+    pub token: Token,
+    /// What it has leased, exclusively.
+    pub free: Vec<KeyRange>,
+    pub taken: Vec<Span>,
+}
 
 /// Refuses every later [`Prepare`], for good, and answers once no transaction's fate rests on this tablet.
 /// Ask every tablet of a table before dropping it, since a participant that is gone counts as having refused.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
-use lg_rows::Manifest;
+use lg_rows::{LoadId, Loaded, Manifest};
 use lg_types::release::{self, REHEARSAL, Release, formats};
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
@@ -32,7 +32,7 @@ pub type Terms = HashMap<Token, Duration>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
-    /// Alone in its record, but for a [`Entry::Keep`] for each kept snapshot. The first of a log brings the versions
+    /// Alone in its record, but for a [`Entry::Keep`] for each kept snapshot, and its loads. The first of a log brings the versions
     /// that no segment has: the latest of each row, and those that kept snapshots see.
     Checkpoint {
         ledger: Cow<'a, Ledger>,
@@ -65,6 +65,11 @@ pub enum Entry<'a> {
     /// A snapshot that a successor must keep for this term: from these segments, or else from the tablet's rows.
     Keep(Timestamp, Duration, Option<Manifest>),
     Forget(Timestamp),
+    /// From this time on, stores keep the load's segments.
+    Expect(LoadId, Timestamp),
+    StopExpecting(LoadId),
+    /// Part of the prepare before it. The record that commits that has the new list of segments.
+    Loads(RequestId, Vec<Loaded>),
 }
 
 impl Entry<'_> {

@@ -22,6 +22,8 @@ pub enum Effect {
     Free(Holder),
     StartTerm(Token),
     Ceiling(Timestamp),
+    /// The list of segments with this revision is saved.
+    Manifest(u64),
     /// Lets go of so many expired snapshots.
     Release(usize),
     Answer(Box<dyn Answer>),

@@ -34,6 +34,8 @@ pub struct Snapshots {
     pub oldest_logged: Timestamp,
     /// When a gateway last asked for the time, to take one.
     pub last_taken: Option<Instant>,
+    /// A load is about to pass all earlier ones, as a flush would.
+    load_due: Timestamp,
     pins: BTreeMap<Timestamp, Pinned>,
     /// Frozen ones that have expired, oldest first. A successor would bring them back until the log has saved
     /// their end, so their segments and stores are in use until then.
@@ -225,15 +227,20 @@ impl Snapshots {
         self.pins.iter().filter(|(_, pin)| pin.logged == Logged::Versions).map(|(&at, _)| at).collect()
     }
 
+    /// `now` has just been issued.
+    pub fn foresee_load(&mut self, now: Timestamp) {
+        self.load_due = now;
+    }
+
     /// The kept snapshots that the log has lost, or would lose to a flush if one `is_flushing`. Oldest first.
     pub fn endangered(&self, own: &Rows, is_flushing: bool) -> impl Iterator<Item = Timestamp> {
         let unfrozen = self.pins.iter().filter(|(_, pin)| pin.is_kept() && pin.logged != Logged::Segments);
         unfrozen.filter_map(move |(&at, pin)| {
             let is_safe = pin.logged == Logged::Versions
-                && own.manifest().newest <= at
+                && own.manifest().newest.max(self.load_due) <= at
                 && !(is_flushing && own.has_unflushed_after(at));
-            let is_complete =
-                own.manifest().newest.max(self.oldest_logged) > at || own.has_unflushed_after(at);
+            let is_complete = own.manifest().newest.max(self.oldest_logged).max(self.load_due) > at
+                || own.has_unflushed_after(at);
             (pin.frozen.is_some() || !is_safe && is_complete && pin.is_in(own, at, self.oldest)).then_some(at)
         })
     }

@@ -13,6 +13,7 @@ use lg_value::Row;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::arrivals::Deletions;
 use crate::guests::LeaseRoom;
 use crate::inheritance::Unpacked;
 use crate::job::{Need, Parked, Step};
@@ -101,6 +102,9 @@ pub struct Tablet {
     pub has_seen_table_lock: bool,
     /// The transactions whose end is that of a table lock. It is not logged, so a new owner counts all that may be.
     pub table_lockers: Vec<Holder>,
+    /// The transactions that have leased the gaps for a load.
+    pub loaders: Vec<Holder>,
+    pub deletions: Deletions,
     /// When each node was last told that it [may trust](crate::protocol::Watched::may_trust) a row, by `uptime`.
     pub watchers: BTreeMap<NodeId, Duration>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
@@ -139,6 +143,11 @@ impl Tablet {
             table_unlocked: host.clock.now(),
             has_seen_table_lock: false,
             table_lockers,
+            loaders: Vec::new(),
+            deletions: Deletions {
+                applied: from.rows.has_unflushed_deletions().into(),
+                ..Deletions::default()
+            },
             watchers: BTreeMap::new(),
             host,
             range: from.range,
@@ -259,6 +268,9 @@ impl Tablet {
         }
         if self.serving {
             self.rest_counters(now);
+            for load in self.ledger.silent_loads(self.uptime.now()) {
+                self.log(Entry::StopExpecting(load));
+            }
             let (ends, frozen) = self.snapshots.expire(now, self.host.clock.now(), &mut self.rows);
             for end in ends {
                 self.log(end);
@@ -341,7 +353,8 @@ impl Tablet {
         let before = self.saving.append(None);
         let (ledger, manifest) = (Cow::Borrowed(&self.ledger), self.rows.manifest());
         self.saving.push(&Entry::Checkpoint { ledger, manifest, rows: Vec::new() });
-        self.snapshots.entries().for_each(|entry| self.saving.push(&entry));
+        self.snapshots.entries().chain(self.ledger.load_entries()).for_each(|entry| self.saving.push(&entry));
+        self.deletions.before_checkpoint = self.deletions.applied;
         self.append_with_floor(None);
         before
     }
@@ -409,6 +422,7 @@ impl Tablet {
         if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
             (self.table_unlocked, self.has_seen_table_lock) = (self.host.clock.now(), true);
         }
+        self.loaders.retain(|other| *other != holder);
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);
         self.wake_granted(by_save);
@@ -461,7 +475,10 @@ impl Tablet {
 
     pub fn put(&mut self, at: Timestamp, rows: impl Iterator<Item = (Key, Option<Row>)>) {
         self.last_written = self.uptime.instant();
-        rows.for_each(|(key, row)| self.rows.put(key, at, row));
+        for (key, row) in rows {
+            self.deletions.applied += u64::from(row.is_none());
+            self.rows.put(key, at, row);
+        }
     }
 
     fn is_able(&self) -> bool {
@@ -541,6 +558,7 @@ impl Tablet {
                 }
                 self.parked.wake_on_change();
             }
+            Effect::Manifest(revision) => self.rows.manifest_saved(revision),
             Effect::Release(count) => self.snapshots.release(count),
             Effect::Answer(mut answer) => answer.send(),
             Effect::Confirm(ticket, answer) => self.saving.answer_when_confirmed(ticket, answer),

@@ -65,6 +65,13 @@ impl Session {
                 Box::pin(self.claim_under_leases(&mut claims, wait, &mut occupied)).await?;
             }
             self.leave_out_known(&mut claims, &mut occupied);
+            for staged in self.staged(claims.table.id) {
+                let vacant = Vec::from_iter(
+                    claims.keys.iter().filter(|(_, vacant)| *vacant).map(|(key, _)| key.clone()),
+                );
+                let loaded = Box::pin(staged.find(&vacant)).await?;
+                occupied.extend(loaded.into_iter().map(|(key, _)| (claims.table.id, key)));
+            }
             claims.keys.iter().try_for_each(|(key, _)| self.txn.grow(key.len()))?;
             if !claims.keys.is_empty() {
                 if owe(&claims) { later.push(claims) } else { now.push(claims) }

@@ -125,7 +125,9 @@ impl Committing<'_> {
         loop {
             // A lone tablet may split between attempts. Both halves then know what it had saved.
             let tablets = self.tablets().map_err(|error| retry.unless_saved(error))?;
-            let [tablet] = &tablets[..] else { return Ok(Some(tablets.into_vec())) };
+            // A load shows as soon as it is logged, so it must be committed by then, as a prepare is.
+            let has_loads = self.tables.iter().any(|(_, own, _)| !own.loads.is_empty());
+            let ([tablet], false) = (&tablets[..], has_loads) else { return Ok(Some(tablets.into_vec())) };
             let commit = self.commit_at(self.footprint(tablet.table), tablet);
             if self.gateway.attempt(tablet, commit, retry).await?.is_some() {
                 self.holder.leave(tablet);
@@ -239,7 +241,7 @@ impl Committing<'_> {
 fn covers_writes(extent: &[Span], footprint: &Footprint) -> bool {
     let from = |key: &Key| reaching(extent, &KeyRange { start: key.clone(), end: None });
     footprint.writes.keys().all(|key| from(key).first().is_some_and(|span| span.contains(key)))
-        && (footprint.layout.is_none() || !extent.is_empty())
+        && (footprint.layout.is_none() && footprint.loads.is_empty() || !extent.is_empty())
 }
 
 /// Tells the participants. They would find out without it, only later.

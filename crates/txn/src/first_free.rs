@@ -20,9 +20,12 @@ pub struct Candidates<'a> {
 }
 
 impl Session {
-    /// Whether [`Session::lock_first`] may be used. It knows nothing of explicit leases and snapshots.
+    /// Whether [`Session::lock_first`] may be used. It knows nothing of explicit leases, loads and snapshots.
     pub fn can_lock_first(&self) -> bool {
-        self.txn.isolation == Isolation::ReadCommitted && self.leases.count() == 0 && self.leases.are_plain()
+        self.txn.isolation == Isolation::ReadCommitted
+            && self.leases.count() == 0
+            && self.leases.are_plain()
+            && !self.txn.has_loaded
     }
 
     /// Leases up to `count` candidates in one request, and returns for each that it came to whether it is now held.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::Table;
 use crate::claim::Owed;
 use crate::few::FewMap;
+use crate::load::Staged;
 
 #[derive(Default)]
 pub(crate) struct Footprint {
@@ -22,6 +23,8 @@ pub(crate) struct Footprint {
     /// The explicit leases that the transaction has acted under.
     pub explicit: FewMap<Token, Hold>,
     pub writes: FewMap<Key, Option<Row>>,
+    /// They lie beneath `writes`.
+    pub loads: Vec<Staged>,
     pub layout: Option<Box<Layout>>,
     pub rekeys: bool,
     pub refills: Vec<Key>,
@@ -104,9 +107,9 @@ impl Footprint {
 
     /// The row as this transaction sees it, if no owner need be asked.
     pub fn known(&self, key: &Key) -> Option<&Option<Row>> {
-        self.writes
-            .get(key)
-            .or_else(|| self.keys.get(key).filter(|held| held.mode.keeps_row())?.saved.as_ref())
+        self.writes.get(key).or_else(|| {
+            self.keys.get(key).filter(|held| held.mode.keeps_row() && self.loads.is_empty())?.saved.as_ref()
+        })
     }
 
     pub fn writes_in(&self, span: &Span) -> impl Iterator<Item = (Key, Option<Row>)> {
@@ -116,7 +119,7 @@ impl Footprint {
     }
 
     pub fn has_writes(&self) -> bool {
-        !self.writes.is_empty() || self.layout.is_some()
+        !self.writes.is_empty() || !self.loads.is_empty() || self.layout.is_some()
     }
 
     /// Sorted spans that cover every lease, held or owed, and do not overlap.
@@ -158,6 +161,11 @@ impl Footprint {
             holds: self.oldest_in(tablet).into_iter().chain(self.explicit_in(tablet)).collect(),
             takes: owed.filter_map(|(key, &vacant)| Some((position(key)? as u32, vacant))).collect(),
             rows,
+            loads: self
+                .loads
+                .iter()
+                .filter_map(|own| Some((own.loaded.within(tablet)?, own.notice.given_at)))
+                .collect(),
             layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys,
             refills: self.refills.iter().filter(|key| tablet.contains(key)).cloned().collect(),

@@ -253,7 +253,11 @@ impl Session {
         progress: &mut Progress,
     ) {
         let footprint = self.note_grant(table, &grant);
-        let Grant { token, skipped, page, .. } = grant;
+        let Grant { token, skipped, mut page, .. } = grant;
+        if !footprint.loads.is_empty() {
+            // Only a scan shows the transaction's own loads.
+            (page.rows, page.rest) = (Vec::new(), Some(KeyRange::default()));
+        }
         progress.newest = progress.newest.max(page.newest);
         let mut own_writes = Vec::new();
         for (position, span) in (0..).zip(leg.spans()) {

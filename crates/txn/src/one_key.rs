@@ -22,7 +22,9 @@ fn only_row(mut page: Page) -> Option<Option<Row>> {
 
 impl Session {
     fn is_plain(&self, table: Table) -> bool {
-        self.isolation_for(table) == Isolation::ReadCommitted && self.leases.are_plain()
+        self.isolation_for(table) == Isolation::ReadCommitted
+            && self.leases.are_plain()
+            && !self.txn.has_loaded
     }
 
     pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {

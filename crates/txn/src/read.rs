@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use lg_tablet::protocol::{Changed, FreshRead, Glance, Hold, Page, Read, Window};
+use lg_rows::Limit;
+use lg_tablet::protocol::{FreshRead, Glance, Hold, PAGE_BYTES, Page, Read, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, error};
 use lg_value::Row;
 
 use crate::footprint::{clip, normalize};
+use crate::load::Staged;
 use crate::route::{Leg, Route, Spanned, reaching};
 use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table};
 
@@ -36,6 +38,7 @@ pub struct Scan {
     pub(crate) under: Vec<Hold>,
     /// In the order of the scan.
     own_writes: VecDeque<(Key, Option<Row>)>,
+    own_loads: Vec<Staged>,
     rows_left: usize,
     ready: Vec<(Key, Row)>,
     /// At or above the last write of the keys that it has passed.
@@ -344,6 +347,7 @@ impl Session {
             snapshot: reading.snapshot,
             under,
             own_writes,
+            own_loads: self.staged(table.id).to_vec(),
             rows_left: reading.limit.unwrap_or(usize::MAX),
             ready: Vec::new(),
             newest: Timestamp::MIN,
@@ -488,6 +492,10 @@ impl Scan {
             None => {}
         }
         page.rest = leg.rest(within, reverse).filter(|rest| !reaching(&self.spans, rest).is_empty());
+        for staged in &self.own_loads {
+            let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse };
+            Box::pin(staged.lay_over(&mut page, &self.spans, within, limit)).await?;
+        }
         Ok(page)
     }
 
@@ -500,40 +508,6 @@ impl Scan {
         self.ready = overlay(page.rows, own_writes, self.route.reverse);
         self.ready.truncate(self.rows_left);
         self.rows_left -= self.ready.len();
-    }
-}
-
-impl Gateway {
-    /// In order, the keys of `range` that may differ between two snapshots of it.
-    pub async fn changed(
-        &self,
-        table: Table,
-        range: &KeyRange,
-        [since, until]: [&Snapshot; 2],
-    ) -> Result<Vec<Key>> {
-        let of_part = async |mut rest: KeyRange| {
-            let (spans, mut keys) = ([Span::Range(rest.clone())], Vec::new());
-            let ask =
-                |leg: &Leg<Span>| Changed { range: leg.covers.clone(), since: since.at(), until: until.at() };
-            while let Some((leg, found)) = self.step(Route::reading(table), &spans, &rest, ask).await? {
-                keys.extend(found.keys);
-                let Some(next) = found.next.or(leg.covers.end) else { break };
-                rest.start = next;
-            }
-            Ok::<_, Error>(keys)
-        };
-        // Cut by starts alone, the parts cover the range even if the map does not.
-        let map = self.control.map();
-        let cuts = map.tablets_in(table.id, range).skip(1).map(|tablet| tablet.range.start.clone());
-        let starts: Vec<_> = [range.start.clone()].into_iter().chain(cuts).collect();
-        let part = |at: usize| KeyRange {
-            start: starts[at].clone(),
-            end: starts.get(at + 1).or(range.end.as_ref()).cloned(),
-        };
-        let mut keys = try_join_all((0..starts.len()).map(|at| of_part(part(at)))).await?.concat();
-        keys.sort();
-        keys.dedup();
-        Ok(keys)
     }
 }
 

@@ -13,6 +13,7 @@ use crate::footprint::Footprint;
 use crate::giving_way::GivesWay;
 use crate::holder::Holder;
 use crate::leases::{Asker, Leases};
+use crate::load::Staged;
 use crate::read::concurrent_update;
 use crate::route::Route;
 use crate::{Gateway, Snapshot, Table};
@@ -71,6 +72,11 @@ pub(crate) struct Transaction {
     pub rekeyed: Timestamp,
     /// All its leases were still held after this time.
     pub whole_at: Timestamp,
+    pub has_loaded: bool,
+    /// What `leased_requests` was once it had leased their keys.
+    pub leased_loads_at: Option<usize>,
+    /// As of the start of its commit.
+    pub has_only_loads: bool,
     bytes: usize,
     /// Kept only once there is a savepoint.
     undo: Option<Vec<Undo>>,
@@ -80,6 +86,7 @@ enum Undo {
     Write(TableId, Key, Option<Option<Row>>),
     Layout(TableId, Option<Box<Layout>>),
     Release(Token),
+    Load(TableId),
     AdvisoryLock,
 }
 
@@ -253,6 +260,7 @@ impl Session {
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout
                 }
+                Undo::Load(table) => drop(tables.or_insert_with(table, Footprint::default).loads.pop()),
                 Undo::Release(token) => self.leases.undo_deferred(token),
                 Undo::AdvisoryLock => _ = self.locks.as_deref().map(Locks::undo_last),
             }
@@ -264,6 +272,8 @@ impl Session {
         let ending = Ending(self);
         let result = if ending.0.txn.tables.is_empty() {
             Ok(())
+        } else if ending.0.txn.has_loaded {
+            Box::pin(ending.0.save_with_loads()).await
         } else if ending.0.has_advisory_locks() {
             Box::pin(ending.0.save_under_locks()).await
         } else {
@@ -339,6 +349,12 @@ impl Transaction {
     /// The explicit lease of this token, if it has acted under that.
     pub fn hold(&self, table: TableId, token: Token) -> Option<&Hold> {
         self.tables.get(&table)?.explicit.get(&token)
+    }
+
+    pub fn add_load(&mut self, table: TableId, staged: Staged) {
+        (self.has_loaded, self.leased_loads_at) = (true, None);
+        self.footprint(table).loads.push(staged);
+        self.undo.iter_mut().for_each(|undo| undo.push(Undo::Load(table)));
     }
 
     pub fn note_release(&mut self, token: Token) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_mux::Lane;
-use lg_tablet::protocol::{Keep, MAX_SPANS, Now, Op, Pin, SNAPSHOT_TERM, Unpin};
+use lg_tablet::protocol::{Keep, MAX_SPANS, Now, Op, OpenPrepares, Pin, SNAPSHOT_TERM, Unpin};
 use lg_types::{HashMap, KeyRange, Result, SqlState, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -90,6 +90,15 @@ impl Gateway {
 
     pub(crate) async fn snapshot_of(&self, ranges: Vec<(TableId, KeyRange)>) -> Result<Snapshot> {
         Ok(self.register(self.take_snapshot(ranges, false).await?, None, false))
+    }
+
+    /// A snapshot of one table that outlasts changes of owner from the start.
+    pub async fn kept_snapshot(&self, table: TableId) -> Result<Snapshot> {
+        let all = KeyRange::default();
+        let snapshot = self.snapshot_of(vec![(table, all.clone())]).await?;
+        self.ask_each(Table::system(table), &all, |_| Keep { at: snapshot.at(), term: KEEP_TERM }).await?;
+        // This is answered only once all that the tablet has logged is saved.
+        self.ask_each(Table::system(table), &all, |_| OpenPrepares).await.map(|_| snapshot)
     }
 
     async fn take_snapshot(&self, ranges: Vec<(TableId, KeyRange)>, is_partial: bool) -> Result<Taken> {

@@ -7,7 +7,7 @@ use tokio_postgres::{Client, CopyInSink, Error};
 
 use crate::common::Cluster;
 
-/// Enough for a `COPY` into an empty table to fill new storage.
+/// Enough for a load.
 const ROWS: i64 = 120_000;
 
 async fn send(
@@ -73,6 +73,88 @@ async fn a_large_copy_is_all_or_nothing() {
     // The table has rows now, and keeps them.
     copy(&loader, (ROWS..2 * ROWS).map(|id| (id, -id))).await.unwrap();
     assert!(rows(&other).await.into_iter().eq((0..2 * ROWS).map(|id| (id, -id))));
+}
+
+async fn number(client: &Client, query: &str) -> i64 {
+    client.query_one(query, &[]).await.unwrap().get(0)
+}
+
+async fn state(client: &Client, statement: &str) -> String {
+    client.batch_execute(statement).await.unwrap_err().code().unwrap().code().into()
+}
+
+fn insert(first: i64, step: i64) -> String {
+    format!(
+        "INSERT INTO t SELECT n, -n FROM generate_series({first}, {}, {step}) n",
+        first + step * (ROWS - 1)
+    )
+}
+
+async fn a_transaction_reads_and_changes_its_loads(client: &Client, other: &Client) {
+    client
+        .batch_execute("INSERT INTO t VALUES (4, 4), (6, 6), (-1, 1); DELETE FROM t WHERE id = 6")
+        .await
+        .unwrap();
+    let loads = format!("BEGIN; DELETE FROM t WHERE id = 4; {}; {}", insert(0, 2), insert(1, 2));
+    client.batch_execute(&loads).await.unwrap();
+    for again in ["INSERT INTO t VALUES (8, 8)", "INSERT INTO t VALUES (-8, -8)", &insert(2 * ROWS - 1, 1)] {
+        assert_eq!(state(client, &format!("SAVEPOINT s; {again}")).await, "23505", "{again}");
+        client.batch_execute("ROLLBACK TO s").await.unwrap();
+    }
+    let changes = "UPDATE t SET code = 10 WHERE code = -10; DELETE FROM t WHERE id BETWEEN 20 AND 29;
+                   INSERT INTO t VALUES (11, 0) ON CONFLICT (id) DO UPDATE SET code = -t.code";
+    client.batch_execute(changes).await.unwrap();
+    let first_free = "SELECT id FROM t WHERE id >= 20 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    assert_eq!(number(client, first_free).await, 30);
+    assert_eq!(number(client, "SELECT max(id) FROM t").await, 2 * ROWS - 1);
+    let ids = (-1..20).chain(30..2 * ROWS);
+    let expected = Vec::from_iter(ids.map(|id| (id, if id == 10 || id == 11 { id } else { -id })));
+    assert!(rows(client).await == expected);
+    assert_eq!(rows(other).await, [(-1, 1), (4, 4)]);
+    client.batch_execute("CREATE INDEX ON t (code, id); COMMIT").await.unwrap();
+    assert!(rows(other).await == expected);
+    for (code, id) in [(10, Some(10)), (-10, None), (-25, None), (-4, Some(4)), (4, None), (-6, Some(6))] {
+        assert_eq!(id_with_code(other, code).await, id);
+    }
+}
+
+async fn of_rival_loads_with_one_key_in_common_one_commits(cluster: &Cluster) {
+    let load = async |node: u16| {
+        let own = (0..ROWS).map(|nth| 4 * nth + i64::from(node)).map(|id| (id, -id));
+        let client = cluster.connect(node).await;
+        copy(&client, own.chain((node < 3).then_some((-i64::from(node), 0)))).await?;
+        // This driver does not wait for the commit.
+        client.batch_execute("").await
+    };
+    let outcomes = futures::future::join_all((1..=4).map(load)).await;
+    let [lost] = <[_; 1]>::try_from(Vec::from_iter(outcomes.into_iter().filter_map(Result::err))).unwrap();
+    assert_duplicate(lost, "Key (code)=(0) already exists.");
+    assert_eq!(number(&cluster.connect(5).await, "SELECT count(*) FROM t").await, 3 * ROWS + 1);
+}
+
+async fn a_load_under_a_lease_commits_only_while_that_is_its_own(client: &Client, other: &Client) {
+    client.batch_execute("ALTER TABLE t SET (require_lease = true)").await.unwrap();
+    assert_eq!(state(client, &insert(0, 1)).await, "55000");
+    let token = number(client, "SELECT lease_acquire_range('t', 0, 1000000, ttl => '10 minutes')").await;
+    client.batch_execute(&format!("BEGIN; {}", insert(0, 1))).await.unwrap();
+    other.batch_execute(&format!("BEGIN; SELECT lease_use('t', 0, {token})")).await.unwrap();
+    assert_eq!(state(client, "COMMIT").await, lg_types::SqlState::LEASE_LOST.as_str());
+    assert_eq!(copy(other, shuffled()).await.unwrap(), ROWS as u64);
+    other.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(number(other, "SELECT count(*) FROM t").await, ROWS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loads_mix_with_other_writes_loads_and_leases() {
+    let cluster = Cluster::start();
+    let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    let create = "DROP TABLE IF EXISTS t; CREATE TABLE t (id bigint PRIMARY KEY, code bigint UNIQUE)";
+    client.batch_execute(create).await.unwrap();
+    a_transaction_reads_and_changes_its_loads(&client, &other).await;
+    client.batch_execute(create).await.unwrap();
+    of_rival_loads_with_one_key_in_common_one_commits(&cluster).await;
+    client.batch_execute(create).await.unwrap();
+    a_load_under_a_lease_commits_only_while_that_is_its_own(&client, &other).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

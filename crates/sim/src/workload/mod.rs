@@ -47,8 +47,7 @@ struct Shared {
     receipts: Option<TableId>,
     /// The transfers that have leased their receipt's key.
     promised: Vec<(OpId, TableId)>,
-    /// The tables that loads have filled, each with its number of rows.
-    loaded: Vec<(TableId, i64)>,
+    loads: loads::Loads,
 }
 
 /// A node that is cut off soon has its patient clients stuck. The others go on asking it, which is
@@ -59,7 +58,7 @@ pub enum Temper {
     /// Hangs up on a slow operation, wherever that has got to.
     Impatient,
     Reader,
-    /// Fills one new table after another.
+    /// Runs bulk loads, and erases and reads their rows.
     Loader,
     /// Holds nothing and never thinks, so that only the cluster can keep it waiting.
     Steady,

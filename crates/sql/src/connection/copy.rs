@@ -1,4 +1,4 @@
-//! `COPY` to and from the client. Rows that come in are inserted like any others, or else fill new storage.
+//! `COPY` to and from the client. Rows that come in are inserted like any others, or else loaded.
 
 use lg_copy::{Direction, Format, Options};
 use lg_syntax::ast::Name;
@@ -9,21 +9,17 @@ use lg_wire::{Frame, Message, framed};
 use super::{Client, Connection, changed_definition, executor, watch};
 use crate::driver::{Restart, Unit, Work};
 use crate::program::{Columns, Insert};
-use crate::run::{Arguments, Count, Output, Values};
+use crate::run::{Arguments, Count, Loads, Output, Values};
+use crate::session::Block;
 use crate::statement::Bound;
 use crate::syntax::CopyOption;
 use crate::watch::Watch;
 
-/// Enough to keep several owners busy with one round of leases.
-const BATCH_ROWS: usize = 8192;
+/// A load takes so many at a time, which stay in the processor's cache meanwhile.
+const BATCH_ROWS: usize = 1024;
 
 /// One message can hold far more than a batch.
 const CHUNK_BYTES: usize = 64 << 10;
-
-/// A COPY of more bytes or rows than this into an empty table fills new storage, which keeps out other writers and changes to
-/// the catalog until its transaction ends.
-const LOAD_BYTES: usize = 16 << 20;
-const LOAD_ROWS: usize = 100_000;
 
 /// Rows that have been received, and are yet to be inserted.
 struct Received {
@@ -31,6 +27,7 @@ struct Received {
     columns: Columns,
     arguments: Arguments,
     rows: Vec<Values>,
+    loads: Option<Loads>,
 }
 
 impl Work for Received {
@@ -49,7 +46,7 @@ impl Work for Received {
         if executor.session.is_restoring()? {
             self.insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
         }
-        // Until the first rows have their leases the table may change, as another load of it does. So those are kept.
+        // Until the first rows have a lease the table may change, so those are kept.
         let rows = if executor.attempt.wrote {
             std::mem::take(&mut self.rows)
         } else {
@@ -57,7 +54,8 @@ impl Work for Received {
             executor.rely_from(executor.session.node.host.clock.now());
             self.rows.clone()
         };
-        let inserted = watch.over(executor.insert_given(&self.insert, rows, &self.arguments)).await;
+        let inserted =
+            watch.over(executor.insert_given(&self.insert, rows, &self.arguments, &mut self.loads)).await;
         executor.session.txn.rely_since(None);
         inserted.inspect(|()| self.rows.clear()).map(|()| count)
     }
@@ -87,8 +85,9 @@ impl Connection {
             reader.accept_any_stored_row();
         }
         self.socket.is_copying_in = true;
-        let received =
-            self.receive_rows(&mut reader, Received { insert, columns, arguments, rows: Vec::new() }).await;
+        let received = self
+            .receive_rows(&mut reader, Received { insert, columns, arguments, rows: Vec::new(), loads: None })
+            .await;
         self.socket.is_copying_in = false;
         received.map_err(|error| match self.attempt.failed_row {
             Some(row) => reader.locate_row(error, row),
@@ -105,8 +104,6 @@ impl Connection {
 
     async fn receive_rows(&mut self, reader: &mut lg_copy::Reader, mut given: Received) -> Result<Output> {
         let (mut given_bytes, mut count, mut data) = (0, 0, bytes::Bytes::new());
-        // Unknown until the data has ended or passed `LOAD_BYTES`.
-        let mut is_load = None;
         loop {
             if data.is_empty() {
                 match self.next_copy_data().await? {
@@ -118,20 +115,24 @@ impl Connection {
             reader.feed(&chunk, &mut given.rows)?;
             lg_memory::check()?;
             given_bytes += chunk.len();
-            if is_load.is_none() && (given_bytes >= LOAD_BYTES || given.rows.len() >= LOAD_ROWS) {
-                let writing =
-                    watch!(self).over(executor!(self).begin_load(&given.insert.writing.stored.table)).await?;
-                is_load = Some(writing.map(|writing| given.insert.writing = writing).is_some());
+            if given.loads.is_none()
+                && Loads::is_due(&given.insert.writing.stored.table, &given.rows, given_bytes)
+            {
+                given.loads = Some(Loads::default());
             }
-            if is_load.is_some() && (given.rows.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
+            if given.loads.is_some() && (given.rows.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
                 count += self.drive(&mut given).await?;
                 given_bytes = 0;
             }
         }
         reader.finish(&mut given.rows)?;
         count += self.drive(&mut given).await?;
-        if is_load == Some(true) {
-            watch!(self).over(executor!(self).finish_load(&given.insert.writing.stored.table)).await?;
+        if let Some(loads) = given.loads {
+            watch!(self).over(executor!(self).finish_loads(loads)).await?;
+            // Some drivers take the tag for success, though the commit comes only with their next Sync.
+            if self.session.transaction.block == Block::None && !self.session.in_script {
+                watch!(self).over(self.session.txn.lease_loads()).await?;
+            }
         }
         Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
     }

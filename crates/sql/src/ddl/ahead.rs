@@ -5,6 +5,7 @@ use lg_txn::{Locking, Wait};
 use lg_types::{KeyRange, Mode, Result, Span};
 use lg_value::{Value, key};
 
+use crate::run::Loads;
 use crate::server::Node;
 use crate::session::Session;
 use crate::store::{self, Section};
@@ -41,22 +42,12 @@ pub(super) async fn nothing_is_guarded(session: &mut Session) -> bool {
     session.txn.lock(store::TABLE, vec![Span::Range(guards)], locking).await.is_ok()
 }
 
-/// A load holds its table, and will want the catalog. So a change to that table must not wait for it with the
-/// catalog in hand. It waits here instead, in shared mode, for a lease that the load holds exclusively.
-pub(super) async fn pass_gate(session: &mut Session, table: &str, mode: Mode) -> Result<()> {
-    if session.transaction.draft.is_none() {
-        session.node.store.initialize().await?;
-        let locking = Locking { wait: session.patience(), ..Locking::without_rows(mode) };
-        session.txn.lock(store::TABLE, named(Section::Gates, table), locking).await?;
-    }
-    Ok(())
-}
-
-pub(super) async fn pass_gates(session: &mut Session, statement: &Define) -> Result<()> {
+/// A change must wait for its table's loads, and should not have the catalog in hand meanwhile.
+pub(super) async fn await_loads(session: &mut Session, statement: &Define) -> Result<()> {
     let catalog = session.catalog();
     for name in changed_by(statement).iter().filter_map(|name| name.relation().ok()) {
         let table = catalog.table_with_index(&name).map_or(&name, |table| &table.name);
-        pass_gate(session, table, Mode::Shared).await?;
+        session.txn.await_loads(Loads::gate(table), session.patience()).await?;
     }
     Ok(())
 }

@@ -1,42 +1,44 @@
 //! Builds indexes while their table is being written.
 //!
-//! Writers know nothing of a build. At any time its entries are those of the table's first rows at one snapshot.
-//! Every so often it takes a new one, asks the owners which of those rows have changed, and mends their entries.
-//! It does so a last time once it has leased the table, and only then do writers wait.
+//! Writers know nothing of a build. All nodes make the entries of the table at one snapshot. The build then takes a
+//! new snapshot, finds the rows that have changed, and mends their entries, until little is left to mend. It does so a
+//! last time once it has leased the table, and only then do writers wait.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use lg_catalog::{Index, Table};
-use lg_txn::{Reading, Snapshot};
+use lg_rows::{Crew, persist};
+use lg_txn::{Gateway, Reading, Snapshot};
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, error};
 use lg_value::{Layout, Row};
 use tokio::time::Instant;
 
 use super::Editor;
+use super::entries::Shares;
 use super::fill::Fill;
-use crate::run::{check_key_size, index};
+use crate::run::{Loads, check_key_size, index};
 
-/// Owners keep the versions since a snapshot in memory, and a new owner has only the latest few.
-const SNAPSHOT_AGE: Duration = Duration::from_millis(500);
 /// A round of mending that is this short leaves little for the last.
 const SHORT_ROUND: Duration = Duration::from_millis(100);
-/// Each follows the loss of a snapshot. After that the table is leased for the whole build.
-const MAX_STARTS: usize = 4;
+/// Each follows the loss of a kept snapshot, as when this node was paused for long.
+const MAX_STARTS: usize = 8;
 const KEYS_AT_ONCE: usize = 8192;
-/// So few rows are read again in well under a second.
+const TABLETS_AT_ONCE: usize = 64;
+/// So few rows are read by one node, in well under a second.
 const FEW_ROWS: usize = 20_000;
 
 pub(super) struct Build {
     table: Arc<Table>,
-    layout: Layout,
+    layout: Arc<Layout>,
     fills: Vec<(Index, Fill)>,
     /// It reads apart from the statement's transaction, which may start again.
-    reader: lg_txn::Session,
+    gateway: Arc<Gateway>,
+    crew: Arc<Crew>,
+    /// Its entries are those of the table at this time.
     snapshot: Snapshot,
-    /// The keys that it has entries for.
-    done: KeyRange,
-    rows: usize,
+    is_small: bool,
 }
 
 pub(super) async fn snapshot_of(reader: &mut lg_txn::Session, id: TableId) -> Result<Snapshot> {
@@ -48,7 +50,7 @@ impl Build {
         lg_txn::Table::system(self.table.id)
     }
 
-    /// For each index, the entries of `rows`.
+    /// For each index, the entries of `rows`, in order.
     fn entries(&self, rows: &[(Key, Row)]) -> Result<Vec<Vec<(Key, Row)>>> {
         let mut all = vec![Vec::with_capacity(rows.len()); self.fills.len()];
         for (key, row) in rows {
@@ -59,60 +61,98 @@ impl Build {
                 entries.push(entry);
             }
         }
+        all.iter_mut().for_each(|entries| entries.sort_by(|a, b| a.0.cmp(&b.0)));
         Ok(all)
     }
 
     async fn read_table(&mut self) -> Result<()> {
-        while let Some(start) = self.done.end.clone() {
-            let (rest, began) = (vec![Span::Range(KeyRange { start, end: None })], Instant::now());
-            let reading = Reading { snapshot: Some(self.snapshot.clone()), ..Reading::default() };
-            let mut scan = self.reader.scan(self.storage(), rest, reading).await?;
-            // A round takes at least one page, however long that was in coming.
-            loop {
-                let page = scan.next(usize::MAX).await?.unwrap_or_default();
-                (self.done.end, self.rows) = (page.last().map(|(key, _)| key.next()), self.rows + page.len());
-                for (entries, (_, fill)) in self.entries(&page)?.into_iter().zip(&mut self.fills) {
-                    fill.add(entries.into_iter()).await?;
-                }
-                if self.done.end.is_none() || began.elapsed() >= SNAPSHOT_AGE {
-                    break;
-                }
+        let shares = Shares::of(&self.gateway, self.table.id, &self.snapshot, &self.crew).await?;
+        self.is_small = shares.rows < FEW_ROWS as u64;
+        if !self.is_small {
+            for (index, fill) in &mut self.fills {
+                shares.sort_entries(&self.layout, index, fill.sorter().await?).await?;
             }
-            self.advance().await?;
+            return self.save().await;
         }
-        Ok(())
-    }
-
-    /// Moves its entries on to a new snapshot.
-    async fn advance(&mut self) -> Result<()> {
-        let (storage, next) = (self.storage(), snapshot_of(&mut self.reader, self.table.id).await?);
-        let changed = self.reader.gateway().changed(storage, &self.done, [&self.snapshot, &next]).await?;
-        let mut mends = vec![(Vec::new(), Vec::new()); self.fills.len()];
-        for keys in changed.chunks(KEYS_AT_ONCE) {
-            let old = self.reader.get_all(storage, keys.to_vec(), Some(self.snapshot.clone())).await?;
-            let new = self.reader.get_all(storage, keys.to_vec(), Some(next.clone())).await?;
-            let pairs = self.entries(&old)?.into_iter().zip(self.entries(&new)?);
-            for ((mut old, mut new), (gone, added)) in pairs.zip(&mut mends) {
-                [&mut old, &mut new].into_iter().for_each(|entries| entries.sort_by(|a, b| a.0.cmp(&b.0)));
-                gone.extend(lacking_from(&old, &new).map(|(key, _)| key.clone()));
-                added.extend(lacking_from(&new, &old).cloned());
+        let reading = Reading { snapshot: Some(self.snapshot.clone()), ..Reading::default() };
+        let mut reader = self.gateway.session("");
+        let mut scan = reader.scan(self.storage(), vec![Span::Range(KeyRange::default())], reading).await?;
+        while let Some(page) = scan.next(usize::MAX).await? {
+            for (entries, (_, fill)) in self.entries(&page)?.into_iter().zip(&mut self.fills) {
+                fill.add(entries).await?;
             }
         }
-        self.snapshot = next;
-        // All are removed first, as rows may have traded their unique values.
-        for ((gone, added), (_, fill)) in mends.into_iter().zip(&mut self.fills) {
-            fill.remove(gone).await?;
-            fill.add(added.into_iter()).await?;
-        }
-        Ok(())
+        self.save().await
     }
 
-    async fn advance_and_save(&mut self) -> Result<()> {
-        self.advance().await?;
+    async fn save(&mut self) -> Result<()> {
         for (_, fill) in &mut self.fills {
             fill.finish().await?;
         }
         Ok(())
+    }
+
+    /// Gives these rows the entries that they have at `next`. The old ones go first, as rows may trade unique values.
+    async fn mend(&mut self, changed: &[Key], next: &Snapshot) -> Result<()> {
+        let (gateway, storage) = (&self.gateway.clone(), self.storage());
+        for keys in changed.chunks(KEYS_AT_ONCE) {
+            let rows_at = |at: Snapshot| async move {
+                gateway.session("").get_all(storage, keys.to_vec(), Some(at)).await
+            };
+            let since = self.snapshot.clone();
+            let (old, new) =
+                tokio::try_join!(persist(|| rows_at(since.clone())), persist(|| rows_at(next.clone())))?;
+            let pairs = self.entries(&old)?.into_iter().zip(self.entries(&new)?);
+            for ((old, new), (_, fill)) in pairs.zip(&mut self.fills) {
+                fill.remove(lacking_from(&old, &new).map(|(key, _)| key.clone()).collect()).await?;
+                fill.add(lacking_from(&new, &old).cloned().collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves its entries on to a new snapshot, however much has changed, and whatever has become of the owners.
+    async fn advance(&mut self) -> Result<()> {
+        let (gateway, crew, layout) = (&self.gateway.clone(), &self.crew.clone(), &self.layout.clone());
+        let (storage, since) = (self.storage(), &self.snapshot.clone());
+        let next = &persist(|| gateway.kept_snapshot(storage.id)).await?;
+        let columns = &index::columns_read(self.fills.iter().map(|(index, _)| index))[..];
+        let changed_in = |range: KeyRange| async move {
+            match persist(|| gateway.written(storage, &range, [since.at(), next.at()])).await? {
+                Some(keys) if keys.len() <= KEYS_AT_ONCE => Ok(keys),
+                _ => gateway.compare((storage, &range), [since, next], (layout, columns), crew).await,
+            }
+        };
+        let lists =
+            Vec::from_iter(gateway.by_tablet(storage.id, &KeyRange::default()).into_iter().map(changed_in));
+        let (mut lists, mut changed) = (stream::iter(lists).buffer_unordered(TABLETS_AT_ONCE), Vec::new());
+        while let Some(keys) = lists.try_next().await? {
+            changed.extend(keys);
+            if changed.len() >= KEYS_AT_ONCE {
+                self.mend(&std::mem::take(&mut changed), next).await?;
+            }
+        }
+        self.end_round(&changed, next.clone()).await
+    }
+
+    /// The same while writers wait, so only if the owners can list the changes, and there are at `most` so many.
+    async fn advance_quickly(&mut self, most: usize) -> Result<bool> {
+        let (gateway, storage) = (&self.gateway, self.storage());
+        let next = snapshot_of(&mut gateway.session(""), storage.id).await?;
+        let (ranges, times) =
+            (gateway.by_tablet(storage.id, &KeyRange::default()), [self.snapshot.at(), next.at()]);
+        let lists = Vec::from_iter(ranges.iter().map(|range| gateway.written(storage, range, times)));
+        let lists: Option<Vec<_>> = futures::future::try_join_all(lists).await?.into_iter().collect();
+        match lists.map(|lists| lists.concat()).filter(|changed| changed.len() <= most) {
+            Some(changed) => self.end_round(&changed, next).await.map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    async fn end_round(&mut self, changed: &[Key], next: Snapshot) -> Result<()> {
+        self.mend(changed, &next).await?;
+        self.snapshot = next;
+        self.save().await
     }
 
     /// Each round mends what was written during the last. It stops once they no longer get shorter.
@@ -120,7 +160,7 @@ impl Build {
         let mut last = Duration::MAX;
         loop {
             let began = Instant::now();
-            self.advance_and_save().await?;
+            self.advance().await?;
             let took = began.elapsed();
             if took < SHORT_ROUND || took + took / 8 > std::mem::replace(&mut last, took) {
                 return Ok(());
@@ -157,22 +197,23 @@ impl Editor<'_> {
             || session.transaction.draft.as_ref().is_some_and(is_changed)
             || session.txn.leases.has_any_in(table.id)
             || !session.txn.unsaved_writes(table.id, &KeyRange::default()).is_empty()
+            || !session.txn.loaded(table.id).is_empty()
             || !self.is_in_use(&table).await
         {
             return Ok(());
         }
-        for _ in 0..MAX_STARTS {
+        for starts in 1..=MAX_STARTS {
             let mut build = self.start_build(&table, indexes).await?;
             match self.finish_build(&mut build).await {
                 Ok(()) => self.built = Some(build),
-                Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD => {
+                Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD && starts < MAX_STARTS => {
                     tracing::info!(table = table.name, "an index is built again, as its snapshot was lost");
                     self.give_way().await;
                     continue;
                 }
                 Err(replaced) if replaced.state == SqlState::STALE_PLAN => {}
                 // A transaction that is still open may be removing one of the two.
-                Err(clash) if clash.state == SqlState::UNIQUE_VIOLATION && build.rows < FEW_ROWS => {}
+                Err(clash) if clash.state == SqlState::UNIQUE_VIOLATION && build.is_small => {}
                 Err(error) => return Err(error),
             }
             break;
@@ -189,28 +230,34 @@ impl Editor<'_> {
         for index in indexes {
             fills.push((index.clone(), self.start_fill(table, Some(index)).await?));
         }
-        let (mut reader, done) = (
-            self.session.node.gateway.session(""),
-            KeyRange { start: Key::default(), end: Some(Key::default()) },
-        );
-        let snapshot = snapshot_of(&mut reader, table.id).await?;
-        Ok(Build { table: table.clone(), layout: table.layout(), fills, reader, snapshot, done, rows: 0 })
+        let node = &self.session.node;
+        let (gateway, crew) = (node.gateway.clone(), Arc::new(Crew::new(node.engine.storage.clone())));
+        let (layout, snapshot) = (Arc::new(table.layout()), gateway.kept_snapshot(table.id).await?);
+        Ok(Build { table: table.clone(), layout, fills, gateway, crew, snapshot, is_small: false })
     }
 
     async fn finish_build(&mut self, build: &mut Build) -> Result<()> {
         build.read_table().await?;
-        let mut courtesy = self.courtesy();
+        let (mut courtesy, mut most) = (self.courtesy(), FEW_ROWS);
         loop {
+            // Each try for the lease holds writers up, and a load would outlast many.
+            self.session.txn.await_loads(Loads::gate(&build.table.name), self.session.patience()).await?;
             build.catch_up().await?;
-            if self.lease_courteously(build.table.id, &mut courtesy).await? {
-                break;
+            if !self.lease_courteously(build.table.id, &mut courtesy).await? {
+                continue;
             }
+            // Rows that were given up after a loss are in nobody's list of changes.
+            let table = self.catalog.table_in(build.table.id).cloned();
+            if !self.is_in_use(&table.unwrap_or(build.table.clone())).await {
+                return Err(error!(STALE_PLAN, "the table was replaced"));
+            } else if build.advance_quickly(most).await? {
+                return Ok(());
+            } else if !self.is_first {
+                return build.advance().await;
+            }
+            self.give_way().await;
+            // Writers may never slow down.
+            most += most / 4;
         }
-        // Rows that were given up after a loss are in nobody's list of changes.
-        let table = self.catalog.table_in(build.table.id).cloned();
-        if !self.is_in_use(&table.unwrap_or(build.table.clone())).await {
-            return Err(error!(STALE_PLAN, "the table was replaced"));
-        }
-        build.advance_and_save().await
     }
 }

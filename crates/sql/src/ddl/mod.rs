@@ -4,7 +4,7 @@
 //! statement edits a private [`Draft`], and the commit saves what differs. A change to a table also leases
 //! the whole table and raises its layout version, so that its tablets refuse older plans.
 //!
-//! A load, `CREATE TABLE AS` and an index's build do their long work first, and take that lease only at the end.
+//! `CREATE TABLE AS` and an index's build do their long work first, and take that lease only at the end.
 //! A superuser who takes rights away can do without it: see `rebase`.
 
 mod ahead;
@@ -16,6 +16,7 @@ mod constraint;
 mod courtesy;
 mod dependents;
 mod drop;
+mod entries;
 mod fill;
 mod rebase;
 mod rename;
@@ -34,6 +35,7 @@ use lg_txn::Wait;
 use lg_types::{Error, Result, SqlState, TableId, error};
 
 use self::build::Build;
+pub use self::entries::SortEntries;
 pub use self::fill::Fill;
 use crate::driver::{Attempt, Executor};
 use crate::resolve::{Origin, Resolver};
@@ -109,7 +111,7 @@ impl Executor<'_> {
             // It is refused, or finds nothing to do.
             return editor.apply(statement).await;
         }
-        ahead::pass_gates(editor.session, statement).await?;
+        ahead::await_loads(editor.session, statement).await?;
         if has_query && editor.session.transaction.may_fill() {
             editor.read_catalog().await?;
         } else {

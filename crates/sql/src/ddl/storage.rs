@@ -1,17 +1,15 @@
 //! The stored side of a change to a table: making storage, retiring it, and passing over its rows.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lg_catalog::{Index, Table};
-use lg_txn::{Reading, Wait};
-use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
+use lg_txn::Reading;
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId};
 use lg_value::{Expr, Layout};
 
 use super::Editor;
-use super::ahead::{self, Guard};
-use super::fill::{Fill, Unique};
-use crate::driver::Executor;
+use super::ahead::Guard;
+use super::fill::Fill;
 use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values, index};
 use crate::session::needs_lease;
@@ -33,68 +31,8 @@ impl Rows {
     }
 }
 
-fn layout_of(table: &Table, of: Option<&Index>) -> Layout {
-    of.map_or_else(|| table.layout(), |index| index::layout(table, index))
-}
-
 fn everything() -> Vec<Span> {
     vec![Span::Range(KeyRange::default())]
-}
-
-impl Executor<'_> {
-    async fn is_empty(&mut self, table: &Table) -> Result<bool> {
-        let first = Reading { limit: Some(1), ..Reading::default() };
-        Ok(self
-            .session
-            .txn
-            .scan(lg_txn::Table::system(table.id), everything(), first)
-            .await?
-            .all()
-            .await?
-            .is_empty())
-    }
-
-    /// Moves an empty table to new storage, as `TRUNCATE` would, for a load that then calls
-    /// [`Executor::finish_load`]. Returns how to write that storage, or `None` if the table has rows
-    /// or other writers.
-    pub async fn begin_load(&mut self, planned: &Table) -> Result<Option<Writing>> {
-        let empty = match self.is_empty(planned).await {
-            Err(replaced) if replaced.state == SqlState::STALE_PLAN => false,
-            empty => empty?,
-        };
-        if !self.session.transaction.may_fill()
-            || planned.require_lease
-            || !empty
-            || self.session.txn.leases.has_any_in(planned.id)
-        {
-            return Ok(None);
-        }
-        let mut editor = self.begin_edit().await?;
-        ahead::pass_gate(editor.session, &planned.name, Mode::Exclusive).await?;
-        editor.read_catalog().await?;
-        if editor.catalog.table(&planned.name).ok().is_none_or(|table| **table != *planned) {
-            return Ok(None);
-        }
-        // Queueing behind another COPY would deadlock with its next batch.
-        let alone = editor.try_whole(planned.id, Wait::For(Duration::ZERO)).await?;
-        if !alone || !editor.executor().is_empty(planned).await? {
-            return Ok(None);
-        }
-        let old = editor.lease_table(&planned.name).await?;
-        let mut table = old.clone();
-        editor.replace_storage_to_fill(&old, &mut table).await?;
-        Ok(Some(editor.writing(&table)?.0))
-    }
-
-    pub async fn finish_load(&mut self, table: &Table) -> Result<()> {
-        let mut editor = Editor::new(self.session, self.attempt);
-        editor.finish_fills().await?;
-        // Nothing else of it can have changed under its lease.
-        let Table { access, comments, .. } = Table::clone(editor.catalog.table(&table.name)?);
-        editor.put_table(&Table { access, comments, ..table.clone() });
-        editor.publish();
-        Ok(())
-    }
 }
 
 impl Editor<'_> {
@@ -164,34 +102,23 @@ impl Editor<'_> {
     /// [`Editor::finish_fills`].
     pub(super) async fn storage_to_fill(&mut self, table: &Table, of: Option<&Index>) -> Result<TableId> {
         if !self.session.transaction.may_fill() {
-            return self.new_storage(layout_of(table, of)).await;
+            return self.new_storage(index::layout_of(table, of)).await;
         }
         let fill = self.start_fill(table, of).await?;
         Ok(self.session.transaction.fills.push_mut(fill).id)
     }
 
     pub(super) async fn start_fill(&mut self, table: &Table, of: Option<&Index>) -> Result<Fill> {
-        let (constraint, names, columns) = match of {
-            Some(index) => (&*index.name, table.names(&index.columns), (0..index.columns.len()).collect()),
-            None => (table.key_name(), table.names(&table.key), table.key.clone()),
-        };
-        let unique = Unique {
-            table: table.name.to_string(),
-            constraint: constraint.into(),
-            names,
-            columns,
-            context: self.session.context(),
-        };
-        let (storage, node) = (self.create_storage().await?, self.session.node.clone());
-        Fill::start(node, storage, layout_of(table, of), of.is_none_or(Index::is_unique).then_some(unique))
-            .await
+        let kind = self.executor().load_kind(table, of);
+        let (table, guard) = self.create_storage().await?;
+        Fill::start(self.session.node.clone(), guard, lg_rows::LoadKind { table, ..kind }).await
     }
 
     /// Saves the rest of their rows, and only then leases the catalog.
     pub(super) async fn finish_fills(&mut self) -> Result<()> {
         let mut fills = std::mem::take(&mut self.session.transaction.fills);
         for fill in &mut fills {
-            fill.finish().await.inspect_err(|_| self.attempt.failed_row = fill.failed_row)?;
+            fill.finish().await?;
         }
         self.lease_catalog().await?;
         for mut fill in fills {

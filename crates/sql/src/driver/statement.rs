@@ -92,6 +92,9 @@ impl Executor<'_> {
         };
         watch.over(self.check_outcome(planning, &output)).await?;
         if alone && output.more.is_none() {
+            if self.session.txn.has_loads() {
+                Box::pin(self.prepare_commit(watch)).await?;
+            }
             self.commit_before_rows().await?;
             if planning.writes().is_some() || self.attempt.acted {
                 watch.deadline.commit();
@@ -204,7 +207,9 @@ impl Executor<'_> {
     /// Does the part of a commit that can still be interrupted, since that would leave the rest's outcome unknown. A
     /// failure ends the transaction, as the commit's would.
     pub async fn prepare_commit(&mut self, watch: &mut Watch<'_>) -> Result<()> {
-        let has_work = self.session.portals.any_to_hold() || self.session.transaction.draft.is_some();
+        let has_work = self.session.portals.any_to_hold()
+            || self.session.transaction.draft.is_some()
+            || self.session.txn.has_loads();
         if !has_work || self.session.transaction.block == Block::Failed {
             return Ok(());
         }
@@ -215,7 +220,7 @@ impl Executor<'_> {
                 let wait = self.session.patience();
                 self.session.node.store.lock_version(&mut self.session.txn, wait).await?;
             }
-            Ok(())
+            self.session.txn.lease_loads().await
         };
         let prepared = watch.over(Box::pin(work)).await;
         if prepared.is_err() {

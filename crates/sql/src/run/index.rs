@@ -4,6 +4,8 @@
 //! values, a tie-breaker and the row's key. Where the values must be unique the tie-breaker is NULL, so two
 //! rows that would clash need the same lease. Elsewhere the row's key takes its place.
 
+use std::collections::BTreeSet;
+
 use lg_catalog::{Index, Table};
 use lg_types::{Error, Key, Result};
 use lg_value::{Layout, Row, Type, Value, key};
@@ -23,6 +25,16 @@ pub fn layout(table: &Table, index: &Index) -> Layout {
         .chain([Type::Bytea, Type::Bytea]);
     let columns = types.map(|ty| lg_value::Column { ty, missing: Value::Null }).collect();
     Layout { version: VERSION, columns, key: (0..=index.columns.len()).collect(), require_lease: false }
+}
+
+/// Of `table`, or else of one of its indexes.
+pub fn layout_of(table: &Table, of: Option<&Index>) -> Layout {
+    of.map_or_else(|| table.layout(), |index| layout(table, index))
+}
+
+/// The columns that [`entry`] needs for any of these, in order.
+pub fn columns_read<'a>(indexes: impl IntoIterator<Item = &'a Index>) -> Vec<usize> {
+    Vec::from_iter(BTreeSet::from_iter(indexes.into_iter().flat_map(|index| &index.columns).copied()))
 }
 
 /// The key that any row with these indexed values would need, if only one may have them.

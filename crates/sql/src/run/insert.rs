@@ -7,7 +7,8 @@ use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 
 use super::eval::is_whole_row;
 use super::modify::Written;
-use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Output, Values, index};
+use super::stream::Stream;
+use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Loads, Output, Values, index};
 use crate::call;
 use crate::driver::{Executor, Later};
 use crate::program::{Insert, Lookup, Source, Stored, Writing};
@@ -59,6 +60,12 @@ impl Executor<'_> {
         }
         let (mut written, mut touched, mut pending) =
             (Written::default(), HashSet::default(), Vec::from(source.rows));
+        let is_filled =
+            self.session.transaction.fills.iter().any(|fill| fill.id == insert.writing.stored.table.id);
+        let mut loads = None;
+        if at_once == ALL && insert.on_conflict.is_none() && !insert.source.is_unit() && !is_filled {
+            loads = Box::pin(self.look_ahead(insert, &mut source.more, &mut pending)).await?;
+        }
         loop {
             while pending.len() < at_once.min(4 * BATCH_ROWS)
                 && let Some(stream) = &mut source.more
@@ -69,16 +76,43 @@ impl Executor<'_> {
                 }
             }
             let given = std::mem::take(&mut pending);
-            for given in given.chunks(at_once) {
+            for given in given.chunks(at_once.min(8 * BATCH_ROWS)) {
                 for templates in insert.rows.chunks(at_once) {
                     let rows = self.proposed_rows(templates, given, arguments).await?;
-                    self.insert_proposed(insert, rows, arguments, &mut written, &mut touched).await?;
+                    self.insert_proposed(insert, rows, arguments, &mut written, &mut touched, &mut loads)
+                        .await?;
                 }
             }
             if source.more.is_none() {
-                return Ok(written.output("INSERT 0"));
+                break;
             }
         }
+        if let Some(loads) = loads {
+            Box::pin(self.finish_loads(loads)).await?;
+        }
+        Ok(written.output("INSERT 0"))
+    }
+
+    /// Reads the source until it has ended, or has enough rows for a load.
+    async fn look_ahead(
+        &mut self,
+        insert: &Insert,
+        more: &mut Option<Box<Stream>>,
+        pending: &mut Vec<Values>,
+    ) -> Result<Option<Loads>> {
+        let bytes_of = |rows: &[Values]| rows.iter().flatten().map(Value::bytes).sum::<usize>();
+        let mut bytes = bytes_of(pending);
+        while !Loads::is_due(&insert.writing.stored.table, pending, bytes) {
+            let Some(stream) = more else { return Ok(None) };
+            match self.next_rows(stream, ALL).await? {
+                Some(rows) => {
+                    bytes += bytes_of(&rows);
+                    pending.extend(rows);
+                }
+                None => *more = None,
+            }
+        }
+        Ok(Some(Loads::default()))
     }
 
     /// Rows without a key take theirs from the clock, which must have passed those of this node's last run.
@@ -98,6 +132,7 @@ impl Executor<'_> {
         arguments: &Arguments,
         written: &mut Written,
         touched: &mut HashSet<Key>,
+        loads: &mut Option<Loads>,
     ) -> Result<()> {
         if let Some(on_conflict) = on_conflict {
             return Box::pin(self.upsert(writing, on_conflict, rows, arguments, written, touched)).await;
@@ -105,7 +140,7 @@ impl Executor<'_> {
         for row in &rows {
             self.returning(writing, row, arguments, written).await?;
         }
-        self.insert_rows(writing, rows, arguments).await
+        self.insert_rows(writing, rows, arguments, loads).await
     }
 
     /// Whole rows, with their defaults and casts, from those of the insert's source.
@@ -172,6 +207,7 @@ impl Executor<'_> {
         insert: &Insert,
         given: Vec<Values>,
         arguments: &Arguments,
+        loads: &mut Option<Loads>,
     ) -> Result<()> {
         self.hear_before_row_ids(&insert.writing.stored).await?;
         let whole = given.first().is_some_and(|row| is_whole_row(&insert.rows[0], row.len()));
@@ -181,7 +217,7 @@ impl Executor<'_> {
             let rows =
                 if whole { batch } else { self.proposed_rows(&insert.rows, &batch, arguments).await? };
             let count = rows.len() as u64;
-            self.insert_rows(&insert.writing, rows, arguments).await?;
+            self.insert_rows(&insert.writing, rows, arguments, loads).await?;
             self.attempt.rows_before += count;
         }
         Ok(())
@@ -192,9 +228,13 @@ impl Executor<'_> {
         writing: &Writing,
         rows: Vec<Values>,
         arguments: &Arguments,
+        loads: &mut Option<Loads>,
     ) -> Result<()> {
         let edits: Vec<_> = rows.into_iter().map(|row| Edit { old: None, new: Some(row) }).collect();
-        self.write(writing, &edits, arguments).await
+        let Some(loads) = loads else { return self.write(writing, &edits, arguments).await };
+        let mut changes = self.changes(writing, &edits, arguments)?;
+        Box::pin(self.load(loads, writing, &mut changes)).await?;
+        Box::pin(self.make_changes(writing, changes, arguments)).await
     }
 
     async fn upsert(

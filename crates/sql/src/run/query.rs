@@ -6,9 +6,8 @@ use std::sync::Arc;
 use lg_catalog::Table;
 use lg_query::shortcut::{Bypass, Pieces};
 use lg_query::{Part, Query, Request, Rows};
-use lg_rows::ScanPart;
-use lg_tablet::protocol::PlanScan;
-use lg_txn::{Gateway, Isolation};
+use lg_rows::{Loaded, ScanPart};
+use lg_txn::Isolation;
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
 use lg_value::Row;
 
@@ -16,15 +15,16 @@ use super::{Execution, Values, index};
 use crate::call;
 use crate::driver::Executor;
 use crate::program::{Body, Lookup, Pipeline, Source};
+use crate::server::Node;
 use crate::system::Viewer;
 
 /// The saved rows at one time, and the transaction's own writes from before the statement.
 pub(super) struct Seen {
-    gateway: Arc<Gateway>,
+    node: Arc<Node>,
     pub snapshot: lg_txn::Snapshot,
     /// What it was taken for.
     pub reads: Reads,
-    tables: HashMap<TableId, (lg_txn::Table, Writes)>,
+    tables: HashMap<TableId, (lg_txn::Table, Writes, Vec<Arc<Loaded>>)>,
     piece: Option<(TableId, KeyRange)>,
 }
 
@@ -35,17 +35,18 @@ pub(super) type Reads = Vec<(lg_txn::Table, KeyRange)>;
 #[async_trait::async_trait]
 impl lg_query::Snapshot for Seen {
     async fn plan_scan(&self, table: &Table, range: &KeyRange) -> Result<Vec<ScanPart>> {
-        let saved = self.tables.get(&table.id).map_or(storage(table), |(saved, _)| *saved);
+        let saved = self.tables.get(&table.id).map_or(storage(table), |(saved, ..)| *saved);
         let piece = self.piece.as_ref().filter(|(limited, _)| *limited == table.id);
         let Some(range) = &piece.map_or(Some(range.clone()), |(_, piece)| piece.intersect(range)) else {
             return Ok(Vec::new());
         };
-        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at: self.snapshot.at() };
-        Ok(self.gateway.ask_each(saved, range, plan).await?.into_iter().flatten().collect())
+        let parts = self.node.gateway.plan_scan(saved, range, &self.snapshot).await?;
+        let loads = self.tables.get(&table.id).map_or(&[][..], |(.., loads)| loads);
+        Ok(parts.into_iter().flat_map(|part| part.with_loads(loads, &self.node.engine.storage)).collect())
     }
 
     fn unsaved_writes(&self, table: TableId) -> Writes {
-        self.tables.get(&table).map_or_else(Vec::new, |(_, writes)| writes.clone())
+        self.tables.get(&table).map_or_else(Vec::new, |(_, writes, _)| writes.clone())
     }
 }
 
@@ -237,10 +238,13 @@ impl Executor<'_> {
         self.session.venue.heavy_if(self.session.txn.holds_leases()).await;
         for table in scanned {
             let writes = self.session.txn.unsaved_writes(table.id, &KeyRange::default());
-            tables.insert(table.id, (self.session.txn.as_saved(storage(table))?, writes));
+            tables.insert(
+                table.id,
+                (self.session.txn.as_saved(storage(table))?, writes, self.session.txn.loaded(table.id)),
+            );
         }
-        let (gateway, piece) = (self.session.node.gateway.clone(), self.session.transaction.piece.clone());
-        Ok(Arc::new(Seen { gateway, snapshot, reads: reads.clone(), tables, piece }))
+        let (node, piece) = (self.session.node.clone(), self.session.transaction.piece.clone());
+        Ok(Arc::new(Seen { node, snapshot, reads: reads.clone(), tables, piece }))
     }
 
     /// Call when it has a snapshot or has read without one, and before it uses a row.

@@ -1,9 +1,9 @@
 //! Buffers changes to rows together with their index entries, and keeps keys unique.
 
-use lg_catalog::{Privilege, Table};
+use lg_catalog::{Index, Privilege, Table};
 use lg_txn::{Claims, Rivals};
 use lg_types::{Error, HashSet, Key, Result, SqlState, error};
-use lg_value::{Row, Value};
+use lg_value::{Context, Row, Value};
 
 use super::{Arguments, Values, index};
 use crate::driver::{Attempt, Executor, Later};
@@ -27,7 +27,7 @@ pub(super) struct Changes {
     /// The rows that keep their keys.
     in_place: Vec<(Key, Row)>,
     /// The table's own come first. None is empty.
-    moves: Vec<Moves>,
+    pub moves: Vec<Moves>,
 }
 
 impl Changes {
@@ -41,12 +41,12 @@ impl Changes {
 
 /// The keys that some edits free and fill, in a table or in one of its indexes.
 #[derive(Default)]
-struct Moves {
+pub(super) struct Moves {
     /// The position of the index, if they are an index's.
-    index: Option<usize>,
+    pub index: Option<usize>,
     freed: Vec<Key>,
     /// Each with the position of its edit.
-    filled: Vec<(Key, Row, usize)>,
+    pub filled: Vec<(Key, Row, usize)>,
 }
 
 impl Moves {
@@ -82,36 +82,36 @@ pub fn check_key_size(key: &Key) -> Result<()> {
     }
 }
 
+fn show(table: &Table, columns: &[usize], row: &[Value], context: &Context) -> String {
+    let text = |&at: &usize| {
+        if row[at].is_null() { "null".into() } else { row[at].to_text(&table.columns[at].ty, context) }
+    };
+    columns.iter().map(text).collect::<Vec<_>>().join(", ")
+}
+
+/// `stored` is a row of the table, or an entry of that index.
+pub(super) fn duplicate(
+    table: &Table,
+    index: Option<&Index>,
+    stored: &Row,
+    context: &Context,
+) -> Result<Error> {
+    let mut row = stored.decode()?;
+    let (constraint, columns) = match index {
+        Some(index) => {
+            let entry = std::mem::replace(&mut row, vec![Value::Null; table.columns.len()]);
+            index.columns.iter().zip(entry).for_each(|(&column, value)| row[column] = value);
+            (&*index.name, &index.columns)
+        }
+        None => (table.key_name(), &table.key),
+    };
+    let values = show(table, columns, &row, context);
+    Ok(lg_value::duplicate_key(constraint, &table.names(columns), &values).breaking(&table.name, constraint))
+}
+
 impl Writing {
-    fn show(&self, columns: &[usize], row: &[Value], arguments: &Arguments) -> String {
-        let text = |&at: &usize| {
-            if row[at].is_null() {
-                "null".into()
-            } else {
-                row[at].to_text(&self.stored.table.columns[at].ty, &arguments.context)
-            }
-        };
-        columns.iter().map(text).collect::<Vec<_>>().join(", ")
-    }
-
-    fn storage(&self, index: Option<usize>) -> lg_txn::Table {
+    pub(super) fn storage(&self, index: Option<usize>) -> lg_txn::Table {
         index.map_or(self.stored.storage(), |position| index::storage(&self.stored.table.indexes[position]))
-    }
-
-    /// `stored` is a row of the table, or an entry of that index.
-    fn duplicate(&self, index: Option<usize>, stored: &Row, arguments: &Arguments) -> Result<Error> {
-        let (table, mut row) = (&self.stored.table, stored.decode()?);
-        let (constraint, columns) = match index.map(|position| &table.indexes[position]) {
-            Some(index) => {
-                let entry = std::mem::replace(&mut row, vec![Value::Null; table.columns.len()]);
-                index.columns.iter().zip(entry).for_each(|(&column, value)| row[column] = value);
-                (&*index.name, &index.columns)
-            }
-            None => (table.key_name(), &table.key),
-        };
-        let values = self.show(columns, &row, arguments);
-        Ok(lg_value::duplicate_key(constraint, &table.names(columns), &values)
-            .breaking(&table.name, constraint))
     }
 }
 
@@ -125,14 +125,14 @@ impl Executor<'_> {
             Some(_) if self.may_show_rows(table) => error.with_detail(format!(
                 "The failing row has the key ({})=({}).",
                 table.names(&table.key),
-                writing.show(&table.key, row, arguments)
+                show(table, &table.key, row, &arguments.context)
             )),
             _ => error,
         })
     }
 
     /// In an error's detail. A table that is being made is its role's own, though no catalog has it yet.
-    fn may_show_rows(&self, table: &Table) -> bool {
+    pub(super) fn may_show_rows(&self, table: &Table) -> bool {
         let allowed =
             self.session.catalog().check_privilege(&self.session.role, &table.name, Privilege::Select);
         !allowed.is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE)
@@ -239,9 +239,8 @@ impl Executor<'_> {
             let table = writing.storage(moves.index);
             if let Some(fill) = self.session.transaction.fills.iter_mut().find(|fill| fill.id == table.id) {
                 self.attempt.wrote = true;
-                let added = fill.add(moves.filled.into_iter().map(|(key, row, _)| (key, row))).await;
-                self.attempt.failed_row = fill.failed_row;
-                added?;
+                Box::pin(fill.add(moves.filled.into_iter().map(|(key, row, _)| (key, row)).collect()))
+                    .await?;
                 continue;
             }
             if moves.index.is_some() {
@@ -283,7 +282,8 @@ impl Executor<'_> {
             .map(|(place, position)| (to_buffer[place].1.index, &to_buffer[place].1.filled[position]));
         if let Some((index, (_, row, edit))) = clashes.min_by_key(|&(index, (.., edit))| (*edit, index)) {
             self.blame(*edit);
-            let mut error = writing.duplicate(index, row, arguments)?;
+            let table = &writing.stored.table;
+            let mut error = duplicate(table, index.map(|at| &table.indexes[at]), row, &arguments.context)?;
             error.detail.take_if(|_| !self.may_show_rows(&writing.stored.table));
             return Err(error);
         }
@@ -299,11 +299,15 @@ impl Executor<'_> {
     }
 
     pub(super) fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {
+        self.note_written(1 + row.as_ref().map_or(0, |row| row.0.len() >> 10));
+        self.session.txn.write(storage.id, key, row)
+    }
+
+    pub(super) fn note_written(&mut self, rows: usize) {
         self.attempt.wrote = true;
         // It has met any `LOCK TABLE` by now, and a new owner of an index must not make it fail.
         self.session.txn.rely_since(None);
-        self.session.transaction.rows_written += 1 + row.as_ref().map_or(0, |row| row.0.len() >> 10);
-        self.session.txn.write(storage.id, key, row)
+        self.session.transaction.rows_written += rows;
     }
 
     /// Owners enforce `require_lease` as well, but not for a commit that also changes the table's definition.

@@ -22,6 +22,9 @@ pub const ACTIVITY: &str = "datname name, pid int4, node int4, usename name, app
 pub const QUERIES: &str =
     "node int4, id int8, role text, state text, elapsed_ms float8, workers int4, rows_sent int8, query text";
 
+pub const LOADS: &str =
+    "node int4, name text, phase text, rows_sorted int8, rows_merged int8, elapsed_ms float8";
+
 /// The lanes are in the order of [`Lane::ALL`].
 pub const LINKS: &str = "node int4, peer int4, round_trip_ms float8, network_delay_ms float8, budget_in int8, budget_out int8, \
     lease_bytes_sent int8, lease_bytes_received int8, lease_bytes_queued int8, lease_delay_ms float8, lease_streams int8, lease_credit int8, \
@@ -35,6 +38,7 @@ pub enum Topic {
     Activity,
     Queries,
     Links,
+    Loads,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +124,17 @@ impl Gather {
                     int(query.workers),
                     int(query.rows_sent),
                     statement,
+                ]
+            })),
+            Topic::Loads => Vec::from_iter(node.engine.storage.loads().into_iter().map(|load| {
+                let phase = text(format!("{:?}", load.phase).to_lowercase());
+                vec![
+                    id.clone(),
+                    text(load.name),
+                    phase,
+                    int(load.rows),
+                    int(load.rows_merged),
+                    millis(load.elapsed),
                 ]
             })),
             Topic::Links => Vec::from_iter(node.net.links().await.into_iter().map(|link| {

@@ -26,7 +26,7 @@ use crate::session::Session;
 use crate::settings;
 
 /// Each with its schema, and its columns as `name type, ..`.
-const TABLES: [(&str, &str, &str); 8] = [
+const TABLES: [(&str, &str, &str); 9] = [
     (
         "leasegrid",
         "nodes",
@@ -37,6 +37,7 @@ const TABLES: [(&str, &str, &str); 8] = [
     ("leasegrid", "tablets", cluster::TABLETS),
     ("leasegrid", "leases", cluster::LEASES),
     ("leasegrid", "queries", gather::QUERIES),
+    ("leasegrid", "loads", gather::LOADS),
     ("leasegrid", "links", gather::LINKS),
     ("pg_catalog", "pg_stat_activity", gather::ACTIVITY),
     ("pg_catalog", "pg_settings", "name text, setting text"),
@@ -145,6 +146,7 @@ impl System for Viewer {
             ("leasegrid", "health") => self.health().await,
             ("leasegrid", "tablets") => Ok(self.tablets().await),
             ("leasegrid", "leases") => self.leases().await,
+            ("leasegrid", "loads") => self.gather(gather::Topic::Loads).await,
             ("leasegrid", "queries") => self.gather(gather::Topic::Queries).await,
             ("leasegrid", "links") => self.gather(gather::Topic::Links).await,
             ("pg_catalog", "pg_stat_activity") => self.gather(gather::Topic::Activity).await,

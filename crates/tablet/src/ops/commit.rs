@@ -49,7 +49,7 @@ fn first_slice(rows: &[Written]) -> &[Written] {
 
 impl Writes {
     fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.layout.is_none()
+        self.rows.is_empty() && self.loads.is_empty() && self.layout.is_none()
     }
 
     fn first_key(&self) -> Option<&Key> {
@@ -107,6 +107,12 @@ impl Tablet {
             let explicit = |fence: &Fence| self.ledger.leases.contains_key(&fence.token);
             let adds = writes.rows.iter().any(|(_, row)| row.is_some());
             self.check_writable(progress.fences.iter().all(explicit), adds)?;
+        }
+        if !writes.loads.is_empty() {
+            if !prepared {
+                return Err(Error::internal("a load came without a prepare").into());
+            }
+            progress.load_fences = self.admit_loads(holder, writes)?;
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
         self.rekeying.extend(writes.rekeys.then_some(holder));
@@ -229,7 +235,8 @@ impl Tablet {
 
     /// Returns whether the prepare was open. `at_once` need not wait for the log, as every vote is saved.
     pub fn decide(&mut self, id: RequestId, commit: Option<Timestamp>, at_once: bool) -> bool {
-        let Some(prepared) = self.ledger.prepared.get(&id) else { return false };
+        let Some(prepared) = self.ledger.prepared.get_mut(&id) else { return false };
+        let loads = std::mem::take(&mut prepared.loads);
         let (holder, small) = (Holder::Txn(prepared.txn), prepared.batch.rows.len() <= SLICE);
         let entry = Entry::Decide(id, commit);
         let Some(at) = commit else {
@@ -240,6 +247,9 @@ impl Tablet {
         };
         self.host.clock.observe(at);
         self.urgent |= (self.ledger.committed.len() + 1).is_multiple_of(MANY_COMMITTED);
+        if !loads.is_empty() {
+            self.adopt(holder, &loads, at);
+        }
         if at_once && small {
             let batch = self.log(entry).expect("the entry commits a batch");
             self.put(at, batch.rows.into_iter());
@@ -323,12 +333,24 @@ impl Serve for Prepare {
         };
         let grants = tablet.locks.grants(Holder::Txn(txn));
         let grants = grants.filter(|grant| !matches!(&grant.span, Span::Key(key) if fenced(key))).collect();
+        if !progress.load_fences.is_empty() {
+            // They overlap the others, and a store takes no token after a higher one.
+            progress.fences.append(&mut progress.load_fences);
+            progress.fences.sort_by_key(|fence| fence.token);
+        }
         progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));
         let resolve_at = tablet.uptime.now() + GATEWAY_PATIENCE;
-        let (is_in_doubt, undecided_at) = Default::default();
-        let prepared = Prepared { txn, batch, grants, participants, resolve_at, is_in_doubt, undecided_at };
+        let (loads, is_in_doubt, undecided_at) = Default::default();
+        let prepared =
+            Prepared { txn, batch, grants, participants, loads, resolve_at, is_in_doubt, undecided_at };
         tablet.log(Entry::Prepare(self.once.id, prepared));
+        if !self.writes.loads.is_empty() {
+            tablet.log(Entry::Loads(
+                self.once.id,
+                self.writes.loads.drain(..).map(|(loaded, _)| loaded).collect(),
+            ));
+        }
         Ok((vote, After::Saved))
     }
 

@@ -1,11 +1,11 @@
 //! Each request of the protocol as a step, and the checks that several share.
 
-mod adopt;
 mod apply;
 mod commit;
 mod convert;
 mod count;
 mod explicit;
+mod load;
 mod lock;
 mod named;
 mod read;
@@ -90,6 +90,7 @@ impl Tablet {
     /// behind at its end.
     fn await_decisions(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<()> {
         let (Wait::Skip | Wait::For(Duration::ZERO)) = want.wait else { return Ok(()) };
+        self.await_loads(want, span, progress)?;
         if self.locks.is_freeing(span, want.mode) {
             return Err(Need::Turn.into());
         } else if let Some(holder) = self.widened_over(want, span) {

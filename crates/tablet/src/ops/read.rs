@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lg_lease::Holder;
-use lg_rows::{InUse, Limit, Rows, ScanPart};
+use lg_rows::{InUse, Limit, Loaded, Rows, ScanPart};
 use lg_types::{Key, NodeId, Span, Timestamp};
 
 use super::check_count;
@@ -80,6 +80,7 @@ impl Tablet {
     /// The stores that hold shards that it needs.
     pub fn stores(&self) -> Vec<NodeId> {
         let all = self.snapshots.frozen().chain([&self.rows]).flat_map(Rows::stores);
+        let all = all.chain(self.ledger.prepared_loads().flat_map(Loaded::stores));
         Vec::from_iter(all.collect::<BTreeSet<_>>())
     }
 
@@ -249,6 +250,11 @@ impl Serve for (NodeId, InUse) {
                 .iter_mut()
                 .zip(frozen.references(self.0, &self.1.shards))
                 .for_each(|(any, own)| *any |= own);
+        }
+        let prepared = Vec::from_iter(tablet.ledger.prepared_loads().map(|loaded| loaded.has_shard(self.0)));
+        for (any, shard) in in_use.iter_mut().zip(&self.1.shards) {
+            *any |= tablet.ledger.expected.keys().any(|load| load.covers(shard.segment));
+            *any |= prepared.iter().any(|has| has(shard));
         }
         Ok((in_use, After::Settled))
     }

@@ -99,9 +99,10 @@ impl Node {
             ($($op:ident)*) => { $(self.serve::<protocol::$op>();)* };
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Release Use);
-        serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
+        serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Vouch);
         serve!(Unpin Count AcquireRow FindNamed LockNamed AreLive ReleaseLocal Convert);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst Watch BarWatchers);
+        serve!(Expect StopExpecting LockGaps);
         serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {

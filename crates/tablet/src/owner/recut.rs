@@ -118,9 +118,10 @@ pub fn can_merge(node: &Node, slots: &[Arc<Slot>]) -> bool {
 impl Tablet {
     /// Whether nothing lasting keeps it from merging. A lease that reaches into a neighbour does, as it may
     /// have ended there. So does a loss, until it has a true layout again: all forfeited ones have one version,
-    /// and some no columns.
+    /// and some no columns. So does a load, which a neighbour may have stopped expecting.
     pub fn may_merge(&self) -> bool {
         !self.ledger.retired
+            && self.ledger.expected.is_empty()
             && !self.is_forfeited()
             && self.locks.claim_count() <= MAX_LEASES
             && !self.ledger.reaches_past(&self.range)

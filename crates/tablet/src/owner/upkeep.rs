@@ -73,7 +73,11 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
             let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
             let is_crowded = free_memory(tablet, flushed_at);
-            let is_due = idle || is_crowded || tablet.cannot_flush || tablet.log_growth() >= enough;
+            let is_due = idle
+                || is_crowded
+                || tablet.deletions.hold_up_a_load()
+                || tablet.cannot_flush
+                || tablet.log_growth() >= enough;
             let flush = is_due && !has_large_fresh_prepare(tablet);
             tablet.write_limit = (flush && change.is_some()).then(|| tablet.saving.appended() + LAST_GROWTH);
             (flush, tablet.snapshots_to_freeze(false).next().is_some(), change)
@@ -218,12 +222,14 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     freeze_snapshots(slot, true)
         .await
         .or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })?;
-    let job = slot.on(|tablet| tablet.rows.flush()).await;
+    let start = |tablet: &mut Tablet| (!tablet.has_prepared_load()).then(|| tablet.rows.flush());
+    let job = slot.until(|| slot.with(start).flatten()).await;
     let manifest_bytes =
         install(slot, if is_cramped { job.map(Job::shrinking) } else { job }, before).await?;
     *checkpoint = None;
     let trim = |tablet: &mut Tablet| {
         tablet.saving.log().trim(before);
+        tablet.deletions.trimmed = tablet.deletions.before_checkpoint;
         // What every flush logs is no reason for another.
         (tablet.flushed_bytes, tablet.cannot_flush) = (bytes + manifest_bytes, is_cramped);
         tablet.parked.wake_on_change();
@@ -257,6 +263,7 @@ async fn save_frozen(slot: &Arc<Slot>, times: &[Timestamp], job: Option<Job>) ->
         for entry in tablet.snapshots.install(times, edit?) {
             tablet.log(entry);
         }
+        tablet.parked.wake_on_change();
         Ok(())
     };
     slot.on(save).await

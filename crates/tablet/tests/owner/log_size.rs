@@ -1,10 +1,10 @@
 //! What keeps logs short, also when flushes fail or stores are full.
 
 use lg_tablet::Config;
-use lg_tablet::protocol::{Acquire, Adopt};
+use lg_tablet::protocol::Acquire;
 use lg_txn::{Locking, Table};
 use lg_types::{Mode, Span};
-use lg_value::{Layout, Value};
+use lg_value::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
@@ -67,20 +67,4 @@ async fn stores_that_are_full_of_logs_are_emptied_once_flushes_work() {
         timeout(5 * SECOND, c.load(-1..0, 8)).await.expect("writes go on");
         assert_eq!((c.get(TABLE, -1).await, c.get(TABLE, saved - 1).await), (Some(8), Some(7)));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_late_copy_of_a_load_brings_back_no_row_after_a_compaction() {
-    let c = Cluster::start().await;
-    c.define(TABLE, layout(Layout::FILLING)).await;
-    let rows = (0..4).map(|id| (key(id), row(id, 7))).collect();
-    let loaded = c.storage(c.owner()).load(TABLE, layout(1), rows).await.unwrap();
-    c.ask(TABLE, 0, Adopt(loaded.clone())).await.unwrap();
-    let mut session = c.gateway.session("test");
-    session.lock(Table::system(TABLE), vec![at(2)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
-    session.write(TABLE, key(2), None).unwrap();
-    session.commit().await.unwrap();
-    sleep(60 * SECOND).await;
-    c.ask(TABLE, 0, Adopt(loaded)).await.unwrap();
-    assert_eq!((c.get(TABLE, 1).await, c.get(TABLE, 2).await), (Some(7), None));
 }

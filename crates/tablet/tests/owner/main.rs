@@ -7,6 +7,7 @@ mod crowds;
 mod detours;
 mod full_disks;
 mod leases;
+mod loads;
 mod log_size;
 mod losses;
 mod named;

@@ -1,31 +1,18 @@
 //! Control removes a node on one report from each tablet. So a store that takes no shards never returns to a report.
 
-use lg_rows::Loaded;
 use lg_tablet::Config;
-use lg_tablet::protocol::{Adopt, Keep, Unpin};
-use lg_txn::Table;
-use lg_types::cluster::{Command, NodePlan, NodeState, Wish};
-use lg_types::{NodeId, Result, SqlState};
-use lg_value::Layout;
+use lg_tablet::protocol::{Keep, Unpin};
+use lg_txn::{Locking, Table};
+use lg_types::cluster::{Command, NodePlan, NodeState};
+use lg_types::{Mode, NodeId, SqlState};
 use tokio::time::sleep;
 
 use crate::cluster::*;
+use crate::loads::{new_load, stage_in};
 
 async fn reported_stores(c: &Cluster, id: i64) -> Option<Vec<NodeId>> {
     sleep(2 * SECOND).await;
     c.control.reports()[&c.tablet(TABLE, id).id].stores.clone()
-}
-
-async fn adopt(c: &Cluster, loaded: Loaded) -> Result<Vec<()>> {
-    c.gateway.ask_each(Table::system(TABLE), &loaded.range, |_| Adopt(loaded.clone())).await
-}
-
-/// Returns it with one of its stores other than the owner, which writes it.
-async fn write_load(c: &Cluster) -> (Loaded, NodeId) {
-    c.define(TABLE, layout(Layout::FILLING)).await;
-    let (storage, rows) = (c.storage(c.owner()), (0..1000).map(|id| (key(id), row(id, 7))).collect());
-    let loaded = storage.clone().load(TABLE, layout(1), rows).await.unwrap();
-    (loaded, storage.writing_to().into_iter().find(|store| *store != c.owner()).unwrap())
 }
 
 #[tokio::test(start_paused = true)]
@@ -36,14 +23,27 @@ async fn a_load_is_adopted_only_once_it_has_left_the_stores_that_take_no_shards(
         |c, node| c.control.set_state(node, NodeState::Lost),
         |c, node| c.control.set_state(node, NodeState::Removed),
     ];
-    for depart in departures {
+    for (depart, may_try_again) in departures.into_iter().flat_map(|depart| [(depart, false), (depart, true)])
+    {
         let c = Cluster::start().await;
-        let (loaded, store) = write_load(&c).await;
+        let load = new_load(&c);
+        let mut session = stage_in(&c, load.clone(), 0..1000).await.unwrap();
+        if !may_try_again {
+            session
+                .lock(Table::system(OTHER), vec![at(1)], Locking::without_rows(Mode::Shared))
+                .await
+                .unwrap();
+        }
+        session.lease_loads().await.unwrap();
+        let busy = [c.owner(), NodeId(c.owner().0 % 8 + 1), c.tablet(OTHER, 1).owner.node];
+        let store = load.storage.writing_to().into_iter().find(|store| !busy.contains(store)).unwrap();
         depart(&c, store);
-        assert_eq!(state(adopt(&c, loaded.clone()).await), SqlState::SERIALIZATION_FAILURE);
-        assert_eq!(reported_stores(&c, 0).await, Some(Vec::new()));
-
-        c.storage(c.owner()).offer(loaded, |loaded| adopt(&c, loaded)).await.unwrap();
+        if !may_try_again {
+            assert_eq!(state(session.commit().await), SqlState::SERIALIZATION_FAILURE);
+            assert_eq!(reported_stores(&c, 0).await, Some(Vec::new()));
+            continue;
+        }
+        session.commit().await.unwrap();
         let stores = reported_stores(&c, 0).await.unwrap();
         assert!(stores.len() == 6 && !stores.contains(&store), "{store} among {stores:?}");
         [store, stores[0], stores[5]].into_iter().for_each(|node| c.kill(node));
@@ -51,29 +51,6 @@ async fn a_load_is_adopted_only_once_it_has_left_the_stores_that_take_no_shards(
         c.control.set_plan(store, NodePlan::Stay);
         assert_eq!(c.get(TABLE, 999).await, Some(7));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_refused_load_that_arrives_again_late_brings_no_deleted_row_back() {
-    let c = Cluster::start().await;
-    let (loaded, store) = write_load(&c).await;
-    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, vec![key(500)]));
-    sleep(2 * SECOND).await;
-    c.control.set_plan(store, NodePlan::Leave);
-    sleep(10 * SECOND).await;
-    let asked = c.tablet(TABLE, 5);
-    c.storage(c.owner()).offer(loaded.clone(), |loaded| adopt(&c, loaded)).await.unwrap();
-    let txn = c.txn();
-    let (hold, _) = c.lock(TABLE, txn, 5).await.unwrap();
-    let mut delete = c.commit(txn, &hold, 5, 0);
-    delete.writes.rows[0].1 = None;
-    c.ask(TABLE, 5, delete).await.unwrap();
-    // Long enough for a flush and a compaction.
-    sleep(40 * SECOND).await;
-
-    c.control.set_plan(store, NodePlan::Stay);
-    c.send(&asked, Adopt(loaded)).await.unwrap().unwrap();
-    assert_eq!((c.tablets().len(), c.get(TABLE, 5).await, c.get(TABLE, 999).await), (2, None, Some(7)));
 }
 
 #[tokio::test(start_paused = true)]

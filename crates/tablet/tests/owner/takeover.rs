@@ -193,61 +193,6 @@ async fn moves_neither_renew_an_explicit_lease_nor_cut_it_short() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loaded_segments_outlast_sweeps_and_a_takeover_and_cannot_be_adopted_late() {
-    let c = Cluster::with(Config::default()).await;
-    c.define(TABLE, layout(lg_value::Layout::FILLING)).await;
-    let rows = (0..1000).map(|id| (key(id), row(id, 7))).collect();
-    let loaded = c.storage(c.owner()).load(TABLE, layout(1), rows).await.unwrap();
-    let (table, adopt) = (lg_txn::Table::system(TABLE), |_: &_| lg_tablet::protocol::Adopt(loaded.clone()));
-    assert_eq!(c.get(TABLE, 5).await, None);
-    sleep(60 * SECOND).await;
-    for _copy in 0..2 {
-        c.gateway.ask_each(table, &loaded.range, adopt).await.unwrap();
-        assert_eq!(c.get(TABLE, 5).await, Some(7));
-    }
-    c.kill(c.tablet(TABLE, 0).owner.node);
-    assert_eq!(c.get(TABLE, 999).await, Some(7));
-
-    c.define(TABLE, layout(1)).await;
-    let late = c.gateway.ask_each(table, &loaded.range, adopt).await.unwrap_err();
-    assert_eq!(late.state, lg_types::SqlState::NOT_IN_PREREQUISITE_STATE);
-}
-
-async fn load(c: &Cluster, ids: impl Iterator<Item = i64>) {
-    let rows = ids.map(|id| (key(id), row(id, 7))).collect();
-    let loaded = c.storage(c.owner()).load(TABLE, layout(1), rows).await.unwrap();
-    c.gateway.ask_each(lg_txn::Table::system(TABLE), &loaded.range, |_| Adopt(loaded.clone())).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_snapshot_from_before_a_load_cannot_lock_the_loaded_rows() {
-    let c = Cluster::with(Config::default()).await;
-    c.define(TABLE, layout(lg_value::Layout::FILLING)).await;
-    let (table, locking) =
-        (lg_txn::Table::new(TABLE, 1), lg_txn::Locking::new(Mode::Exclusive, Wait::Forever));
-    let mut early = c.gateway.session("test");
-    early.set_isolation(lg_txn::Isolation::RepeatableRead);
-    assert!(early.get(lg_txn::Table::new(OTHER, 1), key(1)).await.unwrap().is_none());
-
-    load(&c, 0..1000).await;
-    c.define(TABLE, layout(1)).await;
-    for span in [at(5), between(10, 20)] {
-        assert_eq!(state(early.lock(table, vec![span], locking).await), SqlState::SERIALIZATION_FAILURE);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_read_from_before_a_load_does_not_hide_the_loaded_row_from_later_ones() {
-    let c = Cluster::with(Config::default()).await;
-    c.define(TABLE, layout(lg_value::Layout::FILLING)).await;
-    load(&c, (0..1000).filter(|&id| id != 5)).await;
-    let between_loads = c.now();
-    load(&c, 5..6).await;
-    assert!(c.ask(TABLE, 5, read(5, Some(between_loads))).await.unwrap().rows.is_empty());
-    assert_eq!(c.get(TABLE, 5).await, Some(7));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_writer_hears_of_all_that_may_trust_its_row_and_bars_them_through_a_move() {
     let c = Cluster::start().await;
     let may_trust = async |node| c.ask(TABLE, 1, Watch { key: key(1), node }).await.unwrap().may_trust;

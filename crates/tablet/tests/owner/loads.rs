@@ -1,0 +1,175 @@
+//! Bulk loads into tablets that have rows, leases, readers and a history.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use lg_rows::{Load, LoadKind};
+use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, StopExpecting, Wait};
+use lg_txn::{Isolation, Locking, Reading, Session, Table};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+pub fn new_load(c: &Cluster) -> Arc<Load> {
+    let duplicate = Arc::new(|_: &_| error!(UNIQUE_VIOLATION, "taken"));
+    let kind = LoadKind { table: TABLE, name: String::new(), layout: layout(1).into(), duplicate };
+    Load::new(&c.storage(lg_types::NodeId(c.owner().0 % 8 + 1)), kind)
+}
+
+/// A transaction that has loaded these rows, each with the value 7.
+pub async fn stage_in(c: &Cluster, load: Arc<Load>, ids: impl Iterator<Item = i64>) -> Result<Session> {
+    let mut session = c.gateway.session("test");
+    let mut loading = session.begin_load(load, Table::new(TABLE, 1), None).await?;
+    session.load(&mut loading, ids.map(|id| (key(id), row(id, 7))).collect()).await?;
+    session.finish_load(loading).await.map(|()| session)
+}
+
+async fn stage(c: &Cluster, ids: impl Iterator<Item = i64>) -> Session {
+    stage_in(c, new_load(c), ids).await.unwrap()
+}
+
+async fn bulk_load(c: &Cluster, ids: impl Iterator<Item = i64>) -> Result<()> {
+    stage_in(c, new_load(c), ids).await?.commit().await
+}
+
+async fn delete(c: &Cluster, id: i64) {
+    let mut session = c.gateway.session("test");
+    session.lock(Table::system(TABLE), vec![at(id)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    session.write(TABLE, key(id), None).unwrap();
+    session.commit().await.unwrap();
+}
+
+async fn keys(session: &mut Session, reverse: bool) -> Vec<lg_types::Key> {
+    let (all, reading) = (vec![Span::Range(KeyRange::default())], Reading { reverse, ..Reading::default() });
+    let rows = session.scan(Table::new(TABLE, 1), all, reading).await.unwrap().all().await.unwrap();
+    rows.into_iter().map(|(key, _)| key).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_in_more_runs_than_one_merge_takes_come_out_in_order_and_only_once() {
+    let rows = lg_rows::Config { segment_bytes: 2 << 10, ..Default::default() };
+    let c = Cluster::with_all(Default::default(), Default::default(), rows).await;
+    c.load(5000..5010, 1).await;
+    let shuffled = || (0..30_000).map(|nth| nth * 7919 % 30_000).filter(|id| !(5000..5010).contains(id));
+    for again in [3, 5005] {
+        assert_eq!(
+            state(bulk_load(&c, shuffled().take(3000).chain([3, again])).await),
+            SqlState::UNIQUE_VIOLATION
+        );
+    }
+    let (mut own, mut other) = (stage(&c, shuffled()).await, c.gateway.session("test"));
+    assert!(keys(&mut own, false).await.into_iter().eq((0..30_000).map(key)));
+    assert!(keys(&mut own, true).await.into_iter().eq((0..30_000).rev().map(key)));
+    assert_eq!(keys(&mut other, false).await.len(), 10);
+    own.commit().await.unwrap();
+    assert!(keys(&mut other, false).await.into_iter().eq((0..30_000).map(key)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn loaded_segments_outlast_sweeps_and_takeovers() {
+    let c = Cluster::start().await;
+    let (mut session, first) = (stage(&c, 0..1000).await, c.owner());
+    c.kill(first);
+    c.boot(first).await;
+    sleep(200 * SECOND).await;
+    assert_eq!(c.get(TABLE, 5).await, None);
+    session.commit().await.unwrap();
+    assert_eq!(c.get(TABLE, 5).await, Some(7));
+    c.kill(c.owner());
+    sleep(100 * SECOND).await;
+    assert_eq!(c.get(TABLE, 999).await, Some(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_that_was_not_expected_all_along_cannot_commit() {
+    let c = Cluster::start().await;
+    let load = new_load(&c);
+    let mut session = stage_in(&c, load.clone(), 0..1000).await.unwrap();
+    c.ask(TABLE, 0, StopExpecting(load.id)).await.unwrap();
+    c.ask(TABLE, 0, Expect(load.id)).await.unwrap();
+    assert_eq!(state(session.commit().await), SqlState::SERIALIZATION_FAILURE);
+    assert_eq!(c.get(TABLE, 5).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_is_taken_before_the_commit_fails_it_wherever_that_row_is_by_then() {
+    for (is_loaded, wait, kills) in
+        [(false, 0, false), (false, 60, false), (false, 0, true), (true, 0, false)]
+    {
+        let c = Cluster::start().await;
+        let mut session = stage(&c, 0..1000).await;
+        if is_loaded {
+            bulk_load(&c, 999..2000).await.unwrap()
+        } else {
+            c.load(500..501, 1).await
+        }
+        sleep(wait * SECOND).await;
+        if kills {
+            c.kill(c.owner());
+        }
+        assert_eq!(state(session.commit().await), SqlState::UNIQUE_VIOLATION);
+        assert_eq!(c.get(TABLE, 5).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_deletion_hides_no_loaded_row_and_a_later_one_does() {
+    let c = Cluster::start().await;
+    c.load(5..6, 1).await;
+    delete(&c, 5).await;
+    bulk_load(&c, 0..10).await.unwrap();
+    delete(&c, 6).await;
+    for wait in [0, 60, 0] {
+        assert_eq!((c.get(TABLE, 5).await, c.get(TABLE, 6).await), (Some(7), None));
+        assert_eq!(keys(&mut c.gateway.session("test"), false).await.len(), 9);
+        let owner = c.owner();
+        c.kill(owner);
+        c.boot(owner).await;
+        sleep(wait * SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_waits_for_a_lease_on_one_of_its_keys_and_for_no_other() {
+    let c = Cluster::start().await;
+    let acquire = Acquire { ttl: 20 * SECOND, ..c.acquiring(at(5)) };
+    let (user, token) = (Some(acquire.once.id), c.ask(TABLE, 5, acquire).await.unwrap()[0]);
+    assert!(!waits(2 * SECOND, async { bulk_load(&c, (0..10).step_by(2)).await.unwrap() }).await);
+    let mut odd = pin!(bulk_load(&c, (1..10).step_by(2)));
+    assert!(waits(5 * SECOND, odd.as_mut()).await);
+    assert!(!waits(SECOND, c.load(4..5, 1)).await, "meanwhile it holds nothing");
+    c.write_under(&Hold { span: at(5), token, user }, 5, 1).await.unwrap();
+    assert_eq!(state(odd.await), SqlState::UNIQUE_VIOLATION);
+    assert_eq!((c.get(TABLE, 3).await, c.get(TABLE, 5).await), (None, Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_from_before_a_load_can_neither_see_nor_lock_nor_hide_the_loaded_rows() {
+    let c = Cluster::start().await;
+    let (table, locking) = (Table::new(TABLE, 1), Locking::new(Mode::Exclusive, Wait::Forever));
+    bulk_load(&c, (0..1000).step_by(2)).await.unwrap();
+    let mut early = c.gateway.session("test");
+    early.set_isolation(Isolation::RepeatableRead);
+    assert!(early.get(Table::new(OTHER, 1), key(1)).await.unwrap().is_none());
+    bulk_load(&c, (1..1000).step_by(2)).await.unwrap();
+    assert!(early.get(table, key(5)).await.unwrap().is_none());
+    assert_eq!(c.get(TABLE, 5).await, Some(7));
+    for span in [at(5), between(10, 20)] {
+        assert_eq!(state(early.lock(table, vec![span], locking).await), SqlState::SERIALIZATION_FAILURE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_snapshot_outlasts_an_owner_that_dies_just_after_a_load() {
+    let c = Cluster::start().await;
+    c.load(0..1, 1).await;
+    let at = c.now();
+    c.ask(TABLE, 0, Keep { at, term: 60 * SECOND }).await.unwrap();
+    bulk_load(&c, 1..10).await.unwrap();
+    assert_eq!(c.get(TABLE, 1).await, Some(7));
+    c.kill(c.owner());
+    for (id, rows) in [(0, 1), (1, 0)] {
+        assert_eq!(c.ask(TABLE, id, read(id, Some(at))).await.unwrap().rows.len(), rows);
+    }
+}

@@ -1,0 +1,98 @@
+//! Makes sure that a load's keys are new, in rounds. Each looks only at what the table has got since the last.
+
+use std::sync::Arc;
+
+use lg_rows::{Clashes, ShardRef, Stack, persist};
+use lg_types::{HashSet, Key, KeyRange, Result, SqlState, Timestamp};
+
+use super::Staged;
+use crate::{Gateway, Snapshot, Table};
+
+/// Each follows a change of owner just after its snapshot was taken.
+const MAX_ROUNDS: usize = 10;
+const KEYS_AT_ONCE: usize = 1024;
+
+#[derive(Clone, Default)]
+pub(super) struct Checked {
+    /// The table had none of the keys then.
+    at: Option<Timestamp>,
+    /// No row in these files has one.
+    files: Arc<HashSet<ShardRef>>,
+}
+
+impl Staged {
+    pub(super) async fn check(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
+        for _ in 1..MAX_ROUNDS {
+            match self.check_once(gateway).await {
+                Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD => {}
+                checked => return checked,
+            }
+        }
+        self.check_once(gateway).await
+    }
+
+    async fn check_once(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
+        let (this, range) = (&*self, self.loaded.range());
+        let snapshot = &gateway.snapshot_of(vec![(self.table.id, range.clone())]).await?;
+        let mut parts = gateway.by_tablet(self.table.id, &range);
+        parts.retain(|part| self.loaded.within(part).is_some());
+        let check =
+            |part: KeyRange| async move { persist(|| this.check_part(gateway, &part, snapshot)).await };
+        let checks = Vec::from_iter(parts.into_iter().map(check));
+        let files = self.notice.load.crew.each(checks).await?;
+        Arc::make_mut(&mut self.checked.files).extend(files.into_iter().flatten());
+        self.checked.at = Some(snapshot.at());
+        Ok(())
+    }
+
+    /// Returns the files that it has looked at.
+    async fn check_part(
+        &self,
+        gateway: &Arc<Gateway>,
+        part: &KeyRange,
+        now: &Snapshot,
+    ) -> Result<Vec<ShardRef>> {
+        let (table, load) = (Table::system(self.table.id), &self.notice.load);
+        if let Some(since) = self.checked.at
+            && let Some(written) = gateway.written(table, part, [since, now.at()]).await?
+        {
+            return self.check_keys(gateway, written).await.map(|()| Vec::new());
+        }
+        let parts = gateway.plan_scan(table, part, now).await?;
+        let stacks = Vec::from_iter(parts.into_iter().map(|part| part.into_stack()));
+        let files = stacks.iter().flat_map(Stack::files).collect();
+        let tasks = stacks
+            .into_iter()
+            .flat_map(|stack| Clashes::plan(&self.loaded, stack, &self.checked.files, load));
+        let run = |task| async move { self.check_keys(gateway, load.crew.assign(task).await?).await };
+        let runs = Vec::from_iter(tasks.map(run));
+        load.crew.each(runs).await.map(|_| files)
+    }
+
+    /// Fails if the load and the table both have one of these, which are sorted.
+    async fn check_keys(&self, gateway: &Arc<Gateway>, suspects: Vec<Key>) -> Result<()> {
+        for suspects in suspects.chunks(KEYS_AT_ONCE) {
+            let own = Vec::from_iter(self.find(suspects).await?.into_iter().map(|(key, _)| key));
+            if let Some((_, row)) =
+                gateway.session("").get_all(Table::system(self.table.id), own, None).await?.first()
+            {
+                return Err((self.notice.load.duplicate)(row));
+            }
+        }
+        Ok(())
+    }
+
+    /// The same, for another load of its transaction.
+    pub(super) async fn check_against(&self, earlier: &Staged) -> Result<()> {
+        let (load, none) = (&self.notice.load, HashSet::default());
+        let tasks = earlier.loaded.stacks().flat_map(|stack| Clashes::plan(&self.loaded, stack, &none, load));
+        let run = |task| async move {
+            let suspects: Vec<Key> = load.crew.assign(task).await?;
+            let own = self.find(&suspects).await?;
+            let own = Vec::from_iter(own.into_iter().map(|(key, _)| key));
+            earlier.find(&own).await?.first().map_or(Ok(()), |(_, row)| Err((load.duplicate)(row)))
+        };
+        let runs = Vec::from_iter(tasks.map(run));
+        load.crew.each(runs).await.map(drop)
+    }
+}

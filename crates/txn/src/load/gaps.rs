@@ -1,0 +1,92 @@
+//! Leases a load's keys, which are too many to name.
+//!
+//! It takes all of their range that nobody holds, and so waits only for those who hold one of its own keys. Other
+//! writers of that range then wait for it, so all that can be done before is done before.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lg_rows::Phase;
+use lg_tablet::protocol::{Gaps, LockGaps};
+use lg_types::{Mode, Result, Span, SqlState, TableId, error};
+
+use super::Staged;
+use crate::footprint::normalize;
+use crate::route::{Leg, Route};
+use crate::{Locking, Session, Table};
+
+const RANGES_AT_ONCE: usize = 64;
+
+impl Session {
+    pub(super) async fn try_to_lease_loads(&mut self) -> Result<()> {
+        let mut all = Vec::from_iter(self.txn.tables.values().flat_map(|own| &own.loads).cloned());
+        let leased = self.lease_all(&mut all).await;
+        self.txn.tables.values_mut().for_each(|own| own.loads.clear());
+        all.into_iter().for_each(|staged| self.txn.footprint(staged.table.id).loads.push(staged));
+        self.txn.leased_loads_at = leased.is_ok().then_some(self.txn.leased_requests);
+        leased.map_err(|error| match error.state {
+            SqlState::STALE_PLAN => {
+                error!(SERIALIZATION_FAILURE, "the table's definition changed during the load")
+            }
+            _ => error,
+        })
+    }
+
+    async fn lease_all(&mut self, all: &mut [Staged]) -> Result<()> {
+        let gateway = self.gateway.clone();
+        for staged in &mut *all {
+            staged.notice.load.enter(Phase::Committing);
+            self.lock_gaps(staged, false).await?;
+            staged.check(&gateway).await?;
+        }
+        let gates =
+            Vec::from_iter(all.iter().flat_map(|own| &own.rivalry).map(|own| Span::Key(own.gate.clone())));
+        if !gates.is_empty() {
+            self.lock(Table::system(TableId::CATALOG), gates, Locking::without_rows(Mode::Exclusive)).await?;
+        }
+        for staged in &mut *all {
+            staged.check(&gateway).await?;
+            staged.loaded = staged.notice.load.make_whole(&staged.loaded).await?.into();
+        }
+        for staged in &*all {
+            // Whoever it waited for may have deleted a row, which the tablet must flush.
+            while self.lock_gaps(staged, true).await? {}
+        }
+        futures::future::try_join_all(all.iter_mut().map(|staged| staged.check(&gateway))).await.map(drop)
+    }
+
+    /// Also leases what others hold of the load's own keys, and returns whether there was any.
+    async fn lock_gaps(&mut self, staged: &Staged, takes: bool) -> Result<bool> {
+        let (table, spans) = (self.as_saved(staged.table)?, [Span::Range(staged.loaded.range())]);
+        let holder = self.txn.holder(&self.gateway);
+        let ask = |leg: &Leg<Span>| {
+            holder.visit(&leg.tablet);
+            LockGaps { txn: holder.id, range: leg.spans()[0].to_range(), takes, found: None }
+        };
+        let mut others = Vec::new();
+        for (_, Gaps { token, free, taken }) in self.gateway.each(Route::reading(table), &spans, ask).await? {
+            let own = self.txn.footprint(table.id);
+            free.into_iter().for_each(|gap| own.granted(table, Span::Range(gap), Mode::Exclusive, token));
+            others.extend(taken);
+        }
+        let own = self.txn.footprint(table.id);
+        others.retain(|span| !own.explicit.values().any(|hold| hold.span.covers(span)));
+        let wanted = staged.reached_by(normalize(others)).await?;
+        if wanted.is_empty() {
+            return Ok(false);
+        }
+        self.lock(table, wanted, Locking::without_rows(Mode::Exclusive)).await.map(|_| true)
+    }
+}
+
+impl Staged {
+    /// Those of some sorted spans in which it has a key.
+    async fn reached_by(&self, spans: Vec<Span>) -> Result<Vec<Span>> {
+        let (keys, ranges): (Vec<_>, Vec<_>) =
+            spans.into_iter().partition(|span| matches!(span, Span::Key(_)));
+        let keys = Vec::from_iter(keys.iter().map(Span::start).cloned());
+        let has_key = |range: Span| async move { Ok(self.has_key_in(&range).await?.then_some(range)) };
+        let asks = Vec::from_iter(ranges.into_iter().map(has_key));
+        let ranges: Result<Vec<_>> = stream::iter(asks).buffered(RANGES_AT_ONCE).try_collect().await;
+        let keys = self.find(&keys).await?.into_iter().map(|(key, _)| Span::Key(key));
+        Ok(ranges?.into_iter().flatten().chain(keys).collect())
+    }
+}

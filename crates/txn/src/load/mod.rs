@@ -1,0 +1,197 @@
+//! Inserts of any number of rows, which reach their tablets as segments (docs/loading.md).
+//!
+//! A load relies on no lease while it sorts its rows and compares them with the table (`check`). Only its commit
+//! leases them (`gaps`), and looks once more at what was written since. So a change of owner costs it nothing.
+
+mod check;
+mod gaps;
+mod notice;
+mod overlay;
+
+use std::sync::Arc;
+
+use lg_rows::{Load, Loaded, Phase, Sorter};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
+use lg_value::Row;
+
+use self::check::Checked;
+use self::notice::Notice;
+use crate::footprint::Footprint;
+use crate::lock::write_under_shared_lease;
+use crate::session::Transaction;
+use crate::{Locking, Session, Table, Wait};
+
+/// Each follows the loss of an owner or a store during the commit before.
+const MAX_COMMITS: usize = 10;
+
+/// For a table that others may be using. It stands for its indexes too.
+#[derive(Clone)]
+pub struct Rivalry {
+    /// A key of the catalog that every load of the table leases, so that they commit one at a time. No other
+    /// key may begin with it.
+    pub gate: Key,
+    /// One of the load's keys. It is leased at once, so that whoever wants the whole table waits.
+    pub anchor: Key,
+}
+
+/// A load that is still being given rows.
+pub struct Loading {
+    pub sorter: Sorter,
+    table: Table,
+    rivalry: Option<Rivalry>,
+    notice: Arc<Notice>,
+}
+
+/// A load that is part of its transaction's writes.
+#[derive(Clone)]
+pub(crate) struct Staged {
+    pub loaded: Arc<Loaded>,
+    pub notice: Arc<Notice>,
+    table: Table,
+    rivalry: Option<Rivalry>,
+    checked: Checked,
+}
+
+impl Session {
+    pub async fn begin_load(
+        &mut self,
+        load: Arc<Load>,
+        table: Table,
+        rivalry: Option<Rivalry>,
+    ) -> Result<Loading> {
+        let mut marker = self.gateway.session("");
+        if let Some(Rivalry { anchor, gate }) = &rivalry {
+            let own = Key::from(&[gate, &self.gateway.host.random().to_be_bytes()[..]].concat()[..]);
+            let locking = Locking { wait: Wait::Skip, ..Locking::without_rows(Mode::Exclusive) };
+            marker.lock(Table::system(TableId::CATALOG), vec![Span::Key(own)], locking).await?;
+            self.lock(table, vec![Span::Key(anchor.clone())], Locking::without_rows(Mode::Exclusive)).await?;
+        }
+        let notice = Arc::new(Notice::give(&self.gateway, load.clone(), marker).await?);
+        Ok(Loading { sorter: Sorter::new(load), table, rivalry, notice })
+    }
+
+    /// Waits for the loads with this gate that have begun, as far as it can tell. A transaction that holds a lease does
+    /// not, since no search for deadlocks could follow that wait.
+    pub async fn await_loads(&self, gate: Key, wait: Wait) -> Result<()> {
+        if self.holds_leases() {
+            return Ok(());
+        }
+        let markers = Span::Range(KeyRange { start: gate.next(), ..KeyRange::with_prefix(gate) });
+        let mut side = Session { number: self.number, ..self.gateway.session("") };
+        let locking = Locking { wait, ..Locking::without_rows(Mode::Shared) };
+        side.lock(Table::system(TableId::CATALOG), vec![markers], locking).await.map(drop)
+    }
+
+    /// Such a key cannot be loaded, since a transaction's other writes go on top of its loads.
+    pub fn has_written(&self, table: TableId, key: &Key) -> bool {
+        self.txn.tables.get(&table).is_some_and(|own| own.writes.contains_key(key))
+    }
+
+    pub async fn load(&mut self, loading: &mut Loading, rows: Vec<(Key, Row)>) -> Result<()> {
+        let table = loading.table;
+        if self.leases.has_any_in(table.id) {
+            let keys =
+                crate::footprint::normalize(rows.iter().map(|(key, _)| Span::Key(key.clone())).collect());
+            self.check_fences(table.id, &keys).await?;
+            let mut leases =
+                Vec::from_iter(keys.iter().filter_map(|key| self.leases.at(table.id, key.start())));
+            leases.dedup_by_key(|lease| lease.token);
+            if leases.iter().any(|lease| lease.mode != Mode::Exclusive) {
+                return Err(write_under_shared_lease());
+            }
+            let holds = Vec::from_iter(leases.into_iter().map(|lease| lease.hold()));
+            self.acted_under(table, &holds);
+        }
+        loading.sorter.add(rows).await
+    }
+
+    /// Fails if a key is taken by now. From here on the transaction sees the rows.
+    pub async fn finish_load(
+        &mut self,
+        Loading { mut sorter, table, rivalry, notice }: Loading,
+    ) -> Result<()> {
+        let Some(loaded) = sorter.finish().await? else { return Ok(()) };
+        let mut staged =
+            Staged { loaded: Arc::new(loaded), notice, table, rivalry, checked: Checked::default() };
+        sorter.load.enter(Phase::Checking);
+        for earlier in self.staged(table.id) {
+            staged.check_against(earlier).await?;
+        }
+        staged.check(&self.gateway).await?;
+        sorter.load.enter(Phase::Waiting);
+        self.txn.add_load(table.id, staged);
+        Ok(())
+    }
+
+    pub fn has_loads(&self) -> bool {
+        self.txn.has_loaded
+    }
+
+    /// For a query to lay over its scan, beneath [`Session::unsaved_writes`].
+    pub fn loaded(&self, table: TableId) -> Vec<Arc<Loaded>> {
+        self.staged(table).iter().map(|staged| staged.loaded.clone()).collect()
+    }
+
+    pub(crate) fn staged(&self, table: TableId) -> &[Staged] {
+        self.txn.tables.get(&table).map_or(&[], |own| &own.loads)
+    }
+
+    /// A transaction that has only loads relies on no lease that it could not take again.
+    pub(crate) async fn save_with_loads(&mut self) -> Result<()> {
+        for _ in 1..MAX_COMMITS {
+            self.lease_loads().await?;
+            match self.save_under_locks().await {
+                Err(error) => self.start_commit_again(error).await?,
+                saved => return saved,
+            }
+        }
+        self.lease_loads().await?;
+        self.save_under_locks().await
+    }
+
+    /// The part of a commit that waits for others' leases. Unlike the rest it may be dropped, before a rollback.
+    pub async fn lease_loads(&mut self) -> Result<()> {
+        if !self.txn.has_loaded {
+            return Ok(());
+        } else if let Some(requests) = self.txn.leased_loads_at {
+            let has_written = self.txn.tables.values().any(|own| !own.writes.is_empty());
+            self.txn.has_only_loads &= requests == self.txn.leased_requests && !has_written;
+            return Ok(());
+        }
+        self.txn.has_only_loads = self.txn.tables.values().all(Footprint::has_only_loads);
+        for _ in 1..MAX_COMMITS {
+            match self.try_to_lease_loads().await {
+                Err(error) => self.start_commit_again(error).await?,
+                leased => return leased,
+            }
+        }
+        self.try_to_lease_loads().await
+    }
+
+    async fn start_commit_again(&mut self, error: lg_types::Error) -> Result<()> {
+        if !self.txn.has_only_loads
+            || !matches!(error.state, SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK)
+        {
+            return Err(error);
+        }
+        let Transaction { holder, tables, .. } = std::mem::take(&mut self.txn);
+        for staged in tables.values().flat_map(|own| &own.loads) {
+            self.txn.add_load(staged.table.id, staged.clone());
+        }
+        if let Some(holder) = holder {
+            holder.end().await;
+        }
+        tokio::time::sleep(crate::gateway::TICK).await;
+        Ok(())
+    }
+}
+
+impl Footprint {
+    /// An anchor only keeps the table's definition, which a load checks again.
+    fn has_only_loads(&self) -> bool {
+        let is_anchor =
+            |key: &Key| self.loads.iter().flat_map(|own| &own.rivalry).any(|own| own.anchor == *key);
+        let has_no_leases = self.keys.keys().all(is_anchor) && self.ranges.is_empty();
+        has_no_leases && self.explicit.is_empty() && self.writes.is_empty() && !self.loads.is_empty()
+    }
+}

@@ -1,0 +1,67 @@
+//! Lets a transaction read the rows that it has loaded.
+
+use futures::future::BoxFuture;
+use lg_rows::Limit;
+use lg_tablet::protocol::{PAGE_BYTES, Page};
+use lg_types::{Key, KeyRange, Result, Span};
+use lg_value::Row;
+
+use super::Staged;
+use crate::read::overlay;
+use crate::route::reaching;
+
+const ALL: Limit = Limit { rows: usize::MAX, bytes: PAGE_BYTES, reverse: false };
+
+fn clip(spans: &[Span], range: &KeyRange) -> Vec<Span> {
+    reaching(spans, range).iter().filter_map(|span| span.clip(range)).collect()
+}
+
+impl Staged {
+    /// Boxed, since every scan's type would otherwise have all of the segments' code in it.
+    fn read(&self, spans: Vec<Span>, limit: Limit) -> BoxFuture<'_, Result<lg_rows::Page>> {
+        Box::pin(lg_rows::persist(move || self.loaded.read(&self.notice.load.storage, spans.clone(), limit)))
+    }
+
+    /// Its first rows in sorted spans: all, or at least as many as are `enough`.
+    async fn first_rows(&self, mut spans: Vec<Span>, enough: usize) -> Result<Vec<(Key, Row)>> {
+        let mut rows = Vec::new();
+        while !spans.is_empty() && rows.len() < enough {
+            let page = self.read(spans.clone(), Limit { rows: enough, ..ALL }).await?;
+            rows.extend(page.rows);
+            spans = page.rest.map_or_else(Vec::new, |rest| clip(&spans, &rest));
+        }
+        Ok(rows)
+    }
+
+    /// Its rows with these keys, which are sorted.
+    pub async fn find(&self, keys: &[Key]) -> Result<Vec<(Key, Row)>> {
+        self.first_rows(keys.iter().cloned().map(Span::Key).collect(), usize::MAX).await
+    }
+
+    pub(super) async fn has_key_in(&self, span: &Span) -> Result<bool> {
+        Ok(!self.first_rows(vec![span.clone()], 1).await?.is_empty())
+    }
+
+    /// Adds its rows to the first page of `spans` that lies `within` a range. The page may then end sooner.
+    pub async fn lay_over(
+        &self,
+        page: &mut Page,
+        spans: &[Span],
+        within: &KeyRange,
+        limit: Limit,
+    ) -> Result<()> {
+        let covered = match (&page.rest, limit.reverse) {
+            (None, _) => within.clone(),
+            (Some(rest), false) => KeyRange { end: Some(rest.start.clone()), ..within.clone() },
+            (Some(rest), true) => KeyRange { start: rest.end.clone().unwrap_or_default(), ..within.clone() },
+        };
+        let own = self.read(clip(spans, &covered), limit).await?;
+        if let Some(rest) = own.rest.filter(|rest| rest.overlaps(&covered)) {
+            page.rows.retain(|(key, _)| !rest.contains(key));
+            page.rest = rest.intersect(within);
+        }
+        let rows = limit.walk(own.rows.into_iter()).map(|(key, row)| (key, Some(row)));
+        page.rows = overlay(std::mem::take(&mut page.rows), rows, limit.reverse);
+        Ok(())
+    }
+}
