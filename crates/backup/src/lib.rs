@@ -1,9 +1,11 @@
-//! One consistent snapshot to Parquet files, and back (docs/formats/backup.md).
+//! One consistent snapshot to Parquet files, and back (docs/formats/backup.md); and imports of other files.
 //!
-//! Both directions are ordinary SQL clients. A backup reads one REPEATABLE READ snapshot, so it
+//! All are ordinary SQL clients. A backup reads one REPEATABLE READ snapshot, so it
 //! takes no lease and blocks no writer.
 
 mod backup;
+mod feed;
+mod import;
 mod infinity;
 mod load;
 mod manifest;
@@ -22,6 +24,7 @@ use lg_reflect::{Script, TableColumns};
 use lg_value::{Type, quote_identifier};
 
 pub use backup::backup;
+pub use import::{Dialect, Import};
 pub use restore::restore;
 pub use tokens::Tokens;
 

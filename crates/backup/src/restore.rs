@@ -1,6 +1,7 @@
 //! From files to a cluster.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use lg_client::{Client, Url};
@@ -15,13 +16,13 @@ use crate::{Summary, cluster_id, definitions};
 /// Checks the backup in `dir`, and loads it into a cluster that has none of its relations.
 /// Roles that the cluster already has keep their passwords.
 pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
-    let manifest = Manifest::load(dir)?;
+    let manifest = Arc::new(Manifest::load(dir)?);
     let mut source = Source::find(url).await?;
     let mut client = source.while_it_answers(prepare(url, &manifest, tokens)).await?;
     let committed = source.while_it_answers(async { Ok(client.run("COMMIT").await?) }).await;
     committed.context("the restore failed: if it has left empty tables, drop them before trying again")?;
     let whole = manifest.summary();
-    let cause = match source.while_it_answers(fill(client, url, dir, &manifest)).await {
+    let cause = match source.while_it_answers(fill(client, &source, dir, &manifest)).await {
         Ok(left_out) => return Ok(Summary { rows: whole.rows - left_out, left_out, ..whole }),
         Err(cause) => cause,
     };
@@ -84,8 +85,8 @@ async fn begin_with(client: &mut Client, statements: impl IntoIterator<Item = &S
 }
 
 /// Returns how many rows were left out.
-async fn fill(mut client: Client, url: &Url, dir: &Path, manifest: &Manifest) -> Result<u64> {
-    let left_out = load::all_rows(url, dir, manifest).await?;
+async fn fill(mut client: Client, source: &Source, dir: &Path, manifest: &Arc<Manifest>) -> Result<u64> {
+    let left_out = load::all_rows(&mut client, source, dir, manifest).await?;
     for (values, is_given) in [(&manifest.sequence_values, true), (&manifest.sequence_restarts, false)] {
         for ((_, name), value) in manifest.script.sequences.iter().zip(values) {
             if let Some(value) = value {

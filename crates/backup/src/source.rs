@@ -13,7 +13,9 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
 const BETWEEN_PROBES: Duration = Duration::from_secs(3);
 
+#[derive(Clone)]
 pub struct Source {
+    /// Empty if the role may not ask, and so can use only the node that it was given.
     pub cluster: String,
     /// The first is in use.
     urls: Vec<Url>,
@@ -31,6 +33,28 @@ impl Source {
             urls.extend(node.text(0).and_then(|address| url.at(address)));
         }
         Ok(Source { cluster, urls, patience: FIRST_PATIENCE })
+    }
+
+    pub fn alone(url: &Url) -> Source {
+        Source { cluster: String::new(), urls: vec![url.clone()], patience: FIRST_PATIENCE }
+    }
+
+    pub fn nodes(&self) -> usize {
+        (self.urls.len() - 1).max(1)
+    }
+
+    /// The same nodes, for the `nth` of several jobs that should use different ones.
+    pub fn for_job(&self, nth: usize) -> Source {
+        let mut own = self.clone();
+        own.urls.rotate_left((1 + nth % self.nodes()) % self.urls.len());
+        own
+    }
+
+    /// Leaves out the nodes that cannot be reached from here, which each job would otherwise wait for.
+    pub async fn reachable(&self) -> Source {
+        let answers = futures::future::join_all(self.urls[1..].iter().map(|url| self.connect_to(url))).await;
+        let others = self.urls[1..].iter().zip(answers).filter_map(|(url, answer)| answer.ok().map(|_| url));
+        Source { urls: self.urls[..1].iter().chain(others).cloned().collect(), ..self.clone() }
     }
 
     /// Tries the other nodes if the one in use does not answer, and fails with that one's error.
@@ -88,7 +112,10 @@ impl Source {
         let mut client = Client::connect_to_cluster(url).await?;
         client.patience = Some(self.patience);
         // A node's own address may lead elsewhere from this machine.
-        ensure!(cluster_id(&mut client).await? == self.cluster, "{url} now belongs to another cluster");
+        ensure!(
+            self.cluster.is_empty() || cluster_id(&mut client).await? == self.cluster,
+            "{url} now belongs to another cluster"
+        );
         client.run("SET statement_timeout = 0").await?;
         Ok(client)
     }

@@ -10,6 +10,7 @@ mod reader;
 mod stored;
 mod writer;
 
+pub use advice::plain_name;
 pub use options::{Direction, Format, Options};
 pub use reader::Reader;
 pub use writer::Writer;

@@ -14,6 +14,12 @@ pub struct BackupArgs {
     /// The backup's directory
     path: PathBuf,
     #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    #[command(flatten)]
     at: ClusterDir,
     /// A superuser's postgresql:// URL, for a cluster that is not local
     #[arg(long, conflicts_with = "dir")]
@@ -32,9 +38,9 @@ pub struct RestoreArgs {
     highest_token: Option<u64>,
 }
 
-impl BackupArgs {
+impl Target {
     /// The first of a local cluster's nodes that answers.
-    async fn url(&self) -> Result<Url> {
+    pub async fn url(&self) -> Result<Url> {
         if let Some(url) = &self.url {
             return Ok(url.parse()?);
         }
@@ -49,7 +55,7 @@ impl BackupArgs {
 }
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
-    let summary = lg_backup::backup(&args.url().await?, &args.path).await?;
+    let summary = lg_backup::backup(&args.target.url().await?, &args.path).await?;
     say(format!("Backed up {summary} to {}.", args.path.display()))?;
     Ok(())
 }
@@ -57,7 +63,7 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
 pub async fn restore(RestoreArgs { backup, restart_tokens, highest_token }: RestoreArgs) -> Result<()> {
     let tokens =
         if restart_tokens { Tokens::Restart } else { highest_token.map_or(Tokens::Rise, Tokens::RiseAbove) };
-    let summary = lg_backup::restore(&backup.url().await?, &backup.path, tokens).await?;
+    let summary = lg_backup::restore(&backup.target.url().await?, &backup.path, tokens).await?;
     say(format!("Restored {summary}."))?;
     ensure!(
         summary.left_out == 0,

@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod demo;
 mod http;
+mod import;
 mod local;
 mod loss;
 mod node;
@@ -78,6 +79,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Check a backup, and load it into a cluster that has none of its tables
     Restore(backup::RestoreArgs),
+    /// Load CSV or Parquet files into a table, on all nodes at once. Each file is all or nothing
+    Import(import::ImportArgs),
     /// Generate load through SQL, and check the answers
     #[command(subcommand)]
     Bench(lg_bench::Workload),
@@ -104,6 +107,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Demo(args) => block_on(demo::demo(args))?,
         Command::Backup(args) => block_on(backup::backup(args))?,
         Command::Restore(args) => block_on(backup::restore(args))?,
+        Command::Import(args) => block_on(import::import(args))?,
         Command::Bench(workload) => block_on(workload.run())?,
         Command::Up(args) => local::up(&args)?,
         Command::Down(at) => say(format!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?))?,
