@@ -16,6 +16,7 @@ from .stories import INDEXES, PREPARED, SCRIPT, WAITS, Rehearsal, with_literals
 PATIENCE = 60
 # A request may queue for a moment behind a lease whose end is on its way.
 LONGEST_PASSING_WAIT = 3
+NEED_A_FLUSH = "flush_of_other_rows_fails_fetch", "move_after_flush_fails_repeatable_read"
 
 
 class Connection:
@@ -145,7 +146,7 @@ class Stage:
 
     def excuse(self, scene, got, message):
         reason = scene.tolerated.get(brief(got).removeprefix("ERROR "))
-        return reason if self.flushes or reason != "flush_of_other_rows_fails_fetch" else None
+        return reason if self.flushes or reason not in NEED_A_FLUSH else None
 
     def outcome(self, client, passing):
         """Its answer, or WAITS if it is seen in a line for a lease after `passing` seconds."""
