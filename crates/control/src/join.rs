@@ -11,6 +11,7 @@ use lg_types::{ClusterId, list};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::{Answer, Joiner, Request, WhichCluster};
+use crate::raft::POLLING_SEEDS;
 use crate::{Config, Exit, Plane, witness};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
@@ -65,11 +66,16 @@ impl Plane {
     /// Whether no other cluster has as many of the seeds. One of them may have led an empty node to a stranger.
     async fn prevails(&self, cluster: ClusterId) -> bool {
         let ask = |seed: &_| timeout(SEED_TIMEOUT, self.net.call(*seed, Lane::Lease, &WhichCluster));
-        let mut counts = BTreeMap::<_, usize>::new();
-        for answer in
-            join_all(self.config.seeds.keys().map(ask)).await.into_iter().flatten().flatten().flatten()
-        {
-            *counts.entry(answer).or_default() += 1;
+        let (mut counts, mut heard) = (BTreeMap::<_, usize>::new(), 0);
+        for seeds in Vec::from_iter(self.config.seeds.keys().copied()).chunks(POLLING_SEEDS) {
+            for answer in join_all(seeds.iter().map(ask)).await.into_iter().flatten().flatten() {
+                heard += 1;
+                answer.into_iter().for_each(|cluster| *counts.entry(cluster).or_default() += 1);
+            }
+            // Of hundreds of seeds, a sample that agrees is enough.
+            if 2 * heard > POLLING_SEEDS && counts.keys().eq([&cluster]) {
+                break;
+            }
         }
         let own = counts.remove(&cluster).unwrap_or(0);
         counts.into_values().all(|other| other < own)

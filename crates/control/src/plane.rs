@@ -293,9 +293,6 @@ impl Plane {
                     Some((via, result)) = sent.next() => match result {
                         Ok(outcome) => break (via, outcome),
                         Err(error) => {
-                            if error == NetError::Barred {
-                                self.feed.barred.notify_one();
-                            }
                             if is_newcomer && error != NetError::Unreachable {
                                 route = Some(via);
                             }
@@ -316,7 +313,7 @@ impl Plane {
         let answered = async {
             let (via, outcome): (NodeId, crate::protocol::Outcome) = attempts.await;
             // This node cannot take the leader's map.
-            if is_identifying || matches!(outcome.answer, Answer::Ahead | Answer::Removed) {
+            if is_identifying || matches!(outcome.answer, Answer::Ahead) {
                 return outcome.answer;
             }
             if self.feed.reign() == Some(outcome.reign) && self.feed.version() > 0 {
@@ -343,7 +340,7 @@ impl Plane {
     }
 
     fn any_route(&self) -> NodeId {
-        let mut contacts = self.voter.contacts();
+        let mut contacts = self.voter.informants();
         contacts.extend(&self.map().voters);
         contacts.get(self.host.random() as usize % contacts.len().max(1)).copied().unwrap_or(self.host.node)
     }

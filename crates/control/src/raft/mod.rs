@@ -148,9 +148,10 @@ impl Voter {
         self.voters_and_seeds(usize::MAX)
     }
 
-    /// Those of them to ask. While the cluster starts, only the ones that poll can know anything.
+    /// Those of them to ask. While a cluster with many seeds starts, only its voters can know anything.
     pub fn informants(&self) -> Vec<NodeId> {
-        self.voters_and_seeds(if self.is_being_polled() { POLLING_SEEDS } else { usize::MAX })
+        let is_starting = self.seeds.len() > POLLING_SEEDS && self.is_being_polled();
+        self.voters_and_seeds(if is_starting { VOTERS } else { usize::MAX })
     }
 
     fn voters_and_seeds(&self, seeds: usize) -> Vec<NodeId> {

@@ -31,6 +31,8 @@ pub struct Cluster {
     /// The runs whose join has returned.
     entered: Arc<Mutex<Vec<BootId>>>,
     pub machines: u16,
+    /// How many nodes each lists as its peers.
+    pub seeds: u16,
     /// A letter for each node, which it names as its zone from its next start.
     pub zones: &'static str,
     rng: fastrand::Rng,
@@ -66,6 +68,7 @@ impl Cluster {
             hosts: BTreeMap::new(),
             entered: Arc::default(),
             machines,
+            seeds: 6,
             zones: "",
             rng,
         };
@@ -90,7 +93,7 @@ impl Cluster {
             peer_addr: format!("node-{node}"),
             sql_addr: String::new(),
             http_addr: String::new(),
-            seeds: (1..=6).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
+            seeds: (1..=self.seeds).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
             remove_after: Duration::from_secs(120),
         };
         let net = self.network.start(host.node);

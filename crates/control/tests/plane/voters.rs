@@ -209,6 +209,43 @@ async fn voters_spread_over_machines() {
         .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_hundred_founders_do_not_all_dial_each_other() {
+    let mut cluster = Cluster::start_on(6, 100, 1).await;
+    cluster.seeds = 100;
+    for is_founding in [true, false] {
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.disks.retain(|id, _| !is_founding || *id != node);
+        }
+        for node in 1..=100 {
+            cluster.boot(node).await;
+        }
+        let (took, mut links) = (cluster.settle().await, 0);
+        for net in cluster.nets.values() {
+            links += net.links().await.len();
+        }
+        assert!(took < ms(3000) && links < 100 * 40, "{links} links after {took:?}");
+    }
+}
+
+/// They must poll too, although their disks no longer say that they vote.
+#[tokio::test(start_paused = true)]
+async fn a_cold_start_finds_wiped_voters_far_down_the_list_of_peers() {
+    let mut cluster = Cluster::start(24).await;
+    cluster.seeds = 24;
+    for node in 1..=16 {
+        cluster.plane(24).drain(NodeId(node), true).await.unwrap();
+    }
+    cluster.until("late voters", |map| map.voters.iter().all(|voter| voter.0 > 16)).await;
+    sleep(ms(3000)).await;
+    let voters = cluster.map().voters.clone();
+    cluster.restart_all(|cluster| voters[..2].iter().for_each(|voter| cluster.wipe(voter.0))).await;
+    cluster.kill(voters[2].0);
+    let _ = cluster.plane(1).remove(voters[2]).await;
+    cluster.settle().await;
+}
+
 /// Any nodes may crash or be cut off at any time; two chosen ones also lose or roll back their disks.
 #[tokio::test(start_paused = true)]
 async fn no_acknowledged_change_is_lost_under_random_faults() {
