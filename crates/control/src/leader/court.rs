@@ -3,7 +3,7 @@
 //! A wrong verdict costs only a takeover, but a loaded machine must not cause them. So the leader never
 //! takes a witness's word alone: it probes the accused itself, also through voters and witnesses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lg_types::NodeId;
@@ -117,8 +117,9 @@ impl Court {
             map.is_live(case.member) && !case.accusers.is_empty()
         });
         self.false_alarms.retain(|_, at| now - *at < WARY_FOR);
-        let grace =
-            allowance / 4 + if self.false_alarms.len() >= WARY_FROM { WHILE_WARY } else { Duration::ZERO };
+        // A zone that was away for a moment is one alarm, and no sign of overload.
+        let alarms = BTreeSet::from_iter(self.false_alarms.keys().map(|node| map.zone(*node).ok_or(node)));
+        let grace = allowance / 4 + if alarms.len() >= WARY_FROM { WHILE_WARY } else { Duration::ZERO };
         let can_spare_one = || map.nodes.values().filter(|node| node.state.is_live()).count() > MIN_NODES;
         let guilty = self.cases.values().filter_map(|case| {
             let unanswered = case.unanswered_since.map_or(Duration::ZERO, |since| now - since);

@@ -33,7 +33,9 @@ struct Stragglers(BTreeMap<NodeId, (BootId, Option<u64>, Instant)>);
 impl Stragglers {
     fn review(&mut self, map: &ClusterMap, saved: &Saved, last: Option<u64>, now: Instant) {
         self.0.retain(|node, (boot, had, since)| {
-            let is_unchanged = saved.get(node).map_or(now - *since < SHUN_FOR, |has| has == had);
+            // One that was relieved while it was only a moment behind has done nothing wrong.
+            let is_shunned = (REPLACE_AFTER..SHUN_FOR).contains(&(now - *since));
+            let is_unchanged = saved.get(node).map_or(is_shunned, |has| has == had);
             is_unchanged && map.is_live(Member { node: *node, boot: *boot })
         });
         for (node, has) in saved.iter().filter(|(node, has)| **has < last && map.state(**node).is_live()) {
@@ -208,5 +210,25 @@ impl Leader {
             self.raft.change_membership(ChangeMembers::RemoveNodes(learners), false).await.ok()?;
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::Host;
+
+    use super::*;
+    use crate::LocalCluster;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_former_voter_is_shunned_only_if_it_was_stuck() {
+        let (cluster, node, start) = (LocalCluster::default(), NodeId(1), Instant::now());
+        cluster.join(&Host::simulated(node, Duration::ZERO, 1));
+        for (relieved_after, is_shunned) in [(REVIEW_EVERY, false), (REPLACE_AFTER, true)] {
+            let mut stragglers = Stragglers::default();
+            stragglers.review(&cluster.map(), &Saved::from([(node, Some(1))]), Some(2), start);
+            stragglers.review(&cluster.map(), &Saved::new(), Some(2), start + relieved_after);
+            assert_eq!(stragglers.stuck(start + 2 * REPLACE_AFTER).contains(&node), is_shunned);
+        }
     }
 }

@@ -78,11 +78,30 @@ async fn a_cluster_is_healthy_only_once_it_has_spread_into_a_zone_that_returned(
 #[tokio::test(start_paused = true)]
 async fn status_says_what_a_zone_would_cost() {
     for (zones, cost) in [
+        ("aaabbbccc", "every row stays readable and writable"),
         ("aaaabbbbc", "could lose data"),
         ("aabbcc", "no data, but stop tablets: 4 nodes"),
         ("aaaabbbbcc", "no data, but end open transactions"),
     ] {
         let notes = notes(&start_in(zones).await).await;
         assert!(notes.contains(cost), "{zones}: {notes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_that_was_away_for_a_moment_does_not_slow_the_next_verdict() {
+    let cluster = start_in("aaabbbccc").await;
+    for zone in [7..=9, 4..=6] {
+        for (inside, outside) in zone.clone().flat_map(|inside| (1..=9).map(move |other| (inside, other))) {
+            if !zone.contains(&outside) {
+                cluster.network.block(NodeId(inside), NodeId(outside));
+                cluster.network.block(NodeId(outside), NodeId(inside));
+            }
+        }
+        let is_down = |map: &ClusterMap| zone.clone().all(|node| !map.state(NodeId(node)).is_live());
+        assert!(cluster.until("the verdicts", is_down).await < ms(1200));
+        cluster.network.heal();
+        healthy(&cluster).await;
+        sleep(ms(3000)).await;
     }
 }
