@@ -92,7 +92,7 @@ fn partial_partition(world: &mut World, workload: &Workload) -> Result<(), Strin
             return Err(format!("node {node} still takes a detour to node {}", link.peer));
         }
     }
-    was_prompt(world, workload, settled, STALL)
+    was_prompt(world, workload, settled, &[])
 }
 
 fn draw_cut(world: &mut World) -> Vec<Link> {
@@ -143,12 +143,12 @@ fn starvation(world: &mut World, workload: &Workload) -> Result<(), String> {
     if world.map().state(node).is_live() {
         return Err(format!("node {node} has stopped, and is still up at {:.1?}", NOW.get()));
     }
-    was_prompt(world, workload, NOW.get() + STALL, STALL)
+    was_prompt(world, workload, NOW.get() + STALL, &[])
 }
 
 /// The second zone fails as soon as `status` allows it.
 fn zone_loss(world: &mut World, workload: &Workload, spared: NodeId) -> Result<(), String> {
-    let (_, mut others) = world.zone_of(spared);
+    let ((_, mut others), mut strikes) = (world.zone_of(spared), Vec::new());
     world.rng.shuffle(&mut others);
     while let Some(&node) = others.first() {
         let (deadline, mut health) = (NOW.get() + SPREADS_IN, None);
@@ -161,12 +161,13 @@ fn zone_loss(world: &mut World, workload: &Workload, spared: NodeId) -> Result<(
             }
         }
         let (repair, lasts) = (zones::fail(world, node), LASTS.mul_f64(world.rng.f64()));
+        strikes.push(NOW.get());
         pass(world, lasts);
         repair(world);
         pass(world, MENDS_IN);
         others.retain(|other| !world.zone_of(node).0.contains(other));
     }
-    was_prompt(world, workload, Duration::ZERO, WITHOUT_A_ZONE)
+    was_prompt(world, workload, Duration::ZERO, &strikes)
 }
 
 pub fn pass(world: &mut World, time: Duration) {
@@ -203,19 +204,31 @@ where
     answer.and_then(|answer| answer.now_or_never()?.ok()).ok_or_else(|| format!("node {node} is not running"))
 }
 
-/// Ends the workload. No client may have waited over `stall` after `settled`, or been failed by the cluster since.
+/// Ends the workload. No client may have waited long after `settled`, or been failed by the cluster since.
+/// Each of the `strikes` on a zone may hold up writes for a while, and fail the scans that it catches.
 fn was_prompt(
     world: &mut World,
     workload: &Workload,
     settled: Duration,
-    stall: Duration,
+    strikes: &[Duration],
 ) -> Result<(), String> {
     workload.end();
     pass(world, SETTLES_IN);
     for op in workload.history.ops() {
         let (began, ended) = (op.invoked.time, op.ended.as_ref().map_or(Duration::MAX, |(at, _)| at.time));
         // A snapshot takes hundreds of round trips, one after another.
-        let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { stall };
+        let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { STALL };
+        let mut met = strikes.iter().filter(|at| ended >= **at && began < **at + WITHOUT_A_ZONE);
+        let is_excused = |at: &Duration| match op.kind {
+            Kind::Snapshot => ended < *at + WITHOUT_A_ZONE + limit,
+            _ => {
+                op.error().is_none_or(|error| error.state != SqlState::SYSTEM_ERROR)
+                    && ended < *at + WITHOUT_A_ZONE
+            }
+        };
+        if met.any(is_excused) {
+            continue;
+        }
         let is_failure = |state| [SqlState::SYSTEM_ERROR, SqlState::OUTCOME_UNKNOWN].contains(&state);
         let has_failed = began >= settled && op.error().is_some_and(|error| is_failure(error.state));
         if has_failed || ended > began.max(settled) + limit {

@@ -40,6 +40,20 @@ fn a_log_alone_hides_no_loss_and_keeps_no_stale_write() {
 }
 
 #[test]
+fn zones_fail_and_change_and_every_promise_holds() {
+    let totals = simulate(&["run", "--count", "500", "--log-alone", "--zones"]);
+    for (name, least) in [("deposed=", 30), ("outlasted=", 8), ("zones_survived=", 25)] {
+        assert!(total_of(name, &totals) >= least, "the seeds reached too little to mean much: {totals}");
+    }
+    simulate(&["run", "--count", "30", "--zones"]);
+}
+
+#[test]
+fn writes_go_on_without_any_one_zone() {
+    simulate(&["run", "--count", "4", "--ordeal", "zone-loss"]);
+}
+
+#[test]
 fn a_partial_partition_settles_and_mends() {
     simulate(&["run", "--count", "8", "--ordeal", "partial-partition"]);
 }
