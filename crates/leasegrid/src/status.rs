@@ -52,6 +52,7 @@ pub struct Status {
 pub struct NodeStatus {
     pub id: u16,
     pub state: String,
+    pub zone: Option<String>,
     pub machine: String,
     pub sql_addr: String,
     pub peer_addr: String,
@@ -77,6 +78,7 @@ impl Status {
         let nodes = map.nodes.values().map(|node| NodeStatus {
             id: node.id.0,
             state: node.state.as_shown(leader.is_some()).into(),
+            zone: map.zone(node.id).map(String::from),
             machine: node.machine.clone(),
             sql_addr: node.sql_addr.clone(),
             peer_addr: node.peer_addr.clone(),
@@ -123,13 +125,14 @@ impl Status {
             list.push(row.get(1)?);
         }
         status.healthy = status.problems.is_empty();
-        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter, tablets, release, active_version
+        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter, tablets, release, active_version, zone
             FROM leasegrid.nodes ORDER BY id";
         for row in client.run(nodes).await?.rows {
             status.active_version = Some(row.get(9)?);
             status.nodes.push(NodeStatus {
                 id: row.get(0)?,
                 state: row.get(1)?,
+                zone: row.text(10).map(String::from),
                 machine: row.get(2)?,
                 sql_addr: row.get(3)?,
                 peer_addr: row.get(4)?,
@@ -183,10 +186,11 @@ impl Status {
             let tablets = node.tablets.map(|count| count.to_string()).unwrap_or_default();
             let mib = node.shard_bytes.map(|bytes| (bytes >> 20).to_string()).unwrap_or_default();
             let release = node.release.as_deref().unwrap_or_default();
-            let NodeStatus { id, state, sql_addr, machine, .. } = node;
+            let NodeStatus { id, state, sql_addr, machine, zone, .. } = node;
+            let zone = zone.as_ref().map(|zone| format!(", in zone {zone:?}")).unwrap_or_default();
             writeln!(
                 text,
-                "{id:>4}  {state:<9} {role:<7} {tablets:>7} {mib:>9}  {sql_addr:<21} {release:<8} {}",
+                "{id:>4}  {state:<9} {role:<7} {tablets:>7} {mib:>9}  {sql_addr:<21} {release:<8} {}{zone}",
                 machine.escape_debug()
             )?;
         }

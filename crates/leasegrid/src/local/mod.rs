@@ -140,6 +140,7 @@ impl LocalCluster {
                 told.extract_if(.., |node| node.id == local.id).next().unwrap_or_else(|| NodeStatus {
                     id: local.id,
                     state: "joining".into(),
+                    zone: self.zone(local),
                     machine: self.machine(local),
                     sql_addr: self.sql_addr(local),
                     peer_addr: loopback(local.peer_port),

@@ -50,7 +50,8 @@ impl Viewer {
             let facts =
                 [Value::Bool(map.voters.contains(&node.id)), int(owned.get(&node.id).copied().unwrap_or(0))];
             let release = map.releases.get(&node.id).map_or(Value::Null, |release| text(&release.name));
-            [int(node.id.0)].into_iter().chain(words).chain(facts).chain([release, int(map.active)]).collect()
+            let later = [release, int(map.active), map.zone(node.id).map_or(Value::Null, text)];
+            [int(node.id.0)].into_iter().chain(words).chain(facts).chain(later).collect()
         });
         rows.collect()
     }

@@ -31,7 +31,7 @@ const TABLES: [(&str, &str, &str); 9] = [
         "leasegrid",
         "nodes",
         "id int4, state text, machine text, sql_addr text, peer_addr text, http_addr text, voter bool, tablets int8, \
-         release text, active_version int4",
+         release text, active_version int4, zone text",
     ),
     ("leasegrid", "health", "kind text, message text"),
     ("leasegrid", "tablets", cluster::TABLETS),
