@@ -126,7 +126,8 @@ impl Run {
             self.mend_disks();
             let (hung, _) = zones.part(left[0]);
             hung.iter().take(2).for_each(|&id| self.cluster.disk(id).set_stalled(true));
-            self.write(20_000);
+            let len = self.rng.usize(..24_000);
+            self.write(len);
             sleep(SECOND).await;
         }
         if self.rng.bool() {
