@@ -22,7 +22,7 @@ const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const LONGEST_JOB: Duration = Duration::from_secs(10);
 /// Nothing waits for these moves, so a store takes them at this part of the rate of repairs.
 const LEISURE: u32 = 2;
-/// Disks that differ by less than this part of a full segment are left as they are.
+/// A shard moves only between disks that differ by its size, and this part of a full segment more.
 const LEAST_GAP: usize = 32;
 
 /// How a tablet's segments lie. It is kept until they, the nodes or the sets change.
@@ -149,7 +149,7 @@ impl Storage {
                 LEISURE * self.config.segments.time_to_repair(bytes as u64),
             );
             let evens = |to| {
-                levels.is_some_and(|levels| levels.gain_by(from, to, bytes.max(least_gap)))
+                levels.is_some_and(|levels| levels.gain_by(from, to, bytes + least_gap))
                     && self.scales.is_steady(to)
             };
             let targets = placer

@@ -220,7 +220,7 @@ fn judge_losses(trial: &Trial, outages: &[(u16, Range<Instant>)], report: &mut R
 }
 
 /// Runs a trial on a task of its own, since `faults` blocks.
-async fn beside<T>(
+pub async fn beside<T>(
     job: &MainJob,
     options: &Options,
     faults: impl Future<Output = Result<T>>,

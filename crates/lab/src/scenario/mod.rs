@@ -8,6 +8,7 @@ mod holders;
 mod main_job;
 mod overload;
 mod paused_holder;
+mod placement;
 mod shuffle_flood;
 mod slow_coordinator;
 mod upheaval;
@@ -51,6 +52,8 @@ enum Scenario {
     Restart,
     /// Loads rows, then times routing, takeover, restart, cold reads and rebuild. For tiny tablets, add `-- --split-kib 1`
     Growth,
+    /// Loads rows, then times the rebuild of a dead node and the filling of an empty one. `--updates` adds the main job
+    Placement,
 }
 
 #[derive(Debug, clap::Args)]
@@ -111,7 +114,9 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::Restart
     );
     ensure!(
-        is_main_job || options.updates.or(options.connections).is_none(),
+        is_main_job
+            || options.scenario == Scenario::Placement
+            || options.updates.or(options.connections).is_none(),
         "--updates and --connections are for the scenarios that run the main job"
     );
     ensure!(!is_main_job || options.rows() >= 10_000, "the main job needs a --size of at least 10000");
@@ -135,6 +140,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 }
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
+                Scenario::Placement => placement::run(options, &cluster, &mut report).await,
                 Scenario::Overload => overload::run(options, &cluster, &mut report).await,
                 Scenario::MachineLoss => upheaval::machine_loss(options, &cluster, &mut report).await,
                 Scenario::Restart => upheaval::restart(options, &cluster, &mut report).await,

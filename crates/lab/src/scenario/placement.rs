@@ -22,11 +22,16 @@ const QUIET: Duration = Duration::from_secs(13);
 const PATIENCE: Duration = Duration::from_secs(600);
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
-    let shape = |shape: &Shape| cluster.network.all().try_for_each(|machine| cluster.network.shape(machine, shape));
+    let shape =
+        |shape: &Shape| cluster.network.all().try_for_each(|machine| cluster.network.shape(machine, shape));
     shape(&Shape { rate: Rate(None), ..options.layout.shape })?;
-    let loaders = (1..=TABLES).map(|table| tokio::spawn(load(cluster.clone(), table, options.rows() / u64::from(TABLES))));
+    let loaders = (1..=TABLES)
+        .map(|table| tokio::spawn(load(cluster.clone(), table, options.rows() / u64::from(TABLES))));
     try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
-    let job = lg_bench::main_job::Options { shipments: SHIPMENTS, ..job_options(options, cluster, 4 * options.seconds) };
+    let job = lg_bench::main_job::Options {
+        shipments: SHIPMENTS,
+        ..job_options(options, cluster, 4 * options.seconds)
+    };
     let job = match options.updates {
         Some(_) => Some(lg_bench::main_job::MainJob::prepare(&job).await?),
         None => None,
@@ -50,28 +55,37 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     describe(&trial, report);
     let second = |at: Instant| (at - phases[0].start).as_secs() as usize;
     for (name, phase) in ["before", "rebuild", "refill"].into_iter().zip(&phases) {
-        let seconds = trial.updates_p99_ms_by_second.iter().take(second(phase.end) + 1).skip(second(phase.start));
-        report.figure(format!("{name}_update_p99_ms_by_second"), Vec::from_iter(seconds.map(|ms| ms.round() as u64)));
+        let seconds =
+            trial.updates_p99_ms_by_second.iter().take(second(phase.end) + 1).skip(second(phase.start));
+        report.figure(
+            format!("{name}_update_p99_ms_by_second"),
+            Vec::from_iter(seconds.map(|ms| ms.round() as u64)),
+        );
     }
     check(&job, trial, report).await
 }
 
 /// Returns when the rebuild ran, and when the refill.
-async fn replace_node(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<[Range<Instant>; 2]> {
+async fn replace_node(
+    options: &Options,
+    cluster: &Cluster,
+    report: &mut Report,
+) -> Result<[Range<Instant>; 2]> {
     let dir = cluster.file(cluster.nodes, "");
     let (lost, at_first) = (segment_bytes(&dir)? as f64, link_bytes(cluster)?);
     report.figure("lost_mb", lost / 1e6);
     let began = Instant::now();
     maintenance(cluster, "--cancel")?;
-    block_in_place(|| cluster.wait_until_healthy())?;
-    let (rebuild, between) = (began..Instant::now(), link_bytes(cluster)?);
+    let (rebuild, between) = (began..until_rebuilt(cluster).await?, link_bytes(cluster)?);
 
     std::fs::remove_dir_all(&dir)?;
     block_in_place(|| Cluster::start(cluster.network.clone(), &options.layout))?;
     let began = Instant::now();
     let (ended, sizes) = until_at_rest(cluster).await?;
     let (refill, at_last) = (began..ended, link_bytes(cluster)?);
-    for (name, time, before, after) in [("rebuild", &rebuild, &at_first, &between), ("refill", &refill, &between, &at_last)] {
+    for (name, time, before, after) in
+        [("rebuild", &rebuild, &at_first, &between), ("refill", &refill, &between, &at_last)]
+    {
         let carried = || before.iter().zip(after).map(|(before, after)| (after - before) as f64 / lost);
         report.figure(format!("{name}_s"), (time.end - time.start).as_secs_f64());
         report.figure(format!("{name}_sent_a_lost_byte"), carried().sum::<f64>() / 2.0);
@@ -84,7 +98,9 @@ async fn replace_node(options: &Options, cluster: &Cluster, report: &mut Report)
 
 async fn load(cluster: Cluster, table: u16, rows: u64) -> Result<()> {
     let mut client = cluster.connect(table).await?;
-    client.run(&format!("CREATE TABLE lab_stored_{table} (id bigint PRIMARY KEY, pair bigint, cargo text)")).await?;
+    client
+        .run(&format!("CREATE TABLE lab_stored_{table} (id bigint PRIMARY KEY, pair bigint, cargo text)"))
+        .await?;
     client.copy_in(&format!("COPY lab_stored_{table} FROM STDIN"), freight::pieces(0..rows, rows)).await?;
     Ok(())
 }
@@ -95,9 +111,26 @@ fn maintenance(cluster: &Cluster, flag: &str) -> Result<()> {
     Ok(())
 }
 
+/// Returns when the last segment became whole. `status` is healthy only once older snapshots have ended too.
+async fn until_rebuilt(cluster: &Cluster) -> Result<Instant> {
+    let (began, mut whole_since) = (Instant::now(), None);
+    loop {
+        let status = block_in_place(|| cluster.ask(&["status"]))?;
+        let text = String::from_utf8_lossy(&status.stdout);
+        whole_since = (!text.contains("lack shards")).then(|| whole_since.unwrap_or_else(Instant::now));
+        if let Some(since) = whole_since.filter(|_| status.status.success()) {
+            return Ok(since);
+        }
+        ensure!(began.elapsed() < PATIENCE, "the rebuild has not ended: {text}");
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
 /// For each direction of each machine's link.
 fn link_bytes(cluster: &Cluster) -> Result<Vec<u64>> {
-    let all = block_in_place(|| cluster.network.all().map(|machine| cluster.network.counters(machine)).collect::<Result<Vec<_>>>())?;
+    let all = block_in_place(|| {
+        cluster.network.all().map(|machine| cluster.network.counters(machine)).collect::<Result<Vec<_>>>()
+    })?;
     Ok(all.concat().iter().map(|counters| counters.bytes).collect())
 }
 
@@ -108,7 +141,9 @@ async fn until_at_rest(cluster: &Cluster) -> Result<(Instant, Range<u64>)> {
         ensure!(began.elapsed() < PATIENCE, "shards are still moving after {PATIENCE:?}");
         sleep(Duration::from_millis(500)).await;
         // An empty node has no such directory, and a file may go while it is listed.
-        let now = Vec::from_iter(cluster.all().map(|node| segment_bytes(&cluster.file(node, "")).unwrap_or(0) / 1_000_000));
+        let now = Vec::from_iter(
+            cluster.all().map(|node| segment_bytes(&cluster.file(node, "")).unwrap_or(0) / 1_000_000),
+        );
         if now != before {
             (changed, before) = (Instant::now(), now);
         }
