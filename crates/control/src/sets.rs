@@ -11,10 +11,7 @@ use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Company, NodePlan, Sets, Sites};
 
 /// Three to each of three zones, so that a zone has a spare, and two zones can take all six shards.
-fn is(design: &str) -> bool {
-    std::env::var("LEASEGRID_SETS").is_ok_and(|chosen| chosen.starts_with(design))
-}
-static WIDTH: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| if is("six") { 6 } else { 9 });
+const WIDTH: usize = 9;
 const TO_A_ZONE: usize = 3;
 const SEATS_EACH: usize = 7;
 const SWAPS_TRIED_A_SEAT: usize = 300;
@@ -26,13 +23,8 @@ pub fn may_differ(before: &ClusterMap, now: &ClusterMap) -> bool {
 
 /// The sets for the map's present members, if they differ from those that it has.
 pub fn rearranged(map: &ClusterMap) -> Option<Sets> {
-    if is("ring") {
-        let ids = Vec::from_iter(map.nodes.keys().copied());
-        let group = |first| ids.iter().cycle().skip(first).take(ids.len().min(8)).copied().collect();
-        return Some(Sets::from_iter((0..ids.len()).map(group))).filter(|sets| *sets != map.placement.sets);
-    }
     let mut seating = Seating::new(map);
-    let wanted = (seating.members.len() * if is("six") { 12 } else { SEATS_EACH }).div_ceil(*WIDTH);
+    let wanted = (seating.members.len() * SEATS_EACH).div_ceil(WIDTH);
     // A set that ends moves all its segments, so a cluster must shrink by much before any does.
     if 2 * seating.sets.len() > 3 * wanted {
         (wanted..seating.sets.len()).for_each(|set| seating.empty(set));
@@ -162,7 +154,7 @@ impl Seating<'_> {
     fn fill(&mut self, set: usize) {
         const NOBODY: NodeId = NodeId(0);
         self.rng.shuffle(&mut self.members);
-        while self.sets[set].len() < *WIDTH
+        while self.sets[set].len() < WIDTH
             && let Some((_, node)) = self.best_for(set, NOBODY)
         {
             self.seat(set, node);
@@ -211,7 +203,7 @@ impl Seating<'_> {
         let is_new =
             |(set, node): &(usize, NodeId)| self.earlier.get(*set).is_none_or(|old| !old.contains(node));
         let mut seats = Vec::from_iter(seats.filter(is_new));
-        let tries = if self.members.len() > *WIDTH { SWAPS_TRIED_A_SEAT * seats.len() } else { 0 };
+        let tries = if self.members.len() > WIDTH { SWAPS_TRIED_A_SEAT * seats.len() } else { 0 };
         for _ in 0..tries {
             let [first, second] = [(); 2].map(|()| self.rng.usize(..seats.len()));
             let ((here, one), (there, other)) = (seats[first], seats[second]);

@@ -94,9 +94,6 @@ impl Segments {
         to: Member,
     ) -> Result<()> {
         let from = segment.stores[position];
-        let takes_turns = !has_file && std::env::var("LEASEGRID_SETS").is_ok_and(|sets| sets == "six-turns");
-        let survivor = segment.stores[(position + 1 + segment.id.0 as usize % 5) % 6];
-        let (from, has_file) = if takes_turns { (survivor, true) } else { (from, has_file) };
         let either_way = async {
             // Every tablet that shares the segment comes here, and only the new store can do the work once for all.
             if has_file && from != to.node && !self.is_shared(segment) {
@@ -114,13 +111,7 @@ impl Segments {
     /// `None` if this store has no sound copy to send.
     async fn forward(&self, segment: &Segment, position: usize, to: Member) -> Option<Result<()>> {
         let _turn = self.transfers.forwards.acquire().await;
-        let body = match segment.stores[position] == self.host.node {
-            true => timeout(SOURCE_PATIENCE, self.own_copy(segment, position)).await.ok()??,
-            false => self
-                .read(segment.access(position, Lane::Background), &[segment.bodies[position]])
-                .await
-                .ok()?,
-        };
+        let body = timeout(SOURCE_PATIENCE, self.own_copy(segment, position)).await.ok()??;
         let bytes = body.len() as u64;
         sleep(self.transfers.outbound.book(self.config.time_to_repair(bytes))).await;
         let sent = self.put(segment, position, to, body, Lane::Background, false).await;

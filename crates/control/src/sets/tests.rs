@@ -94,7 +94,7 @@ fn sets_spread_over_machines_and_over_zones_that_are_named_later() {
         (1..=nodes).for_each(|id| planner.set_zone(NodeId(id), Some(format!("zone {}", id % 3))));
         rearrange(&mut planner);
         for set in &*planner.map().placement.sets {
-            assert_eq!(BTreeSet::from_iter(set.iter().map(|node| node.0 % 12)).len(), *WIDTH);
+            assert_eq!(BTreeSet::from_iter(set.iter().map(|node| node.0 % 12)).len(), WIDTH);
             assert_eq!([0, 1, 2].map(|zone| set.iter().filter(|node| node.0 % 3 == zone).count()), [3; 3]);
         }
     }
@@ -117,7 +117,7 @@ fn any_series_of_changes_leaves_full_sets_that_then_rest() {
             rearrange(&mut planner);
             let members = planner.map().nodes.values().filter(|node| node.plan == NodePlan::Stay).count();
             for set in &*planner.map().placement.sets {
-                assert_eq!(BTreeSet::from_iter(set).len(), members.min(*WIDTH));
+                assert_eq!(BTreeSet::from_iter(set).len(), members.min(WIDTH));
             }
         }
     }
