@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lg_mux::Lane;
-use lg_segment::{Projection, Segment};
+use lg_segment::{File, Projection, Segment};
 use lg_types::{Key, KeyRange, Result};
 use lg_value::Layout;
 
@@ -21,8 +21,10 @@ use crate::merge;
 /// The oldest run is rewritten once the newer ones hold a quarter as many rows, which bounds both the
 /// dead rows on disk and the extra work of a scan.
 const BASE_RATIO: u64 = 4;
-/// The same in a tablet that nobody writes.
-const QUIET_BASE_RATIO: u64 = 32;
+/// The same in a tablet that nobody writes, for deletions, whose space users wait for, or once scans have paid for it.
+const QUIET_RATIO: u64 = 32;
+/// Scans have paid for a rewrite once they have read its rows this often, laying newer ones over them each time.
+const SCANS_A_REWRITE: u64 = 8;
 /// Among newer runs, and how many make a merge worthwhile.
 const DELTA_RATIO: u64 = 2;
 const LEAST_DELTAS: usize = 4;
@@ -51,29 +53,52 @@ impl Compaction {
         layout: &Arc<Layout>,
         segment_bytes: u64,
         is_quiet: bool,
+        rows_scanned: u64,
     ) -> Option<Compaction> {
-        let rows = |segment: &Arc<Segment>| -> u64 {
-            segment.files.iter().filter(|file| file.overlaps(range)).map(|file| u64::from(file.rows)).sum()
+        let count = |segment: &Segment, of: fn(&File) -> u32| -> u64 {
+            segment.files.iter().filter(|file| file.overlaps(range)).map(|file| u64::from(of(file))).sum()
         };
         (0..runs.len()).find_map(|from| {
-            let (ratio, least_runs) = match (from, is_quiet) {
-                (0, false) => (BASE_RATIO, 2),
-                (0, true) => (QUIET_BASE_RATIO, 1),
-                (_, false) => (DELTA_RATIO, LEAST_DELTAS),
-                (_, true) => (QUIET_BASE_RATIO, 2),
-            };
-            if runs.len() - from < least_runs {
+            let (ratio, least_runs) = if from == 0 { (BASE_RATIO, 2) } else { (DELTA_RATIO, LEAST_DELTAS) };
+            let has_enough = runs.len() - from >= least_runs;
+            if !has_enough && !is_quiet {
                 return None;
             }
             let steps = steps(runs, from, range, segment_bytes, is_quiet);
             let rewritten = steps.iter().filter(|step| step.rewrite).flat_map(|step| &step.segments);
-            let cost: u64 = rewritten.filter(|(run, _)| *run == from).map(|(_, segment)| rows(segment)).sum();
-            let newer: u64 = runs[from + 1..].iter().flat_map(|run| &run.0).map(rows).sum();
-            // A lone run has only leftovers to rewrite, such as a segment shared since a split.
-            let is_due =
-                if runs.len() == 1 { steps.iter().any(|step| step.rewrite) } else { cost <= ratio * newer };
+            let oldest = rewritten.filter(|(run, _)| *run == from);
+            let cost: u64 = oldest.map(|(_, segment)| count(segment, |file| file.rows)).sum();
+            let newer =
+                |of| runs[from + 1..].iter().flat_map(|run| &run.0).map(|each| count(each, of)).sum::<u64>();
+            let is_paid_for = rows_scanned >= SCANS_A_REWRITE * cost;
+            let is_due = match runs.len() - from {
+                // A lone run has only leftovers to rewrite, such as small segments.
+                1 => from == 0 && steps.iter().any(|step| step.rewrite),
+                _ if is_quiet && is_paid_for => cost <= QUIET_RATIO * newer(|file| file.rows),
+                _ if is_quiet && from == 0 && cost <= QUIET_RATIO * newer(|file| file.deletions) => true,
+                _ => has_enough && cost <= ratio * newer(|file| file.rows),
+            };
             let (replaced, broken) = (from..runs.len(), Broken::new());
             is_due.then(|| Compaction { layout: layout.clone(), replaced, steps, is_quiet, broken })
+        })
+    }
+
+    /// Rewrites the ends of one run that reach past `range` since a split. No such segment moves to even the disks.
+    pub fn of_shared(
+        runs: &[Run],
+        range: &KeyRange,
+        layout: &Arc<Layout>,
+        segment_bytes: u64,
+        is_quiet: bool,
+    ) -> Option<Compaction> {
+        let run = runs.iter().position(|run| !run.is_within(range))?;
+        let steps = steps(&runs[..=run], run, range, segment_bytes, true);
+        Some(Compaction {
+            layout: layout.clone(),
+            replaced: run..run + 1,
+            steps,
+            is_quiet,
+            broken: Broken::new(),
         })
     }
 

@@ -26,6 +26,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A tablet runs one job of upkeep at a time. So it leaves the line after this long, to see if another is more urgent.
 const TURN_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A busy tablet may soon split again, so it keeps shared segments this many times as long as a quiet one.
+const SHARING_LASTS: u32 = 6;
+
 /// How much of a flush is turned into columns at a time, which keeps it in the processor's cache.
 const FLUSH_STEP_BYTES: usize = 1 << 20;
 
@@ -169,7 +172,14 @@ impl Rows {
         if self.sheds && !manifest.is_within(&self.range) {
             return Some(Compaction::of_everything(&manifest.runs, &self.range, layout, segment_bytes));
         }
-        Compaction::pick(&manifest.runs, &self.range, layout, segment_bytes, is_quiet)
+        Compaction::pick(&manifest.runs, &self.range, layout, segment_bytes, is_quiet, self.rows_scanned)
+            .or_else(|| {
+                let has_lasted =
+                    is_quiet || self.opened_at.elapsed() >= SHARING_LASTS * self.storage.config.tidy_after;
+                has_lasted.then(|| {
+                    Compaction::of_shared(&manifest.runs, &self.range, layout, segment_bytes, is_quiet)
+                })?
+            })
     }
 
     pub(crate) fn job(&self, work: Work) -> Job {
@@ -213,6 +223,9 @@ impl Rows {
             // Flushes only add runs at the end, so the positions still hold.
             Change::Compacted { replaced, run } => {
                 self.redundancy.wrote(run.0.iter().flat_map(|segment| segment.stores), &map);
+                if replaced.start == 0 && replaced.len() > 1 {
+                    self.rows_scanned = 0;
+                }
                 runs.splice(replaced, [run]);
             }
             Change::Audited(findings) => {

@@ -45,11 +45,7 @@ impl Manifest {
     }
 
     pub(crate) fn is_within(&self, range: &KeyRange) -> bool {
-        let is_inside = |run: &Run| match &run.0[..] {
-            [] => true,
-            all @ [first, ..] => range.contains(first.first()) && range.contains(all[all.len() - 1].last()),
-        };
-        self.runs.iter().all(is_inside)
+        self.runs.iter().all(|run| run.is_within(range))
     }
 
     pub(crate) fn clip(&self, range: &KeyRange) -> Manifest {
@@ -60,6 +56,11 @@ impl Manifest {
 }
 
 impl Run {
+    pub fn is_within(&self, range: &KeyRange) -> bool {
+        let ends = self.0.first().zip(self.0.last());
+        ends.is_none_or(|(first, last)| range.contains(first.first()) && range.contains(last.last()))
+    }
+
     pub fn rows(&self) -> u64 {
         self.0.iter().flat_map(|segment| segment.files.iter()).map(|file| u64::from(file.rows)).sum()
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use lg_types::{KeyRange, Timestamp};
+use tokio::time::Instant;
 
 use crate::manifest::Run;
 use crate::rows::{Generation, State};
@@ -39,6 +40,8 @@ impl Rows {
             sheds: false,
             tally: Default::default(),
             account: None,
+            rows_scanned: 0,
+            opened_at: Instant::now(),
             heads: Default::default(),
             range,
             ..*self

@@ -56,6 +56,9 @@ pub struct Rows {
     /// It is to be merged, and must first rewrite the segments that it shares.
     pub(crate) sheds: bool,
     pub(crate) last_scan: Option<Instant>,
+    /// Since newer runs were last merged into the oldest.
+    pub(crate) rows_scanned: u64,
+    pub(crate) opened_at: Instant,
     pub(crate) redundancy: Redundancy,
     /// From its first upkeep on.
     pub(crate) account: Option<Arc<crate::scales::Account>>,
@@ -111,6 +114,8 @@ impl Rows {
             heads: Heads::default(),
             kept_from: 0,
             last_scan: None,
+            rows_scanned: 0,
+            opened_at: Instant::now(),
             redundancy: Redundancy::unaudited(&manifest),
             states: [State { manifest, unflushed: 0, replaced_at: Timestamp::MAX }].into(),
             storage,

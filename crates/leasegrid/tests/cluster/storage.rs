@@ -2,11 +2,14 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::SinkExt;
+use serde_json::Value;
 
-use crate::common::Cluster;
+use crate::common::{Cluster, PROGRAM};
 
 const ROWS: i64 = 60_000;
 const TEXT_BYTES: usize = 500;
@@ -21,6 +24,11 @@ fn text(id: i64) -> String {
 
 async fn loaded() -> (Cluster, tokio_postgres::Client) {
     let cluster = Cluster::start_with(8, &["--", "--row-cache-mib", "1"]);
+    let client = load(&cluster).await;
+    (cluster, client)
+}
+
+async fn load(cluster: &Cluster) -> tokio_postgres::Client {
     let client = cluster.connect(1).await;
     client.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, version int, body text)").await.unwrap();
     let mut sink = std::pin::pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
@@ -28,7 +36,7 @@ async fn loaded() -> (Cluster, tokio_postgres::Client) {
         sink.feed(Bytes::from(format!("{id}\t0\t{}\n", text(id)))).await.unwrap();
     }
     assert_eq!(sink.finish().await.unwrap(), ROWS as u64);
-    (cluster, client)
+    client
 }
 
 async fn check(client: &tokio_postgres::Client, ids: impl Iterator<Item = i64>, version: i32) {
@@ -44,7 +52,8 @@ fn files_in(dir: &Path) -> Vec<(PathBuf, u64)> {
 
 /// For each node.
 fn bytes_in(cluster: &Cluster, dir: &str) -> impl Iterator<Item = u64> {
-    (1..=8).map(move |node| files_in(&cluster.node_dir(node).join(dir)).iter().map(|(_, len)| len).sum())
+    (1..=cluster.urls().len() as u16)
+        .map(move |node| files_in(&cluster.node_dir(node).join(dir)).iter().map(|(_, len)| len).sum())
 }
 
 /// Waits until the segments take about 1.5 times what these rows do, and the logs are trimmed.
@@ -71,6 +80,44 @@ async fn disk_use_settles_at_one_and_a_half_times_the_data() {
 
     client.batch_execute("DROP TABLE t").await.unwrap();
     cluster.wait_for("the table's files to go", |_| bytes_in(&cluster, "segments").sum::<u64>() < 100_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_nodes_are_filled_once_balancing_resumes_and_maintenance_holds_a_rebuild_back() {
+    let flags = ["--", "--segment-kib", "256", "--rebuild-after-secs", "1"];
+    let mut cluster = Cluster::start_with(8, &flags);
+    drop(load(&cluster).await);
+    let balance = |cluster: &Cluster, action| {
+        let status = Command::new(PROGRAM).args(["balance", action, "--dir"]).arg(cluster.dir()).status();
+        assert!(status.unwrap().success());
+    };
+    let notes = |status: &Value, note: &str| status["notes"].to_string().contains(note);
+    balance(&cluster, "pause");
+    cluster.up_with(&[&["--nodes", "11"], &flags[..]].concat());
+    cluster.wait_for("a backlog", |status| {
+        notes(status, "have yet to move") && notes(status, "not being balanced")
+    });
+    balance(&cluster, "resume");
+    cluster.wait_for("even disks", |status| {
+        let bytes = Vec::from_iter(bytes_in(&cluster, "segments"));
+        !notes(status, "have yet to move")
+            && bytes.iter().max().unwrap() * 10 <= bytes.iter().min().unwrap() * 11
+    });
+
+    for refused in [["99", "--for=1m"], ["11", "--for=25h"], ["11", "--for=15"]] {
+        assert!(!cluster.run("maintenance", &refused).status.success());
+    }
+    cluster.succeed("maintenance", &["11", "--for", "1h"]);
+    cluster.kill(11);
+    cluster.wait_for("missing shards", |status| notes(status, "are missing"));
+    // A slow machine can only make this pass when it should not.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.wait_for("no rebuild", |status| {
+        notes(status, "are missing") && notes(status, "11 is in maintenance")
+    });
+    cluster.succeed("maintenance", &["11", "--cancel"]);
+    cluster.wait_until_healthy();
+    check(&cluster.connect(1).await, 0..ROWS, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

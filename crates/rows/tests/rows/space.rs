@@ -59,6 +59,58 @@ async fn rows_that_arrive_in_key_order_are_written_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn quiet_spells_do_not_rewrite_a_tablet_for_a_few_updates() {
+    let (cluster, mut table, mut rng) = (start().await, Table::new(), fastrand::Rng::with_seed(1));
+    let written = || cluster.nodes[&NodeId(1)].0.meters.segment_bytes_written.get();
+    cluster.load(0..40_000, &mut table).await;
+    // Without parity.
+    let (loaded, row_bytes) = (written(), written() / 60_000);
+    for round in 1..=20 {
+        cluster.load((0..400).map(|_| rng.i64(0..40_000)), &mut table).await;
+        cluster.settle(4).await;
+        let times = (written() - loaded) as f64 / (round * 400 * row_bytes) as f64;
+        assert!(times < 7.0, "{times} bytes for each byte updated, after {round}% of the rows");
+    }
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_changes_are_merged_once_scans_have_paid_for_it_or_if_they_are_deletions() {
+    let (cluster, mut table) = (start().await, Table::new());
+    let stored = || cluster.with(&key(0), |rows| rows.manifest().stored_bytes());
+    cluster.load(0..8000, &mut table).await;
+    let tidy = stored();
+    cluster.load((0..8000).step_by(16), &mut table).await;
+    for scans in [1, 8] {
+        (0..scans).for_each(|_| drop(cluster.plan(&KeyRange::default(), cluster.now())));
+        cluster.settle(5).await;
+        assert_eq!(stored() < tidy * 102 / 100, scans == 8);
+    }
+    (0..8000).step_by(16).for_each(|id| cluster.put(id, cluster.now(), None));
+    cluster.load(0..0, &mut table).await;
+    cluster.settle(5).await;
+    assert!(stored() < tidy * 96 / 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tablets_that_never_fall_quiet_stop_sharing_a_segment() {
+    let (cluster, mut table) = (start().await, Table::new());
+    let stored = || cluster.with(&key(0), |rows| rows.manifest().stored_bytes());
+    cluster.load(0..4000, &mut table).await;
+    cluster.put(7, cluster.now(), None);
+    table.remove(&key(7));
+    cluster.load((0..4000).step_by(100), &mut table).await;
+    cluster.split_last(1500);
+    let shared = stored();
+    for _ in 0..15 {
+        cluster.load([1, 3000].into_iter(), &mut table).await;
+        cluster.settle(1).await;
+    }
+    assert!(stored() < shared / 2);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn several_loaders_in_one_tablet_do_not_rewrite_each_others_rows() {
     let (cluster, mut table) = (start().await, Table::new());
     for start in (0..40_000).step_by(2000) {
