@@ -1,10 +1,11 @@
 """Seeded statements give PostgreSQL's rows, errors, writes and locks on every path. See docs/generated-tests.md."""
 
 import os
+import random
 
 from generated.paths import Case, Comparison, simpler
 from generated.search import Search, seeds
-from generated.topics import TOPICS, scenario
+from generated.topics import TOPICS, foreign_keys, scenario
 
 
 def test_paths(cluster, shrunk_cluster, postgres_url):
@@ -17,3 +18,14 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
         assert counts[topic, "errors"] + counts[topic, "skipped"] < statements / 3, f"too few {topic} have an answer"
         assert counts[topic, "with rows"] > statements / 4, f"too few {topic} find a row"
     assert counts["writes", "with locks"] >= counts["writes", "statements"] / 2, "too few writes lock a row"
+
+
+def test_foreign_keys(cluster, shrunk_cluster, postgres_url):
+    clusters = {"usual": cluster.urls, "shrunk": shrunk_cluster.urls}
+    search = Search(
+        lambda seed: Case(foreign_keys.scenario(random.Random(seed))),
+        lambda: Comparison(postgres_url, clusters, os.getpid()),
+        simpler,
+    )
+    counts = search.run(seeds(6), at_once=6)
+    assert counts["foreign keys", "errors"] < counts["foreign keys", "statements"] / 2

@@ -9,6 +9,7 @@ import berths
 import cargo
 import chains
 import drums
+import kin
 import ledger
 import loads
 import names
@@ -139,6 +140,12 @@ MIXES = {
     ),
     "twins": Mix(
         FEW | {twins.matchmaker: 1, twins.prospector: 8}, [*WORK, "unify", "census", "prospect"], schema=twins.SCHEMA
+    ),
+    "kin": Mix(
+        FEW | {kin.child: 6, kin.parent: 4, kin.genealogist: 2, kin.counter: 3},
+        [*WORK, "adopt", "bequeath", "lineage", "tally"],
+        schema=kin.SCHEMA,
+        endings=[kin.read_all],
     ),
     "stalls": Mix(
         FEW | {rules.weigher: 3, rules.tipper: 1, rules.inspector: 1, roles.warden: 1, roles.guest: 8},

@@ -8,6 +8,7 @@ import check_archive
 import check_berths
 import check_cargo
 import check_chains
+import check_kin
 import check_ledger
 import check_loads
 import check_members
@@ -35,6 +36,7 @@ def violations(record: Record) -> Violations:
     yield from check_orders.check(record)
     yield from check_berths.check(record)
     yield from check_twins.check(record)
+    yield from check_kin.check(record)
     yield from check_members.check(record)
     yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:

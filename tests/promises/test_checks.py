@@ -323,6 +323,8 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("wrongly-removed", change("removal", removable=[2])),
     ("wrongly-removed", change("removal", start=70)),
     ("wrongly-removed", change("retired", end=70)),
+    ("orphan", lambda ops: ops.update(lineage=op("lineage", 1, rows=[["heirs", 1]]))),
+    ("advisory-lock-doubled", lambda ops: ops.update(tally=op("tally", 1, n=1), rival=op("tally", 2, n=1))),
     ("foreign-disk-admitted", change("stranger", exit_codes=[5, None])),
     ("foreign-disk-altered", change("stranger", altered=["journal/1"])),
     ("foreign-data-lost", change("earlier", rows=[[EARLIER - 1]])),

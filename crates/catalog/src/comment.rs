@@ -24,7 +24,8 @@ impl Table {
         let key = self.primary_key.iter().map(|key| (key.oid, &*key.name));
         let unique = self.indexes.iter().filter(|index| index.kind == IndexKind::Constraint);
         let checks = self.checks.iter().map(|check| (check.oid, &*check.name));
-        key.chain(unique.map(|index| (index.oid, &*index.name))).chain(checks)
+        let foreign = self.foreign_keys.iter().map(|key| (key.oid, &*key.name));
+        key.chain(unique.map(|index| (index.oid, &*index.name))).chain(checks).chain(foreign)
     }
 
     /// Without the comments on the parts that it has lost.

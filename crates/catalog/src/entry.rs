@@ -193,7 +193,11 @@ impl Entry {
     /// The numbers of a table's indexes and constraints.
     pub fn parts(&self) -> impl Iterator<Item = Oid> {
         self.table().into_iter().flat_map(|table| {
-            table.index_names().map(|(oid, _)| oid).chain(table.checks.iter().map(|check| check.oid))
+            table
+                .index_names()
+                .map(|(oid, _)| oid)
+                .chain(table.checks.iter().map(|check| check.oid))
+                .chain(table.foreign_keys.iter().map(|key| key.oid))
         })
     }
 
@@ -203,7 +207,8 @@ impl Entry {
             Entry::Table(table) => {
                 let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
                 let checks = table.checks.iter().map(|check| &check.condition);
-                defaults.chain(checks).flat_map(Definition::relations).collect()
+                let parents = table.foreign_keys.iter().map(|key| key.parent);
+                defaults.chain(checks).flat_map(Definition::relations).chain(parents).collect()
             }
             Entry::View(view) => view.query.relations().collect(),
             Entry::Sequence(sequence) => sequence.owned_by.iter().map(|(table, _)| *table).collect(),

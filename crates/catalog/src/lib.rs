@@ -9,6 +9,7 @@
 mod comment;
 mod definition;
 mod entry;
+mod foreign_key;
 mod names;
 mod role;
 mod table;
@@ -24,6 +25,7 @@ use lg_types::TableId;
 pub use comment::{Comments, Subject};
 pub use definition::{Definition, Part, Read, name_list, type_sql};
 pub use entry::{Entry, Sequence, View};
+pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use names::{Relation, no_such_relation};
 pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
 pub use table::{Check, Collation, Column, Identity, Index, IndexKind, PatternClass, PrimaryKey, Table};

@@ -1,12 +1,12 @@
 //! A table with its columns, constraints and indexes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Comments, Definition, Oid, ROW_ID, is_default};
+use crate::{Access, Catalog, Comments, Definition, ForeignKey, Oid, ROW_ID, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +24,11 @@ pub struct Table {
     pub primary_key: Option<PrimaryKey>,
     pub indexes: Vec<Index>,
     pub checks: Vec<Check>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub foreign_keys: Vec<ForeignKey>,
+    /// The foreign keys, its own or others', that its writes ignore since `DISABLE TRIGGER ALL`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disabled_keys: BTreeSet<Oid>,
     pub require_lease: bool,
     pub access: Access,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -136,6 +141,8 @@ impl Table {
             primary_key,
             indexes,
             checks,
+            foreign_keys: Vec::new(),
+            disabled_keys: BTreeSet::new(),
             require_lease,
             access,
             comments,

@@ -71,6 +71,16 @@ pub fn rows(catalog: &Catalog) -> Rows {
         add(constraint, NORMAL, [named.clone(), needs(catalog, &check.condition)].concat());
         add(constraint, AUTOMATIC, if named.is_empty() { vec![relation(table.oid)] } else { named });
     }
+    for own in catalog.tables().flat_map(|table| foreign_keys(catalog, table)) {
+        let Some(Reference { key, parent, .. }) = own.foreign else { continue };
+        let constraint = (PG_CONSTRAINT_OID, own.oid, 0);
+        add(constraint, AUTOMATIC, columns(own.table, own.columns));
+        add(
+            constraint,
+            NORMAL,
+            [columns(parent, &key.parent_columns), vec![relation(key.parent_key)]].concat(),
+        );
+    }
     for default in defaults(catalog) {
         let own = (PG_ATTRDEF_OID, default.oid, 0);
         add(own, AUTOMATIC, vec![column(default.table, default.position)]);

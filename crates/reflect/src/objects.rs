@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use lg_catalog::{
-    Catalog, Collation, Column, Definition, Entry, Identity, IndexKind, Oid, PatternClass, SCHEMA, Sequence,
-    Table, View,
+    Catalog, Collation, Column, Definition, Entry, ForeignKey, Identity, IndexKind, Oid, PatternClass,
+    SCHEMA, Sequence, Table, View,
 };
 use lg_value::{Type, Value, quote_identifier};
 
@@ -95,9 +95,17 @@ pub struct Constraint<'a> {
     pub name: &'a str,
     pub table: &'a Table,
     pub columns: &'a [usize],
-    /// `PRIMARY KEY`, `UNIQUE` or `CHECK`.
+    /// `PRIMARY KEY`, `UNIQUE`, `FOREIGN KEY` or `CHECK`.
     pub kind: &'static str,
     pub condition: Option<String>,
+    pub foreign: Option<Reference<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Reference<'a> {
+    pub key: &'a ForeignKey,
+    pub parent: &'a Table,
+    spells_schema: bool,
 }
 
 /// A relation's column.
@@ -164,6 +172,7 @@ pub fn keys(table: &Table) -> impl Iterator<Item = Constraint<'_>> {
             columns,
             kind: if primary { "PRIMARY KEY" } else { "UNIQUE" },
             condition: None,
+            foreign: None,
         }
     })
 }
@@ -173,10 +182,19 @@ pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
 }
 
 pub fn constraints_of<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = Constraint<'a>> {
-    keys(table).chain(table.checks.iter().map(move |check| {
+    let checks = table.checks.iter().map(move |check| {
         let (name, columns, condition) = (&*check.name, &*check.columns, Some(check.sql(catalog, table)));
-        Constraint { oid: check.oid, name, table, columns, kind: "CHECK", condition }
-    }))
+        Constraint { oid: check.oid, name, table, columns, kind: "CHECK", condition, foreign: None }
+    });
+    keys(table).chain(checks).chain(foreign_keys(catalog, table))
+}
+
+pub fn foreign_keys<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = Constraint<'a>> {
+    table.foreign_keys.iter().filter_map(move |key @ ForeignKey { oid, name, columns, .. }| {
+        let foreign =
+            Some(Reference { key, parent: key.parent_in(catalog)?, spells_schema: catalog.spells_schemas });
+        Some(Constraint { oid: *oid, name, table, columns, kind: "FOREIGN KEY", condition: None, foreign })
+    })
 }
 
 pub fn relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
@@ -310,12 +328,44 @@ impl Index<'_> {
     }
 }
 
+impl Reference<'_> {
+    /// From `REFERENCES` on.
+    fn definition(self) -> String {
+        let Reference { key: ForeignKey { parent_columns, rules, .. }, parent, spells_schema } = self;
+        let schema = if spells_schema { format!("{SCHEMA}.") } else { String::new() };
+        let action = |event, action: lg_catalog::KeyAction| {
+            (action != Default::default()).then(|| format!(" ON {event} {}", action.words().to_uppercase()))
+        };
+        let clauses = [
+            rules.is_full.then(|| " MATCH FULL".into()),
+            action("UPDATE", rules.on_update),
+            action("DELETE", rules.on_delete),
+        ];
+        let (name, columns) = (quote_identifier(&parent.name), column_list(parent, parent_columns));
+        format!(" REFERENCES {schema}{name}({columns}){}", String::from_iter(clauses.into_iter().flatten()))
+    }
+}
+
 impl Constraint<'_> {
+    /// Other kinds than foreign keys have the default.
+    pub fn rules(&self) -> lg_catalog::KeyRules {
+        self.foreign.map(|own| own.key.rules).unwrap_or_default()
+    }
+
     pub fn definition(&self) -> String {
+        let set_columns = self.foreign.map(|own| &own.key.set_columns).filter(|own| !own.is_empty());
+        let clauses = [
+            self.foreign.map(Reference::definition),
+            set_columns.map(|own| format!(" ({})", column_list(self.table, own))),
+            self.rules().timing.is_deferrable().then(|| " DEFERRABLE".into()),
+            self.rules().timing.is_deferred().then(|| " INITIALLY DEFERRED".into()),
+            self.rules().is_not_valid.then(|| " NOT VALID".into()),
+        ];
         format!(
-            "{} ({})",
+            "{} ({}){}",
             self.kind,
-            self.condition.clone().unwrap_or_else(|| column_list(self.table, self.columns))
+            self.condition.clone().unwrap_or_else(|| column_list(self.table, self.columns)),
+            String::from_iter(clauses.into_iter().flatten())
         )
     }
 }

@@ -41,9 +41,9 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_class",
         "oid oid, relname name, relowner oid, relkind char, relam oid, relnatts int2, relchecks int2, relhasindex bool, \
-         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
+         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], relhastriggers bool, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
          relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p, \
-         relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, \
+         relhassubclass bool=f, relrowsecurity bool=f, \
          relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, \
          relpartbound text, relallvisible int4=0, relfrozenxid int8=0, relminmxid int8=0",
         classes,
@@ -121,13 +121,25 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_constraint",
         "oid oid, conname name, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, \
-         connamespace oid=2200, condeferrable bool=f, condeferred bool=f, conenforced bool=t, convalidated bool=t, \
-         contypid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char= , confdeltype char= , confmatchtype char= , \
-         conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f, confkey int2[]",
+         condeferrable bool=f, condeferred bool=f, convalidated bool=t, confrelid oid=0, confkey int2[], confupdtype char= , \
+         confdeltype char= , confmatchtype char= , confdelsetcols int2[], connamespace oid=2200, conenforced bool=t, \
+         contypid oid=0, conparentid oid=0, conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f",
         |catalog| {
             let describe = |c: Constraint| {
-                let index = if c.condition.is_some() { 0 } else { c.oid };
-                row![
+                let index =
+                    if c.condition.is_some() { 0 } else { c.foreign.map_or(c.oid, |own| own.key.parent_key) };
+                let foreign = c.foreign.map(|Reference { key, parent, .. }| {
+                    let (rules, set) = (key.rules, &key.set_columns);
+                    [
+                        row![rules.timing.is_deferrable(), rules.timing.is_deferred(), !rules.is_not_valid],
+                        row![parent.oid, numbers(parent, &key.parent_columns)],
+                        row![rules.on_update.letter(), rules.on_delete.letter()],
+                        row![if rules.is_full { "f" } else { "s" }],
+                        row![(!set.is_empty()).then(|| numbers(c.table, set))],
+                    ]
+                    .concat()
+                });
+                let own = row![
                     c.oid,
                     c.name,
                     c.kind[..1].to_lowercase(),
@@ -135,7 +147,8 @@ pub static TABLES: &[Table] = &[
                     index,
                     numbers(c.table, c.columns),
                     c.condition
-                ]
+                ];
+                [own, foreign.unwrap_or_default()].concat()
             };
             constraints(catalog).map(describe).collect()
         },
@@ -407,7 +420,9 @@ fn classes(catalog: &Catalog) -> Rows {
             grants(catalog, &relation),
             schema,
             kind == "v",
-            requires_lease.then(|| row!["require_lease=true"])
+            requires_lease.then(|| row!["require_lease=true"]),
+            // psql looks for foreign keys only then.
+            matches!(relation.kind, Kind::Table(own) if !own.foreign_keys.is_empty() || catalog.is_referenced(own))
         ]
     };
     all_relations(catalog).map(describe).collect()

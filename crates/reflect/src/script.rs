@@ -20,7 +20,7 @@ pub struct Script {
     pub relations: Vec<(String, String)>,
     /// Creates the relations.
     pub before_rows: Vec<String>,
-    /// Privileges, comments, and settings under which rows could not be loaded.
+    /// Privileges, comments, foreign keys, and settings under which rows could not be loaded.
     pub after_rows: Vec<String>,
     /// Each table's name, and its columns' names and types.
     pub tables: Vec<TableColumns>,
@@ -135,6 +135,14 @@ impl Script {
                 .require_lease
                 .then(|| format!("ALTER TABLE {} SET (require_lease = true)", quoted(&table.name))),
         );
+        self.after_rows.extend(crate::objects::foreign_keys(catalog, table).map(|own| {
+            format!(
+                "ALTER TABLE {} ADD CONSTRAINT {} {}",
+                quoted(&table.name),
+                quoted(own.name),
+                own.definition()
+            )
+        }));
         let columns = table.visible().map(|(_, column)| (column.name.clone(), column.ty.clone())).collect();
         self.tables.push(TableColumns { name: table.name.clone(), columns });
     }

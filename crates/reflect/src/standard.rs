@@ -1,6 +1,6 @@
 //! The tables of `information_schema`.
 
-use lg_catalog::{Catalog, Collation, DATABASE, Identity, SCHEMA};
+use lg_catalog::{Catalog, Collation, DATABASE, Identity, IndexKind, SCHEMA};
 use lg_value::{Type, Value};
 
 use crate::defaults::respelt;
@@ -62,8 +62,15 @@ pub static TABLES: &[Table] = &[
     table(
         "table_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
-         table_name name, constraint_type varchar, is_deferrable varchar=NO, initially_deferred varchar=NO",
-        |catalog| constraints(catalog).map(|c| named(c.name, named(&c.table.name, row![c.kind]))).collect(),
+         table_name name, constraint_type varchar, is_deferrable varchar, initially_deferred varchar",
+        |catalog| {
+            let describe = |c: Constraint| {
+                let timing = c.rules().timing;
+                let own = row![c.kind, yes_no(timing.is_deferrable()), yes_no(timing.is_deferred())];
+                named(c.name, named(&c.table.name, own))
+            };
+            constraints(catalog).map(describe).collect()
+        },
     ),
     table(
         "check_constraints",
@@ -73,12 +80,32 @@ pub static TABLES: &[Table] = &[
     table("key_column_usage", COLUMN_USAGE, |catalog| {
         column_usage(constraints(catalog).filter(|c| c.condition.is_none()))
     }),
-    table("constraint_column_usage", COLUMN_USAGE, |catalog| column_usage(constraints(catalog))),
+    table("constraint_column_usage", COLUMN_USAGE, |catalog| {
+        column_usage(constraints(catalog).map(|c| match c.foreign {
+            Some(own) => Constraint { table: own.parent, columns: &own.key.parent_columns, ..c },
+            None => c,
+        }))
+    }),
     table(
         "referential_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name, \
          unique_constraint_schema name, unique_constraint_name name, match_option varchar, update_rule varchar, delete_rule varchar",
-        |_| Vec::new(),
+        |catalog| {
+            let describe = |c: Constraint| {
+                let (key, rules) = (parent_index(c.foreign?)?, c.rules());
+                let unique = if key.kind == IndexKind::Constraint {
+                    named(key.name, Vec::new())
+                } else {
+                    vec![Value::Null; 3]
+                };
+                let actions = [rules.on_update, rules.on_delete].map(|own| own.words().to_uppercase().into());
+                Some(named(
+                    c.name,
+                    [&unique[..], &[if rules.is_full { "FULL" } else { "NONE" }.into()], &actions].concat(),
+                ))
+            };
+            constraints(catalog).filter_map(describe).collect()
+        },
     ),
 ];
 
@@ -90,17 +117,29 @@ fn named(name: &str, rest: Vec<Value>) -> Vec<Value> {
     [row![DATABASE, SCHEMA, name], rest].concat()
 }
 
+fn yes_no(is_so: bool) -> &'static str {
+    if is_so { "YES" } else { "NO" }
+}
+
+fn parent_index(reference: Reference<'_>) -> Option<Index<'_>> {
+    indexes_of(reference.parent).find(|index| index.oid == reference.key.parent_key)
+}
+
 fn column_usage<'a>(constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
     let columns = |c: Constraint<'a>| {
         (1..).zip(c.columns).map(move |(place, &at)| {
-            named(c.name, named(&c.table.name, row![&*c.table.columns[at].name, place]))
+            let in_parent = c.foreign.and_then(|own| {
+                let wanted = own.key.parent_columns[place as usize - 1];
+                Some(parent_index(own)?.columns.iter().position(|&column| column == wanted)? as i64 + 1)
+            });
+            named(c.name, named(&c.table.name, row![&*c.table.columns[at].name, place, in_parent]))
         })
     };
     constraints.flat_map(columns).collect()
 }
 
 fn column(catalog: &lg_catalog::Catalog, attribute: Attribute) -> Vec<Value> {
-    let (ty, yes_no) = (attribute.ty, |yes| if yes { "YES" } else { "NO" });
+    let ty = attribute.ty;
     let (kind, udt) = match ty {
         Type::Array(_) => ("ARRAY".into(), format!("_{}", ty.name())),
         _ => (ty.base().to_string(), ty.name().into()),

@@ -27,6 +27,7 @@ mod giving_way;
 mod heard;
 mod hedge;
 mod holder;
+mod key_share;
 mod leases;
 mod load;
 mod local;

@@ -107,8 +107,6 @@ a> LISTEN news
 ERROR 0A000
 a> CREATE TYPE mood AS ENUM ('fine')
 ERROR 0A000
-a> CREATE TABLE child (id int REFERENCES t)
-ERROR 0A000
 a> CREATE TEMP TABLE scratch (id int)
 ERROR 0A000
 a> COPY t FROM '/etc/hostname'

@@ -119,7 +119,6 @@ impl Binder<'_> {
             let own = || locks.iter().filter(|lock| lock.of.is_empty() || names_it(lock));
             let strongest = own().map(|lock| lock.strength).max().zip(own().map(|lock| lock.if_taken).max());
             let Some((strength, if_taken)) = strongest else { continue };
-            let mode = if strength > LockStrength::Share { Mode::Exclusive } else { Mode::Shared };
             let has_no_stored_rows = match &item.source {
                 ast::Source::Relation(name) => name.bare().is_some_and(|name| self.is_cte(name)),
                 source => matches!(source, ast::Source::Function { .. }),
@@ -130,21 +129,30 @@ impl Binder<'_> {
                     "FOR UPDATE or FOR SHARE of a WITH query or a function",
                 )])?;
             } else {
-                locked.push(Locked {
-                    scan: self.scan_to_lock(plan, item)?,
-                    lock: RowLock { mode, if_taken, is_ordered },
-                });
+                let (table, scan) = self.scan_to_lock(plan, item)?;
+                let mode = match strength {
+                    LockStrength::KeyShare if self.namespace().catalog.is_referenced(&table) => {
+                        Mode::KeyShare
+                    }
+                    LockStrength::KeyShare | LockStrength::Share => Mode::Shared,
+                    _ => Mode::Exclusive,
+                };
+                locked.push(Locked { scan, lock: RowLock { mode, if_taken, is_ordered } });
             }
         }
         Ok(locked)
     }
 
-    fn scan_to_lock(&mut self, plan: &Plan, item: &ast::FromItem) -> Result<Expr> {
+    fn scan_to_lock(
+        &mut self,
+        plan: &Plan,
+        item: &ast::FromItem,
+    ) -> Result<(std::sync::Arc<lg_catalog::Table>, Expr)> {
         let unsupported = || Error::unsupported("locking anything but a table");
         let ast::Source::Relation(name) = &item.source else { return Err(unsupported()) };
-        self.target_table(name, lg_catalog::Privilege::Update)?;
+        let table = self.target_table(name, lg_catalog::Privilege::Update)?;
         let field = self.level().fields.iter().find(|field| field.table.as_deref() == name_of(item));
         let column = field.map(|field| field.expr.clone());
-        column.filter(|column| plan.scan_of(column).is_some()).ok_or_else(unsupported)
+        Ok((table, column.filter(|column| plan.scan_of(column).is_some()).ok_or_else(unsupported)?))
     }
 }

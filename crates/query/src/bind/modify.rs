@@ -75,12 +75,17 @@ impl Binder<'_> {
             let values =
                 BTreeMap::from_iter(set.iter_mut().flatten().map(|(column, value)| (*column, value)));
             binder.name_missed_settings(&plan, values.into_values());
+            let lock = if set.is_some() {
+                RowLock::TO_WRITE
+            } else {
+                RowLock::to_delete(&table, binder.namespace().catalog)
+            };
             let write = Write {
                 table: table.clone(),
                 action: set.map_or(Action::Delete, Action::Update),
                 constraints,
             };
-            let plan = plan.then(Op::Lock(vec![Locked { scan, lock: RowLock::TO_WRITE }]));
+            let plan = plan.then(Op::Lock(vec![Locked { scan, lock }]));
             binder.returning(plan.then(Op::Write(Box::new(write))), &modify.returning, &table, &own)
         })
     }

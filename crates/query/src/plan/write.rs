@@ -21,6 +21,14 @@ impl RowLock {
     pub const TO_WRITE: RowLock =
         RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait, is_ordered: false };
 
+    /// Only rows that a foreign key may refer to have their keys shared.
+    pub fn to_delete(table: &Table, catalog: &lg_catalog::Catalog) -> RowLock {
+        RowLock {
+            mode: if catalog.is_referenced(table) { Mode::Total } else { Mode::Exclusive },
+            ..RowLock::TO_WRITE
+        }
+    }
+
     /// Whether its rows must be leased in the order that they come in.
     pub fn keeps_order(self) -> bool {
         self.is_ordered && self.if_taken == IfTaken::Wait

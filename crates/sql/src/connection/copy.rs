@@ -129,10 +129,11 @@ impl Connection {
         count += self.drive(&mut given).await?;
         if let Some(loads) = given.loads {
             watch!(self).over(executor!(self).finish_loads(loads)).await?;
-            // Some drivers take the tag for success, though the commit comes only with their next Sync.
-            if self.session.transaction.block == Block::None && !self.session.in_script {
-                watch!(self).over(self.session.txn.lease_loads()).await?;
-            }
+        }
+        watch!(self).over(Box::pin(executor!(self).keep_foreign_keys())).await?;
+        // Some drivers take the tag for success, though the commit comes only with their next Sync.
+        if self.session.transaction.block == Block::None && !self.session.in_script {
+            watch!(self).over(self.session.txn.lease_loads()).await?;
         }
         Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
     }

@@ -129,7 +129,10 @@ impl Connection {
             (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
         for next in 1..=writes.len() {
             let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
+            let mut duties = std::mem::take(&mut self.attempt.duties);
+            duties.may_wait = !rest.is_empty() && write.repeats == rest.len();
             executor!(self).begin_attempt(false);
+            self.attempt.duties = duties;
             (self.attempt.later, self.attempt.repeats) = (Later::All, write.repeats);
             outputs.push(executor!(self).attempt_plan(&mut write.bound, &mut watch!(self)).await?);
             if next == leased
@@ -145,6 +148,9 @@ impl Connection {
             watch!(self).check()?;
         }
         if is_whole && self.session.transaction.rows_written <= MAX_OWED {
+            if !self.session.transaction.deferred.is_empty() {
+                watch!(self).over(Box::pin(executor!(self).check_deferred(true))).await?;
+            }
             executor!(self).commit_before_rows().await?;
             self.deadline.commit();
         } else {

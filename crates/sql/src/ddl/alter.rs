@@ -42,6 +42,12 @@ impl Editor<'_> {
         };
         let elsewhere = self.catalog.table(name).is_err() && changes.iter().all(renames_or_tunes);
         refuse([(elsewhere, "ALTER TABLE on a view or sequence")])?;
+        if let ([Change::ValidateConstraint(constraint)], Ok(table)) = (changes, self.catalog.table(name)) {
+            let mut table = Table::clone(table);
+            self.validate_constraint(&mut table, constraint).await?;
+            self.catalog.put(table);
+            return Ok(());
+        }
         let mut ordered = Vec::from_iter(changes.iter().map(|change| (Pass::of(change, changes), change)));
         ordered.sort_by_key(|(pass, _)| *pass);
         let (mut table, before) = (self.lease_table(name).await?, self.catalog.clone());
@@ -70,7 +76,7 @@ impl Editor<'_> {
                 }
             }
         }
-        Ok(())
+        Box::pin(self.alter_foreign_keys(before.table(name)?, &mut table, changes)).await
     }
 
     /// Takes along whatever depends on something that `change` has dropped. Before it, the table had this `key`.
@@ -147,8 +153,10 @@ impl Editor<'_> {
                 self.name_is_free(to, false)?;
                 table.name.clone_from(to);
             }
-            // No table has any.
-            Change::SwitchTriggers => {}
+            // These concern only foreign keys, which come last.
+            Change::SwitchTriggers { .. }
+            | Change::ValidateConstraint(_)
+            | Change::AlterConstraint { .. } => {}
             Change::SetOptions(options) => set_options(table, options)?,
             Change::SetOwner(owner) => {
                 self.put_table(table);
@@ -199,6 +207,7 @@ impl Editor<'_> {
             self.drop_index(table, index).await?;
         }
         table.checks.retain(|check| !check.columns.contains(&position));
+        table.foreign_keys.retain(|key| !key.columns.contains(&position));
         Ok(())
     }
 

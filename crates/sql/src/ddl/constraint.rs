@@ -24,6 +24,7 @@ enum Rule {
     PrimaryKey,
     Index(IndexKind),
     Check(String),
+    ForeignKey,
 }
 
 impl Declared {
@@ -32,6 +33,7 @@ impl Declared {
             ast::Rule::PrimaryKey(columns) => (columns, Rule::PrimaryKey),
             ast::Rule::Unique(columns) => (columns, Rule::Index(IndexKind::Constraint)),
             ast::Rule::Check(condition) => (Vec::new(), Rule::Check(condition)),
+            ast::Rule::ForeignKey(_) => (Vec::new(), Rule::ForeignKey),
         };
         Declared { name: constraint.name.clone(), columns, classes: BTreeMap::new(), rule }
     }
@@ -126,6 +128,8 @@ impl Editor<'_> {
                 let new = self.define_index(table, declared, kind)?;
                 self.build_index(table, new).await
             }
+            // These have a pass of their own, after all others.
+            Rule::ForeignKey => Ok(()),
             Rule::Check(condition) => {
                 let check = self.check(table, declared.name, &condition)?;
                 self.validate(&Table { checks: vec![check.clone()], ..table.clone() }).await?;
@@ -242,7 +246,9 @@ impl Editor<'_> {
             table.indexes.iter().position(|own| own.name == name && own.kind == IndexKind::Constraint)
         {
             self.drop_index(table, position).await
-        } else if table.checks.extract_if(.., |check| check.name == name).count() == 0 {
+        } else if table.checks.extract_if(.., |check| check.name == name).count() == 0
+            && table.foreign_keys.extract_if(.., |key| key.name == name).count() == 0
+        {
             self.missing(table.no_such_constraint(name), if_exists)
         } else {
             Ok(())
@@ -256,7 +262,8 @@ impl Editor<'_> {
         let (missing, is_unused) = (table.no_such_constraint(old), check_unused(table, &new));
         let checks = table.checks.iter_mut().map(|check| &mut check.name);
         let not_nulls = table.columns.iter_mut().filter_map(|column| column.not_null_name.as_mut());
-        let name = checks.chain(not_nulls).find(|name| *name == old);
+        let foreign = table.foreign_keys.iter_mut().map(|key| &mut key.name);
+        let name = checks.chain(not_nulls).chain(foreign).find(|name| *name == old);
         let name = name.ok_or(missing)?;
         is_unused.map(|()| *name = new)
     }
@@ -283,8 +290,7 @@ impl Editor<'_> {
 
 /// No constraint of any kind has this name.
 pub(super) fn check_unused(table: &Table, name: &str) -> Result<()> {
-    let is_of_check = table.checks.iter().any(|check| check.name == name);
-    if is_of_check || has_key_named(table, name) || table.not_null_named(name).is_some() {
+    if table.constraint_names().any(|own| own.1 == name) || table.not_null_named(name).is_some() {
         return Err(error!(
             DUPLICATE_OBJECT,
             "constraint \"{name}\" for relation \"{}\" already exists", table.name

@@ -1,4 +1,4 @@
-//! What happens to views, defaults and checks when something that they name is dropped or changed.
+//! What happens to views, defaults, checks and foreign keys when something that they name is dropped or changed.
 
 use lg_catalog::{Catalog, Entry, Table};
 use lg_types::{Error, Result, error};
@@ -43,7 +43,9 @@ impl Editor<'_> {
                 }
             }
             let checks = table.checks.iter().filter(|check| !check.condition.is_whole(&self.catalog));
-            dropped.extend(checks.map(|check| format!("constraint {} on table {}", check.name, table.name)));
+            let keys = table.foreign_keys.iter().filter(|key| key.parent_in(&self.catalog).is_none());
+            let names = checks.map(|check| &check.name).chain(keys.map(|key| &key.name));
+            dropped.extend(names.map(|name| format!("constraint {name} on table {}", table.name)));
             tables.extend((dropped.len() > count).then(|| table.name.clone()));
         }
         if let Some(first) = dropped.first().filter(|_| !cascade) {
@@ -56,6 +58,7 @@ impl Editor<'_> {
                 column.default.take_if(|default| !default.is_whole(&self.catalog));
             }
             table.checks.retain(|check| check.condition.is_whole(&self.catalog));
+            table.foreign_keys.retain(|key| key.parent_in(&self.catalog).is_some());
             self.put_table(&table);
         }
         dropped.into_iter().for_each(|name| self.session.notice(format!("drop cascades to {name}")));

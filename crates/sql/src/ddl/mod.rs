@@ -18,6 +18,7 @@ mod dependents;
 mod drop;
 mod entries;
 mod fill;
+mod foreign_key;
 mod rebase;
 mod rename;
 mod role;
@@ -345,6 +346,7 @@ impl<'a> Editor<'a> {
 
     async fn apply(&mut self, statement: &Define) -> Result<Output> {
         ahead::changed_by(statement).iter().try_for_each(|name| self.check_not_system(name))?;
+        self.check_nothing_deferred(statement)?;
         let tag = match statement {
             Define::CreateTable(create) => return self.create_table(create).await,
             Define::Concurrently(_) => return Err(Error::internal("CONCURRENTLY is nested")),
@@ -383,8 +385,8 @@ impl<'a> Editor<'a> {
                 alter_tag(*kind)
             }
             Define::Reindex { table } => self.reindex(&table.relation()?).await.map(|()| "REINDEX")?,
-            Define::Truncate { tables, restart_identity } => {
-                self.truncate(tables, *restart_identity).await.map(|()| "TRUNCATE TABLE")?
+            Define::Truncate { tables, restart_identity, cascade } => {
+                self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")?
             }
             Define::Drop { kind, names, if_exists, cascade } => {
                 self.drop_all(*kind, names, *if_exists, *cascade).await?

@@ -168,7 +168,7 @@ impl Editor<'_> {
 
     fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
         // A copy changes no row.
-        let copy = Arc::new(Table { require_lease: false, ..table.clone() });
+        let copy = Arc::new(Table { require_lease: false, foreign_keys: Vec::new(), ..table.clone() });
         let writing = Writing::of(Vocabulary::beside(&self.catalog), &copy)?;
         Ok((writing, Arguments::new(Vec::new(), self.session.context())))
     }

@@ -66,6 +66,7 @@ impl Editor<'_> {
             self.put_table(&table);
             self.add_constraint(&mut table, constraint).await?;
         }
+        self.create_foreign_keys(&mut table, &create.constraints).await?;
         self.put_table(&table);
         Ok(Output::done("CREATE TABLE"))
     }
@@ -109,11 +110,16 @@ impl Editor<'_> {
         Ok(Output::rows("SELECT", count, Vec::new()))
     }
 
-    pub(super) async fn truncate(&mut self, tables: &[ast::Name], restart_identity: bool) -> Result<()> {
-        for name in tables {
-            let name = name.relation()?;
+    pub(super) async fn truncate(
+        &mut self,
+        tables: &[ast::Name],
+        restart_identity: bool,
+        cascade: bool,
+    ) -> Result<()> {
+        for name in self.truncated_together(tables, cascade)? {
             self.catalog.check_privilege(&self.session.role, &name, Privilege::Truncate)?;
             let old = self.lease_table_to_renew(&name).await?;
+            self.session.transaction.deferred.check_none_for(&old)?;
             self.session.txn.bar_readers(old.id).await?;
             let mut table = old.clone();
             self.replace_storage(&old, &mut table).await?;

@@ -71,6 +71,9 @@ impl Executor<'_> {
             Command::SetTransaction { modes, session } => {
                 self.session.set_transaction(*modes, *session).map(|()| "SET")?
             }
+            Command::SetConstraints { names, deferred } => {
+                Box::pin(self.set_constraints(names, *deferred)).await.map(|()| "SET CONSTRAINTS")?
+            }
             Command::Reset(Some(name)) => self.session.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => self.session.reset_all().map(|()| "RESET")?,
             Command::Show(name) => return self.session.show(name.as_deref()),

@@ -189,6 +189,12 @@ impl Executor<'_> {
         if alone && self.attempt.follows.is_some() && matches!(output.count, Count::Affected(1)) {
             output.check_can_be_sent()?;
         }
+        if !self.attempt.duties.is_empty() {
+            Box::pin(self.keep_foreign_keys()).await?;
+        }
+        if alone && !self.session.transaction.deferred.is_empty() {
+            Box::pin(self.check_deferred(true)).await?;
+        }
         if planning.reads_views() && program.bodies().any(may_meet_later_rows) {
             Box::pin(self.session.confirm_views(meanings.as_deref())).await?;
         }
@@ -208,12 +214,14 @@ impl Executor<'_> {
     /// failure ends the transaction, as the commit's would.
     pub async fn prepare_commit(&mut self, watch: &mut Watch<'_>) -> Result<()> {
         let has_work = self.session.portals.any_to_hold()
+            || !self.session.transaction.deferred.is_empty()
             || self.session.transaction.draft.is_some()
             || self.session.txn.has_loads();
         if !has_work || self.session.transaction.block == Block::Failed {
             return Ok(());
         }
         let work = async {
+            self.check_deferred(true).await?;
             self.settle_portals(true).await?;
             if self.session.transaction.draft.is_some() {
                 // A change to the catalog commits after a superuser's that has passed it.

@@ -19,9 +19,10 @@ pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
     update.set.iter().map(|(_, value)| value).chain(&update.filter)
 }
 
-/// Whether setting these columns moves the row, or one of its index entries.
+/// Whether setting these columns moves the row or one of its index entries, or gives it another parent.
 fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
-    let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);
+    let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
+    let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key).chain(referring);
     keyed.any(|keyed| set.iter().any(|(column, _)| column == keyed))
 }
 
@@ -90,7 +91,11 @@ impl Insert {
     fn action_at_owner(&self) -> Option<Action> {
         let table = &self.writing.stored.table;
         let [row] = &self.rows[..] else { return None };
-        if !self.source.is_unit() || !table.indexes.is_empty() || row.iter().any(call::needs_transaction) {
+        if !self.source.is_unit()
+            || !table.indexes.is_empty()
+            || !table.foreign_keys.is_empty()
+            || row.iter().any(call::needs_transaction)
+        {
             return None;
         }
         Some(Action::Insert(match &self.on_conflict {
@@ -104,12 +109,14 @@ impl Insert {
 
 impl Modify {
     pub(super) fn action_at_owner(&self) -> Option<Action> {
-        let (lookup, _) = self.source.locked_lookup().filter(|(lookup, _)| lookup.access.is_one_row())?;
+        let (lookup, lock) = self.source.locked_lookup().filter(|(lookup, _)| lookup.access.is_one_row())?;
         let (table, filter) = (&lookup.stored.table, lookup.filter.clone());
         match &self.set {
             Some(set) => {
                 (!moves_keys(table, set)).then(|| Action::Update(Update { filter, set: set.clone() }))
             }
+            // Rows may refer to it.
+            None if lock.mode == lg_types::Mode::Total => None,
             None => table.indexes.is_empty().then_some(Action::Delete { filter }),
         }
     }
@@ -137,7 +144,7 @@ impl Writing {
         })
     }
 
-    pub(super) fn exprs(&self) -> impl Iterator<Item = &Expr> {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.checks().chain(self.returning.iter().flatten())
     }
 

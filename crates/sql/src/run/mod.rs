@@ -5,6 +5,7 @@ mod basis;
 mod claim;
 mod eval;
 mod explain;
+mod foreign;
 mod grants;
 mod head;
 mod hints;
@@ -31,6 +32,7 @@ use lg_value::{Context, Inputs, Row, Value};
 
 pub use basis::Basis;
 pub use eval::count_calls;
+pub use foreign::{Deferred, Duties, Link};
 pub use hints::Hints;
 pub use load::Loads;
 use stages::Execution;

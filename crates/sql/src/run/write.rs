@@ -25,7 +25,7 @@ pub struct Edit {
 /// Some edits, checked and encoded, that are still to be leased and buffered.
 pub(super) struct Changes {
     /// The rows that keep their keys.
-    in_place: Vec<(Key, Row)>,
+    pub in_place: Vec<(Key, Row)>,
     /// The table's own come first. None is empty.
     pub moves: Vec<Moves>,
 }
@@ -180,6 +180,10 @@ impl Executor<'_> {
         for position in 0..stored.table.indexes.len() {
             all.extend(Some(self.index_moves(writing, position, edits)?).filter(|moves| !moves.is_empty()));
         }
+        if all.iter().any(|moves| !moves.freed.is_empty()) {
+            self.note_parents(stored, edits);
+        }
+        self.attempt.duties.note_children(&stored.table, edits);
         Ok(Changes { in_place, moves: all })
     }
 
@@ -191,7 +195,10 @@ impl Executor<'_> {
     ) -> Result<()> {
         let (Changes { in_place, moves }, table) = (changes, writing.stored.storage());
         in_place.into_iter().try_for_each(|(key, row)| self.buffer(table, key, Some(row)))?;
-        if moves.is_empty() { Ok(()) } else { Box::pin(self.make_moves(writing, moves, arguments)).await }
+        if !moves.is_empty() {
+            Box::pin(self.make_moves(writing, moves, arguments)).await?;
+        }
+        if self.needs_many_parents() { Box::pin(self.find_parents_early()).await } else { Ok(()) }
     }
 
     pub async fn write_index(

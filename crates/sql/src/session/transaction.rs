@@ -46,6 +46,7 @@ pub struct Transaction {
     pub id: Option<i64>,
     /// Roughly, the work that its commit will be.
     pub rows_written: usize,
+    pub deferred: crate::run::Deferred,
     pub draft: Option<Draft>,
     /// Its own role with the password that it has set, if that is all it may change. The commit saves it.
     pub new_password: Option<Arc<Role>>,
@@ -70,6 +71,7 @@ pub struct Transaction {
 struct Savepoint {
     name: String,
     writes: lg_txn::Savepoint,
+    deferred: crate::run::Deferred,
     /// Its base, and what it was then.
     draft: Option<(Arc<Catalog>, Arc<Catalog>)>,
     new_password: Option<Arc<Role>>,
@@ -187,6 +189,7 @@ impl Session {
     /// Undoes all that the transaction has read and written, snapshot and all. The client must not have seen its id.
     pub async fn restart_transaction(&mut self) {
         self.discard_work().await;
+        self.transaction.deferred.forget_checks();
         (self.transaction.has_run, self.transaction.pinned, self.transaction.id) = (false, None, None);
         (self.transaction.has_catalog_of_snapshot, self.transaction.meanings) = Default::default();
     }
@@ -326,6 +329,7 @@ impl Session {
         transaction.savepoints.push(Savepoint {
             name: name.into(),
             writes: self.txn.savepoint(),
+            deferred: transaction.deferred.clone(),
             draft: transaction.draft.as_ref().map(|draft| (draft.base.clone(), draft.current.clone())),
             new_password: transaction.new_password.clone(),
             settings: self.settings.clone(),
@@ -352,6 +356,7 @@ impl Session {
         transaction.savepoints.truncate(position + 1);
         let savepoint = &transaction.savepoints[position];
         self.txn.rollback_to(savepoint.writes);
+        transaction.deferred.clone_from(&savepoint.deferred);
         transaction.new_password.clone_from(&savepoint.new_password);
         if let Some(draft) = &mut transaction.draft {
             (draft.base, draft.current) =

@@ -23,6 +23,11 @@ pub enum Command {
         modes: Modes,
         session: bool,
     },
+    /// No names mean `ALL`.
+    SetConstraints {
+        names: Vec<Name>,
+        deferred: bool,
+    },
     /// `None` is `ALL`, here and below.
     Reset(Option<String>),
     Show(Option<String>),

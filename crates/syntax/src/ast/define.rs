@@ -2,7 +2,7 @@
 //!
 //! What the catalog keeps (a view's query, a check, a default) is held as [`Written`] text.
 
-use lg_catalog::PatternClass;
+use lg_catalog::{KeyRules, PatternClass, Timing};
 use lg_types::{Error, error};
 
 use super::{Expr, Name, Query, TypeName};
@@ -52,6 +52,7 @@ pub enum Define {
     Truncate {
         tables: Vec<Name>,
         restart_identity: bool,
+        cascade: bool,
     },
     Drop {
         kind: RelationKind,
@@ -156,6 +157,18 @@ pub enum Rule {
     Unique(Vec<String>),
     /// Without its parentheses.
     Check(Written),
+    ForeignKey(ForeignKey),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ForeignKey {
+    pub columns: Vec<String>,
+    pub parent: Name,
+    /// With none, it refers to the primary key.
+    pub parent_columns: Vec<String>,
+    /// The list after `ON DELETE SET NULL` or `SET DEFAULT`.
+    pub set_columns: Vec<String>,
+    pub rules: KeyRules,
 }
 
 /// An index can be read in either direction, so `ASC`, `DESC` and `NULLS FIRST` leave no trace.
@@ -213,10 +226,29 @@ pub enum TableChange {
         to: String,
     },
     SetOptions(Vec<StorageOption>),
-    /// `ENABLE` or `DISABLE TRIGGER`, with `ALL` or `USER`.
-    SwitchTriggers,
+    /// `ENABLE` or `DISABLE TRIGGER`, with `ALL` or else `USER`.
+    SwitchTriggers {
+        enable: bool,
+        all: bool,
+    },
+    ValidateConstraint(String),
+    AlterConstraint {
+        name: String,
+        timing: Timing,
+    },
     /// `None` is the session's role.
     SetOwner(Option<String>),
+}
+
+impl TableChange {
+    /// Those that it adds.
+    pub fn constraints(&self) -> &[Constraint] {
+        match self {
+            TableChange::AddColumn { constraints, .. } => constraints,
+            TableChange::AddConstraint(constraint) => std::slice::from_ref(constraint),
+            _ => &[],
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -74,9 +74,12 @@ impl Parser<'_> {
     }
 
     fn table_change(&mut self) -> Result<TableChange> {
-        self.refuse_any("ALTER TABLE", &["alter constraint"])?;
         Ok(if self.eat("add") {
             self.addition()?
+        } else if self.eat("alter constraint") {
+            self.alter_constraint()?
+        } else if self.eat("validate constraint") {
+            TableChange::ValidateConstraint(self.name()?)
         } else if self.eat("drop") {
             let what = self.eat_any(&["constraint", "column"]);
             let (if_exists, name, cascade) = (self.eat("if exists"), self.name()?, self.cascade());
@@ -89,8 +92,8 @@ impl Parser<'_> {
                 return unsupported("ALTER COLUMN by its number");
             }
             TableChange::AlterColumn { name: self.name()?, change: self.column_change()? }
-        } else if self.eat_any(&SWITCHES).is_some() {
-            TableChange::SwitchTriggers
+        } else if let Some(words) = self.eat_any(&SWITCHES) {
+            TableChange::SwitchTriggers { enable: words.starts_with("enable"), all: words.ends_with("all") }
         } else if self.eat("owner to") {
             TableChange::SetOwner(self.owner()?)
         } else if self.sees("set (") && self.eat("set") {

@@ -64,14 +64,21 @@ impl Parser<'_> {
                 let (concurrently, table) = (parser.eat("concurrently"), parser.qualified_name()?);
                 Ok(Command::Define(Box::new(Define::Reindex { table }.concurrently_if(concurrently))))
             },
-            // No constraint can be deferred.
-            "set" if self.sees("set constraints all") => |parser| {
-                parser.expect("constraints all")?;
-                parser.expect_any(&["deferred", "immediate"]).map(|_| hint("SET CONSTRAINTS"))
-            },
-            "set" => |parser| {
-                parser.refuse("constraints", "SET CONSTRAINTS with names").and_then(|()| parser.set())
-            },
+            "set"
+                if self.sees("set constraints")
+                    && !matches!(self.ahead(2).text, "=" | "to" | "." | "from") =>
+            {
+                |parser| {
+                    parser.expect("constraints")?;
+                    let names =
+                        if parser.eat("all") { Vec::new() } else { parser.list(Self::qualified_name)? };
+                    Ok(Command::SetConstraints {
+                        names,
+                        deferred: parser.expect_any(&["deferred", "immediate"])? == "deferred",
+                    })
+                }
+            }
+            "set" => Self::set,
             "reset" => |parser| parser.setting_or_all().map(Command::Reset),
             "show" => |parser| parser.setting_or_all().map(Command::Show),
             "explain" => Self::explain,
@@ -144,9 +151,7 @@ impl Parser<'_> {
         let tables = self.list(Self::relation)?;
         let restart_identity =
             self.eat_any(&["restart identity", "continue identity"]) == Some("restart identity");
-        // No table refers to another.
-        self.cascade();
-        Ok(Define::Truncate { tables, restart_identity })
+        Ok(Define::Truncate { tables, restart_identity, cascade: self.cascade() })
     }
 
     pub(super) fn cascade(&mut self) -> bool {

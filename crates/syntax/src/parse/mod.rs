@@ -7,6 +7,7 @@ mod comment;
 mod copy;
 mod create;
 mod expr;
+mod foreign_key;
 mod from;
 pub mod loose;
 mod operand;

@@ -26,7 +26,6 @@ impl Parser<'_> {
         let mut not_null_name = None;
         loop {
             let name = self.after("constraint", Self::name)?;
-            self.refuse("references", "a foreign key")?;
             if let Some(rule) = self.rule(Some(&column))? {
                 constraints.push(Constraint { name, rule });
                 continue;
@@ -54,7 +53,6 @@ impl Parser<'_> {
     /// `None` if a column comes next.
     pub(super) fn table_constraint(&mut self) -> Result<Option<Constraint>> {
         let name = self.after("constraint", Self::name)?;
-        self.refuse("foreign key", "a foreign key")?;
         self.refuse("not null", "NOT NULL as a table's constraint")?;
         if self.sees("exclude (") || self.sees("exclude using") {
             return unsupported("an exclusion constraint");
@@ -67,6 +65,9 @@ impl Parser<'_> {
 
     /// A key or a check, if one comes next. A key after a `column` lists none.
     fn rule(&mut self, column: Option<&str>) -> Result<Option<Rule>> {
+        if let Some(key) = self.foreign_key(column)? {
+            return Ok(Some(Rule::ForeignKey(key)));
+        }
         let rule = match self.eat_any(&["check", "primary", "unique"]) {
             Some("check") => Rule::Check(self.bracketed(|parser| parser.written(Self::expr))?),
             Some("primary") => Rule::PrimaryKey(self.expect("key").and_then(|()| self.key(column))?),

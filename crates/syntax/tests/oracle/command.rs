@@ -120,10 +120,10 @@ pub fn command(node: &mut Node) -> Read<Command> {
             node.skip(&["conditionname"]);
             hint("UNLISTEN")
         }
-        "ConstraintsSetStmt" => {
-            node.skip(&["deferred"]);
-            hint("SET CONSTRAINTS")
-        }
+        "ConstraintsSetStmt" => Command::SetConstraints {
+            names: node.all("constraints", relation)?,
+            deferred: node.flag("deferred"),
+        },
         "CheckPointStmt" => hint("CHECKPOINT"),
         "VacuumStmt" => {
             node.skip(&["options"]);

@@ -1,6 +1,6 @@
 //! PostgreSQL's definitions, as our tree would hold them. What we keep as text is held as its printed tree.
 
-use lg_catalog::PatternClass;
+use lg_catalog::{KeyAction, KeyRules, PatternClass, Timing};
 use lg_syntax::ast::*;
 
 use crate::command::{option, role, values};
@@ -177,13 +177,11 @@ pub fn define(node: &mut Node) -> Read<Define> {
             };
             Define::Comment { on, text: node.optional_text("comment") }
         }
-        "TruncateStmt" => {
-            cascade(node);
-            Define::Truncate {
-                tables: node.all("relations", relation)?,
-                restart_identity: node.flag("restart_seqs"),
-            }
-        }
+        "TruncateStmt" => Define::Truncate {
+            cascade: cascade(node),
+            tables: node.all("relations", relation)?,
+            restart_identity: node.flag("restart_seqs"),
+        },
         "DropStmt" => Define::Drop {
             kind: kind(node.text("removeType"))?,
             names: node.all("objects", |object| object.texts("items").map(name))?,
@@ -213,6 +211,12 @@ fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefi
             options.push(ColumnOption::Default(node.one("raw_expr", written)?));
         } else if node.is("contype", "CONSTR_IDENTITY") {
             options.push(ColumnOption::Identity(identity(node)?));
+        } else if let Some(Constraint { rule: Rule::ForeignKey(key), .. }) = constraints.last_mut()
+            && let Some(said) = ["DEFERRABLE", "DEFERRED"]
+                .into_iter()
+                .find(|so| node.is("contype", format!("CONSTR_ATTR_{so}")))
+        {
+            key.rules.timing = Timing::new(true, key.rules.timing.is_deferred() || said == "DEFERRED");
         } else if !["NOT_DEFERRABLE", "IMMEDIATE", "ENFORCED"]
             .iter()
             .any(|so| node.is("contype", format!("CONSTR_ATTR_{so}")))
@@ -233,12 +237,35 @@ fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {
     let rule = match node.text("contype").as_str() {
         "CONSTR_PRIMARY" => Rule::PrimaryKey(keys),
         "CONSTR_UNIQUE" => Rule::Unique(keys),
+        "CONSTR_FOREIGN" if node.flag("is_enforced") => Rule::ForeignKey(foreign_key(node, keys)?),
         "CONSTR_CHECK" if node.flag("is_enforced") && node.flag("initially_valid") => {
             Rule::Check(node.one("raw_expr", written)?)
         }
         _ => return node.unknown(),
     };
     Ok(Constraint { name: node.optional_text("conname"), rule })
+}
+
+fn foreign_key(node: &mut Node, column: Vec<String>) -> Read<ForeignKey> {
+    node.skip(&["initially_valid"]);
+    let action = |letter: String| KeyAction::ALL.into_iter().find(|own| own.letter() == letter).ok_or(letter);
+    Ok(ForeignKey {
+        columns: [column, node.texts("fk_attrs")?].concat(),
+        parent: node.one("pktable", relation)?,
+        parent_columns: node.texts("pk_attrs")?,
+        set_columns: node.texts("fk_del_set_cols")?,
+        rules: KeyRules {
+            is_full: node.text("fk_matchtype") == "f",
+            on_update: action(node.text("fk_upd_action"))?,
+            on_delete: action(node.text("fk_del_action"))?,
+            timing: timing(node),
+            is_not_valid: node.flag("skip_validation"),
+        },
+    })
+}
+
+fn timing(node: &mut Node) -> Timing {
+    Timing::new(node.flag("deferrable"), node.flag("initdeferred"))
 }
 
 fn identity(node: &mut Node) -> Read<Identity> {
@@ -293,8 +320,18 @@ fn change(node: &mut Node) -> Read<TableChange> {
             let reset = |node: &mut Node| option(node).map(|(name, mut value)| (name, value.pop()));
             return node.one("def", |list| list.all("items", reset)).map(TableChange::SetOptions);
         }
-        "EnableTrigAll" | "EnableTrigUser" | "DisableTrigAll" | "DisableTrigUser" => {
-            return Ok(TableChange::SwitchTriggers);
+        switch @ ("EnableTrigAll" | "EnableTrigUser" | "DisableTrigAll" | "DisableTrigUser") => {
+            return Ok(TableChange::SwitchTriggers {
+                enable: switch.starts_with("Enable"),
+                all: switch.ends_with("All"),
+            });
+        }
+        "ValidateConstraint" => return Ok(TableChange::ValidateConstraint(name)),
+        "AlterConstraint" => {
+            return node.one("def", |node| {
+                node.skip(&["alterDeferrability", "is_enforced"]);
+                Ok(TableChange::AlterConstraint { name: node.text("conname"), timing: timing(node) })
+            });
         }
         "SetNotNull" => ColumnChange::SetNotNull,
         "DropNotNull" => ColumnChange::DropNotNull,

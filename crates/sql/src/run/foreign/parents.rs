@@ -1,0 +1,155 @@
+//! The child's side: finds its parents, and shares their keys until the transaction ends.
+
+use lg_txn::Isolation;
+use lg_types::{HashSet, Key, Result, error, shrunk};
+use lg_value::key;
+
+use super::latest::Latest;
+use super::{Duty, Keys, Link};
+use crate::driver::Executor;
+use crate::run::{check_key_size, index};
+
+/// With more parents than this at once, one lease on all keys of their table takes the place of one for each.
+fn many_parents() -> usize {
+    shrunk(16_384, 50)
+}
+
+impl Executor<'_> {
+    /// Whether a large write should call [`Executor::find_parents_early`].
+    pub(in crate::run) fn needs_many_parents(&self) -> bool {
+        self.attempt.duties.queue.iter().any(|duty| duty.keys.len() > many_parents())
+            && self.only_needs_other_tables()
+    }
+
+    /// Keeps the duties of a load from growing with its size. A deferred check keeps only the parents that are missing.
+    pub(in crate::run) async fn find_parents_early(&mut self) -> Result<()> {
+        for duty in std::mem::take(&mut self.attempt.duties.queue) {
+            loop {
+                let catalog = self.session.catalog();
+                let Some(link) = Link::of(&catalog, duty.foreign_key) else { break };
+                match self.missing_parents(&link, &duty.keys).await {
+                    Err(error) if self.outlasts_change(&error, &catalog).await? => continue,
+                    keys if self.session.transaction.deferred.covers(&link.key) => {
+                        self.session.transaction.deferred.push(Duty { keys: keys?, ..duty })
+                    }
+                    missing => self.refuse_orphans(&link, missing?, false).await?,
+                }
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn require_parents(
+        &mut self,
+        link: &Link,
+        wanted: &Keys,
+        may_be_outdated: bool,
+    ) -> Result<()> {
+        match self.missing_parents(link, wanted).await? {
+            missing if missing.is_empty() => Ok(()),
+            missing => Box::pin(self.refuse_orphans(link, missing, may_be_outdated)).await,
+        }
+    }
+
+    async fn refuse_orphans(&mut self, link: &Link, missing: Keys, may_be_outdated: bool) -> Result<()> {
+        let Some(first) = missing.values().min_by_key(|noted| noted.order) else { return Ok(()) };
+        // A duplicate key comes first.
+        self.take_owed_leases().await?;
+        if !may_be_outdated {
+            return Err(self.no_parent(link, &first.values));
+        }
+        let mut parents = Keys::default();
+        for (_, mut noted) in missing {
+            noted.values = link.as_parent(&noted.values)?;
+            parents.insert(key::encode(&noted.values), noted);
+        }
+        // Older rows may break a key that is `NOT VALID`.
+        let most = if link.key.rules.is_not_valid { usize::MAX } else { 1 };
+        let (found, storage) = (
+            Latest::new(self.session).children(link, &parents, &HashSet::default(), most).await?,
+            lg_txn::Table::system(link.child.id),
+        );
+        let is_own = |key: &Key| {
+            most == 1 || self.session.txn.has_loads() || self.session.txn.has_written(storage.id, key)
+        };
+        let Some(key) = found.into_iter().find(is_own) else { return Ok(()) };
+        let Some(row) = self.session.txn.get(storage, key).await? else { return Err(concurrent_change()) };
+        Err(self.no_parent(link, &super::pick(&link.child.layout().decode(&row)?, &link.key.columns)))
+    }
+
+    /// Those of `wanted` that no parent has. The others' parents keep their keys from here on.
+    async fn missing_parents(&mut self, link: &Link, wanted: &Keys) -> Result<Keys> {
+        let is_many = wanted.len() > many_parents();
+        self.session.txn.note_entries(link.parent.id);
+        if is_many {
+            self.session.txn.share_all_keys(link.parent_storage(), self.session.patience()).await?;
+        }
+        let mut missing = Keys::default();
+        for some in Vec::from_iter(wanted).chunks(many_parents()) {
+            let mut addresses = Vec::with_capacity(some.len());
+            for (_, noted) in some {
+                addresses.push(
+                    link.address(&link.as_parent(&noted.values)?).filter(|key| check_key_size(key).is_ok()),
+                );
+            }
+            let found =
+                self.share_visible_parents(link, addresses.iter().flatten().cloned().collect()).await?;
+            let absent = some
+                .iter()
+                .zip(addresses)
+                .filter(|(_, at)| !at.as_ref().is_some_and(|at| found.contains(at)));
+            missing.extend(absent.map(|(&(key, noted), _)| (key.clone(), noted.clone())));
+        }
+        Ok(missing)
+    }
+
+    /// At REPEATABLE READ a parent must be in the snapshot, and one that has gone since is a conflict.
+    async fn share_visible_parents(&mut self, link: &Link, addresses: Vec<Key>) -> Result<HashSet<Key>> {
+        let (transaction, directory) = (&self.session.transaction, link.directory());
+        let is_new = transaction.draft.as_ref().is_some_and(|draft| draft.created.contains(&directory.id));
+        if transaction.isolation() != Isolation::RepeatableRead || is_new {
+            return self.share_parents(link, addresses).await;
+        }
+        let visible = Box::pin(self.session.txn.get_all(directory, addresses, None)).await?;
+        let found = self.share_parents(link, visible.iter().map(|(key, _)| key.clone()).collect()).await?;
+        if visible.iter().all(|(key, _)| found.contains(key)) { Ok(found) } else { Err(concurrent_change()) }
+    }
+
+    /// Returns the addresses of the rows whose keys it has shared.
+    async fn share_parents(&mut self, link: &Link, mut addresses: Vec<Key>) -> Result<HashSet<Key>> {
+        let (wait, latest) = (self.session.patience(), Latest::new(self.session));
+        let (txn, storage) = (&mut latest.session.txn, link.parent_storage());
+        let Some(unique) = link.parent_index() else {
+            return Ok(txn
+                .share_keys(storage, addresses, wait)
+                .await?
+                .into_iter()
+                .map(|(key, _)| key)
+                .collect());
+        };
+        let (layout, mut found, mut tried) = (link.parent.layout(), HashSet::default(), HashSet::default());
+        // An entry is not leased, so its value may pass to another row meanwhile.
+        while !addresses.is_empty() {
+            let mut keys = Vec::new();
+            for (address, entry) in
+                txn.get_all(link.directory(), std::mem::take(&mut addresses), None).await?
+            {
+                let key = index::row_key(&entry)?;
+                if tried.insert((address.clone(), key.clone())) {
+                    addresses.push(address);
+                    keys.push(key);
+                }
+            }
+            for (_, row) in txn.share_keys(storage, keys, wait).await? {
+                found.extend(index::unique_key(unique, &layout.decode(&row)?));
+            }
+            addresses.retain(|address| !found.contains(address));
+        }
+        Ok(found)
+    }
+}
+
+fn concurrent_change() -> lg_types::Error {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+}

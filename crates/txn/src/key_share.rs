@@ -1,0 +1,44 @@
+//! Keeps rows from being deleted or given other keys, without holding up their other writers.
+
+use lg_tablet::protocol::Wait;
+use lg_types::{Key, KeyRange, Mode, Result, Span};
+use lg_value::Row;
+
+use crate::{Locking, Session, Table};
+
+fn everything() -> Span {
+    Span::Range(KeyRange::default())
+}
+
+impl Session {
+    /// Leases `keys` in [`Mode::KeyShare`], and returns their rows in any order. Only their keys are sure to be up to date.
+    pub async fn share_keys(
+        &mut self,
+        table: Table,
+        mut keys: Vec<Key>,
+        wait: Wait,
+    ) -> Result<Vec<(Key, Row)>> {
+        let (own, mut rows) = (self.txn.tables.get(&table.id), Vec::new());
+        keys.retain(|key| {
+            let granted = || own?.keys.get(key)?.saved.as_ref().filter(|row| row.is_some());
+            let known = own.and_then(|own| own.writes.get(key)).or_else(granted);
+            rows.extend(known.cloned().flatten().map(|row| (key.clone(), row)));
+            known.is_none()
+        });
+        if own.is_some_and(|own| own.holds(&everything(), Mode::KeyShare)) {
+            rows.extend(Box::pin(self.get_all(table, keys, None)).await?);
+        } else if !keys.is_empty() {
+            let (newest, spans) = (own.map(|own| own.newest), keys.into_iter().map(Span::Key).collect());
+            rows.extend(self.lock_spans(table, spans, Locking::new(Mode::KeyShare, wait)).await?.rows);
+            // These rows are not shown, so it does not matter if they are newer than a snapshot.
+            self.txn.footprint(table.id).newest = newest.unwrap_or_default();
+        }
+        Ok(rows)
+    }
+
+    /// Until the transaction ends, nobody else deletes a row of `table` or changes its keys.
+    pub async fn share_all_keys(&mut self, table: Table, wait: Wait) -> Result<()> {
+        let locking = Locking { wait, ..Locking::without_rows(Mode::KeyShare) };
+        self.lock_spans(table, vec![everything()], locking).await.map(drop)
+    }
+}
