@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released};
+use crate::rebuild::ScanPatience;
 use crate::scrub::Scrubber;
 use crate::store::{Store, another_run};
 use crate::transfer::Transfers;
@@ -35,6 +36,7 @@ pub struct Segments {
     pub(crate) hedges: Arc<Semaphore>,
     /// When each store last answered on the commit lane.
     pub(crate) last_answers: parking_lot::Mutex<HashMap<NodeId, Instant>>,
+    pub(crate) scan_patience: ScanPatience,
     pub(crate) transfers: Transfers,
     pub(crate) placer: ArcSwapOption<Placer>,
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
@@ -91,6 +93,7 @@ impl Segments {
             config,
             store,
             hedges,
+            scan_patience: Default::default(),
             last_answers: Default::default(),
             transfers: Default::default(),
             placer: Default::default(),

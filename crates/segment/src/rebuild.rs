@@ -1,5 +1,7 @@
 //! Reading bytes of a shard: from its store, or else from the same bytes of four other shards.
 
+mod patience;
+
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
@@ -14,15 +16,14 @@ use lg_types::{Error, NodeId, Result, error};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::patience::ScanPatience;
 use crate::descriptor::Extent;
 use crate::protocol::{Read, Suspect};
 use crate::store::{checksum_error, stalled_disk};
 use crate::{Segment, Segments, ShardRef};
 
-/// Bulk reads queue behind shuffles, and a rebuild moves four times their bytes. So they hedge when
-/// the map says that the store is down, and on time alone only very late.
-const BULK_HEDGE: Duration = Duration::from_secs(60);
-const MAP_POLL: Duration = Duration::from_millis(250);
+/// How often a bulk read asks whether its stores are down or late.
+const BULK_POLL: Duration = Duration::from_millis(50);
 const STALL_PAUSE: Duration = Duration::from_millis(500);
 pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 /// A store that answers other lookups is only busy, and a rebuild moves a hundred times a row's bytes. So it
@@ -115,6 +116,7 @@ impl Segments {
                 },
                 permit = late => permit,
             };
+            let raced = Instant::now();
             match select(direct, rebuild()).await {
                 Either::Left((Ok(value), _)) => {
                     if lane == Lane::Commit {
@@ -124,7 +126,12 @@ impl Segments {
                     Ok(value)
                 }
                 Either::Left((Err(_), rebuild)) => rebuild.await,
-                Either::Right((result, direct)) => or_else(result, direct).await,
+                Either::Right((result, direct)) => {
+                    if lane == Lane::Exchange && result.is_ok() {
+                        self.scan_patience.lost_to_rebuild(segment.stores[position], raced.elapsed());
+                    }
+                    or_else(result, direct).await
+                }
             }
         };
         tokio::select! { biased;
@@ -164,8 +171,13 @@ impl Segments {
             return;
         }
         let started = Instant::now();
-        while started.elapsed() < BULK_HEDGE && stores.iter().all(|&store| self.is_live(store)) {
-            sleep(MAP_POLL).await;
+        let is_late = |store| match lane {
+            Lane::Exchange => self.scan_patience.runs_out(store, started.elapsed()),
+            // No client waits for upkeep.
+            _ => started.elapsed() >= patience::MOST,
+        };
+        while stores.iter().all(|&store| self.is_live(store) && !is_late(store)) {
+            sleep(BULK_POLL).await;
         }
     }
 
@@ -264,11 +276,15 @@ impl Segments {
         Access { segment, position, lane }: Access<'_>,
         ranges: &[Range<u64>],
     ) -> Result<Bytes> {
-        let (store, shard) = (segment.stores[position], segment.shard(position));
-        if store == self.host.node && lane != Lane::Commit {
-            return self.store.read_own(shard, ranges).await;
+        let (store, shard, asked) = (segment.stores[position], segment.shard(position), Instant::now());
+        let bytes = match store == self.host.node && lane != Lane::Commit {
+            true => self.store.read_own(shard, ranges).await?,
+            false => self.ask(store, lane, &Read { shard, ranges: ranges.to_vec() }).await??,
+        };
+        if lane == Lane::Exchange {
+            self.scan_patience.answered(store, asked.elapsed());
         }
-        self.ask(store, lane, &Read { shard, ranges: ranges.to_vec() }).await?
+        Ok(bytes)
     }
 }
 

@@ -34,15 +34,16 @@ async def main():
             for name in files[sick]:
                 with open(name) as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            backup, began = ["backup", f"{c.root}/backup-{attempt}", "--url", c.url(via)], time.monotonic()
+            backup = ["backup", f"{c.root}/backup-{attempt}", "--url", c.url(via)]
             rows, (code, _) = await asyncio.gather(
                 ask(c, via, "SELECT count(DISTINCT v) FROM t", 30), asyncio.to_thread(cli, *backup, timeout=30)
             )
             got = [rows, code]
-            if CONTROL or time.monotonic() - began >= 5 or got != [[["200000"]], 0]:
+            if CONTROL or got != [[["200000"]], 0]:
                 break
-            print("no read waited for the disk")
         if not CONTROL:
+            # Scans go round the disk long before it has been silent for the 5 s after which `status` must name it.
+            time.sleep(5)
             got.append("whose disk answers no reads" in str(c.status(via)["problems"]))
             hung.unlink()
             assert not (problems := c.wait_healthy(60)), problems

@@ -7,5 +7,6 @@ mod machines;
 mod model;
 mod placement;
 mod queues;
+mod slow_store;
 mod space;
 mod twins;

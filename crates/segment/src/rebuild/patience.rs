@@ -1,0 +1,53 @@
+//! How long a scan waits for each store before it also rebuilds the bytes from four others.
+//!
+//! A read is late either because its store is slow, or because the links are full, which a rebuild makes worse.
+//! Only a race tells which. So each race doubles the wait before the next, and one that the rebuild wins undoes that.
+
+use std::time::Duration;
+
+use lg_types::{HashMap, NodeId};
+use parking_lot::Mutex;
+
+const LEAST: Duration = Duration::from_millis(250);
+pub(super) const MOST: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct ScanPatience(Mutex<HashMap<NodeId, Duration>>);
+
+impl ScanPatience {
+    /// Whether a read that has `waited` so long should now be raced.
+    pub fn runs_out(&self, store: NodeId, waited: Duration) -> bool {
+        waited >= self.change(store, |patience| if waited >= patience { 2 * patience } else { patience })
+    }
+
+    pub fn answered(&self, store: NodeId, took: Duration) {
+        self.change(store, |patience| (patience * 15 / 16).max(2 * took));
+    }
+
+    pub fn lost_to_rebuild(&self, store: NodeId, which_took: Duration) {
+        self.change(store, |_| which_took);
+    }
+
+    /// Returns what it was before.
+    fn change(&self, store: NodeId, change: impl FnOnce(Duration) -> Duration) -> Duration {
+        let mut stores = self.0.lock();
+        let patience = stores.entry(store).or_insert(LEAST);
+        std::mem::replace(patience, change(*patience).clamp(LEAST, MOST))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_late_reads_are_raced_unless_the_rebuilds_win() {
+        let (patience, store) = (ScanPatience::default(), NodeId(1));
+        let raced = |waited| (0..100).filter(|_| patience.runs_out(store, waited)).count();
+        assert_eq!([raced(LEAST / 2), raced(LEAST), raced(8 * LEAST)], [0, 1, 3]);
+        patience.answered(store, 20 * LEAST);
+        assert_eq!(raced(30 * LEAST), 0);
+        patience.lost_to_rebuild(store, LEAST / 10);
+        assert_eq!(raced(LEAST), 1);
+    }
+}
