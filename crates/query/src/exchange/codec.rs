@@ -170,7 +170,7 @@ pub mod tests {
 
     #[test]
     fn batches_come_back_with_any_symbols_and_cut_ones_are_refused() {
-        let encoders = Encoders::train(&[&sample(500).0]);
+        let encoders = Encoders::train(&[&sample(500).0], usize::MAX);
         let decoders = Decoders::parse(&encoders.description).unwrap();
         for rows in [0, 1, 9, 2000] {
             let (batch, schema) = sample(rows);

@@ -5,8 +5,9 @@
 
 use std::hint::{cold_path, select_unpredictable};
 
-use fsst::{Compressor, ESCAPE_CODE};
+use fsst::ESCAPE_CODE;
 
+use super::refine::Symbol;
 #[cfg(target_arch = "x86_64")]
 use super::wide_coder::WideCoder;
 
@@ -47,11 +48,10 @@ fn best_factor(symbols: &[u64]) -> u32 {
 }
 
 impl Coder {
-    pub fn new(trained: &Compressor) -> Box<Coder> {
-        let symbols = trained.symbol_table().iter().map(|symbol| symbol.to_u64());
-        let mut symbols: Vec<_> = trained.symbol_lengths().iter().zip(symbols).zip(0..ESCAPE_CODE).collect();
-        symbols.sort_by_key(|((length, _), _)| **length);
-        let long = symbols.iter().filter(|((length, _), _)| **length > 2).map(|((_, symbol), _)| *symbol);
+    pub fn new(trained: &[Symbol]) -> Box<Coder> {
+        let mut symbols: Vec<_> = trained.iter().zip(0..ESCAPE_CODE).collect();
+        symbols.sort_by_key(|(symbol, _)| symbol.length);
+        let long = trained.iter().filter(|symbol| symbol.length > 2).map(|symbol| symbol.bytes);
         let mut coder = Box::new(Coder {
             // An empty slot matches nothing.
             symbols: [1; _],
@@ -62,7 +62,7 @@ impl Coder {
             #[cfg(target_arch = "x86_64")]
             wide: WideCoder::new(trained),
         });
-        for ((&length, symbol), code) in symbols {
+        for (&Symbol { bytes: symbol, length }, code) in symbols {
             let found = Match::from_le_bytes([code, length]);
             match length {
                 1 => coder.short[symbol as usize..].iter_mut().step_by(256).for_each(|pair| *pair = found),
@@ -148,7 +148,18 @@ impl Coder {
 
 #[cfg(test)]
 mod tests {
+    use fsst::Compressor;
+
+    use super::super::refine::{refine, train};
     use super::*;
+
+    fn decoded(table: &[Symbol], codes: &[u8]) -> Vec<u8> {
+        let (mut symbols, mut lengths) = ([fsst::Symbol::ZERO; 255], [0; 255]);
+        for (code, own) in table.iter().enumerate() {
+            (symbols[code], lengths[code]) = (fsst::Symbol::from_slice(&own.bytes.to_le_bytes()), own.length);
+        }
+        fsst::Decompressor::new(&symbols, &lengths).decompress(codes)
+    }
 
     #[test]
     fn the_library_decodes_what_this_codes() {
@@ -159,14 +170,14 @@ mod tests {
             let piece = |_| if rng.u8(..8) == 0 { vec![rng.u8(..)] } else { words[rng.usize(..7)].to_vec() };
             (0..count).flat_map(piece).collect()
         };
-        let trained = Compressor::train(&vec![&text(300)[..]]);
+        let trained = train(&[&text(300)]);
         let coder = Coder::new(&trained);
         for count in 0..500 {
             let text = text(count);
             for code in [Coder::code, Coder::code_in_lanes] {
                 let mut codes = Vec::new();
                 code(&coder, &text, &mut codes);
-                assert_eq!(trained.decompressor().decompress(&codes), text);
+                assert_eq!(decoded(&trained, &codes), text);
                 assert!(count < 200 || codes.len() < text.len() / 2);
             }
         }
@@ -179,15 +190,16 @@ mod tests {
         let russian: String = (0..20_000).map(|_| rng.char('а'..='я')).collect();
         let noise: Vec<u8> = (0..20_000).map(|_| rng.u8(..)).collect();
         let texts = [hex.as_bytes(), russian.as_bytes(), include_bytes!("outbox.rs"), &noise];
-        for sample in texts {
-            let trained = Compressor::train(&vec![sample]);
+        for (sample, is_refined) in texts.into_iter().flat_map(|text| [(text, false), (text, true)]) {
+            let (library, trained) = (Compressor::train(&vec![sample]), train(&[sample]));
+            let trained = if is_refined { refine(&trained, &[sample]) } else { trained };
             for (text, code) in texts.into_iter().flat_map(|text| {
                 [(text, Coder::code as fn(&Coder, &[u8], &mut Vec<u8>)), (text, Coder::code_in_lanes)]
             }) {
                 let mut codes = Vec::new();
                 code(&Coder::new(&trained), text, &mut codes);
-                assert_eq!(trained.decompressor().decompress(&codes), text);
-                let usual = trained.compress(text).len();
+                assert_eq!(decoded(&trained, &codes), text);
+                let usual = library.compress(text).len();
                 assert!(
                     text != sample || codes.len() < usual + usual / 10,
                     "{} against {usual}",

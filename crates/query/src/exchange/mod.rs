@@ -21,6 +21,7 @@ mod frame;
 mod inbox;
 mod outbox;
 pub mod pile;
+mod refine;
 pub mod sieve;
 pub mod split;
 pub mod symbols;

@@ -1,7 +1,7 @@
 //! The sending side of an exchange.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Lane, Sender};
 use lg_types::Result;
-use tokio::sync::{Mutex, SetOnce};
+use tokio::sync::{Mutex, OnceCell, SetOnce};
 
 use super::frame::{self, Kind};
 use super::inbox::Piece;
@@ -43,9 +43,9 @@ pub struct Outbox {
     finished: SetOnce<()>,
     /// The exchange that its consumers read first.
     earlier: Option<Arc<Outbox>>,
-    symbols: OnceLock<Encoders>,
-    /// Some producer is learning them. The others do not wait for it.
-    is_training: AtomicBool,
+    symbols: OnceCell<Encoders>,
+    /// An estimate for this node.
+    rows_to_send: usize,
 }
 
 struct Link {
@@ -80,8 +80,8 @@ impl Outbox {
             unfinished: producers.into(),
             finished: SetOnce::new(),
             earlier,
-            symbols: OnceLock::new(),
-            is_training: false.into(),
+            symbols: OnceCell::new(),
+            rows_to_send: exchange.rows as usize / site.roster.worker_sites().len().max(1),
         }
     }
 }
@@ -120,13 +120,13 @@ pub fn produce(
             if splitter.is_full() {
                 shares.extend(splitter.drain()?);
             }
-            producer.load(shares, &mut loads)?;
+            producer.load(shares, &mut loads).await?;
             producer.deal(&mut loads, false).await?;
             producer.give_way().await;
         }
         drop(batches);
         if let Some((_, splitter)) = &mut hashed {
-            producer.load(splitter.drain()?, &mut loads)?;
+            producer.load(splitter.drain()?, &mut loads).await?;
             producer.deal(&mut loads, true).await?;
         }
         producer.finish().await
@@ -171,8 +171,9 @@ struct Load {
 
 impl Producer {
     /// Encodes each worker's rows at once, while they are in the processor's cache.
-    fn load(&self, shares: Vec<(usize, Batch)>, loads: &mut [Load]) -> Result<()> {
-        let symbols = self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1);
+    async fn load(&self, shares: Vec<(usize, Batch)>, loads: &mut [Load]) -> Result<()> {
+        let symbols =
+            self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1).await;
         for (worker, batch) in shares {
             let (site, consumer) = self.worker.site.roster.place(worker);
             let Load { open, full, plain } = &mut loads[site];
@@ -214,7 +215,7 @@ impl Producer {
 
     /// Sends the same rows to the one consumer on every destination.
     async fn to_all(&self, batch: &Batch) -> Result<()> {
-        let symbols = self.count_and_learn(&[batch], self.outbox.destinations.len());
+        let symbols = self.count_and_learn(&[batch], self.outbox.destinations.len()).await;
         let (consumer, message) = (self.outbox.sorter.unwrap_or(0), OnceLock::new());
         let encode = || {
             let mut message = Message::<Vec<u8>>::default();
@@ -229,13 +230,14 @@ impl Producer {
     }
 
     /// Returns the node's symbols for this exchange, once it has sent enough to repay learning them.
-    fn count_and_learn(&self, batches: &[&Batch], copies: usize) -> Option<&Encoders> {
-        let Outbox { symbols, is_training, links, .. } = &*self.outbox;
+    /// Other producers wait for that, since they would fill the links with plain text meanwhile.
+    async fn count_and_learn(&self, batches: &[&Batch], copies: usize) -> Option<&Encoders> {
+        let Outbox { symbols, rows_to_send, links, .. } = &*self.outbox;
         let bytes = (batches.iter().map(|batch| batch.bytes()).sum::<usize>() * copies) as u64;
         let total = self.worker.site.counters[self.number].bytes.fetch_add(bytes, Relaxed) + bytes;
         let is_due = bytes > 0 && total > COMPRESS_AFTER_BYTES && links.iter().any(Option::is_some);
-        if is_due && !is_training.swap(true, Relaxed) {
-            let _ = symbols.set(Encoders::train(batches));
+        if is_due {
+            symbols.get_or_init(async || Encoders::train(batches, *rows_to_send)).await;
         }
         symbols.get()
     }

@@ -3,12 +3,16 @@
 //! On names, addresses and the like it saves about as much as zstd does, for a quarter of the time.
 //! That is less than the transport would spend on the saved bytes, so it pays on any link.
 
-use fsst::{Compressor, Decompressor, Symbol};
+use fsst::{Decompressor, Symbol};
+use lg_types::shrunk;
 
 use super::coder::Coder;
+use super::refine;
 use crate::batch::{self, Batch};
 
 const SYMBOLS: usize = 255;
+/// Refining takes about 4 ms, which the shorter codes of a column of this size repay.
+const REFINE_FOR_BYTES: usize = 16 << 20;
 
 /// A sender's table for each column of text or bytes.
 pub struct Encoders {
@@ -19,21 +23,26 @@ pub struct Encoders {
 
 impl Encoders {
     /// Takes about 2 ms a column. Text that the tables do not suit is sent as it is.
-    pub fn train(samples: &[&Batch]) -> Encoders {
+    pub fn train(samples: &[&Batch], rows_to_send: usize) -> Encoders {
+        let rows: usize = samples.iter().map(|batch| batch.rows).sum();
         let mut encoders = Encoders { coders: Vec::new(), description: Vec::new() };
         for column in 0..samples.first().map_or(0, |batch| batch.columns.len()) {
             let stretches = samples.iter().map(|batch| {
                 let (offsets, bytes) = batch::strings(&batch.columns[column])?;
                 Some(&bytes[offsets[0] as usize..offsets[batch.rows] as usize])
             });
-            let trained = stretches.collect::<Option<_>>().map(|stretches| Compressor::train(&stretches));
-            let symbols = trained.iter().flat_map(|own| own.symbol_table().iter().zip(own.symbol_lengths()));
-            encoders.description.push(symbols.clone().count() as u8);
-            for (symbol, &length) in symbols {
-                encoders.description.push(length);
-                encoders.description.extend_from_slice(&symbol.to_u64().to_le_bytes()[..length.into()]);
+            let trained = stretches.collect::<Option<Vec<_>>>().map(|texts| {
+                let (symbols, bytes) =
+                    (refine::train(&texts), texts.iter().map(|text| text.len()).sum::<usize>());
+                let is_large = rows_to_send.saturating_mul(bytes) / rows.max(1) > shrunk(REFINE_FOR_BYTES, 1);
+                if is_large { refine::refine(&symbols, &texts) } else { symbols }
+            });
+            encoders.description.push(trained.as_ref().map_or(0, Vec::len) as u8);
+            for symbol in trained.iter().flatten() {
+                encoders.description.push(symbol.length);
+                encoders.description.extend_from_slice(&symbol.bytes.to_le_bytes()[..symbol.length.into()]);
             }
-            encoders.coders.push(trained.as_ref().map(Coder::new));
+            encoders.coders.push(trained.as_deref().map(Coder::new));
         }
         encoders
     }

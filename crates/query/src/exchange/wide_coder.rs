@@ -6,7 +6,9 @@
 use std::arch::x86_64::*;
 use std::cmp::Reverse;
 
-use fsst::{Compressor, ESCAPE_CODE};
+use fsst::ESCAPE_CODE;
+
+use super::refine;
 
 const BLOCK: usize = 64;
 /// The longest symbol, at a block's last position, ends here.
@@ -141,10 +143,10 @@ fn bytes(vector: __m512i) -> [u8; BLOCK] {
 
 impl WideCoder {
     /// `None` if the processor lacks the instructions.
-    pub fn new(trained: &Compressor) -> Option<WideCoder> {
-        let symbols = trained.symbol_table().iter().zip(trained.symbol_lengths()).zip(0..ESCAPE_CODE);
+    pub fn new(trained: &[refine::Symbol]) -> Option<WideCoder> {
+        let symbols = trained.iter().zip(0..ESCAPE_CODE);
         let symbols: Vec<_> = symbols
-            .map(|((symbol, &length), code)| Symbol { bytes: symbol.to_u64().to_le_bytes(), length, code })
+            .map(|(own, code)| Symbol { bytes: own.bytes.to_le_bytes(), length: own.length, code })
             .collect();
         let mut singles = Table([ESCAPE_CODE; _]);
         for symbol in symbols.iter().filter(|symbol| symbol.length == 1) {
