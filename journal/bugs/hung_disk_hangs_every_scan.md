@@ -6,5 +6,5 @@
 - **Fix:** a read that the page cache cannot answer runs on a blocking thread. It fails once the disk has finished no read for 5 s, and the reader rebuilds.
   `status` has a problem for such a disk while it holds shards.
 - **Cost:** two hand-offs between threads for a read from the device. Warm reads are as before. Not measured.
-- **Left:** a query that spills on that node [still waits](spill_waits_for_hung_disk.md) for its disk, and the shards stay there until the node is stopped.
+- **Left:** the shards stay there until the node is stopped.
 - **Test:** `tests/faults/long/hung_disk_hangs_every_scan.py`, and a test in `crates/segment/src/store/reads.rs`.

@@ -1,8 +1,10 @@
-# A query that spills waits for a hung disk (open)
+# A query that spilled waited for a hung disk
 
 - **Found by** a model that tested what [hung_disk_hangs_every_scan](hung_disk_hangs_every_scan.md) left.
-- **Shows:** with one disk of eight hung, a `DISTINCT` that spills on every node gave no answer in 60 s, and `status` said healthy. With shorter keys it does not spill, and answers.
-- **Cause,** by reading: a worker writes and reads its spill on its own thread, with no time limit. Its node still answers, so the query is not started again without it.
-  `status` counts only stalled reads of segments.
-- **No fix was tried.** Spills, and those of DataFusion's sort, would need threads of their own, and a retry that leaves that node out.
-- **Test:** `tests/faults/open/spill_waits_for_hung_disk.py`.
+- **Showed:** with one disk of eight hung, a `DISTINCT` that spills on every node gave no answer in 60 s.
+- **Cause:** a worker wrote and read its spill on its own thread, with no time limit. Its node still answered, so the query was not started again without it.
+- **Fix:** spills have threads of their own. Once the disk has finished nothing for 5 s, each query that spills there runs again without that node.
+- **Cost:** two hand-offs between threads for each write of up to 2 MiB, and for each read. Not measured.
+- **Left:** DataFusion's sort does its own reads and writes, so a small probe is timed in their place. The page cache can answer that while a sort waits for the device.
+  `status` does not count spills.
+- **Test:** `tests/faults/long/spill_waits_for_hung_disk.py`.

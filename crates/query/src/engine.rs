@@ -1,7 +1,6 @@
 //! A node's query engine, as the SQL layer sees it. None of its work is done on the caller's thread.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +22,7 @@ use crate::plan::{Op, Plan};
 use crate::sample::{Draw, Samples};
 use crate::schedule::{Owned, Scheduler, Tasks};
 use crate::site::{self, Assign, Site, SiteId, guarded};
+use crate::spill_disk::SpillDisk;
 use crate::statement::{Progress, Statement};
 use crate::{Config, MAX_WORKERS, Part, Query, Request, Running, Snapshot, batch, explain, optimize, run};
 
@@ -44,7 +44,7 @@ pub struct Engine {
     pub(crate) memory: Pool,
     /// Places for this gateway's queries that wait for memory.
     pub(crate) queue: Semaphore,
-    pub(crate) spill_dir: PathBuf,
+    pub(crate) spill_disk: Arc<SpillDisk>,
     pub(crate) samples: Samples,
     pub(crate) scheduler: Arc<Scheduler>,
     pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
@@ -83,6 +83,7 @@ impl Engine {
         let _ = std::fs::create_dir_all(&config.spill_dir);
         let engine = Arc::new(Engine {
             scheduler: Scheduler::new(host.clone()),
+            spill_disk: SpillDisk::new(host.clone(), config.spill_dir.clone()),
             host,
             net,
             control,
@@ -93,7 +94,6 @@ impl Engine {
                 .with_temp_file_path(&config.spill_dir)
                 .build()
                 .map_err(|cause| cause.to_string()),
-            spill_dir: config.spill_dir,
             samples: Samples::new(),
             sites: Mutex::default(),
             is_stopping: false.into(),

@@ -28,6 +28,7 @@ mod sample;
 mod schedule;
 pub mod shortcut;
 mod site;
+mod spill_disk;
 mod statement;
 mod system;
 

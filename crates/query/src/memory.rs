@@ -5,8 +5,8 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use datafusion_common::DataFusionError;
 use datafusion_execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
@@ -38,6 +38,7 @@ impl Pool {
     pub fn unreserved(&self) -> Arc<Budget> {
         Arc::new(Budget {
             pool: self.free.clone(),
+            has_run_out: false.into(),
             state: Mutex::new(State { used: 0, allowance: ALLOWANCE, permit: None }),
         })
     }
@@ -68,6 +69,7 @@ impl Pool {
 pub struct Budget {
     pool: Arc<Semaphore>,
     state: Mutex<State>,
+    has_run_out: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,16 @@ struct State {
 }
 
 impl Budget {
+    /// From then on the query spills.
+    pub fn has_run_out(&self) -> bool {
+        self.has_run_out.load(Relaxed)
+    }
+
+    fn refusal(&self) -> DataFusionError {
+        self.has_run_out.store(true, Relaxed);
+        DataFusionError::ResourcesExhausted(String::new())
+    }
+
     pub fn reservation(self: &Arc<Self>) -> MemoryReservation {
         MemoryConsumer::new("operator").register(&(self.clone() as Arc<dyn MemoryPool>))
     }
@@ -109,13 +121,13 @@ impl MemoryPool for Budget {
         let missing = (state.used + bytes).saturating_sub(held).div_ceil(UNIT);
         // Transactions and results may have taken the node's memory, and spilling needs some too.
         if state.used + bytes > ALLOWANCE && !lg_memory::has_room(bytes + ALLOWANCE + state.used / 2) {
-            return Err(DataFusionError::ResourcesExhausted(String::new()));
+            return Err(self.refusal());
         }
         if missing > 0 {
             let more = u32::try_from(missing)
                 .ok()
                 .and_then(|units| self.pool.clone().try_acquire_many_owned(units).ok());
-            let mut more = more.ok_or_else(|| DataFusionError::ResourcesExhausted(String::new()))?;
+            let mut more = more.ok_or_else(|| self.refusal())?;
             state.permit.take().into_iter().for_each(|earlier| more.merge(earlier));
             state.permit = Some(more);
         }

@@ -36,7 +36,13 @@ impl Located {
 }
 
 /// Prefers the nodes that hold the most of what the query reads.
-pub fn roster(engine: &Engine, plan: &Plan, scans: &[Located], setting: Option<usize>) -> Roster {
+pub fn roster(
+    engine: &Engine,
+    plan: &Plan,
+    scans: &[Located],
+    setting: Option<usize>,
+    avoided: &[NodeId],
+) -> Roster {
     let mut held: HashMap<NodeId, u64> = HashMap::default();
     for part in scans.iter().flat_map(|scan| &scan.parts) {
         *held.entry(part.node).or_default() += part.bytes;
@@ -57,7 +63,8 @@ pub fn roster(engine: &Engine, plan: &Plan, scans: &[Located], setting: Option<u
             map.nodes
                 .values()
                 .filter(|node| node.state == NodeState::Up || node.id == own)
-                .map(|node| node.id),
+                .map(|node| node.id)
+                .filter(|node| !avoided.contains(node)),
         );
         // Starting after the gateway spreads different gateways' queries over the nodes that hold nothing.
         nodes.sort_by_key(|&node| (std::cmp::Reverse(held.get(&node).copied()), node < own));

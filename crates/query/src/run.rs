@@ -188,7 +188,15 @@ async fn watch_site(
     mut reports: Receiver,
     counted: Arc<Semaphore>,
 ) -> Result<()> {
-    while let Report::Counted { operators, spilled } = report(node, &mut reports).await? {
+    loop {
+        let (operators, spilled) = match report(node, &mut reports).await? {
+            Report::Counted { operators, spilled } => (operators, spilled),
+            Report::DiskHangs => {
+                site.statement()?.avoided.lock().push(node);
+                return Err(lost(node, "its disk does not answer"));
+            }
+            Report::Ready | Report::Full => return Err(lost(node, "it answered out of turn")),
+        };
         for (counter, count) in
             site.counters.iter().flat_map(|counters| counters.all()).zip(operators.into_iter().flatten())
         {
@@ -197,7 +205,6 @@ async fn watch_site(
         site.spilled.fetch_add(spilled, Relaxed);
         counted.add_permits(1);
     }
-    Err(lost(node, "it answered out of turn"))
 }
 
 /// The map shows a paused node as down long before its connection breaks.

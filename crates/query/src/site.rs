@@ -115,6 +115,7 @@ pub enum Order {
 pub enum Report {
     Ready,
     Full,
+    DiskHangs,
     Counted { operators: Vec<[u64; 3]>, spilled: u64 },
 }
 
@@ -374,6 +375,10 @@ pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut
         loop {
             let order = tokio::select! {
                 error = site.failure.wait() => return Err(error.clone()),
+                () = engine.spill_disk.until_hung(|| site.budget.has_run_out()) => {
+                    reports.send(encode(&Report::DiskHangs)).await?;
+                    continue;
+                }
                 order = orders.recv() => order,
             };
             let Ok(Some(order)) = order else { return Ok(()) };

@@ -13,7 +13,8 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ScanOptions, ScanPart};
-use lg_types::{Error, Result, SqlState, shrunk};
+use lg_types::{Error, NodeId, Result, SqlState, shrunk};
+use parking_lot::Mutex;
 
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
@@ -41,6 +42,8 @@ pub struct Statement {
     pub request: Request,
     pub budget: Arc<Budget>,
     pub progress: Arc<Progress>,
+    /// Nodes that are up, but on which it could not finish.
+    pub avoided: Mutex<Vec<NodeId>>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
     stays_home: AtomicBool,
@@ -79,6 +82,7 @@ impl Statement {
             request,
             budget,
             progress,
+            avoided: Mutex::default(),
             snapshot,
             names,
             stays_home: false.into(),
@@ -220,7 +224,8 @@ impl Statement {
             _ => {}
         });
         let located = try_join_all(scans.iter().map(|scan| self.locate(scan))).await?;
-        let roster = placement::roster(&self.engine, &root.plan, &located, self.request.workers);
+        let roster =
+            placement::roster(&self.engine, &root.plan, &located, self.request.workers, &self.avoided.lock());
         let roster = if self.stays_home.load(Relaxed) { roster.at_home() } else { roster };
 
         let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));

@@ -1,16 +1,16 @@
 //! Holds an operator's input: in memory if it fits, and otherwise on disk, split into shares by key.
 
 use std::fs::File;
-use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::SchemaRef;
+use async_stream::try_stream;
 use datafusion_execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_types::{Error, Result, error};
+use lg_types::{Result, error};
 use lg_value::{Expr, Type};
 
 use super::Turn;
@@ -21,6 +21,7 @@ use crate::exchange::split::Splitter;
 use crate::hash::Keys;
 use crate::memory;
 use crate::site::Site;
+use crate::spill_disk::SpillDisk;
 
 pub const SHARES: usize = 32;
 /// A share that is still too large after this many splits is made of one key.
@@ -87,7 +88,8 @@ pub async fn gather(
 
 /// A file with no name, so it is gone once dropped, or if the process dies.
 pub struct Spill {
-    file: File,
+    disk: Arc<SpillDisk>,
+    file: Arc<File>,
     schema: SchemaRef,
     /// Where each share's batches are.
     shares: Vec<Vec<Range<u64>>>,
@@ -96,54 +98,50 @@ pub struct Spill {
 
 impl Spill {
     pub async fn write(site: &Site, mut input: Batches, shape: &Shape, round: u64) -> Result<Arc<Spill>> {
-        let file = tempfile::tempfile_in(&site.engine.spill_dir).map_err(failed)?;
+        let disk = site.engine.spill_disk.clone();
+        let file = disk.run(|dir| tempfile::tempfile_in(dir)).await?.into();
         let mut spill =
-            Spill { file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES], length: 0 };
+            Spill { disk, file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES], length: 0 };
         let (mut splitter, mut turn) = (Splitter::new(SHARES, round), Turn::new());
         splitter.scatters_nulls = shape.nulls_differ;
         while let Some(batch) = input.try_next().await? {
             splitter.push(&shape.keys_of(&batch, &site.eval)?, &batch);
             if splitter.is_full() {
-                spill.append(&mut splitter)?;
+                spill.append(&mut splitter).await?;
                 turn.share().await;
             }
         }
-        spill.append(&mut splitter)?;
+        spill.append(&mut splitter).await?;
         site.spilled.fetch_add(spill.length, Relaxed);
         Ok(Arc::new(spill))
     }
 
-    fn append(&mut self, splitter: &mut Splitter) -> Result<()> {
-        let disk = rustix::fs::fstatvfs(&self.file).map_err(|cause| failed(cause.into()))?;
-        if disk.f_bavail * disk.f_frsize < DISK_RESERVE.min(disk.f_blocks * disk.f_frsize / 10) {
-            return Err(error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"));
-        }
+    async fn append(&mut self, splitter: &mut Splitter) -> Result<()> {
+        let (file, offset, mut bytes) = (self.file.clone(), self.length, Vec::new());
         for (share, batch) in splitter.drain()? {
-            let mut bytes = Vec::with_capacity(batch.bytes());
             codec::encode(&batch, None, &mut bytes);
-            self.file.write_all(&bytes).map_err(failed)?;
-            self.shares[share].push(self.length..self.length + bytes.len() as u64);
-            self.length += bytes.len() as u64;
+            let start = std::mem::replace(&mut self.length, offset + bytes.len() as u64);
+            self.shares[share].push(start..self.length);
         }
-        Ok(())
+        let write = self.disk.run(move |_| {
+            let disk = rustix::fs::fstatvfs(&file)?;
+            let has_room =
+                disk.f_bavail * disk.f_frsize >= DISK_RESERVE.min(disk.f_blocks * disk.f_frsize / 10);
+            has_room.then(|| file.write_all_at(&bytes, offset)).transpose()
+        });
+        write
+            .await?
+            .ok_or_else(|| error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"))
     }
 
     pub fn read(self: &Arc<Self>, share: usize) -> Batches {
         let spill = self.clone();
-        let read = move |place: Range<u64>| {
-            let mut bytes = vec![0; (place.end - place.start) as usize];
-            spill.file.read_exact_at(&mut bytes, place.start).map_err(failed)?;
-            codec::decode(&bytes, &spill.schema, &Default::default())
-        };
-        stream::iter(self.shares[share].clone()).map(read).boxed()
-    }
-}
-
-fn failed(cause: io::Error) -> Error {
-    match cause.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-            error!(DISK_FULL, "could not spill to disk: {cause}")
-        }
-        _ => error!(IO_ERROR, "could not spill to disk: {cause}"),
+        Box::pin(try_stream! {
+            for Range { start, end } in spill.shares[share].clone() {
+                let (file, mut bytes) = (spill.file.clone(), vec![0; (end - start) as usize]);
+                let bytes = spill.disk.run(move |_| file.read_exact_at(&mut bytes, start).map(|()| bytes)).await?;
+                yield codec::decode(&bytes, &spill.schema, &Default::default())?;
+            }
+        })
     }
 }
