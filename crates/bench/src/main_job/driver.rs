@@ -363,7 +363,8 @@ struct Connection {
 impl Connection {
     async fn open(&mut self, job: &Shared) -> &mut Client {
         while self.client.is_none() {
-            self.client = job.connect(&mut self.node).await.ok();
+            // In a box, since all of this future is fetched into the cache whenever it wakes.
+            self.client = Box::pin(job.connect(&mut self.node)).await.ok();
             if self.client.is_none() {
                 sleep(Duration::from_millis(100)).await;
             }

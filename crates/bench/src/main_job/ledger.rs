@@ -59,6 +59,8 @@ struct Inserts {
 }
 
 /// A count that clients raise. The database's must lie between what was acknowledged and what may be saved.
+/// Every thread writes it, so it has its cache line to itself.
+#[repr(align(64))]
 pub struct Bounds {
     acknowledged: AtomicU64,
     possible: AtomicU64,
