@@ -45,7 +45,7 @@ pub async fn import(
 ) -> Result<()> {
     let dialect = Dialect { delimiter, null, has_header: !no_header };
     let (mut rows, mut files, mut failures) = (0, 0, 0);
-    let report = |path: &Path, outcome| match outcome {
+    let report = |path: &Path, outcome: Result<u64>| match outcome {
         Ok(count) => {
             (rows, files) = (rows + count, files + 1);
             eprintln!("{}: {count} rows", path.display());
@@ -53,6 +53,10 @@ pub async fn import(
         Err(error) => {
             failures += 1;
             eprintln!("{}: FAILED: {error:#}", path.display());
+            if let Some(detail) = error.downcast_ref::<lg_types::Error>().and_then(|own| own.detail.as_ref())
+            {
+                eprintln!("  {detail}");
+            }
         }
     };
     Import { table, paths, dialect, jobs: jobs.map(usize::from) }.run(&target.url().await?, report).await?;

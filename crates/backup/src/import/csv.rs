@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use lg_value::quote_literal;
+use lg_value::{quote_identifier, quote_literal};
 
 use super::{Table, extension};
 use crate::feed::{Data, Sink};
@@ -25,10 +25,18 @@ impl Dialect {
     }
 
     /// For `COPY`.
-    pub(super) fn options(&self, path: &Path) -> String {
+    pub(super) fn options(&self, path: &Path, columns: &[&(String, String)]) -> String {
         let (delimiter, null) =
             (quote_literal(&char::from(self.delimiter(path)).to_string()), quote_literal(&self.null));
-        format!("FORMAT csv, HEADER {}, DELIMITER {delimiter}, NULL {null}", self.has_header)
+        let options = format!("FORMAT csv, HEADER {}, DELIMITER {delimiter}, NULL {null}", self.has_header);
+        // Some programs quote every field, and only a string can be empty.
+        let is_string =
+            |ty: &str| ["text", "character varying", "character", "bpchar", "bytea", "name"].contains(&ty);
+        let others = columns.iter().filter(|(_, ty)| !is_string(ty)).map(|(name, _)| quote_identifier(name));
+        match Vec::from_iter(others).join(", ") {
+            others if others.is_empty() => options,
+            others => format!("{options}, FORCE_NULL ({others})"),
+        }
     }
 
     pub(super) fn columns<'a>(&self, path: &Path, table: &'a Table) -> Result<Vec<&'a (String, String)>> {
@@ -47,7 +55,7 @@ impl Dialect {
                 format!("line 1 does not fit the table (if {other:?} separates the fields, give --delimiter)")
             }
             None => {
-                "line 1 does not fit the table (remove any title; if there is no header, give --no-header)"
+                "line 1 does not fit the table (remove any title or extra column; if there is no header, give --no-header)"
                     .into()
             }
         })

@@ -75,7 +75,8 @@ impl Import {
                 .copy(&copy(&columns, "FORMAT text"), parquet::Rows { path: path.into(), types }, true)
                 .await?
         } else {
-            let sql = copy(&self.dialect.columns(path, table)?, &self.dialect.options(path));
+            let columns = self.dialect.columns(path, table)?;
+            let sql = copy(&columns, &self.dialect.options(path, &columns));
             feeder.copy(&sql, csv::Text(path.into()), true).await?
         };
         Ok(copied.rows)
