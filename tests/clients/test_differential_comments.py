@@ -93,14 +93,14 @@ def test_only_an_owner_comments(db, url):
 
 def test_a_comment_neither_waits_for_a_load_nor_is_lost_with_it(db, url):
     db.execute("CREATE TABLE com_loaded (a int PRIMARY KEY); SET lock_timeout = '5s'")
-    storage = "SELECT leasegrid_storage('com_loaded')"
-    before = db.execute(storage).fetchone()
     with psycopg.connect(url, autocommit=True) as loader, loader.cursor().copy("COPY com_loaded FROM STDIN") as copy:
         copy.write("".join(f"{number}\n" for number in range(300_000)))
-        while not db.execute("SELECT FROM leasegrid.leases WHERE table_name = 'com_loaded'").rowcount:
+        while not db.execute(
+            "SELECT FROM leasegrid.leases JOIN leasegrid.loads ON name = table_name WHERE name = 'com_loaded'"
+        ).rowcount:
             pass
         db.execute("COMMENT ON TABLE com_loaded IS 'meanwhile'")
-    assert db.execute(storage).fetchone() != before
+    assert db.execute("SELECT count(*) FROM com_loaded").fetchone() == (300_000,)
     assert db.execute("SELECT obj_description('com_loaded'::regclass)").fetchone() == ("meanwhile",)
     db.execute("DROP TABLE com_loaded")
 

@@ -8,7 +8,7 @@ use lg_value::Row;
 
 use crate::manifest::{Run, Source};
 use crate::rows::State;
-use crate::{Page, Rows, Storage};
+use crate::{Rows, Storage};
 
 /// Of each run. Later spans wait for another fetch.
 const MAX_FILES: usize = 32;
@@ -112,10 +112,10 @@ impl Fetched {
         None
     }
 
-    pub(crate) fn into_page(self) -> Page {
-        let is_reached = |key: &Key| !self.rest.as_ref().is_some_and(|rest| rest.contains(key));
-        let rows = self.entries.into_iter().filter_map(|(key, row)| is_reached(&key).then_some((key, row?)));
-        Page { rows: rows.collect(), rest: self.rest, ..Page::default() }
+    pub(crate) fn into_found(self) -> Found {
+        let Fetched { mut entries, rest, .. } = self;
+        entries.retain(|(key, _)| !rest.as_ref().is_some_and(|rest| rest.contains(key)));
+        Found { entries, rest }
     }
 
     fn stop_at(&mut self, rest: Option<KeyRange>) {

@@ -171,6 +171,8 @@ impl Rows {
         let segment_bytes = self.storage.config.segment_bytes as u64;
         if self.sheds && !manifest.is_within(&self.range) {
             return Some(Compaction::of_everything(&manifest.runs, &self.range, layout, segment_bytes));
+        } else if self.awaits_more_loads() {
+            return None;
         }
         Compaction::pick(&manifest.runs, &self.range, layout, segment_bytes, is_quiet, self.rows_scanned)
             .or_else(|| {

@@ -32,11 +32,11 @@ mod tally;
 pub use fetch::{Fetch, Fetched};
 pub use job::{Edit, Job};
 pub use lg_segment::{
-    ColumnBounds, Config as SegmentConfig, InUse, Limit, ScrubNow, ScrubProgress, ShardRef,
+    ColumnBounds, Config as SegmentConfig, Entry, Found, InUse, Limit, ScrubNow, ScrubProgress, ShardRef,
 };
 pub use load::{
-    Clashes, Crew, Differences, Duplicate, Load, LoadId, LoadKind, LoadProgress, Loaded, Phase, Sorted,
-    Sorter, Stack, Target, Task, Unsorted, persist,
+    Clashes, Crew, Differences, Duplicate, Load, LoadId, LoadKind, LoadProgress, Loaded, Phase, RowNumber,
+    Sorted, Sorter, Stack, Target, Task, Unsorted, persist,
 };
 pub use loan::Loans;
 pub use manifest::Manifest;

@@ -6,6 +6,7 @@
 mod adopt;
 mod combine;
 mod crew;
+mod culprit;
 mod loaded;
 mod progress;
 mod sort;
@@ -25,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub use self::crew::{Crew, Task, persist};
+pub use self::culprit::RowNumber;
 pub use self::loaded::Loaded;
 pub use self::progress::{LoadProgress, Phase};
 pub use self::sort::{Sorted, Sorter, Unsorted};
@@ -83,6 +85,8 @@ pub struct LoadKind {
     pub table: TableId,
     /// For [`LoadProgress`].
     pub name: String,
+    /// See [`Loaded::replaces`].
+    pub replaces: bool,
     pub layout: Arc<Layout>,
     pub duplicate: Duplicate,
 }
@@ -93,7 +97,9 @@ pub struct Load {
     pub table: TableId,
     pub storage: Arc<Storage>,
     pub crew: Crew,
-    pub duplicate: Duplicate,
+    pub replaces: bool,
+    duplicate: Duplicate,
+    evidence: Mutex<culprit::Evidence>,
     layout: Arc<Layout>,
     next_id: AtomicU64,
     written: Mutex<Vec<Arc<Segment>>>,
@@ -126,7 +132,10 @@ impl Target {
 }
 
 impl Load {
-    pub fn new(storage: &Arc<Storage>, LoadKind { table, name, layout, duplicate }: LoadKind) -> Arc<Load> {
+    pub fn new(
+        storage: &Arc<Storage>,
+        LoadKind { table, name, replaces, layout, duplicate }: LoadKind,
+    ) -> Arc<Load> {
         let id = LoadId(storage.host.random() >> 2);
         let load = Arc::new(Load {
             id,
@@ -134,9 +143,11 @@ impl Load {
             storage: storage.clone(),
             crew: Crew::new(storage.clone()),
             duplicate,
+            replaces,
             layout,
             next_id: id.0.into(),
             written: Mutex::default(),
+            evidence: Mutex::default(),
             sent: storage.segments.begin_writing(),
             progress: Mutex::new(LoadProgress { name, ..LoadProgress::default() }),
             began: Instant::now(),

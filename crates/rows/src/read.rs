@@ -135,7 +135,7 @@ impl View<'_> {
     fn get(&self, key: &Key) -> Option<Version> {
         let Rows { storage, lineage, memtables, .. } = self.rows;
         let is_current = |cached: &Version| {
-            cached.newest <= self.at && (cached.row.is_some() || cached.newest >= self.rows.adopted_at)
+            cached.newest <= self.at && !self.rows.may_be_outdated(cached.newest, &cached.row)
         };
         if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(is_current) {
             return Some(cached);
@@ -171,9 +171,9 @@ impl View<'_> {
         Some(version)
     }
 
-    /// Whether this is a deletion that a load may have followed. Segments then know better.
+    /// Whether a load may have followed this version. Segments then know better.
     fn may_be_reloaded(&self, generation: &Generation, (at, row): &(Timestamp, Option<Row>)) -> bool {
-        row.is_none() && *at < self.rows.adopted_at && generation.number < self.state.unflushed
+        self.rows.may_be_outdated(*at, row) && generation.number < self.state.unflushed
     }
 
     /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.

@@ -99,6 +99,7 @@ impl Rows {
             }
             whole.redundancy.absorb(&part.redundancy);
             whole.inherited_at = whole.inherited_at.max(part.inherited_at);
+            whole.overwritten_at = whole.overwritten_at.max(part.overwritten_at);
             whole.adopted_at = whole.adopted_at.max(part.adopted_at);
         }
         memtables.sort_by_key(|generation| generation.number);

@@ -45,6 +45,9 @@ pub struct Rows {
     pub(crate) until: Timestamp,
     /// When it last adopted a load, whose rows are in no memtable and in no earlier state.
     pub(crate) adopted_at: Timestamp,
+    /// The same, for a load that replaces rows.
+    pub(crate) overwritten_at: Timestamp,
+    pub expects_loads: bool,
     /// The last timestamp that was put, and how many rows in a row had it.
     pub(crate) streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
@@ -103,6 +106,8 @@ impl Rows {
             inherited_at: (manifest.revision > 0).then(|| storage.host.clock.now()),
             until: Timestamp::MAX,
             adopted_at: Timestamp::MIN,
+            overwritten_at: Timestamp::MIN,
+            expects_loads: false,
             streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),

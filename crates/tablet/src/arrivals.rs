@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lg_rows::Rows;
 use lg_types::Timestamp;
 
 /// Stores keep a load's segments for as long as this is in the ledger.
@@ -13,17 +14,31 @@ pub struct Expected {
     pub heard: Duration,
 }
 
-/// Counts of deleted rows. A deletion in a memtable would hide a loaded row, and a replay puts all of the log's there.
+/// Counts of written rows. A version in a memtable would hide a loaded one, and a replay puts all of the log's there.
 #[derive(Default)]
-pub struct Deletions {
+pub struct LoggedRows {
     pub applied: u64,
+    pub last_deletion: u64,
     pub before_checkpoint: u64,
     pub trimmed: u64,
     /// A load waits until so many are trimmed.
     pub awaited: u64,
 }
 
-impl Deletions {
+impl LoggedRows {
+    /// All that a new log starts with count as one.
+    pub fn inherited(rows: &Rows) -> LoggedRows {
+        let (applied, last_deletion) = ((!rows.is_flushed()).into(), rows.has_unflushed_deletions().into());
+        LoggedRows { applied: u64::max(applied, last_deletion), last_deletion, ..LoggedRows::default() }
+    }
+
+    pub fn add(&mut self, is_deletion: bool) {
+        self.applied += 1;
+        if is_deletion {
+            self.last_deletion = self.applied;
+        }
+    }
+
     pub fn hold_up_a_load(&self) -> bool {
         self.awaited > self.trimmed
     }

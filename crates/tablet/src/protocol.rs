@@ -460,7 +460,7 @@ pub struct Writes {
     pub holds: Vec<Hold>,
     /// `None` deletes.
     pub rows: Vec<(Key, Option<Row>)>,
-    /// Rows with new keys, which go beneath `rows`. Only a [`Prepare`] takes them, after [`LockGaps`]. Each comes with
+    /// They go beneath `rows`. Only a [`Prepare`] takes them, after [`LockGaps`]. Each comes with
     /// a time by which the tablet was [expecting](Expect) it.
     pub loads: Vec<(Loaded, Timestamp)>,
     /// A new layout, under an exclusive lease on the whole tablet. A tablet takes no rows before its first.
@@ -779,14 +779,16 @@ pub struct Expect(pub LoadId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StopExpecting(pub LoadId);
 
-/// Gets the tablet ready to adopt a load, and lists what others hold of its range.
+/// Lists what others hold of a range, and leases all the rest, ahead of any waiters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockGaps {
     pub txn: TxnId,
     pub range: KeyRange,
-    /// It also leases all the rest, ahead of any waiters. Without this, the list leaves out other loads.
+    /// Without this it leases nothing, and its list leaves out other loads.
     pub takes: bool,
-    /// The owner's answer, and how many deletions it must first trim from its log.
+    /// Has the tablet get ready to adopt a load, and says whether that [replaces](Loaded::replaces) rows.
+    pub for_load: Option<bool>,
+    /// The owner's answer, and how many rows it must first trim from its log.
     #[serde(skip)]
     pub found: Option<(Gaps, u64)>,
 }
@@ -797,6 +799,8 @@ pub struct Gaps {
     /// What it has leased, exclusively.
     pub free: Vec<KeyRange>,
     pub taken: Vec<Span>,
+    /// As in [`Locked`].
+    pub rekeyed: Timestamp,
 }
 
 /// Refuses every later [`Prepare`], for good, and answers once no transaction's fate rests on this tablet.

@@ -13,7 +13,7 @@ use lg_value::Row;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::arrivals::Deletions;
+use crate::arrivals::LoggedRows;
 use crate::guests::LeaseRoom;
 use crate::inheritance::Unpacked;
 use crate::job::{Need, Parked, Step};
@@ -104,7 +104,7 @@ pub struct Tablet {
     pub table_lockers: Vec<Holder>,
     /// The transactions that have leased the gaps for a load.
     pub loaders: Vec<Holder>,
-    pub deletions: Deletions,
+    pub logged_rows: LoggedRows,
     /// When each node was last told that it [may trust](crate::protocol::Watched::may_trust) a row, by `uptime`.
     pub watchers: BTreeMap<NodeId, Duration>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
@@ -144,10 +144,7 @@ impl Tablet {
             has_seen_table_lock: false,
             table_lockers,
             loaders: Vec::new(),
-            deletions: Deletions {
-                applied: from.rows.has_unflushed_deletions().into(),
-                ..Deletions::default()
-            },
+            logged_rows: LoggedRows::inherited(&from.rows),
             watchers: BTreeMap::new(),
             host,
             range: from.range,
@@ -354,7 +351,7 @@ impl Tablet {
         let (ledger, manifest) = (Cow::Borrowed(&self.ledger), self.rows.manifest());
         self.saving.push(&Entry::Checkpoint { ledger, manifest, rows: Vec::new() });
         self.snapshots.entries().chain(self.ledger.load_entries()).for_each(|entry| self.saving.push(&entry));
-        self.deletions.before_checkpoint = self.deletions.applied;
+        self.logged_rows.before_checkpoint = self.logged_rows.applied;
         self.append_with_floor(None);
         before
     }
@@ -476,7 +473,7 @@ impl Tablet {
     pub fn put(&mut self, at: Timestamp, rows: impl Iterator<Item = (Key, Option<Row>)>) {
         self.last_written = self.uptime.instant();
         for (key, row) in rows {
-            self.deletions.applied += u64::from(row.is_none());
+            self.logged_rows.add(row.is_none());
             self.rows.put(key, at, row);
         }
     }

@@ -11,6 +11,7 @@ use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
 
 use crate::deadline::Deadline;
 use crate::few::FewMap;
+use crate::load::find_among;
 use crate::route::{Leg, Route};
 use crate::{Isolation, Locking, Session, Table};
 
@@ -65,12 +66,8 @@ impl Session {
                 Box::pin(self.claim_under_leases(&mut claims, wait, &mut occupied)).await?;
             }
             self.leave_out_known(&mut claims, &mut occupied);
-            for staged in self.staged(claims.table.id) {
-                let vacant = Vec::from_iter(
-                    claims.keys.iter().filter(|(_, vacant)| *vacant).map(|(key, _)| key.clone()),
-                );
-                let loaded = Box::pin(staged.find(&vacant)).await?;
-                occupied.extend(loaded.into_iter().map(|(key, _)| (claims.table.id, key)));
+            if !self.staged(claims.table.id).is_empty() {
+                Box::pin(self.look_among_loads(&mut claims, &mut occupied)).await?;
             }
             claims.keys.iter().try_for_each(|(key, _)| self.txn.grow(key.len()))?;
             if !claims.keys.is_empty() {
@@ -153,6 +150,18 @@ impl Session {
             }
             *vacant && known.is_none()
         });
+    }
+
+    /// Where the transaction's own loads have a row or a deletion, it does not matter what the owner has.
+    async fn look_among_loads(&self, claims: &mut Claims, occupied: &mut Occupied) -> Result<()> {
+        let vacant = claims.keys.iter().filter(|(_, vacant)| *vacant).map(|(key, _)| key.clone());
+        let (found, _) = find_among(self.staged(claims.table.id), vacant.collect()).await?;
+        for (key, row) in found {
+            let position = claims.keys.partition_point(|(own, _)| *own < key);
+            claims.keys[position].1 = false;
+            occupied.extend(row.map(|_| (claims.table.id, key)));
+        }
+        Ok(())
     }
 
     /// No round asks for two tables in which there may be rivals.

@@ -26,6 +26,8 @@ pub(crate) struct Footprint {
     /// They lie beneath `writes`.
     pub loads: Vec<Staged>,
     pub layout: Option<Box<Layout>>,
+    /// See [`crate::Session::escalate`].
+    pub escalates: bool,
     pub rekeys: bool,
     pub refills: Vec<Key>,
     pub locks_table: bool,

@@ -20,7 +20,14 @@ impl Session {
     ) -> Result<Vec<(Key, Row)>> {
         let (own, mut rows) = (self.txn.tables.get(&table.id), Vec::new());
         keys.retain(|key| {
-            let granted = || own?.keys.get(key)?.saved.as_ref().filter(|row| row.is_some());
+            let granted = || {
+                own.filter(|own| own.loads.is_empty())?
+                    .keys
+                    .get(key)?
+                    .saved
+                    .as_ref()
+                    .filter(|row| row.is_some())
+            };
             let known = own.and_then(|own| own.writes.get(key)).or_else(granted);
             rows.extend(known.cloned().flatten().map(|row| (key.clone(), row)));
             known.is_none()

@@ -12,6 +12,11 @@ use crate::read::{concurrent_update, overlay};
 use crate::route::{Leg, Route, reaching};
 use crate::{Isolation, Reading, Session, Table};
 
+/// Fewer are never worth the gaps between them.
+const MANY_SPANS: usize = 16;
+/// See [`Locking::may_leave_rest`].
+const MOST_BYTES: usize = 16 << 20;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Locking {
     pub mode: Mode,
@@ -28,6 +33,8 @@ pub struct Locking {
     pub descending: bool,
     /// Take none until the turn of all has come. It costs a round.
     pub keeps_places: bool,
+    /// Of very many rows, it may return only the first.
+    pub may_leave_rest: bool,
 }
 
 impl Locking {
@@ -41,6 +48,7 @@ impl Locking {
             any_order: false,
             descending: false,
             keeps_places: false,
+            may_leave_rest: false,
         }
     }
 
@@ -54,6 +62,8 @@ pub struct Locked {
     /// The latest rows in the spans that are now held, with the transaction's own writes, in key order.
     pub rows: Vec<(Key, Row)>,
     pub skipped: Vec<Span>,
+    /// The rows from this key on are left for the caller to read.
+    pub rest: Option<Key>,
 }
 
 /// What is known so far about the rows of one [`Session::lock`].
@@ -80,7 +90,7 @@ impl Session {
         match &spans[..] {
             [Span::Key(key)] if locking.fetch && locking.wait != Wait::Skip => {
                 let row = self.lock_key(table, key, locking).await?;
-                Ok(Locked { rows: Vec::from_iter(row.map(|row| (key.clone(), row))), skipped: Vec::new() })
+                Ok(Locked { rows: Vec::from_iter(row.map(|row| (key.clone(), row))), ..Locked::default() })
             }
             _ => self.lock_spans(table, spans, locking).await,
         }
@@ -103,6 +113,9 @@ impl Session {
             }
         }
         let table = self.as_saved(table)?;
+        if let Some(range) = self.range_to_escalate(table, &spans, locking) {
+            Box::pin(self.ask_for_gaps(table, range, true, None)).await?;
+        }
         let wanted = self.not_yet_held(table, &spans, locking, &mut progress)?;
         if !wanted.is_empty() {
             self.take_leases(table, &wanted, locking, &mut progress).await?;
@@ -110,9 +123,22 @@ impl Session {
         if !progress.unread.is_empty() {
             let unread = normalize(std::mem::take(&mut progress.unread));
             let mut scan = self.start_scan(table, unread, Reading::default())?;
-            if locking.fetch {
-                progress.locked.rows.extend(Box::pin(scan.all()).await?);
+            let (Locked { rows, rest, .. }, mut bytes) = (&mut progress.locked, 0);
+            while locking.fetch
+                && rest.is_none()
+                && let Some(page) = Box::pin(scan.next(usize::MAX)).await?
+            {
+                bytes += page
+                    .iter()
+                    .map(|(key, row)| size_of::<(Key, Row)>() + key.len() + row.0.len())
+                    .sum::<usize>();
+                *rest = page
+                    .last()
+                    .filter(|_| locking.may_leave_rest && bytes > MOST_BYTES)
+                    .map(|(key, _)| key.next());
+                rows.extend(page);
             }
+            rows.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
             progress.newest = progress.newest.max(scan.newest);
             self.txn.leased_requests += 1;
             self.acted_under(table, &scan.under);
@@ -127,6 +153,16 @@ impl Session {
         let mut locked = progress.locked;
         locked.rows.sort_by(|(a, _), (b, _)| a.cmp(b));
         Ok(locked)
+    }
+
+    fn range_to_escalate(&self, table: Table, spans: &[Span], locking: Locking) -> Option<KeyRange> {
+        let own =
+            self.txn.tables.get(&table.id).filter(|own| own.escalates && locking.mode == Mode::Exclusive)?;
+        let is_wanted =
+            |span: &&Span| !own.holds(span, locking.mode) && self.leases.at(table.id, span.start()).is_none();
+        let wanted =
+            Some(Vec::from_iter(spans.iter().filter(is_wanted))).filter(|all| all.len() >= MANY_SPANS)?;
+        Some(KeyRange { start: wanted[0].start().clone(), end: wanted.last()?.to_range().end })
     }
 
     fn not_yet_held(

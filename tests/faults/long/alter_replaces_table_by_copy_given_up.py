@@ -18,7 +18,7 @@ ROWS = 7000
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 12) as c:
+    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1 --segment-kib 64", 12) as c:
         assert await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY, v int)") == []
         assert await ask(c, 1, f"INSERT INTO t SELECT g, g FROM generate_series(1, {ROWS}) g") == []
         for n in range(4):  # so that the copy goes to other nodes than the table has
@@ -36,10 +36,11 @@ async def main():
         tablets = await ask(c, 2, "SELECT table_name, owner, stores FROM leasegrid.tablets")
         spared = [{*map(int, re.findall(r"\d+", s))} for name, _, s in tablets if name in ("t", "(catalog)")]
         spared.append({node["id"] for node in c.status(1)["nodes"] if node["voter"]})
-        holders = {}
+        holders, [[storage]] = {}, await ask(c, 2, "SELECT leasegrid_storage('t')")
         for i in set(c.members) - {1} - {int(owner) for _, owner, _ in tablets}:
-            for file in glob.glob(f"{c.dir(i)}/segments/*"):
-                holders.setdefault(os.path.basename(file).split("-")[1], []).append(i)
+            for file in glob.glob(f"{c.dir(i)}/segments/*-*"):
+                holders.setdefault(tuple(os.path.basename(file).split("-")[:2]), []).append(i)
+        spared += [set(on) for (table, _), on in holders.items() if int(table, 16) in (1, int(storage.split()[0]))]
         threes = [three for nodes in holders.values() for three in itertools.combinations(nodes, 3)]
         lost = [three for three in threes if all(len(group & set(three)) < 3 for group in spared)][0]
         lost = lost[: 2 if os.environ.get("CONTROL") else 3]

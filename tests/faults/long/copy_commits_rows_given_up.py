@@ -24,7 +24,7 @@ def send(conn, keys):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 12) as c:
+    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1 --segment-kib 4096", 12) as c:
         assert await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY, v int)") == []
         for n in range(4):  # so that the load goes to other nodes than the table has
             assert await ask(c, 1, f"CREATE TABLE other{n} ()") == []

@@ -1,9 +1,10 @@
-"""A transaction has loaded a table with COPY. Three disks of a larger cluster are lost, and `accept-loss` gives up some of
-those rows. Each later statement of that transaction must fail, or see every row.
+"""A transaction has loaded a table with COPY. Three disks of a larger cluster are lost, with some of those rows.
+Each later statement of that transaction, and its commit, must fail or have every row, also after `accept-loss`.
 
 In the control two disks are lost."""
 
 import asyncio
+import contextlib
 import glob
 import itertools
 import os
@@ -67,12 +68,14 @@ async def main():
             shutil.rmtree(c.dir(i))
             c.start(i)
         c.wait_healthy(8)
-        codes = re.findall(r"--confirm (\w+)", cli("accept-loss", "--dir", c.dir(1))[1])
-        assert codes or len(lost) == 2, "nothing was lost"
-        for code in codes:
+        for code in re.findall(r"--confirm (\w+)", cli("accept-loss", "--dir", c.dir(1))[1]):
             print(cli("accept-loss", "--dir", c.dir(1), "--confirm", code)[1])
 
         got = [await read(conn, sql) for sql in READS]
+        assert None in got or len(lost) == 2, "nothing was lost"
+        with contextlib.suppress(PgError):
+            await conn.q("COMMIT")
+            got.append((await ask(c, 1, READS[0]))[0][0])
         return verdict(f"{ROWS} or an error each time", got, set(got) <= {str(ROWS), None})
 
 

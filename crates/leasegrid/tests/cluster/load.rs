@@ -118,6 +118,38 @@ async fn a_transaction_reads_and_changes_its_loads(client: &Client, other: &Clie
     }
 }
 
+async fn large_changes_replace_rows_and_entries_round_a_lease(client: &Client, other: &Client) {
+    let fill = format!("INSERT INTO t SELECT n, -n FROM generate_series(0, {}) n", 3 * ROWS - 1);
+    client.batch_execute(&fill).await.unwrap();
+    client.batch_execute("UPDATE t SET code = code WHERE id = 300000").await.unwrap();
+    other.batch_execute("SELECT lease_acquire('t', 350000, ttl => '10 minutes')").await.unwrap();
+    assert_eq!(state(client, "UPDATE t SET code = code - 1 WHERE id <> 350000").await, "23505");
+    let changes = "BEGIN; UPDATE t SET code = 7 WHERE id = 7; UPDATE t SET code = -code WHERE id <> 350000;
+                   DELETE FROM t WHERE id >= 10 AND id < 290000; INSERT INTO t VALUES (20, -30)";
+    client.batch_execute(changes).await.unwrap();
+    let code = |id: i64| {
+        if id == 20 {
+            -30
+        } else if id == 7 || id == 350_000 {
+            -id
+        } else {
+            id
+        }
+    };
+    let expected = Vec::from_iter((0..10).chain([20]).chain(290_000..3 * ROWS).map(|id| (id, code(id))));
+    assert_eq!(number(other, "SELECT count(*) FROM t WHERE code = -id").await, 3 * ROWS);
+    for (reader, end) in [(client, "COMMIT"), (other, "SELECT lease_release()")] {
+        assert!(rows(reader).await == expected);
+        assert_eq!(number(reader, "SELECT code FROM t WHERE id = 300000").await, 300_000);
+        for (code, id) in
+            [(-7, Some(7)), (7, None), (-30, Some(20)), (30, None), (-300_000, None), (9, Some(9))]
+        {
+            assert_eq!(id_with_code(reader, code).await, id);
+        }
+        reader.batch_execute(end).await.unwrap();
+    }
+}
+
 async fn of_rival_loads_with_one_key_in_common_one_commits(cluster: &Cluster) {
     let load = async |node: u16| {
         let own = (0..ROWS).map(|nth| 4 * nth + i64::from(node)).map(|id| (id, -id));
@@ -151,6 +183,8 @@ async fn loads_mix_with_other_writes_loads_and_leases() {
     let create = "DROP TABLE IF EXISTS t; CREATE TABLE t (id bigint PRIMARY KEY, code bigint UNIQUE)";
     client.batch_execute(create).await.unwrap();
     a_transaction_reads_and_changes_its_loads(&client, &other).await;
+    client.batch_execute(create).await.unwrap();
+    large_changes_replace_rows_and_entries_round_a_lease(&client, &other).await;
     client.batch_execute(create).await.unwrap();
     of_rival_loads_with_one_key_in_common_one_commits(&cluster).await;
     client.batch_execute(create).await.unwrap();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sort::{SAMPLES_A_PIECE, SortedRun};
 use super::stack::Stack;
-use super::{Load, Phase, Sorted, Target, Task, persist};
+use super::{Load, Phase, RowNumber, Sorted, Target, Task, persist};
 use crate::manifest::Run;
 use crate::{Storage, merge};
 
@@ -36,7 +36,9 @@ impl Task for Merge {
             Ok(picks) => picks,
             Err(again) => {
                 let row = lg_columns::to_rows(layout, &merge::gather(&layers, vec![again])?.columns)?.pop();
-                return row.map(Err).ok_or_else(|| Error::internal("a row has no columns"));
+                return row
+                    .map(|row| Err((row, RowNumber::NONE)))
+                    .ok_or_else(|| Error::internal("a row has no columns"));
             }
         };
         let mut out = self.target.output(storage, &sent);
@@ -84,7 +86,7 @@ impl Load {
             let sources = Vec::from_iter(runs.iter().flat_map(|sorted| sorted.run.sources_in(&range)));
             let stack = Stack { range, sources, recent: None };
             let merged = persist(|| self.crew.assign(Merge { stack: stack.clone(), target: self.target() }));
-            let merged = Run(merged.await?.map_err(|row| (self.duplicate)(&row))?);
+            let merged = Run(merged.await?.map_err(|(row, number)| self.clash(&row, number))?);
             self.wrote(&merged);
             self.advance(merged.rows());
             Ok(merged.0)
@@ -92,7 +94,7 @@ impl Load {
         let merges = Vec::from_iter(pieces.into_iter().map(merge));
         run.0.extend(self.crew.each(merges).await?.concat());
         run.0.sort_by(|a, b| a.first().cmp(b.first()));
-        Ok(SortedRun { run, samples })
+        Ok(SortedRun { run, samples, numbers: Vec::new() })
     }
 }
 

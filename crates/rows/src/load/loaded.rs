@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lg_segment::{Aim, Limit, Segment, ShardRef};
+use lg_segment::{Aim, Found, Limit, Segment, ShardRef};
 use lg_shard::coding::SHARDS;
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, Span, error};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Load, LoadId, Stack, Task, persist};
 use crate::manifest::{Run, Source};
-use crate::{Fetch, Page, Storage};
+use crate::{Fetch, Storage};
 
 /// Each follows a store's failure during the one before.
 const MAX_REPAIRS: usize = 32;
@@ -21,6 +21,8 @@ const MAX_REPAIRS: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loaded {
     pub id: LoadId,
+    /// It changes or deletes rows that its transaction holds. Otherwise its keys must be new.
+    pub replaces: bool,
     /// Never empty.
     pub(crate) run: Run,
 }
@@ -34,7 +36,7 @@ impl Loaded {
     /// Its segments that reach into `range`.
     pub fn within(&self, range: &KeyRange) -> Option<Loaded> {
         let segments = self.run.segments_in(range);
-        (!segments.is_empty()).then(|| Loaded { id: self.id, run: Run(segments.to_vec()) })
+        (!segments.is_empty()).then(|| Loaded { run: Run(segments.to_vec()), ..*self })
     }
 
     pub fn stores(&self) -> impl Iterator<Item = NodeId> {
@@ -55,11 +57,11 @@ impl Loaded {
     }
 
     /// The rows of sorted, disjoint spans.
-    pub async fn read(&self, storage: &Arc<Storage>, spans: Vec<Span>, limit: Limit) -> Result<Page> {
-        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return Ok(Page::default()) };
+    pub async fn read(&self, storage: &Arc<Storage>, spans: Vec<Span>, limit: Limit) -> Result<Found> {
+        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return Ok(Found::default()) };
         let all = KeyRange { start: first.start().clone(), end: last.to_range().end };
         let run = Run(self.run.segments_in(&all).to_vec());
-        Ok(Fetch::of_run(storage.clone(), run, spans, limit).run().await?.into_page())
+        Ok(Fetch::of_run(storage.clone(), run, spans, limit).run().await?.into_found())
     }
 }
 

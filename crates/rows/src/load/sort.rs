@@ -9,7 +9,7 @@ use lg_value::Row;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use super::{Load, Loaded, Phase, Target, persist};
+use super::{Load, Loaded, Phase, RowNumber, Target, persist};
 use crate::Storage;
 use crate::manifest::Run;
 
@@ -24,13 +24,14 @@ const ROWS_A_STEP: usize = 4096;
 /// Rows in memory, with no allocation for each.
 #[derive(Default)]
 pub struct Unsorted {
-    keys: Vec<(Key, Range<u32>)>,
+    /// A deletion has no bytes, and every row has some.
+    keys: Vec<(Key, Range<u32>, RowNumber)>,
     rows: Vec<u8>,
     bytes: usize,
 }
 
 fn weight(key: &Key, row_bytes: usize) -> usize {
-    size_of::<(Key, Range<u32>)>().max(key.len()) + row_bytes
+    size_of::<(Key, Range<u32>, RowNumber)>().max(key.len()) + row_bytes
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,17 +39,19 @@ pub struct SortedRun {
     pub(super) run: Run,
     /// Keys at equal steps in bytes, in order.
     pub(super) samples: Vec<Key>,
+    /// One for each row, or none.
+    pub(super) numbers: Vec<RowNumber>,
 }
 
 /// The error is a row whose key came twice.
-pub type Sorted<T = SortedRun> = Result<T, Row>;
+pub type Sorted<T = SortedRun> = Result<T, (Row, RowNumber)>;
 
 impl Unsorted {
-    pub fn push(&mut self, key: Key, row: &Row) {
-        let start = self.rows.len() as u32;
-        self.bytes += weight(&key, row.0.len());
-        self.rows.extend_from_slice(&row.0);
-        self.keys.push((key, start..self.rows.len() as u32));
+    pub fn push(&mut self, key: Key, row: Option<&Row>, number: RowNumber) {
+        let (start, row) = (self.rows.len() as u32, row.map_or(&[][..], |row| &row.0));
+        self.bytes += weight(&key, row.len());
+        self.rows.extend_from_slice(row);
+        self.keys.push((key, start..self.rows.len() as u32, number));
     }
 
     /// Whether it holds as much as a task should.
@@ -61,14 +64,16 @@ impl Unsorted {
         let (mut keys, rows) = (self.keys, Bytes::from(self.rows));
         let row = |place: &Range<u32>| Row(rows.slice(place.start as usize..place.end as usize));
         keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        if let Some([_, (_, again)]) = keys.array_windows().find(|[a, b]| a.0 == b.0) {
-            return Ok(Err(row(again)));
+        if let Some([(.., one), (_, again, other)]) = keys.array_windows().find(|[a, b]| a.0 == b.0) {
+            return Ok(Err((row(again), *one.max(other))));
         }
         let write = || async {
             let (target, sent) = (target(), storage.segments.begin_writing());
             let mut out = target.output(storage, &sent);
             for step in keys.chunks(ROWS_A_STEP) {
-                let entries = Vec::from_iter(step.iter().map(|(key, place)| (key.clone(), Some(row(place)))));
+                let entries = Vec::from_iter(
+                    step.iter().map(|(key, place, _)| (key.clone(), (!place.is_empty()).then(|| row(place)))),
+                );
                 out.push_entries(&target.layout, entries).await?;
                 tokio::task::yield_now().await;
             }
@@ -78,12 +83,15 @@ impl Unsorted {
         // Runs of like keys would all have their samples in the same places, but for the random start.
         let step = storage.piece_bytes() / SAMPLES_A_PIECE;
         let (mut samples, mut passed) = (Vec::new(), storage.host.random() as usize % step);
-        for (key, place) in keys {
+        let is_numbered = keys.iter().any(|(.., number)| *number != RowNumber::NONE);
+        let numbers =
+            if is_numbered { keys.iter().map(|(.., number)| *number).collect() } else { Vec::new() };
+        for (key, place, _) in keys {
             passed += weight(&key, place.len());
             samples.extend(std::iter::repeat_n(key, passed / step));
             passed %= step;
         }
-        Ok(Ok(SortedRun { run, samples }))
+        Ok(Ok(SortedRun { run, samples, numbers }))
     }
 }
 
@@ -100,12 +108,12 @@ impl Sorter {
         Sorter { load, unsorted: Unsorted::default(), writing: JoinSet::new(), runs: Vec::new() }
     }
 
-    pub async fn add(&mut self, rows: Vec<(Key, Row)>) -> Result<()> {
+    pub async fn add(&mut self, rows: Vec<(Key, Option<Row>, RowNumber)>) -> Result<()> {
         let (piece, config) = (self.load.storage.piece_bytes(), &self.load.storage.config);
         let wanted = piece * LONGEST_RUN.min(1 + self.runs.len() / RUNS_TO_GROW);
         let most = if lg_memory::is_short() { piece / 4 } else { config.memtable_bytes as usize / 8 };
-        for (key, row) in rows {
-            self.unsorted.push(key, &row);
+        for (key, row, number) in rows {
+            self.unsorted.push(key, row.as_ref(), number);
             if self.unsorted.bytes >= wanted.min(most) {
                 self.write().await?;
             }
@@ -115,7 +123,8 @@ impl Sorter {
 
     /// Takes rows that a task has sorted.
     pub fn add_run(&mut self, sorted: Sorted) -> Result<()> {
-        let sorted = sorted.map_err(|row| (self.load.duplicate)(&row))?;
+        let mut sorted = sorted.map_err(|(row, number)| self.load.clash(&row, number))?;
+        self.load.evidence.lock().runs.push((sorted.run.clone(), std::mem::take(&mut sorted.numbers)));
         self.load.wrote(&sorted.run);
         self.runs.push(sorted);
         Ok(())
@@ -130,7 +139,7 @@ impl Sorter {
         let runs = std::mem::take(&mut self.runs);
         self.load.enter(Phase::Merging);
         let run = self.load.combine(runs).await?;
-        Ok((!run.0.is_empty()).then(|| Loaded { id: self.load.id, run }))
+        Ok((!run.0.is_empty()).then(|| Loaded { id: self.load.id, replaces: self.load.replaces, run }))
     }
 
     async fn write(&mut self) -> Result<()> {

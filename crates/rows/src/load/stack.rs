@@ -86,7 +86,7 @@ impl Stack {
 }
 
 /// Finds the keys that a load and its table both have, and perhaps a few that either lacks.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Clashes {
     /// The one with fewer rows is read, and its keys are sought in the other.
     stacks: [Stack; 2],

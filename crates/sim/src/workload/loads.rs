@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_rows::{Load, LoadKind};
+use lg_rows::{Load, LoadKind, RowNumber};
 use lg_txn::{Isolation, Locking, Reading, Rivalry, Table, Wait};
 use lg_types::{Mode, Result, Span, SqlState, TableId, error};
 
@@ -70,15 +70,29 @@ impl Client {
         self.workload.shared.lock().loads.additions.iter().any(was_there)
     }
 
-    async fn load_rows(&mut self, id: TableId, mut rows: Vec<Register>, has_rivals: bool) -> Result<()> {
+    /// If it `replaces`, it deletes them.
+    async fn load_rows(
+        &mut self,
+        id: TableId,
+        mut rows: Vec<Register>,
+        has_rivals: bool,
+        replaces: bool,
+    ) -> Result<()> {
         self.rng.shuffle(&mut rows);
         let (layout, duplicate) = (table::layout().into(), Arc::new(|_: &_| taken()));
-        let load =
-            Load::new(&self.services.storage, LoadKind { table: id, name: String::new(), layout, duplicate });
+        let load = Load::new(
+            &self.services.storage,
+            LoadKind { table: id, name: String::new(), replaces, layout, duplicate },
+        );
         let rivalry = has_rivals.then(|| Rivalry { gate: table::key(0), anchor: table::key(rows[0].key) });
         let mut loading = self.session.begin_load(load, Table::new(id, 1), rivalry).await?;
         self.session
-            .load(&mut loading, rows.iter().map(|row| (table::key(row.key), row.row())).collect())
+            .load(
+                &mut loading,
+                rows.iter()
+                    .map(|row| (table::key(row.key), (!replaces).then(|| row.row()), RowNumber::NONE))
+                    .collect(),
+            )
             .await?;
         self.session.finish_load(loading).await?;
         self.rest(UNDER_WAY).await;
@@ -89,7 +103,8 @@ impl Client {
         let (id, shape) = (create_table(&self.services, Vec::new()).await?, self.workload.shape);
         let count = self.rng.i64(1..=shape.registers);
         let fill = async {
-            self.load_rows(id, (0..count).map(|key| Register::new(key, shape)).collect(), false).await?;
+            self.load_rows(id, (0..count).map(|key| Register::new(key, shape)).collect(), false, false)
+                .await?;
             self.session.commit().await
         };
         let filled = fill.await;
@@ -134,7 +149,7 @@ impl Client {
         let (pair, rows) = (self.pair().await?, self.rows_of(set, op));
         for id in pair {
             if is_load {
-                self.load_rows(id, rows.clone(), id == pair[0]).await?;
+                self.load_rows(id, rows.clone(), id == pair[0], false).await?;
             } else if self.lock_set(id, set).await?.is_empty() {
                 rows.iter()
                     .try_for_each(|row| self.session.write(id, table::key(row.key), Some(row.row())))?;
@@ -163,7 +178,12 @@ impl Client {
         let found = [self.lock_set(pair[0], set).await?, self.lock_set(pair[1], set).await?];
         self.session.vouch().await?;
         let Some(op) = self.check_set(set, &found, &before) else { return Ok(()) };
+        let is_load = self.rng.bool();
         for (id, rows) in pair.into_iter().zip(found) {
+            if is_load {
+                self.load_rows(id, rows, id == pair[0], true).await?;
+                continue;
+            }
             rows.iter().try_for_each(|row| self.session.write(id, table::key(row.key), None))?;
         }
         self.note(op, |fate| if fate == Fate::Erased { fate } else { Fate::PerhapsErased });

@@ -118,7 +118,7 @@ impl Connection {
             if given.loads.is_none()
                 && Loads::is_due(&given.insert.writing.stored.table, &given.rows, given_bytes)
             {
-                given.loads = Some(Loads::default());
+                given.loads = Some(Loads::of_lines());
             }
             if given.loads.is_some() && (given.rows.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
                 count += self.drive(&mut given).await?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_catalog::Index;
-use lg_rows::{Crew, Sorted, Sorter, Stack, Storage, Target, Task, Unsorted, persist};
+use lg_rows::{Crew, RowNumber, Sorted, Sorter, Stack, Storage, Target, Task, Unsorted, persist};
 use lg_txn::{Gateway, Snapshot};
 use lg_types::{Error, Key, KeyRange, Result, TableId};
 use lg_value::{Layout, Value};
@@ -46,7 +46,7 @@ impl Task for SortEntries {
                     }
                     let (key, entry) = index::entry(&index, &values, &Key::from(batch.keys.value(row)));
                     check_key_size(&key)?;
-                    unsorted.push(key, &entry);
+                    unsorted.push(key, Some(&entry), RowNumber::NONE);
                 }
                 rows += batch.len() as u64;
             }

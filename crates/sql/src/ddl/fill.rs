@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use lg_rows::{Load, Sorter};
+use lg_rows::{Load, RowNumber, Sorter};
 use lg_txn::{Gateway, Loading, Locking};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::{Layout, Row};
@@ -72,7 +72,7 @@ impl Fill {
         {
             return Ok(());
         }
-        let rows = std::mem::take(&mut self.few);
+        let rows = self.few.drain(..).map(|(key, row)| (key, Some(row), RowNumber::NONE)).collect();
         self.sorter().await?.add(rows).await
     }
 

@@ -1,9 +1,9 @@
-//! Sends the rows of a large `COPY` or `INSERT`, and their index entries, down the bulk path (docs/loading.md).
+//! Sends the rows of a large statement, and their index entries, down the bulk path (docs/loading.md).
 
 use std::sync::Arc;
 
 use lg_catalog::{Index, Table};
-use lg_rows::{Load, LoadKind};
+use lg_rows::{Load, LoadKind, RowNumber};
 use lg_txn::{Loading, Rivalry};
 use lg_types::{Error, Key, Result};
 use lg_value::{Row, Value, key};
@@ -18,17 +18,32 @@ use crate::store::Section;
 const LOAD_BYTES: usize = 16 << 20;
 const LOAD_ROWS: usize = 100_000;
 
-/// A table's load, and then one for each index. It is empty until the first rows come.
+/// An update or delete becomes one later, since it then keeps out the writers of rows between its own.
+const TIMES_AS_MANY_TO_CHANGE: usize = 3;
+
+/// For a table and each of its indexes, one that replaces and one that adds, as far as they have rows.
 #[derive(Default)]
-pub struct Loads(Vec<Loading>);
+pub struct Loads {
+    all: Vec<Loading>,
+    /// An error should say which row of the input is at fault.
+    numbers_rows: bool,
+}
 
 impl Loads {
+    pub fn of_lines() -> Loads {
+        Loads { all: Vec::new(), numbers_rows: true }
+    }
+
     pub fn gate(table: &str) -> Key {
         key::encode(&[Value::Int(Section::Gates as i64), Value::Text(table.into())])
     }
 
     pub fn is_due(table: &Table, rows: &[Values], bytes: usize) -> bool {
         bytes >= LOAD_BYTES || rows.len() * (1 + table.indexes.len()) >= LOAD_ROWS
+    }
+
+    pub fn is_due_to_change(writes: usize, bytes: usize) -> bool {
+        bytes >= TIMES_AS_MANY_TO_CHANGE * LOAD_BYTES || writes >= TIMES_AS_MANY_TO_CHANGE * LOAD_ROWS
     }
 }
 
@@ -44,52 +59,94 @@ impl Executor<'_> {
             error.detail.take_if(|_| !is_shown);
             error
         };
-        LoadKind { table: id, name: name.clone(), layout: Arc::new(layout), duplicate: Arc::new(duplicate) }
-    }
-
-    fn new_load(&mut self, table: &Table, of: Option<&Index>) -> Arc<Load> {
-        Load::new(&self.session.node.engine.storage.clone(), self.load_kind(table, of))
-    }
-
-    async fn begin_loads(&mut self, writing: &Writing, anchor: Key) -> Result<Loads> {
-        let table = &writing.stored.table;
-        let (load, rivalry) =
-            (self.new_load(table, None), Some(Rivalry { gate: Loads::gate(&table.name), anchor }));
-        let mut loads = vec![self.session.txn.begin_load(load, writing.stored.storage(), rivalry).await?];
-        for index in &table.indexes {
-            let load = self.new_load(table, Some(index));
-            loads.push(self.session.txn.begin_load(load, index::storage(index), None).await?);
+        LoadKind {
+            table: id,
+            name: name.clone(),
+            replaces: false,
+            layout: Arc::new(layout),
+            duplicate: Arc::new(duplicate),
         }
-        Ok(Loads(loads))
     }
 
-    /// `changes` only insert. It leaves those for keys that the transaction has written before.
+    /// Leaves the changes to keys that the transaction has written before.
     pub(super) async fn load(
         &mut self,
         loads: &mut Loads,
         writing: &Writing,
         changes: &mut Changes,
     ) -> Result<()> {
-        if loads.0.is_empty()
-            && let Some((first, ..)) = changes.moves.first().and_then(|moves| moves.filled.first())
-        {
-            *loads = self.begin_loads(writing, first.clone()).await?;
-        }
+        let (txn, mut all) = (&self.session.txn, Vec::new());
+        let in_place =
+            changes.in_place.extract_if(.., |(key, _)| !txn.has_written(writing.stored.table.id, key));
+        all.push((None, true, Vec::from_iter(in_place.map(|(key, row)| (key, Some(row), RowNumber::NONE)))));
         for moves in &mut changes.moves {
-            let (txn, storage) = (&self.session.txn, writing.storage(moves.index).id);
-            let new = moves.filled.extract_if(.., |(key, ..)| !txn.has_written(storage, key));
-            let rows = Vec::from_iter(new.map(|(key, row, _)| (key, row)));
-            self.note_written(rows.len());
-            self.session.txn.load(&mut loads.0[moves.index.map_or(0, |position| 1 + position)], rows).await?;
+            let storage = writing.storage(moves.index).id;
+            let may_clash = loads.numbers_rows
+                && moves.index.is_none_or(|position| writing.stored.table.indexes[position].is_unique());
+            let number = |edit| {
+                if may_clash {
+                    RowNumber::new(self.attempt.rows_before + edit as u64)
+                } else {
+                    RowNumber::NONE
+                }
+            };
+            let freed = moves.freed.extract_if(.., |key| !txn.has_written(storage, key));
+            all.push((moves.index, true, freed.map(|key| (key, None, RowNumber::NONE)).collect()));
+            let filled = moves.filled.extract_if(.., |(key, ..)| !txn.has_written(storage, key));
+            all.push((
+                moves.index,
+                false,
+                filled.map(|(key, row, edit)| (key, Some(row), number(edit))).collect(),
+            ));
         }
-        changes.moves.retain(|moves| !moves.filled.is_empty());
+        changes.moves.retain(|moves| !moves.filled.is_empty() || !moves.freed.is_empty());
+        all.retain(|(.., rows)| !rows.is_empty());
+        for (index, replaces, rows) in all {
+            let loading = self.loading(loads, writing, (index, replaces), &rows[0].0).await?;
+            self.note_written(rows.len());
+            let added = self.session.txn.load(loading, rows).await;
+            self.blame_if_failed(&loading.sorter.load, added).await?;
+        }
         Ok(())
     }
 
-    pub async fn finish_loads(&mut self, Loads(loads): Loads) -> Result<()> {
+    /// Begins it if need be, with the key `first`.
+    async fn loading<'a>(
+        &mut self,
+        Loads { all: loads, .. }: &'a mut Loads,
+        writing: &Writing,
+        (index, replaces): (Option<usize>, bool),
+        first: &Key,
+    ) -> Result<&'a mut Loading> {
+        let (table, storage) = (&writing.stored.table, writing.storage(index));
+        let is_wanted =
+            |own: &Loading| (own.sorter.load.table, own.sorter.load.replaces) == (storage.id, replaces);
+        if let Some(position) = loads.iter().position(is_wanted) {
+            return Ok(&mut loads[position]);
+        }
+        let kind =
+            LoadKind { replaces, ..self.load_kind(table, index.map(|position| &table.indexes[position])) };
+        let load = Load::new(&self.session.node.engine.storage, kind);
+        let rivalry =
+            index.is_none().then(|| Rivalry { gate: Loads::gate(&table.name), anchor: first.clone() });
+        let loading = self.session.txn.begin_load(load, storage, rivalry).await?;
+        Ok(loads.push_mut(loading))
+    }
+
+    pub async fn finish_loads(&mut self, Loads { all: mut loads, .. }: Loads) -> Result<()> {
+        // Keys are freed first, so that rows may trade places.
+        loads.sort_by_key(|loading| !loading.sorter.load.replaces);
         for loading in loads {
-            self.session.txn.finish_load(loading).await?;
+            let (load, finished) = (loading.sorter.load.clone(), self.session.txn.finish_load(loading).await);
+            self.blame_if_failed(&load, finished).await?;
         }
         Ok(())
+    }
+
+    async fn blame_if_failed(&mut self, load: &Load, outcome: Result<()>) -> Result<()> {
+        if outcome.is_err() {
+            self.attempt.failed_row = load.culprit().await.unwrap_or_default();
+        }
+        outcome
     }
 }

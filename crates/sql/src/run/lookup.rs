@@ -3,8 +3,8 @@
 use std::vec;
 
 use lg_query::plan::RowLock;
-use lg_txn::{Locking, Reading, Scan};
-use lg_types::{Key, Result};
+use lg_txn::{Locked, Locking, Reading, Scan};
+use lg_types::{Key, KeyRange, Result, Span};
 use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
@@ -75,14 +75,24 @@ impl Executor<'_> {
     ) -> Result<Cursor> {
         let spans = lookup.access.spans(&arguments.over(&[]))?;
         self.session.venue.heavy_if_rows(spans.len()).await;
-        let locking =
-            Locking { descending: lookup.access.reverse && lock.keeps_order(), ..self.locking(lock) };
-        let mut rows = self.lease(lookup.stored.storage(), spans, locking).await?;
+        let ranges = Vec::from_iter(spans.iter().filter(|span| matches!(span, Span::Range(_))).cloned());
+        let locking = Locking {
+            descending: lookup.access.reverse && lock.keeps_order(),
+            may_leave_rest: !lookup.access.reverse && ranges.len() == spans.len(),
+            ..self.locking(lock)
+        };
+        let Locked { mut rows, rest, .. } =
+            self.session.txn.lock(lookup.stored.storage(), spans, locking).await?;
         if lookup.access.reverse {
             rows.reverse();
         }
         self.session.venue.heavy_if_page(&rows).await;
-        Ok(Cursor::of_rows(rows))
+        let Some(rest) = rest.map(|start| KeyRange { start, end: None }) else {
+            return Ok(Cursor::of_rows(rows));
+        };
+        let rest = ranges.iter().filter_map(|range| range.clip(&rest)).collect();
+        let scan = Box::pin(self.session.txn.scan(lookup.stored.storage(), rest, Reading::default())).await?;
+        Ok(Cursor { read: rows.into_iter(), rest: Some(Pages::Table(scan)) })
     }
 
     /// The next rows that pass the filter: `most` at most, and perhaps none. If they go straight to a `lock`,

@@ -1,10 +1,11 @@
 //! Runs `UPDATE` and `DELETE`.
 
+use lg_query::plan::Op;
 use lg_types::{HashSet, Result};
 use lg_value::{Expr, Value};
 use smallvec::SmallVec;
 
-use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Output, Values};
+use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Loads, Output, Values};
 use crate::driver::Executor;
 use crate::program::{Modify, Source, Writing};
 
@@ -22,12 +23,22 @@ impl Written {
     }
 }
 
+fn may_repeat_rows(source: &Source) -> bool {
+    let is_plain = |op: &Op| matches!(op, Op::Scan(_) | Op::Filter(_) | Op::Compute(_));
+    match source {
+        Source::Lookup(_) => false,
+        Source::Query(part) => !part.root.plan.ops().into_iter().all(is_plain),
+        Source::Values(_) => true,
+    }
+}
+
 impl Executor<'_> {
     /// Finds every row before it changes any, so that it never meets its own writes.
     pub(super) async fn modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Output> {
         let (Modify { writing, source, set }, arguments) = (modify, &execution.arguments);
         let (mut batches, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
         let (mut written, mut edits) = (Written::default(), Vec::new());
+        let (may_repeat, mut loads, mut writes) = (may_repeat_rows(&source.source), None, 0);
         let mut progress = self.start(source, execution, ALL).await?;
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
@@ -35,7 +46,7 @@ impl Executor<'_> {
             for (rows_left, mut old) in (1..=rows.len()).rev().zip(rows) {
                 let key = writing.stored.layout.key_of(&old);
                 // A join can reach a row more than once, and it is written only the first time.
-                if !matches!(source.source, Source::Lookup(_)) && !reached.insert(key.clone()) {
+                if may_repeat && !reached.insert(key.clone()) {
                     continue;
                 }
                 let mut new = match set {
@@ -52,13 +63,34 @@ impl Executor<'_> {
             while edits.len() >= BATCH_ROWS || is_last && !edits.is_empty() {
                 let count = edits.len().min(BATCH_ROWS);
                 let changes = self.changes(writing, &edits[..count], arguments)?;
-                held.add(changes.bytes())?;
+                writes += changes.in_place.len();
+                writes +=
+                    changes.moves.iter().map(|moves| moves.freed.len() + moves.filled.len()).sum::<usize>();
+                let mut unloaded = batches.len();
+                if loads.is_none() {
+                    held.add(changes.bytes())?;
+                    // Foreign keys look for a parent's deletion among the buffered writes.
+                    let is_due = Loads::is_due_to_change(writes, held.0)
+                        && !self.session.catalog().is_referenced(&writing.stored.table);
+                    (loads, unloaded) = (is_due.then(Loads::default), 0);
+                }
                 batches.push(changes);
+                if let Some(loads) = &mut loads {
+                    self.session.txn.escalate(writing.stored.table.id, true);
+                    for mut changes in batches.split_off(unloaded) {
+                        Box::pin(self.load(loads, writing, &mut changes)).await?;
+                        batches.extend((changes.bytes() > 0).then_some(changes));
+                    }
+                }
                 edits.drain(..count);
             }
             if is_last {
                 break;
             }
+        }
+        if let Some(loads) = loads {
+            self.session.txn.escalate(writing.stored.table.id, false);
+            Box::pin(self.finish_loads(loads)).await?;
         }
         for changes in batches {
             self.make_changes(writing, changes, arguments).await?;

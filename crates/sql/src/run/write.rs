@@ -44,7 +44,7 @@ impl Changes {
 pub(super) struct Moves {
     /// The position of the index, if they are an index's.
     pub index: Option<usize>,
-    freed: Vec<Key>,
+    pub freed: Vec<Key>,
     /// Each with the position of its edit.
     pub filled: Vec<(Key, Row, usize)>,
 }

@@ -56,16 +56,21 @@ impl Serve for LockGaps {
         if self.takes {
             tablet.enter(self.txn, progress, fresh)?;
         }
-        let (gaps, deletions) = self.found.take().unwrap_or_else(|| {
+        let Some(replaces) = self.for_load else {
+            return Ok((tablet.lock_gaps(self, Token(fresh.0)), After::Confirmed));
+        };
+        let (gaps, hiding) = self.found.take().unwrap_or_else(|| {
+            let logged = &mut tablet.logged_rows;
+            let hiding = if replaces { logged.applied } else { logged.last_deletion };
+            (logged.awaited, tablet.urgent) = (logged.awaited.max(hiding), true);
             tablet.snapshots.foresee_load(fresh);
-            tablet.deletions.awaited = tablet.deletions.applied;
-            tablet.urgent = true;
-            (tablet.lock_gaps(self, Token(fresh.0)), tablet.deletions.applied)
+            tablet.loaders.extend(self.takes.then_some(Holder::Txn(self.txn)));
+            (tablet.lock_gaps(self, Token(fresh.0)), hiding)
         });
-        if tablet.deletions.trimmed >= deletions && tablet.snapshots_to_freeze(false).next().is_none() {
+        if tablet.logged_rows.trimmed >= hiding && tablet.snapshots_to_freeze(false).next().is_none() {
             return Ok((gaps, After::Confirmed));
         }
-        self.found = Some((gaps, deletions));
+        self.found = Some((gaps, hiding));
         let now = tablet.uptime.instant();
         if tablet.cannot_flush {
             Err(disks_full().into())
@@ -88,7 +93,7 @@ impl Tablet {
         if taken.len() == most {
             taken = vec![whole.clone()];
         }
-        let mut gaps = Gaps { token, free: Vec::new(), taken };
+        let mut gaps = Gaps { token, free: Vec::new(), taken, rekeyed: self.rekeyed };
         if !takes || self.ledger.layout.as_ref().is_some_and(|layout| layout.require_lease) {
             return gaps;
         }
@@ -102,7 +107,6 @@ impl Tablet {
         for span in gaps.free.iter().cloned().map(Span::Range) {
             self.locks.restore(holder, Grant { span, mode: Mode::Exclusive, token });
         }
-        self.loaders.push(holder);
         gaps
     }
 

@@ -75,7 +75,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let is_crowded = free_memory(tablet, flushed_at);
             let is_due = idle
                 || is_crowded
-                || tablet.deletions.hold_up_a_load()
+                || tablet.logged_rows.hold_up_a_load()
                 || tablet.cannot_flush
                 || tablet.log_growth() >= enough;
             let flush = is_due && !has_large_fresh_prepare(tablet);
@@ -184,8 +184,11 @@ fn has_large_fresh_prepare(tablet: &Tablet) -> bool {
 
 pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
     loop {
-        let job =
-            slot.until(|| slot.with(|tablet| tablet.rows.maintain(&node.control.map())).flatten()).await;
+        let next = |tablet: &mut Tablet| {
+            tablet.rows.expects_loads = !tablet.ledger.expected.is_empty();
+            tablet.rows.maintain(&node.control.map())
+        };
+        let job = slot.until(|| slot.with(next).flatten()).await;
         if let Err(error) = install(slot, Some(job), Lsn::default()).await {
             tracing::warn!("tablet {} could not compact or repair: {error}", slot.info.id);
             // Compactions that fit the reserve only one at a time must not keep meeting.
@@ -229,7 +232,7 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     *checkpoint = None;
     let trim = |tablet: &mut Tablet| {
         tablet.saving.log().trim(before);
-        tablet.deletions.trimmed = tablet.deletions.before_checkpoint;
+        tablet.logged_rows.trimmed = tablet.logged_rows.before_checkpoint;
         // What every flush logs is no reason for another.
         (tablet.flushed_bytes, tablet.cannot_flush) = (bytes + manifest_bytes, is_cramped);
         tablet.parked.wake_on_change();

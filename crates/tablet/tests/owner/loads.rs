@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_rows::{Load, LoadKind};
+use lg_rows::{Load, LoadKind, RowNumber};
 use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, StopExpecting, Wait};
 use lg_txn::{Isolation, Locking, Reading, Session, Table};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
@@ -13,7 +13,8 @@ use crate::cluster::*;
 
 pub fn new_load(c: &Cluster) -> Arc<Load> {
     let duplicate = Arc::new(|_: &_| error!(UNIQUE_VIOLATION, "taken"));
-    let kind = LoadKind { table: TABLE, name: String::new(), layout: layout(1).into(), duplicate };
+    let kind =
+        LoadKind { table: TABLE, name: String::new(), replaces: false, layout: layout(1).into(), duplicate };
     Load::new(&c.storage(lg_types::NodeId(c.owner().0 % 8 + 1)), kind)
 }
 
@@ -21,7 +22,7 @@ pub fn new_load(c: &Cluster) -> Arc<Load> {
 pub async fn stage_in(c: &Cluster, load: Arc<Load>, ids: impl Iterator<Item = i64>) -> Result<Session> {
     let mut session = c.gateway.session("test");
     let mut loading = session.begin_load(load, Table::new(TABLE, 1), None).await?;
-    session.load(&mut loading, ids.map(|id| (key(id), row(id, 7))).collect()).await?;
+    session.load(&mut loading, ids.map(|id| (key(id), Some(row(id, 7)), RowNumber::NONE)).collect()).await?;
     session.finish_load(loading).await.map(|()| session)
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lg_rows::{Clashes, ShardRef, Stack, persist};
+use lg_rows::{Clashes, RowNumber, ShardRef, Stack, persist};
 use lg_types::{HashSet, Key, KeyRange, Result, SqlState, Timestamp};
 
-use super::Staged;
+use super::{Staged, find_among};
 use crate::{Gateway, Snapshot, Table};
 
 /// Each follows a change of owner just after its snapshot was taken.
@@ -22,6 +22,9 @@ pub(super) struct Checked {
 
 impl Staged {
     pub(super) async fn check(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
+        if self.loaded.replaces {
+            return Ok(());
+        }
         for _ in 1..MAX_ROUNDS {
             match self.check_once(gateway).await {
                 Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD => {}
@@ -69,28 +72,27 @@ impl Staged {
         load.crew.each(runs).await.map(|_| files)
     }
 
-    /// Fails if the load and the table both have one of these, which are sorted.
+    /// Fails if the load has one of these sorted keys, and the transaction would see a row there without it.
     async fn check_keys(&self, gateway: &Arc<Gateway>, suspects: Vec<Key>) -> Result<()> {
         for suspects in suspects.chunks(KEYS_AT_ONCE) {
             let own = Vec::from_iter(self.find(suspects).await?.into_iter().map(|(key, _)| key));
-            if let Some((_, row)) =
-                gateway.session("").get_all(Table::system(self.table.id), own, None).await?.first()
+            let (earlier, rest) = find_among(&self.earlier, own).await?;
+            let saved = gateway.session("").get_all(Table::system(self.table.id), rest, None).await?;
+            if let Some(row) =
+                earlier.iter().flat_map(|(_, row)| row).chain(saved.iter().map(|(_, row)| row)).next()
             {
-                return Err((self.notice.load.duplicate)(row));
+                return Err(self.notice.load.clash(row, RowNumber::NONE));
             }
         }
         Ok(())
     }
 
     /// The same, for another load of its transaction.
-    pub(super) async fn check_against(&self, earlier: &Staged) -> Result<()> {
+    pub(super) async fn check_against(&self, gateway: &Arc<Gateway>, earlier: &Staged) -> Result<()> {
         let (load, none) = (&self.notice.load, HashSet::default());
         let tasks = earlier.loaded.stacks().flat_map(|stack| Clashes::plan(&self.loaded, stack, &none, load));
-        let run = |task| async move {
-            let suspects: Vec<Key> = load.crew.assign(task).await?;
-            let own = self.find(&suspects).await?;
-            let own = Vec::from_iter(own.into_iter().map(|(key, _)| key));
-            earlier.find(&own).await?.first().map_or(Ok(()), |(_, row)| Err((load.duplicate)(row)))
+        let run = |task: Clashes| async move {
+            self.check_keys(gateway, persist(|| load.crew.assign(task.clone())).await?).await
         };
         let runs = Vec::from_iter(tasks.map(run));
         load.crew.each(runs).await.map(drop)

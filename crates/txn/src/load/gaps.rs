@@ -6,7 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_rows::Phase;
 use lg_tablet::protocol::{Gaps, LockGaps};
-use lg_types::{Mode, Result, Span, SqlState, TableId, error};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 
 use super::Staged;
 use crate::footprint::normalize;
@@ -53,20 +53,42 @@ impl Session {
         futures::future::try_join_all(all.iter_mut().map(|staged| staged.check(&gateway))).await.map(drop)
     }
 
-    /// Also leases what others hold of the load's own keys, and returns whether there was any.
-    async fn lock_gaps(&mut self, staged: &Staged, takes: bool) -> Result<bool> {
-        let (table, spans) = (self.as_saved(staged.table)?, [Span::Range(staged.loaded.range())]);
+    /// From now on, or no longer, a request for many keys of `table` leases the gaps between them too. It then takes
+    /// little memory, but keeps out the writers of those.
+    pub fn escalate(&mut self, table: TableId, escalates: bool) {
+        self.txn.footprint(table).escalates = escalates;
+    }
+
+    /// Returns what others hold of `range`.
+    pub(crate) async fn ask_for_gaps(
+        &mut self,
+        table: Table,
+        range: KeyRange,
+        takes: bool,
+        for_load: Option<bool>,
+    ) -> Result<Vec<Span>> {
+        let spans = [Span::Range(range)];
         let holder = self.txn.holder(&self.gateway);
         let ask = |leg: &Leg<Span>| {
             holder.visit(&leg.tablet);
-            LockGaps { txn: holder.id, range: leg.spans()[0].to_range(), takes, found: None }
+            LockGaps { txn: holder.id, range: leg.spans()[0].to_range(), takes, for_load, found: None }
         };
         let mut others = Vec::new();
-        for (_, Gaps { token, free, taken }) in self.gateway.each(Route::reading(table), &spans, ask).await? {
+        for (_, Gaps { token, free, taken, rekeyed }) in
+            self.gateway.each(Route::reading(table), &spans, ask).await?
+        {
             let own = self.txn.footprint(table.id);
             free.into_iter().for_each(|gap| own.granted(table, Span::Range(gap), Mode::Exclusive, token));
             others.extend(taken);
+            self.txn.rekeyed = self.txn.rekeyed.max(rekeyed);
         }
+        Ok(others)
+    }
+
+    /// Also leases what others hold of the load's own keys, and returns whether there was any.
+    async fn lock_gaps(&mut self, staged: &Staged, takes: bool) -> Result<bool> {
+        let (table, loaded) = (self.as_saved(staged.table)?, &staged.loaded);
+        let mut others = self.ask_for_gaps(table, loaded.range(), takes, Some(loaded.replaces)).await?;
         let own = self.txn.footprint(table.id);
         others.retain(|span| !own.explicit.values().any(|hold| hold.span.covers(span)));
         let wanted = staged.reached_by(normalize(others)).await?;

@@ -1,6 +1,6 @@
-//! Inserts of any number of rows, which reach their tablets as segments (docs/loading.md).
+//! Writes of any number of rows, which reach their tablets as segments (docs/loading.md).
 //!
-//! A load relies on no lease while it sorts its rows and compares them with the table (`check`). Only its commit
+//! A load of new keys relies on no lease while it sorts its rows and compares them with the table (`check`). Only its commit
 //! leases them (`gaps`), and looks once more at what was written since. So a change of owner costs it nothing.
 
 mod check;
@@ -10,12 +10,13 @@ mod overlay;
 
 use std::sync::Arc;
 
-use lg_rows::{Load, Loaded, Phase, Sorter};
+use lg_rows::{Load, Loaded, Phase, RowNumber, Sorter};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
 use lg_value::Row;
 
 use self::check::Checked;
 use self::notice::Notice;
+pub(crate) use self::overlay::find_among;
 use crate::footprint::Footprint;
 use crate::lock::write_under_shared_lease;
 use crate::session::Transaction;
@@ -50,6 +51,8 @@ pub(crate) struct Staged {
     table: Table,
     rivalry: Option<Rivalry>,
     checked: Checked,
+    /// Those of its transaction and table.
+    earlier: Arc<[Staged]>,
 }
 
 impl Session {
@@ -87,11 +90,15 @@ impl Session {
         self.txn.tables.get(&table).is_some_and(|own| own.writes.contains_key(key))
     }
 
-    pub async fn load(&mut self, loading: &mut Loading, rows: Vec<(Key, Row)>) -> Result<()> {
+    pub async fn load(
+        &mut self,
+        loading: &mut Loading,
+        rows: Vec<(Key, Option<Row>, RowNumber)>,
+    ) -> Result<()> {
         let table = loading.table;
         if self.leases.has_any_in(table.id) {
             let keys =
-                crate::footprint::normalize(rows.iter().map(|(key, _)| Span::Key(key.clone())).collect());
+                crate::footprint::normalize(rows.iter().map(|(key, ..)| Span::Key(key.clone())).collect());
             self.check_fences(table.id, &keys).await?;
             let mut leases =
                 Vec::from_iter(keys.iter().filter_map(|key| self.leases.at(table.id, key.start())));
@@ -111,11 +118,12 @@ impl Session {
         Loading { mut sorter, table, rivalry, notice }: Loading,
     ) -> Result<()> {
         let Some(loaded) = sorter.finish().await? else { return Ok(()) };
+        let earlier = self.staged(table.id).into();
         let mut staged =
-            Staged { loaded: Arc::new(loaded), notice, table, rivalry, checked: Checked::default() };
+            Staged { loaded: Arc::new(loaded), notice, table, rivalry, earlier, checked: Checked::default() };
         sorter.load.enter(Phase::Checking);
-        for earlier in self.staged(table.id) {
-            staged.check_against(earlier).await?;
+        for earlier in self.staged(table.id).iter().filter(|_| !staged.loaded.replaces) {
+            staged.check_against(&self.gateway, earlier).await?;
         }
         staged.check(&self.gateway).await?;
         sorter.load.enter(Phase::Waiting);
@@ -192,6 +200,7 @@ impl Footprint {
         let is_anchor =
             |key: &Key| self.loads.iter().flat_map(|own| &own.rivalry).any(|own| own.anchor == *key);
         let has_no_leases = self.keys.keys().all(is_anchor) && self.ranges.is_empty();
-        has_no_leases && self.explicit.is_empty() && self.writes.is_empty() && !self.loads.is_empty()
+        let only_adds = !self.loads.is_empty() && self.loads.iter().all(|own| !own.loaded.replaces);
+        has_no_leases && self.explicit.is_empty() && self.writes.is_empty() && only_adds
     }
 }

@@ -1,10 +1,9 @@
 //! Lets a transaction read the rows that it has loaded.
 
 use futures::future::BoxFuture;
-use lg_rows::Limit;
+use lg_rows::{Entry, Found, Limit};
 use lg_tablet::protocol::{PAGE_BYTES, Page};
 use lg_types::{Key, KeyRange, Result, Span};
-use lg_value::Row;
 
 use super::Staged;
 use crate::read::overlay;
@@ -16,25 +15,36 @@ fn clip(spans: &[Span], range: &KeyRange) -> Vec<Span> {
     reaching(spans, range).iter().filter_map(|span| span.clip(range)).collect()
 }
 
+/// What the last of `loads` to have each of these sorted keys has for it, and the keys that none has.
+pub(crate) async fn find_among(loads: &[Staged], mut keys: Vec<Key>) -> Result<(Vec<Entry>, Vec<Key>)> {
+    let mut all = Vec::new();
+    for staged in loads.iter().rev() {
+        let found = staged.find(&keys).await?;
+        keys.retain(|key| found.binary_search_by(|(own, _)| own.cmp(key)).is_err());
+        all.extend(found);
+    }
+    Ok((all, keys))
+}
+
 impl Staged {
     /// Boxed, since every scan's type would otherwise have all of the segments' code in it.
-    fn read(&self, spans: Vec<Span>, limit: Limit) -> BoxFuture<'_, Result<lg_rows::Page>> {
+    fn read(&self, spans: Vec<Span>, limit: Limit) -> BoxFuture<'_, Result<Found>> {
         Box::pin(lg_rows::persist(move || self.loaded.read(&self.notice.load.storage, spans.clone(), limit)))
     }
 
     /// Its first rows in sorted spans: all, or at least as many as are `enough`.
-    async fn first_rows(&self, mut spans: Vec<Span>, enough: usize) -> Result<Vec<(Key, Row)>> {
+    async fn first_rows(&self, mut spans: Vec<Span>, enough: usize) -> Result<Vec<Entry>> {
         let mut rows = Vec::new();
         while !spans.is_empty() && rows.len() < enough {
             let page = self.read(spans.clone(), Limit { rows: enough, ..ALL }).await?;
-            rows.extend(page.rows);
+            rows.extend(page.entries);
             spans = page.rest.map_or_else(Vec::new, |rest| clip(&spans, &rest));
         }
         Ok(rows)
     }
 
-    /// Its rows with these keys, which are sorted.
-    pub async fn find(&self, keys: &[Key]) -> Result<Vec<(Key, Row)>> {
+    /// Its rows and deletions with these keys, which are sorted.
+    pub async fn find(&self, keys: &[Key]) -> Result<Vec<Entry>> {
         self.first_rows(keys.iter().cloned().map(Span::Key).collect(), usize::MAX).await
     }
 
@@ -60,7 +70,7 @@ impl Staged {
             page.rows.retain(|(key, _)| !rest.contains(key));
             page.rest = rest.intersect(within);
         }
-        let rows = limit.walk(own.rows.into_iter()).map(|(key, row)| (key, Some(row)));
+        let rows = limit.walk(own.entries.into_iter());
         page.rows = overlay(std::mem::take(&mut page.rows), rows, limit.reverse);
         Ok(())
     }
