@@ -145,10 +145,6 @@ impl Rows {
     pub fn plan_scan(&mut self, range: &KeyRange, at: Timestamp) -> Result<Vec<ScanPart>> {
         let Some(range) = range.intersect(&self.range) else { return Ok(Vec::new()) };
         self.last_scan = Some(Instant::now());
-        if let [oldest, _, ..] = &self.current().manifest.runs[..] {
-            self.rows_scanned +=
-                oldest.sources_in(&range).map(|source| u64::from(source.file().rows)).sum::<u64>();
-        }
         self.storage.host.clock.observe(at);
         let state = self.state_at(at)?;
         let sources: Vec<_> = state.manifest.runs.iter().flat_map(|run| run.sources_in(&range)).collect();
@@ -260,8 +256,7 @@ impl Storage {
         let columns_if = |is_shown: bool| if is_shown { &columns[..] } else { &[] };
         let stored = part.sources.iter().enumerate().map(|(nth, source)| {
             // A row that is passed over could not hide the older version of itself.
-            let bounds =
-                if hides_older(nth) || nth + part.loaded >= files.len() { &[][..] } else { &options.bounds };
+            let bounds = if hides_older(nth) { &[][..] } else { &options.bounds };
             let wanted = Projection { layout, columns: columns_if(part.shows(nth)), keys: overlap, bounds };
             self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
         });
@@ -288,10 +283,15 @@ impl Storage {
     }
 
     pub(crate) async fn recent(&self, owner: NodeId, recent: &Recent) -> Result<Vec<Entry>> {
-        let reply =
-            timeout(lg_segment::BULK_PATIENCE, self.segments.ask(owner, Lane::Exchange, recent)).await;
+        let reply = timeout(lg_segment::BULK_PATIENCE, self.segments.ask(owner, Lane::Exchange, recent));
+        let mut maps = self.control.watch();
         let lost = || error!(SYSTEM_ERROR, "node {owner} did not send its latest rows");
-        reply.map_err(|_| lost())?.map_err(|cause| lost().with_detail(cause.to_string()))?
+        tokio::select! {
+            biased;
+            reply = reply => reply.map_err(|_| lost())?.map_err(|cause| lost().with_detail(cause.to_string()))?,
+            // The map shows a paused node as down long before its connection breaks.
+            _ = maps.wait_for(|map| owner != self.host.node && !map.state(owner).is_live()) => Err(lost().with_detail("it is down")),
+        }
     }
 }
 
