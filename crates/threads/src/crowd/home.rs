@@ -1,7 +1,8 @@
-//! A crowd on a thread of its own, with spare threads that join in only while its line is long.
+//! A crowd on a thread of its own. Spare threads send its larger batches of messages, and run members only while its
+//! line is long.
 //!
-//! Two threads that are half busy cost more than one that is busy: their batches are smaller, they wake more often,
-//! and they pass shared counts back and forth.
+//! Two threads that both run members cost more than one that is busy: their batches are smaller, and they pass members'
+//! state and shared counts back and forth (journal/the-gateways-cost.md).
 
 use std::io;
 use std::panic::AssertUnwindSafe;
@@ -12,11 +13,11 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::{Batch, Crowd, Outbox, PER_PASS};
+use super::{Batch, Crowd, Outbox};
 use crate::prefetch::Lines;
 
-/// A shorter line is left to one thread.
-const LONG_LINE: usize = 40;
+/// In passes. A shorter line is left to one thread.
+const LONG_LINE: usize = 2;
 /// Fewer are not worth waking a spare to send.
 const MANY_MESSAGES: usize = 24;
 
@@ -44,9 +45,10 @@ impl Home {
         home.runtime.spawn(async move {
             let mut batch = Batch::default();
             let share = |ready: usize| {
-                let called = &spares[..spares.len().min(ready / LONG_LINE)];
+                let per_pass = crowd.pace.per_pass();
+                let called = &spares[..spares.len().min(ready / (LONG_LINE * per_pass))];
                 called.iter().for_each(std::thread::Thread::unpark);
-                ready.div_ceil(1 + called.len()).min(PER_PASS)
+                ready.div_ceil(1 + called.len()).min(per_pass)
             };
             let hand_over = |outbox: &mut Outbox| {
                 if outbox.len() >= MANY_MESSAGES
@@ -70,8 +72,10 @@ impl Home {
         loop {
             std::thread::park();
             self.handed.lock().send();
-            while self.crowd.line.lock().gather() >= LONG_LINE / 2 {
-                self.crowd.serve(&mut batch, PER_PASS, |_| {});
+            while let per_pass = self.crowd.pace.per_pass()
+                && self.crowd.line.lock().gather() >= per_pass
+            {
+                self.crowd.serve(&mut batch, per_pass, |_| {});
                 self.handed.lock().send();
             }
         }

@@ -8,6 +8,7 @@
 
 mod home;
 mod line;
+mod pace;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -15,23 +16,23 @@ mod wishes;
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
 pub use self::home::Home;
 use self::line::{Line, Member};
+use self::pace::Pace;
 pub use self::socket::Socket;
 use self::socket::{OUTBOX, Outbox};
 pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, run_beside, take_step};
 use crate::doorbell::{self, Doorbell};
 use crate::prefetch::Lines;
 
-/// One or two milliseconds' work. Larger batches are cheaper, but keep an urgent member waiting for longer.
-const PER_PASS: usize = 64;
-
 pub struct Crowd<T: ?Sized> {
     line: Mutex<Line<T>>,
     doorbell: Arc<Doorbell>,
+    pace: Pace,
 }
 
 /// The members that one thread has taken, by the stage that each waits for, and then those that are done.
@@ -40,7 +41,7 @@ struct Batch<T: ?Sized>([Vec<Member<T>>; 3]);
 impl<T: ?Sized> Default for Crowd<T> {
     fn default() -> Self {
         let line = Line::default();
-        Crowd { doorbell: line.doorbell(), line: Mutex::new(line) }
+        Crowd { doorbell: line.doorbell(), line: Mutex::new(line), pace: Pace::default() }
     }
 }
 
@@ -60,7 +61,7 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
     pub async fn run(&self) {
         let mut batch = Batch::default();
         while self.line.lock().has_members() {
-            self.pass(&mut batch, |_| PER_PASS, |_| {}).await;
+            self.pass(&mut batch, |_| self.pace.per_pass(), |_| {}).await;
         }
     }
 
@@ -90,6 +91,7 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
     /// Sends the messages that `hand_over` leaves, and returns how many members are ready afterwards.
     fn serve(&self, Batch(batch): &mut Batch<T>, most: usize, hand_over: impl FnOnce(&mut Outbox)) -> usize {
         self.line.lock().take(most, |member| batch[member.wishes.stage as usize].push(member));
+        let (began, count) = (Instant::now(), batch.iter().map(Vec::len).sum());
         for stage in [Stage::Read, Stage::Run] {
             let mut members = std::mem::take(&mut batch[stage as usize]);
             if stage == Stage::Run {
@@ -112,6 +114,7 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
         drop(line);
         OUTBOX.with_borrow_mut(hand_over);
         OUTBOX.with_borrow_mut(Outbox::send);
+        self.pace.note(count, began.elapsed());
         self.line.lock().gather()
     }
 }

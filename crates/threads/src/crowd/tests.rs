@@ -120,7 +120,7 @@ async fn spares_share_a_long_line_and_lose_no_wake_up() {
     let (home, (ran, mut threads)) =
         (Home::start(Handle::current(), 2).unwrap(), tokio::sync::mpsc::unbounded_channel());
     // Each passes a baton to the next, which may be in another thread's batch just then.
-    let batons = Arc::new(Vec::from_iter((0..500).map(|_| tokio::sync::Semaphore::new(1))));
+    let batons = Arc::new(Vec::from_iter((0..2000).map(|_| tokio::sync::Semaphore::new(1))));
     for own in 0..batons.len() {
         let (batons, ran) = (batons.clone(), ran.clone());
         let member = async move {
