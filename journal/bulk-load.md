@@ -41,3 +41,58 @@ takeovers, and while it does, tablets vouch for every segment whose id has its t
 
 Parsing on one thread is now the limit. Batches that are not above all earlier keys still take the log, since they must
 be checked for duplicates; so does most of an index whose order is not the table's.
+
+# One path for every load
+
+Private storage served one sorted stream into an empty table. Random keys took 127 to 526 CPU seconds a GB and wrote 10 to 15 bytes for each, a 307 MB file
+failed if its table had one row, and an index took 20 µs a row on one node. [The manual](../docs/loading.md) describes what replaced it.
+
+## The limits
+
+A byte that is stored takes 1.5 on disk and on the network. Unsorted rows are stored twice and read once in between: 3 bytes written, and 4 sent. So a node with a link of 1 Gbit/s
+can load about 31 MB/s, and 200 could load 40 TB in 1.8 hours. A disk that writes 500 MB/s allows 165 MB/s, so the network binds first. One gateway sends 1.5 bytes for each, so one
+connection is limited to 83 MB/s on such a link, and otherwise by the core that parses. These are sums. No load has run on more than one machine.
+
+## Where to sort
+
+| Option | Bytes written for each | Why, or why not |
+|---|--:|---|
+| The query engine's sort and exchange, with local spills | 2.5 | One lost worker fails a query, and its spill with it. The simulator cannot run it. Argued only |
+| Adopt every run, and let compaction merge them | 3 | Lookups meet hundreds of runs meanwhile, and duplicates need a merge of keys anyway. Argued only |
+| **Runs are segments, and tasks merge them** | 3 | A task has no state, so any node can repeat it. Sorted input is done after one pass |
+
+## How to commit
+
+The first entry above lists four objections to committing segments into a live table. Each now has an answer.
+
+- **Files that no tablet names.** Asking the writer whether it still wants them races with a late prepare. So each tablet logs that it expects the load, and refuses one that it has not expected all along.
+- **Replay.** A load always goes through a prepare, even in one tablet. Its segments enter the list in the record of the decision, when showing them is already safe.
+- **Older deletions.** Our first plan was to find the colliding deletions, and write those rows through the log. But a deletion that is logged between a checkpoint and its flush is in no memtable,
+  may be in no file, and still comes back in a replay. So the tablet flushes and trims instead.
+- **Reading one's own rows.** Scans and query parts lay the load's run over the saved rows.
+
+A lease on the load's whole range would wait for every explicit lease in it, and the main job holds 10,000 for good. So it leases only the gaps, and only at the commit. The price is that a
+small insert of the same key wins over a load that came first.
+
+Sorting loses line numbers, which we first gave up. An existing test rightly objected. Each run now keeps its rows' numbers in memory, four bytes each, up to ten million.
+
+## Indexes
+
+A build now reads one kept snapshot, on all nodes. Where an owner can no longer list what has changed since, the nodes compare the files of the two snapshots. So nothing starts again, and the
+fallback that locked the table is gone.
+
+## What it came to
+
+Eight nodes on one machine with a load average near 100, a lightly optimized build, rows of 307 bytes with uuid keys, one or two runs each. So trust the bytes, the CPU roughly, and no speed.
+The earlier figures are from an optimized build on another busy machine. Both include the compaction that follows.
+
+| Work | Before | Now |
+|---|---|---|
+| 1 GB in one `COPY` | 127 CPU s a GB, 9.7 bytes written for each | 29 and 31; 3.0 |
+| 1 GB in four at once, before compaction waited for company | | 52; 5.8 |
+| 3.2 GB in eight at once | | 59; 4.8 |
+| An index on 3.5 and on 10.5 million rows | 19 and 22 µs a row | 2.5 to 2.7, and 4.0 |
+| `UPDATE` of 3.5 million rows | `53200` | 35 µs a row; the largest node had 468 MiB afterwards |
+
+One load meets the goals of 40 s and 3.5 bytes. Loads whose keys lie among each other miss both, since compaction must then merge their runs. So does the larger index.
+A large update still asks its owners twice for each 256 rows, one request at a time, which makes it slow.

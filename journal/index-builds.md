@@ -1,5 +1,7 @@
 # Building an index beside its writers
 
+Builds have since moved to [the bulk path](bulk-load.md#indexes), and no longer start again or hold writers.
+
 ## The problem
 
 A build leased the whole table, and held writers for 13 s on 3 million rows. It also held the catalog's one lease, as did a large `COPY` and
