@@ -19,6 +19,7 @@ const TABLES: u16 = 6;
 const SHIPMENTS: u64 = 1_000_000;
 /// Longer than tablets wait before they tidy up, than owners before they even the disks, and than groups for a dead node.
 const QUIET: Duration = Duration::from_secs(13);
+const LULL: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(600);
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
@@ -30,13 +31,13 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
     let job = lg_bench::main_job::Options {
         shipments: SHIPMENTS,
-        ..job_options(options, cluster, 4 * options.seconds)
+        ..job_options(options, cluster, 6 * options.seconds)
     };
     let job = match options.updates {
         Some(_) => Some(lg_bench::main_job::MainJob::prepare(&job).await?),
         None => None,
     };
-    let (_, sizes) = until_at_rest(cluster).await?;
+    let (_, sizes) = until_at_rest(cluster, |_| QUIET).await?;
     report.figure("mb_a_node", [sizes.start, sizes.end]);
     shape(&options.layout.shape)?;
 
@@ -81,8 +82,9 @@ async fn replace_node(
     std::fs::remove_dir_all(&dir)?;
     block_in_place(|| Cluster::start(cluster.network.clone(), &options.layout))?;
     let began = Instant::now();
-    let (ended, sizes) = until_at_rest(cluster).await?;
-    let (refill, at_last) = (began..ended, link_bytes(cluster)?);
+    let (ended, sizes) =
+        until_at_rest(cluster, |sizes| if are_even(sizes) { LULL } else { 2 * QUIET }).await?;
+    let (refill, at_last) = (began..ended.unwrap_or(began), link_bytes(cluster)?);
     for (name, time, before, after) in
         [("rebuild", &rebuild, &at_first, &between), ("refill", &refill, &between, &at_last)]
     {
@@ -92,7 +94,7 @@ async fn replace_node(
         report.figure(format!("{name}_busiest_link_percent_of_lost"), 100.0 * carried().fold(0.0, f64::max));
     }
     report.figure("mb_a_node_afterwards", [sizes.start, sizes.end]);
-    report.promise("the disks end within 10% of each other", sizes.end * 10 <= sizes.start * 11);
+    report.promise("the disks end within 10% of each other", are_even(&sizes));
     Ok([rebuild, refill])
 }
 
@@ -113,17 +115,19 @@ fn maintenance(cluster: &Cluster, flag: &str) -> Result<()> {
 
 /// Returns when the last segment became whole. `status` is healthy only once older snapshots have ended too.
 async fn until_rebuilt(cluster: &Cluster) -> Result<Instant> {
-    let (began, mut whole_since) = (Instant::now(), None);
+    let (began, mut ended) = (Instant::now(), None);
     loop {
-        let status = block_in_place(|| cluster.ask(&["status"]))?;
-        let text = String::from_utf8_lossy(&status.stdout);
-        whole_since = (!text.contains("lack shards")).then(|| whole_since.unwrap_or_else(Instant::now));
-        if let Some(since) = whole_since.filter(|_| status.status.success()) {
-            return Ok(since);
+        // Asking `status` all the while would make the leader's link the busiest.
+        ended = until_at_rest(cluster, |_| LULL).await?.0.or(ended);
+        if block_in_place(|| cluster.is_healthy())? {
+            return Ok(ended.unwrap_or_else(Instant::now));
         }
-        ensure!(began.elapsed() < PATIENCE, "the rebuild has not ended: {text}");
-        sleep(Duration::from_millis(200)).await;
+        ensure!(began.elapsed() < PATIENCE, "the rebuild has not ended after {PATIENCE:?}");
     }
+}
+
+fn are_even(sizes: &Range<u64>) -> bool {
+    sizes.end * 10 <= sizes.start * 11
 }
 
 /// For each direction of each machine's link.
@@ -134,20 +138,29 @@ fn link_bytes(cluster: &Cluster) -> Result<Vec<u64>> {
     Ok(all.concat().iter().map(|counters| counters.bytes).collect())
 }
 
-/// Returns when the disks last changed by a megabyte, and the megabytes on the emptiest and the fullest.
-async fn until_at_rest(cluster: &Cluster) -> Result<(Instant, Range<u64>)> {
-    let (began, mut changed, mut before) = (Instant::now(), Instant::now(), Vec::new());
-    while changed.elapsed() < QUIET {
-        ensure!(began.elapsed() < PATIENCE, "shards are still moving after {PATIENCE:?}");
-        sleep(Duration::from_millis(500)).await;
+/// Waits until no disk has changed by a megabyte for the time that `rest` gives. Returns when one last did, and the
+/// megabytes on the emptiest and the fullest.
+async fn until_at_rest(
+    cluster: &Cluster,
+    rest: impl Fn(&Range<u64>) -> Duration,
+) -> Result<(Option<Instant>, Range<u64>)> {
+    let measure = || {
         // An empty node has no such directory, and a file may go while it is listed.
-        let now = Vec::from_iter(
-            cluster.all().map(|node| segment_bytes(&cluster.file(node, "")).unwrap_or(0) / 1_000_000),
-        );
+        let megabytes = |node| segment_bytes(&cluster.file(node, "")).unwrap_or(0) / 1_000_000;
+        let mut all = Vec::from_iter(cluster.all().map(megabytes));
+        all.sort_unstable();
+        all
+    };
+    let (began, mut changed, mut before) = (Instant::now(), None, measure());
+    loop {
+        sleep(Duration::from_millis(200)).await;
+        let now = measure();
+        let sizes = now[0]..now[now.len() - 1];
         if now != before {
-            (changed, before) = (Instant::now(), now);
+            (changed, before) = (Some(Instant::now()), now);
+        } else if changed.unwrap_or(began).elapsed() >= rest(&sizes) {
+            return Ok((changed, sizes));
         }
+        ensure!(began.elapsed() < PATIENCE, "shards are still moving after {PATIENCE:?}");
     }
-    before.sort_unstable();
-    Ok((changed, before[0]..before[before.len() - 1]))
 }
