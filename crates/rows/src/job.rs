@@ -362,7 +362,7 @@ impl Job {
                 }
             }
             Work::Audit(audit) => Change::Audited(audit.run(&storage).await),
-            Work::Repair(repair) => match timeout(TURN_PATIENCE, repair.turns(&storage).acquire()).await {
+            Work::Repair(repair) => match timeout(TURN_PATIENCE, repair.turn(&storage)).await {
                 Ok(_turn) => Change::Repaired(repair.run(&storage, &claim.sent).await?),
                 Err(_) => Change::Nothing,
             },

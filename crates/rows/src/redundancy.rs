@@ -11,7 +11,7 @@ use lg_segment::{Aim, Destinations, Segment, SegmentId, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::{BootId, NodeId, Result, list};
-use tokio::sync::Semaphore;
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 pub(crate) use self::absence::Absences;
@@ -255,14 +255,18 @@ impl Repair {
         self.segments.iter().map(|(segment, _)| segment.id)
     }
 
-    pub fn turns<'a>(&self, storage: &'a Storage) -> &'a Semaphore {
-        &storage.repairs[self.lacking.min(PARITY)]
+    /// A drain has one source for all owners, and a rebuild has dozens.
+    fn at_once(&self) -> usize {
+        if self.lacking == 0 { 1 } else { self.segments.len() }
+    }
+
+    pub async fn turn<'a>(&self, storage: &'a Storage) -> Option<SemaphorePermit<'a>> {
+        storage.repairs[self.lacking.min(PARITY)].acquire_many(self.at_once() as u32).await.ok()
     }
 
     /// Fails only if no segment could be repaired.
     pub async fn run(self, storage: &Storage, sent: &Destinations) -> Result<Vec<(Segment, Vec<usize>)>> {
-        // A drain has one source for all owners, and a rebuild has dozens.
-        let at_once = if self.lacking == 0 { 1 } else { SEGMENTS_PER_REPAIR };
+        let at_once = self.at_once();
         let repair = |(segment, positions): (Arc<Segment>, Vec<usize>)| async move {
             storage
                 .segments

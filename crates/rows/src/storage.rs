@@ -102,7 +102,7 @@ pub struct Storage {
     // Each kind of job has turns of its own, so that none waits behind a less urgent kind.
     pub(crate) flushes: Semaphore,
     pub(crate) compactions: Semaphore,
-    /// By the number of shards that their segments lack.
+    /// A permit for each segment that is being repaired, by the number of shards that it lacks.
     pub(crate) repairs: [Semaphore; PARITY + 1],
     pub(crate) spreads: Arc<Semaphore>,
     /// Has a permit for each byte of long rows that may be on their way from stores.
@@ -138,7 +138,7 @@ impl Storage {
             flushes: Semaphore::new(4),
             compactions: Semaphore::new(2),
             spreads: Arc::new(Semaphore::new(2)),
-            repairs: [2, 1, 2].map(Semaphore::new),
+            repairs: [2, 8, 8].map(Semaphore::new),
             long_lookups: Semaphore::new(crate::fetch::LONG_LOOKUP_BYTES as usize),
             loads,
             absences,
