@@ -145,6 +145,10 @@ impl Rows {
     pub fn plan_scan(&mut self, range: &KeyRange, at: Timestamp) -> Result<Vec<ScanPart>> {
         let Some(range) = range.intersect(&self.range) else { return Ok(Vec::new()) };
         self.last_scan = Some(Instant::now());
+        if let [oldest, _, ..] = &self.current().manifest.runs[..] {
+            self.rows_scanned +=
+                oldest.sources_in(&range).map(|source| u64::from(source.file().rows)).sum::<u64>();
+        }
         self.storage.host.clock.observe(at);
         let state = self.state_at(at)?;
         let sources: Vec<_> = state.manifest.runs.iter().flat_map(|run| run.sources_in(&range)).collect();
