@@ -313,7 +313,7 @@ impl Plane {
         let answered = async {
             let (via, outcome): (NodeId, crate::protocol::Outcome) = attempts.await;
             // This node cannot take the leader's map.
-            if is_identifying || matches!(outcome.answer, Answer::Ahead) {
+            if is_identifying || matches!(outcome.answer, Answer::Ahead | Answer::Removed) {
                 return outcome.answer;
             }
             if self.feed.reign() == Some(outcome.reign) && self.feed.version() > 0 {
