@@ -105,3 +105,14 @@ async fn a_zone_that_was_away_for_a_moment_does_not_slow_the_next_verdict() {
         sleep(ms(3000)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_segment_withdraws_the_promise() {
+    let cluster = start_in("aaabbbccc").await;
+    let tablet = cluster.map().tablets().next().unwrap().id;
+    cluster.reports.lock().entry(tablet).or_default().zone_crowding = 3;
+    sleep(ms(3000)).await;
+    assert!(notes(&cluster).await.contains("could lose data: 3 shards of one segment"));
+    let problems = cluster.plane(1).health().await.unwrap().problems;
+    assert_eq!(problems, ["some segments have yet to be spread over the zones"]);
+}
