@@ -293,6 +293,9 @@ impl Plane {
                     Some((via, result)) = sent.next() => match result {
                         Ok(outcome) => break (via, outcome),
                         Err(error) => {
+                            if error == NetError::Barred {
+                                self.feed.barred.notify_one();
+                            }
                             if is_newcomer && error != NetError::Unreachable {
                                 route = Some(via);
                             }
