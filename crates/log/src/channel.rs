@@ -146,6 +146,12 @@ impl Channel {
         self.has_batch() && (self.flights.is_empty() || self.next_batch().is_some_and(|due| due <= now))
     }
 
+    /// While requests overlap, another is likely to leave as soon as it may. `None` if one has just left.
+    pub fn next_departure(&self, now: Instant) -> Option<Instant> {
+        let last = self.flights.back().filter(|last| self.flights.len() > 1 && last.sent_at < now)?;
+        Some(last.sent_at + self.kind.spacing()).filter(|due| now < *due)
+    }
+
     fn has_batch(&self) -> bool {
         !self.queue.is_empty() && !matches!(self.condition, Condition::Failed { .. })
     }

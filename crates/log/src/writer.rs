@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lg_shard::coding::SHARDS;
 use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
-use lg_types::cluster::{ClusterMap, LogRef, Member};
+use lg_types::cluster::{ClusterMap, LARGEST_GROUP, LogRef, Member};
 use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::time::Instant;
@@ -60,6 +60,9 @@ pub(crate) struct Writer {
     ranking_applied: u64,
     patience: [Patience; 2],
     next_scan: Option<Instant>,
+    /// Confirmations wait to share the appends' packets, which are what a large cluster runs out of. In one that is
+    /// a single group, a busy turn writes to every store anyway. See journal/the-logs-cpu.md.
+    saves_packets: bool,
     common: Common,
 }
 
@@ -99,6 +102,7 @@ impl Writer {
         map: &ClusterMap,
         observer: Observer,
     ) -> u64 {
+        self.note_size(map);
         let mut packed = Vec::new();
         pack(&origin, &mut packed);
         let remains = Remains::new(self.remains_bytes.clone());
@@ -121,6 +125,10 @@ impl Writer {
         log.touch(self.serial, &mut self.touched);
         self.logs.insert(self.serial, log);
         self.serial
+    }
+
+    fn note_size(&mut self, map: &ClusterMap) {
+        self.saves_packets = map.nodes.len() > LARGEST_GROUP;
     }
 
     fn join(&mut self, member: Member) -> usize {
@@ -183,6 +191,7 @@ impl Writer {
 
     /// Once a log is open, only changes to the nodes concern it.
     pub fn on_map(&mut self, map: &ClusterMap, nodes_changed: bool) {
+        self.note_size(map);
         self.remains.retain(|(id, origin, _)| !origin.is_superseded(*id, map));
         for (&key, log) in self.logs.iter_mut().filter(|(_, log)| nodes_changed || !log.is_open) {
             log.consult(map);
@@ -257,6 +266,13 @@ impl Writer {
         let mut deadline = self.next_scan;
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
+                if self.saves_packets
+                    && kind == Kind::Confirm
+                    && let Some(departure) = link.shared_departure(now)
+                {
+                    deadline = deadline.into_iter().chain([departure]).min();
+                    continue;
+                }
                 let channel = &mut link.channels[kind as usize];
                 while channel.wants_batch(now) || channel.wants_probe(now) {
                     self.serial += 1;
@@ -338,6 +354,12 @@ impl Batch {
 }
 
 impl Link {
+    /// When the confirmations that are queued could leave with an append.
+    fn shared_departure(&self, now: Instant) -> Option<Instant> {
+        let [appends, confirms] = &self.channels;
+        appends.next_departure(now).filter(|_| !self.is_local && !confirms.queue.is_empty())
+    }
+
     fn rank(&self, kind: Kind) -> Rank {
         let (is_late, troubled_at) = self.channels[kind as usize].rank();
         // This node's own store confirms without a message, so its past is not held against it.
@@ -442,3 +464,6 @@ impl OwnedLog {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;
