@@ -29,10 +29,10 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     let loaders = (1..=TABLES)
         .map(|table| tokio::spawn(load(cluster.clone(), table, options.rows() / u64::from(TABLES))));
     try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
-    let job = lg_bench::main_job::Options {
-        shipments: SHIPMENTS,
-        ..job_options(options, cluster, 6 * options.seconds)
-    };
+    let mut job = job_options(options, cluster, 6 * options.seconds);
+    job.shipments = SHIPMENTS;
+    // The last node will be down.
+    job.url.pop();
     let job = match options.updates {
         Some(_) => Some(lg_bench::main_job::MainJob::prepare(&job).await?),
         None => None,
