@@ -131,14 +131,8 @@ impl Node {
             if inputs.stopped {
                 break;
             } else if self.has_work() {
-                let began = Instant::now();
                 self.turn(&mut inputs);
                 tokio::task::yield_now().await;
-                let rest = std::time::Duration::from_micros(940).saturating_sub(began.elapsed());
-                if !rest.is_zero() && !self.is_behind {
-                    std::thread::sleep(rest);
-                    tokio::task::yield_now().await;
-                }
             } else {
                 self.news.bell.rung().await;
             }
