@@ -127,7 +127,8 @@ pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Encoded {
     match postcard::to_slice(value, &mut [0; 512]) {
         Ok(bytes) => Encoded::from_slice(bytes),
         Err(_) => {
-            postcard::to_extend(value, Vec::with_capacity(4096)).expect("messages are plain data").into()
+            let size = postcard::experimental::serialized_size(value).expect("messages are plain data");
+            postcard::to_extend(value, Vec::with_capacity(size)).expect("messages are plain data").into()
         }
     }
 }
