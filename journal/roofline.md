@@ -105,3 +105,24 @@ The aim was half, and we saved a tenth. The floor does not pay for the lab's rou
   That is 3,400 µs an update, and it did not move.
 
 The shipped program and 50,000 a second beside joins were to be in the same runs, but [its build took too long](shipped-build.md).
+
+## Below the gateway
+
+The aim was to halve the core and `worker` threads' 169 µs. **They still take 155 to 178,** in three saturated runs at full size in the lab. Only [the journal](the-logs-cpu.md#the-journals-third-request) gained, mostly in latency.
+These shares are from call graphs of those runs, with each sample counted for our innermost crate, so they include copies and the allocator.
+
+| Of the core thread | % | Of the `worker` threads | % |
+|---|--:|---|--:|
+| `send` and `recv` | 27 | Checking, copying and prefetching appends | 28 |
+| Tablets and values | 19 | The journal's writes | 19 |
+| `mux` | 15 | Writing fences and shards again, and shedding | 12 |
+| Rows and segments | 11 | Reading whole files, and page faults | 7 |
+| The log, and the store's handlers | 9 | | |
+| TLS | 8 | | |
+| Lock tables | 6 | | |
+
+- **About 85 µs of the core thread go with the update, and the rest with the turn,** at some 0.3 ms each in the lab. That is fitted to [turns of set lengths](turns-and-wake-ups.md#longer-turns-timed). So even endless turns would not halve it.
+- **We send the floor's messages.** An owner already has one append, one acknowledgement and one confirmation for each store, for all its tablets, and a store one frame and checksum for all owners.
+  What differs is that records travel whole, and have a header for each tablet. One log for each owner would save part of the 9% and the 28%, so under 22 µs. We did not build it.
+- **Cold rows are at most 6%** of the core thread, and all searches of trees 2%. Outside the kernel and TLS no function has 3%.
+- **The floor misses the goal of three cores at light load too.** At 2,000 a second on loopback it took 3.9 cores, with a p50 of 2.7 ms, in one run. We take 7.0 to 7.2, with 5.4 to 5.6 ms.

@@ -76,3 +76,21 @@ p99 at 40,000 a second was between 49 and 307 ms, with no pattern. Such short ru
 
 - We expected the hand-off between threads to be most of the transport's cost, though [an earlier entry](cheaper-calls.md) had found otherwise.
 - That entry expected 2 to 3% from the unbuffered interface. It counted the copies that go, and not those that come.
+
+## Longer turns, timed
+
+The commit "Try resting the core thread until its turn has lasted a millisecond" sleeps out the rest of a short turn. These are ranges of three runs at full size in the lab, on an idle 32-core Zen 3 machine,
+with the least length of a turn changed each second.
+
+| Least turn, ms | 20,000 a second: core threads' cores; p50 in ms | 35,000 beside joins: the same; cores of the joins' and other threads | Saturated: thousands a second; cores |
+|--:|--:|--:|--:|
+| None | 7.5–7.8; 10–12 | 7.6–7.7; 22–23; 4.1–4.8 | 53–61; 7.4–7.8 |
+| 0.7 | 4.5–5.0; 15–16 | 6.4–6.7; 23–25; 3.2–3.8 | |
+| 1 | 3.9–4.4; 17–19 | 6.1–6.2; 26; 3.4–3.8 | 50–55; 6.2–6.4 |
+| 1.4 | | 5.0–5.4; 26–28; 2.0–2.9 | |
+
+So it does halve that thread at a third of the peak, for 7 ms. At 2,000 a second, 0.2 ms saved 0.7 cores and added 1 ms. We hoped that joins would take the cores that it frees. **They got fewer,** probably because
+their bytes and grants move by the turn. It was not kept.
+
+**TCP's own acknowledgements.** A write of more than one segment is acknowledged at once, inside the sender's call if the peer is on the same machine. In a small program a message of 6,000 bytes took
+10 µs and drew one such packet, and one of 500 bytes took 7 µs and drew none. Neither `TCP_QUICKACK`, `TCP_WINDOW_CLAMP`, a fixed or shrunken `SO_RCVBUF`, nor writing before reading stopped them.
