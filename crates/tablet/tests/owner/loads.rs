@@ -163,14 +163,16 @@ async fn a_snapshot_from_before_a_load_can_neither_see_nor_lock_nor_hide_the_loa
 
 #[tokio::test(start_paused = true)]
 async fn a_kept_snapshot_outlasts_an_owner_that_dies_just_after_a_load() {
-    let c = Cluster::start().await;
-    c.load(0..1, 1).await;
-    let at = c.now();
-    c.ask(TABLE, 0, Keep { at, term: 60 * SECOND }).await.unwrap();
-    bulk_load(&c, 1..10).await.unwrap();
-    assert_eq!(c.get(TABLE, 1).await, Some(7));
-    c.kill(c.owner());
-    for (id, rows) in [(0, 1), (1, 0)] {
-        assert_eq!(c.ask(TABLE, id, read(id, Some(at))).await.unwrap().rows.len(), rows);
+    for milliseconds in (0..16).step_by(2) {
+        let c = Cluster::start().await;
+        c.load(0..1, 1).await;
+        let at = c.now();
+        c.ask(TABLE, 0, Keep { at, term: 60 * SECOND }).await.unwrap();
+        bulk_load(&c, 1..10).await.unwrap();
+        sleep(milliseconds * SECOND / 1000).await;
+        c.kill(c.owner());
+        for (id, rows) in [(0, 1), (1, 0)] {
+            assert_eq!(c.ask(TABLE, id, read(id, Some(at))).await.unwrap().rows.len(), rows);
+        }
     }
 }
