@@ -3,9 +3,10 @@
 import os
 import random
 
+import pytest
 from generated.paths import Case, Comparison, simpler
 from generated.search import Search, seeds
-from generated.topics import TOPICS, foreign_keys, scenario
+from generated.topics import TOPICS, foreign_keys, scenario, user_types
 
 
 def test_paths(cluster, shrunk_cluster, postgres_url):
@@ -20,12 +21,13 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
     assert counts["writes", "with locks"] >= counts["writes", "statements"] / 2, "too few writes lock a row"
 
 
-def test_foreign_keys(cluster, shrunk_cluster, postgres_url):
+@pytest.mark.parametrize(("topic", "name"), [(foreign_keys, "foreign keys"), (user_types, "user types")])
+def test_one_topic(topic, name, cluster, shrunk_cluster, postgres_url):
     clusters = {"usual": cluster.urls, "shrunk": shrunk_cluster.urls}
     search = Search(
-        lambda seed: Case(foreign_keys.scenario(random.Random(seed))),
+        lambda seed: Case(topic.scenario(random.Random(seed))),
         lambda: Comparison(postgres_url, clusters, os.getpid()),
         simpler,
     )
     counts = search.run(seeds(6), at_once=6)
-    assert counts["foreign keys", "errors"] < counts["foreign keys", "statements"] / 2
+    assert counts[name, "errors"] < counts[name, "statements"] / 2

@@ -33,6 +33,7 @@ fn stored_columns(table: &TableColumns) -> Vec<(String, Type)> {
     // As text, JSON is not parsed on its way, and `char(n)` is not padded.
     let is_text = |ty: &Type| {
         lg_columns::is_packed(ty)
+            || matches!(ty, Type::Enum(_) | Type::Inet)
             || matches!(
                 ty,
                 Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_) | Type::Reference | Type::Regtype

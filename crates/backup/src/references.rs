@@ -6,12 +6,13 @@ use anyhow::{Context, Result};
 use lg_client::Client;
 use lg_value::{Type, Value, quote_identifier};
 
-/// The number of each relation, role and schema, by its kind and its name as SQL writes it.
+/// The number of each relation, role, schema and user's type, by its kind and its name as SQL writes it.
 pub type Numbers = BTreeMap<String, u32>;
 
 pub async fn numbers(client: &mut Client) -> Result<Numbers> {
     let all = "SELECT 'relation', relname, oid FROM pg_catalog.pg_class WHERE relnamespace <> 11
         UNION ALL SELECT 'role', rolname, oid FROM pg_catalog.pg_roles
+        UNION ALL SELECT 'type', typname, oid FROM pg_catalog.pg_type WHERE typnamespace <> 11
         UNION ALL SELECT 'schema', nspname, oid FROM pg_catalog.pg_namespace";
     let entry = |row: &lg_client::Row| {
         let (kind, name): (String, String) = (row.get(0)?, row.get(1)?);

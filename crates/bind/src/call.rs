@@ -11,8 +11,9 @@ const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
 /// Only the binder's own formulas call these.
-const INTERNAL: [&str; 8] = [
+const INTERNAL: [&str; 9] = [
     "comparable",
+    "domain_check",
     "interval_with_repeats",
     "mean",
     "null_fields",

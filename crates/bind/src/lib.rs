@@ -42,6 +42,11 @@ pub trait Scope {
         data_type(written)
     }
 
+    /// Is given the result of each cast, for a type that has rules of its own.
+    fn constrain(&mut self, value: Expr, _to: &ast::TypeName) -> Result<Expr> {
+        Ok(value)
+    }
+
     /// Is offered every expression before the binder looks at it, and may call [`bind`] on its parts.
     /// Subqueries, aggregates and window calls that it leaves are errors.
     fn intercept(&mut self, _expr: &ast::Expr) -> Result<Option<Expr>> {

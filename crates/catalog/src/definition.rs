@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lg_value::{Type, quote_identifier as quoted, quote_literal};
+use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Entry, Oid, ROW_ID, SCHEMA, Table};
@@ -24,12 +24,18 @@ pub struct Definition {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Part {
     Text(String),
-    /// In a check: the position of one of its table's columns.
+    /// In a check or a generated column: the position of one of its table's columns.
     Column(usize),
     /// The string of a `regclass` constant.
     Name(Oid),
     /// An item of `FROM`, with its alias.
     Read(Read),
+    /// The name of a user's type.
+    Type(Oid),
+    /// The string of a constant of this enum, or of its array.
+    Label(Oid, Value),
+    /// The name of one of this extension's functions.
+    Function(Oid, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,13 +70,20 @@ impl Definition {
         self.sql_in(catalog, None)
     }
 
-    pub(crate) fn sql_in(&self, catalog: &Catalog, table: Option<&Table>) -> String {
+    /// `table` has the columns that it names.
+    pub fn sql_in(&self, catalog: &Catalog, table: Option<&Table>) -> String {
         let mut newcomers = Newcomers::default();
         let spell = |part: &Part| match part {
             Part::Text(text) => text.clone(),
             Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
             Part::Name(oid) => quote_literal(&relation_sql(name_in(catalog, *oid), catalog.spells_schemas)),
             Part::Read(read) => self.read_sql(read, catalog, &mut newcomers),
+            Part::Type(oid) => catalog.type_numbered(*oid).map(|own| own.sql(catalog)).unwrap_or_default(),
+            Part::Label(oid, value) => {
+                let ty = catalog.type_from_oid(*oid).unwrap_or(Type::Unknown);
+                quote_literal(&value.to_text(&ty, &Default::default()))
+            }
+            Part::Function(_, name) => relation_sql(name, catalog.spells_schemas),
         };
         self.parts.iter().map(spell).collect()
     }
@@ -107,15 +120,26 @@ impl Definition {
         self.parts.iter().filter_map(|part| if let Part::Read(read) = part { Some(read) } else { None })
     }
 
-    /// All that it reads or names.
+    /// The relations that it reads or names.
     pub fn relations(&self) -> impl Iterator<Item = Oid> {
         self.parts.iter().filter_map(|part| match part {
             Part::Name(relation) | Part::Read(Read { relation, .. }) => Some(*relation),
-            Part::Text(_) | Part::Column(_) => None,
+            _ => None,
         })
     }
 
-    /// Whether `catalog` has every relation, column and key that it depends on.
+    pub fn types_and_extensions(&self) -> impl Iterator<Item = Oid> {
+        self.parts.iter().filter_map(|part| match part {
+            Part::Type(oid) | Part::Label(oid, _) | Part::Function(oid, _) => Some(*oid),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn objects(&self) -> impl Iterator<Item = Oid> {
+        self.relations().chain(self.types_and_extensions())
+    }
+
+    /// Whether `catalog` has every object, column and key that it depends on.
     pub fn is_whole(&self, catalog: &Catalog) -> bool {
         let has_parts = |read: &Read| {
             catalog.entry(read.relation).and_then(Entry::table).is_none_or(|table| {
@@ -124,7 +148,9 @@ impl Definition {
                     && read.key.is_none_or(|oid| table.primary_key.as_ref().is_some_and(|key| key.oid == oid))
             })
         };
-        self.relations().all(|oid| catalog.name_of(oid).is_some()) && self.reads().all(has_parts)
+        self.relations().all(|oid| catalog.name_of(oid).is_some())
+            && self.reads().all(has_parts)
+            && self.types_and_extensions().all(|oid| catalog.entry(oid).is_some())
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the catalog stores as one row: a table with all its parts, a view, a sequence or a role.
+//! What the catalog stores as one row: a table with all its parts, a view, a sequence, a type, an extension or a role.
 //!
 //! Fields and variants are stored under their names (docs/formats/catalog.md), so none may be renamed. A new field
 //! has `#[serde(default, skip_serializing_if = "is_default")]`.
@@ -11,7 +11,10 @@ use lg_value::Type;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Collation, Comments, Definition, Oid, Role, Table, is_default};
+use crate::{
+    Access, Catalog, Check, Collation, Column, Comments, Definition, Extension, Oid, Role, Table, UserType,
+    is_default,
+};
 
 /// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +23,8 @@ pub enum Entry {
     View(Arc<View>),
     Sequence(Arc<Sequence>),
     Role(Arc<Role>),
+    UserType(Arc<UserType>),
+    Extension(Arc<Extension>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -99,12 +104,14 @@ macro_rules! of_any {
             Entry::View($own) => $then,
             Entry::Sequence($own) => $then,
             Entry::Role($own) => $then,
+            Entry::UserType($own) => $then,
+            Entry::Extension($own) => $then,
         }
     };
 }
 
 macro_rules! kinds {
-    ($($kind:ident $getter:ident),*) => {
+    ($($kind:ident $getter:ident $noun:literal),*) => {
         $(impl From<$kind> for Entry {
             fn from(definition: $kind) -> Entry {
                 Entry::$kind(Arc::new(definition))
@@ -119,7 +126,7 @@ macro_rules! kinds {
             /// For messages.
             pub fn kind(&self) -> &'static str {
                 match self {
-                    $(Entry::$kind(_) => stringify!($getter),)*
+                    $(Entry::$kind(_) => $noun,)*
                 }
             }
 
@@ -132,7 +139,10 @@ macro_rules! kinds {
         }
     };
 }
-kinds!(Table table, View view, Sequence sequence, Role role);
+kinds!(
+    Table table "table", View view "view", Sequence sequence "sequence", Role role "role",
+    UserType user_type "type", Extension extension "extension"
+);
 
 impl PartialEq for Entry {
     fn eq(&self, other: &Entry) -> bool {
@@ -164,12 +174,14 @@ impl Entry {
         self
     }
 
-    /// Who may use it, if it is a relation.
+    /// Who may use it, unless it is a role.
     pub fn access(&self) -> Option<&Access> {
         match self {
             Entry::Table(own) => Some(&own.access),
             Entry::View(own) => Some(&own.access),
             Entry::Sequence(own) => Some(&own.access),
+            Entry::UserType(own) => Some(&own.access),
+            Entry::Extension(own) => Some(&own.access),
             Entry::Role(_) => None,
         }
     }
@@ -180,6 +192,8 @@ impl Entry {
             Entry::Table(own) => Table { access, ..Table::clone(own) }.into(),
             Entry::View(own) => View { access, ..View::clone(own) }.into(),
             Entry::Sequence(own) => Sequence { access, ..Sequence::clone(own) }.into(),
+            Entry::UserType(own) => UserType { access, ..UserType::clone(own) }.into(),
+            Entry::Extension(own) => Extension { access, ..Extension::clone(own) }.into(),
             Entry::Role(_) => self.clone(),
         }
     }
@@ -201,18 +215,22 @@ impl Entry {
         })
     }
 
-    /// The relations that it reads, names or belongs to.
+    /// The objects that it reads, names or belongs to.
     pub(crate) fn needs(&self) -> BTreeSet<Oid> {
         match self {
             Entry::Table(table) => {
-                let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
-                let checks = table.checks.iter().map(|check| &check.condition);
                 let parents = table.foreign_keys.iter().map(|key| key.parent);
-                defaults.chain(checks).flat_map(Definition::relations).chain(parents).collect()
+                needs_of(&table.columns, &table.checks).chain(parents).collect()
             }
-            Entry::View(view) => view.query.relations().collect(),
+            Entry::View(view) => {
+                let enums = view.columns.iter().filter_map(|(_, ty)| ty.enumeration());
+                view.query.objects().chain(enums.map(|own| own.oid)).collect()
+            }
+            Entry::UserType(own) if let Some(domain) = own.domain() => {
+                needs_of(std::slice::from_ref(&domain.value), &domain.checks).collect()
+            }
             Entry::Sequence(sequence) => sequence.owned_by.iter().map(|(table, _)| *table).collect(),
-            Entry::Role(_) => BTreeSet::new(),
+            Entry::Role(_) | Entry::UserType(_) | Entry::Extension(_) => BTreeSet::new(),
         }
     }
 
@@ -222,9 +240,15 @@ impl Entry {
         let columns = match self {
             Entry::Table(table) => size_of_val(&table.columns[..]),
             Entry::View(view) => size_of_val(&view.columns[..]),
-            Entry::Sequence(_) => 0,
+            Entry::Sequence(_) | Entry::UserType(_) | Entry::Extension(_) => 0,
             Entry::Role(_) => return 0,
         };
         columns + postcard::serialize_with_flavor(self, Size::default()).expect("counting bytes cannot fail")
     }
+}
+
+fn needs_of<'a>(columns: &'a [Column], checks: &'a [Check]) -> impl Iterator<Item = Oid> {
+    let values = columns.iter().flat_map(|column| column.default.iter().chain(&column.generated));
+    let definitions = values.chain(checks.iter().map(|check| &check.condition));
+    definitions.flat_map(Definition::objects).chain(columns.iter().flat_map(Column::user_types))
 }

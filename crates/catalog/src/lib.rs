@@ -1,4 +1,4 @@
-//! What the database contains: tables, indexes, views, sequences and roles.
+//! What the database contains: tables, indexes, views, sequences, types, extensions and roles.
 //!
 //! These are plain definitions, which `lg_catalog_store` keeps as rows of `TableId::CATALOG`. An object is its number.
 //! Its name only leads to that, through `names.rs`. There is one database and one schema, `public`.
@@ -9,12 +9,14 @@
 mod comment;
 mod definition;
 mod entry;
+mod extension;
 mod foreign_key;
 mod names;
 mod role;
 mod table;
 #[cfg(test)]
 mod tests;
+mod user_type;
 
 use std::collections::BTreeSet;
 
@@ -25,10 +27,12 @@ use lg_types::TableId;
 pub use comment::{Comments, Subject};
 pub use definition::{Definition, Part, Read, name_list, type_sql};
 pub use entry::{Entry, Sequence, View};
+pub use extension::{Available, Extension};
 pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use names::{Relation, no_such_relation};
 pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
 pub use table::{Check, Collation, Column, Identity, Index, IndexKind, PatternClass, PrimaryKey, Table};
+pub use user_type::{Domain, UserType, Values};
 
 pub const DATABASE: &str = "leasegrid";
 pub const SCHEMA: &str = "public";

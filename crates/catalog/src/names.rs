@@ -5,10 +5,12 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use lg_types::{Error, Result, error};
 
-use crate::{Catalog, Entry, Oid, Role, SCHEMA_OID, Sequence, Table, View};
+use crate::{Catalog, Entry, Extension, Oid, Role, SCHEMA_OID, Sequence, Table, UserType, View};
 
-/// The scope of the names that belong to no schema.
+/// The scopes of the names of what is no relation.
 const ROLES: Oid = 0;
+const TYPES: Oid = 1;
+const EXTENSIONS: Oid = 2;
 
 /// By the schema or other scope within which they must differ. An index's name leads to its table.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +37,12 @@ impl<'a> Relation<'a> {
 }
 
 fn scope(entry: &Entry) -> Oid {
-    if entry.role().is_some() { ROLES } else { SCHEMA_OID }
+    match entry {
+        Entry::Table(_) | Entry::View(_) | Entry::Sequence(_) => SCHEMA_OID,
+        Entry::Role(_) => ROLES,
+        Entry::UserType(_) => TYPES,
+        Entry::Extension(_) => EXTENSIONS,
+    }
 }
 
 fn names_of(entry: &Entry) -> impl Iterator<Item = (Oid, &str)> {
@@ -77,7 +84,7 @@ impl Catalog {
     }
 
     pub fn relation_numbered(&self, oid: Oid) -> Option<Relation<'_>> {
-        let entry = self.entry_with(oid).filter(|entry| scope(entry) != ROLES)?;
+        let entry = self.entry_with(oid).filter(|entry| scope(entry) == SCHEMA_OID)?;
         names_of(entry).find(|own| own.0 == oid).map(|(oid, name)| Relation { oid, name, entry })
     }
 
@@ -117,6 +124,22 @@ impl Catalog {
 
     pub fn role(&self, name: &str) -> Option<&Arc<Role>> {
         self.names.find(ROLES, name)?.entry.role()
+    }
+
+    pub fn user_type(&self, name: &str) -> Option<&Arc<UserType>> {
+        self.names.find(TYPES, name)?.entry.user_type()
+    }
+
+    pub fn extension(&self, name: &str) -> Option<&Arc<Extension>> {
+        self.names.find(EXTENSIONS, name)?.entry.extension()
+    }
+
+    pub fn user_types(&self) -> impl Iterator<Item = &Arc<UserType>> {
+        self.names.entries(TYPES).filter_map(Entry::user_type)
+    }
+
+    pub fn extensions(&self) -> impl Iterator<Item = &Arc<Extension>> {
+        self.names.entries(EXTENSIONS).filter_map(Entry::extension)
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {

@@ -56,6 +56,12 @@ pub struct Column {
     pub default: Option<Definition>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub identity: Option<Identity>,
+    /// What each write computes it from. It names columns as a check does.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generated: Option<Definition>,
+    /// If it was declared with one. `ty` is then that domain's base type.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub domain: Option<Oid>,
     /// Its value in rows that were written before it was added.
     #[serde(default, skip_serializing_if = "is_default")]
     pub missing: Value,
@@ -209,6 +215,8 @@ impl Column {
             name,
             ty,
             names_precision: false,
+            generated: None,
+            domain: None,
             not_null,
             not_null_name,
             collation,
@@ -227,6 +235,21 @@ impl Column {
             Type::Interval => ALL_FIELDS | 6,
             _ => 6,
         }
+    }
+
+    /// The users' types that it has.
+    pub fn user_types(&self) -> impl Iterator<Item = Oid> {
+        self.ty.enumeration().filter(|_| !self.hidden).map(|own| own.oid).into_iter().chain(self.domain)
+    }
+
+    pub fn not_for_copy(&self) -> Error {
+        error!(INVALID_COLUMN_REFERENCE, "column \"{}\" is a generated column", self.name)
+            .with_detail("COPY leaves generated columns out.")
+    }
+
+    /// Whether it is generated from the column at `position`.
+    pub fn follows(&self, position: usize) -> bool {
+        self.generated.as_ref().is_some_and(|own| own.parts.contains(&crate::Part::Column(position)))
     }
 
     /// It is, or was, the key of a table without a primary key.

@@ -5,7 +5,7 @@
 //! | bool, int2, int4, int8, float4, float8 | their namesakes; oid is Int64 |
 //! | numeric(p, s) of up to 38 digits | Decimal128 |
 //! | strings, json, jsonb | Utf8; char(n) without its padding |
-//! | bytea, uuid | Binary, FixedSizeBinary(16) |
+//! | bytea, enum, inet; uuid | Binary; FixedSizeBinary(16) |
 //! | date, time, timestamp | Date32, Time64 and Timestamp in microseconds; `+00:00` marks timestamptz |
 //! | other numerics, interval, array, record, char that keeps its spaces | Binary: a stored row of that one value |
 //!
@@ -39,7 +39,7 @@ pub fn data_type(ty: &Type) -> DataType {
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Byte => DataType::Utf8,
         Type::Json | Type::Jsonb | Type::Void | Type::Unknown => DataType::Utf8,
         Type::Reference | Type::Regtype => DataType::Utf8,
-        Type::Padded => DataType::Binary,
+        Type::Padded | Type::Enum(_) | Type::Inet => DataType::Binary,
         Type::Uuid => DataType::FixedSizeBinary(16),
         Type::Date => DataType::Date32,
         Type::Time => DataType::Time64(TimeUnit::Microsecond),
@@ -53,7 +53,7 @@ pub fn data_type(ty: &Type) -> DataType {
 
 /// Arrow has no exact counterpart, so each value is held as a stored row.
 pub fn is_packed(ty: &Type) -> bool {
-    *ty != Type::Bytea && data_type(ty) == DataType::Binary
+    !ty.is_bytes() && data_type(ty) == DataType::Binary
 }
 
 pub fn from_values<'a>(ty: &Type, values: impl IntoIterator<Item = &'a Value>) -> Result<ArrayRef> {

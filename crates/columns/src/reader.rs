@@ -50,7 +50,7 @@ impl<'a> Reader<'a> {
             }
             DataType::Utf8 => Column::Text(array.as_string()),
             DataType::Utf8View => Column::TextView(array.as_string_view()),
-            DataType::Binary if *ty == Type::Bytea => Column::Bytes(array.as_binary()),
+            DataType::Binary if ty.is_bytes() => Column::Bytes(array.as_binary()),
             DataType::Binary => Column::Packed(array.as_binary()),
             DataType::FixedSizeBinary(16) => {
                 Column::Uuid(array.as_fixed_size_binary().value_data().as_chunks().0)

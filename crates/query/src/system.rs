@@ -27,6 +27,9 @@ pub trait System: Send + Sync + 'static {
     /// The statement has a constant expression that fails. It can be prepared or define a view, but not run.
     fn note_failing_constant(&self, _error: Error) {}
 
+    /// The statement relies on a type or an extension, which no tablet vouches for.
+    fn note_definition(&self) {}
+
     /// If `expr` reads what was last drawn from a sequence: the numbers of two calls that let it do so later. The first
     /// notes the draws so far. The second, given that note and its row's place from 1, makes them the latest again.
     fn calls_to_recall_draws(&self, _expr: &Expr) -> Option<[usize; 2]> {

@@ -3,7 +3,7 @@
 use lg_catalog::{Catalog, Entry, Oid, Subject};
 use lg_value::{Value, quote_identifier as quoted, quote_literal};
 
-use crate::objects::{PG_AUTHID_OID, PG_CLASS_OID, PG_CONSTRAINT_OID, PG_NAMESPACE_OID, PUBLIC_OID};
+use crate::objects::*;
 use crate::{Rows, row};
 
 pub struct Description<'a> {
@@ -23,6 +23,8 @@ fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
     entry.comments().iter().map(move |(subject, text)| {
         let (oid, class, column) = match (*subject, entry) {
             (Subject::Whole, Entry::Role(role)) => (role.oid, PG_AUTHID_OID, 0),
+            (Subject::Whole, Entry::UserType(own)) => (own.oid, PG_TYPE_OID, 0),
+            (Subject::Whole, Entry::Extension(own)) => (own.oid, PG_EXTENSION_OID, 0),
             (Subject::Whole, _) => (entry.oid(), PG_CLASS_OID, 0),
             (Subject::Column(at), Entry::Table(table)) => (table.oid, PG_CLASS_OID, table.column_number(at)),
             (Subject::Column(at), _) => (entry.oid(), PG_CLASS_OID, at as i64 + 1),
@@ -53,6 +55,7 @@ pub fn statements<'a>(catalog: &'a Catalog, entry: &'a Entry) -> impl Iterator<I
     let (name, columns) = (quoted(entry.name()), catalog.columns(entry.oid()));
     entry.comments().iter().filter_map(move |(subject, text)| {
         let on = match *subject {
+            Subject::Whole if let Some(own) = entry.user_type() => format!("TYPE {}", own.sql(catalog)),
             Subject::Whole => format!("{} {name}", entry.kind().to_uppercase()),
             Subject::Column(at) => {
                 format!("COLUMN {name}.{}", quoted(columns.iter().find(|own| own.0 == at)?.1))

@@ -21,6 +21,10 @@ fn relation(oid: Oid) -> Address {
     (PG_CLASS_OID, oid, 0)
 }
 
+fn user_type(oid: Oid) -> Address {
+    (PG_TYPE_OID, oid, 0)
+}
+
 fn column(table: &Table, position: usize) -> Address {
     (PG_CLASS_OID, table.oid, table.column_number(position))
 }
@@ -36,6 +40,8 @@ fn needs(catalog: &Catalog, definition: &Definition) -> Vec<Address> {
             }
             _ => vec![relation(read.relation)],
         },
+        Part::Type(oid) | Part::Label(oid, _) => vec![user_type(*oid)],
+        Part::Function(extension, _) => vec![(PG_EXTENSION_OID, *extension, 0)],
         Part::Text(_) | Part::Column(_) => Vec::new(),
     };
     definition.parts.iter().flat_map(of_part).collect()
@@ -43,12 +49,28 @@ fn needs(catalog: &Catalog, definition: &Definition) -> Vec<Address> {
 
 pub fn rows(catalog: &Catalog) -> Rows {
     let mut all = BTreeSet::new();
-    let mut add = |(class, oid, _): Address, kind: &'static str, needed: Vec<Address>| {
-        all.extend(needed.into_iter().map(|other| (class, oid, other, kind)));
+    let mut add = |own: Address, kind: &'static str, needed: Vec<Address>| {
+        all.extend(needed.into_iter().map(|other| (own, other, kind)));
     };
     let columns = |table, positions: &[usize]| positions.iter().map(|&at| column(table, at)).collect();
     for own in relations(catalog).filter(|own| !matches!(own.kind, Kind::Index(_))) {
         add(relation(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, PUBLIC_OID, 0)]);
+    }
+    for own in catalog.user_types() {
+        add(user_type(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, PUBLIC_OID, 0)]);
+    }
+    for (own, domain) in crate::user_types::domains(catalog) {
+        let of_default = domain.value.default.iter().flat_map(|default| needs(catalog, default));
+        add(user_type(own.oid), NORMAL, domain.value.user_types().map(user_type).chain(of_default).collect());
+        for check in &domain.checks {
+            add((PG_CONSTRAINT_OID, check.oid, 0), AUTOMATIC, vec![user_type(own.oid)]);
+            add((PG_CONSTRAINT_OID, check.oid, 0), NORMAL, needs(catalog, &check.condition));
+        }
+    }
+    for table in catalog.tables() {
+        table
+            .visible()
+            .for_each(|(at, own)| add(column(table, at), NORMAL, own.user_types().map(user_type).collect()));
     }
     for sequence in catalog.sequences() {
         let Some((oid, position)) = sequence.owned_by else { continue };
@@ -91,8 +113,8 @@ pub fn rows(catalog: &Catalog) -> Rows {
         add(rule, INTERNAL, vec![relation(view.oid)]);
         add(rule, NORMAL, needs(catalog, &view.query));
     }
-    let row = |(class, oid, other, kind): (Oid, Oid, Address, &str)| {
-        row![class, oid, 0, other.0, other.1, other.2, kind]
+    let row = |(own, other, kind): (Address, Address, &str)| {
+        row![own.0, own.1, own.2, other.0, other.1, other.2, kind]
     };
     all.into_iter().map(row).collect()
 }

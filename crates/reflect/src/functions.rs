@@ -8,7 +8,7 @@ use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 
 use crate::objects::*;
 use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE, default_grants};
-use crate::{comments, privileges};
+use crate::{comments, privileges, user_types};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
 pub const FIRST_ID: usize = 1000;
@@ -20,7 +20,7 @@ type Code = fn(&Call) -> Result<Value>;
 static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("format_type", "oid int4", Type::Text, |c| {
         let modifier = c.args[1].as_int().unwrap_or(-1) as i32;
-        Ok(Type::from_oid(c.oid()).map_or("???".into(), |ty| type_with_modifier(&ty, modifier)).into())
+        Ok(user_types::type_name(c.catalog, c.oid(), modifier).unwrap_or("???".into()).into())
     }),
     ("pg_get_expr", "text oid | bool", Type::Text, |c| Ok(c.args[0].clone())),
     ("pg_get_userbyid", "oid", Type::Name, |c| {
@@ -43,7 +43,11 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("pg_get_constraintdef", "oid | bool", Type::Text, |c| {
         let found =
             c.table().and_then(|table| constraints_of(c.catalog, table).find(|own| own.oid == c.oid()));
-        Ok(found.map(|own| own.definition()).into())
+        let of_domain = || {
+            let (_, domain, check) = user_types::checks(c.catalog).find(|own| own.2.oid == c.oid())?;
+            Some(user_types::check_definition(c.catalog, domain, check))
+        };
+        Ok(found.map(|own| own.definition()).or_else(of_domain).into())
     }),
     ("pg_get_viewdef", "text | bool", Type::Text, |c| {
         let view = c.catalog.view(&c.relation(0)?);
@@ -220,7 +224,13 @@ impl Call<'_> {
 
     fn by_name(&self, kind: &str) -> Option<Value> {
         let oid = match kind {
-            "regtype" => lg_bind::data_type(&lg_syntax::type_name(self.text(0)).ok()?).ok()?.oid(),
+            "regtype" => {
+                let written = lg_syntax::type_name(self.text(0)).ok()?;
+                match written.name.user_type(self.catalog) {
+                    Some(own) => own.oid + Oid::from(written.array),
+                    None => lg_bind::data_type(&written).ok()?.oid(),
+                }
+            }
             "regclass" => self.relation_named(self.text(0))?,
             "regprocedure" => (self.text(0).replace(' ', "") == ARRAY_IN_SIGNATURE).then_some(ARRAY_IN.0)?,
             _ => {
@@ -240,7 +250,7 @@ impl Call<'_> {
     fn by_number(&self, kind: &str, oid: Oid) -> Option<Value> {
         let numbered = |own: (Oid, &str)| (own.0 == oid).then(|| quote_identifier(own.1));
         let shown = match kind {
-            "regtype" => Type::from_oid(oid)?.to_string(),
+            "regtype" => user_types::type_name(self.catalog, oid, -1)?,
             "regprocedure" => (oid == ARRAY_IN.0).then_some(ARRAY_IN_SIGNATURE)?.into(),
             "regclass" => match self.catalog.name_of(oid).map(quote_identifier) {
                 Some(name) if self.is_hidden(oid) || self.catalog.spells_schemas => {

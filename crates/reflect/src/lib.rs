@@ -15,6 +15,7 @@ mod privileges;
 mod script;
 mod standard;
 mod syntax;
+mod user_types;
 
 use lg_catalog::Catalog;
 use lg_types::Result;

@@ -28,9 +28,12 @@ pub const PG_ATTRDEF_OID: Oid = 2604;
 pub const PG_CONSTRAINT_OID: Oid = 2606;
 pub const PG_NAMESPACE_OID: Oid = 2615;
 pub const PG_REWRITE_OID: Oid = 2618;
-const KNOWN_TABLES: [(Oid, &str); 10] = [
+pub const PG_TYPE_OID: Oid = 1247;
+pub const PG_EXTENSION_OID: Oid = 3079;
+const KNOWN_TABLES: [(Oid, &str); 11] = [
     (PG_CLASS_OID, "pg_class"),
-    (1247, "pg_type"),
+    (PG_TYPE_OID, "pg_type"),
+    (PG_EXTENSION_OID, "pg_extension"),
     (1255, "pg_proc"),
     (1262, "pg_database"),
     (2601, "pg_am"),
@@ -126,11 +129,15 @@ pub struct ColumnDefault<'a> {
     pub value: &'a Definition,
 }
 
-/// An identity column has none.
+/// Its default, or what it is generated from. An identity column has neither.
+fn expression(column: &Column) -> Option<&Definition> {
+    column.default.as_ref().filter(|_| column.identity.is_none()).or(column.generated.as_ref())
+}
+
 pub fn defaults(catalog: &Catalog) -> impl Iterator<Item = ColumnDefault<'_>> {
     let columns = catalog.tables().flat_map(|table| table.visible().map(move |own| (table, own)));
     (FIRST_DEFAULT..).zip(columns).filter_map(|(oid, (table, (position, column)))| {
-        let value = column.default.as_ref().filter(|_| column.identity.is_none())?;
+        let value = expression(column)?;
         Some(ColumnDefault { oid, table, position, value })
     })
 }
@@ -289,17 +296,21 @@ impl<'a> Attribute<'a> {
         self.stored.is_some_and(|column| column.not_null)
     }
 
-    pub fn type_modifier(&self) -> i32 {
-        self.stored.map_or(self.ty.modifier(), Column::type_modifier)
+    /// The type's number, and its modifier.
+    pub fn declared_type(&self) -> (Oid, i32) {
+        self.stored.map_or((self.ty.oid(), self.ty.modifier()), crate::user_types::declared_type)
     }
 
     pub fn identity(&self) -> Option<Identity> {
         self.stored?.identity
     }
 
-    /// An identity column has none.
-    pub fn default(&self) -> Option<&'a Definition> {
-        self.stored?.default.as_ref().filter(|_| self.identity().is_none())
+    pub fn is_generated(&self) -> bool {
+        self.stored.is_some_and(|column| column.generated.is_some())
+    }
+
+    pub fn expression(&self) -> Option<&'a Definition> {
+        expression(self.stored?)
     }
 }
 

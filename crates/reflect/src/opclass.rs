@@ -4,17 +4,20 @@ use lg_catalog::{Oid, PatternClass};
 use lg_value::Type;
 
 const ANY_ARRAY: Oid = 2277;
+const ANY_ENUM: Oid = 3500;
 
 /// Each one's number, its name, and the type whose default it is.
-pub const CLASSES: [(Oid, &str, Oid); 20] = [
+pub const CLASSES: [(Oid, &str, Oid); 22] = [
     (10000, "array_ops", ANY_ARRAY),
     (10003, "bool_ops", 16),
     (10004, "bpchar_ops", 1042),
     (10006, "bytea_ops", 17),
     (10007, "char_ops", 18),
     (3122, "date_ops", 1082),
+    (10069, "enum_ops", ANY_ENUM),
     (10012, "float4_ops", 700),
     (3123, "float8_ops", 701),
+    (10015, "inet_ops", 869),
     (1979, "int2_ops", 21),
     (1978, "int4_ops", 23),
     (3124, "int8_ops", 20),
@@ -37,6 +40,7 @@ pub fn pattern_class(class: PatternClass) -> (Oid, Oid) {
 pub fn class_of(ty: &Type) -> Oid {
     let indexed = match ty {
         Type::Array(_) | Type::Vector => ANY_ARRAY,
+        Type::Enum(_) => ANY_ENUM,
         Type::Varchar(_) => Type::Text.oid(),
         Type::Reference | Type::Regtype => Type::Oid.oid(),
         _ => ty.oid(),

@@ -7,7 +7,7 @@ use lg_value::{Coercion, Type, Value, missing};
 use crate::defaults::respelt;
 use crate::objects::*;
 use crate::opclass::{CLASSES, class_of, pattern_class};
-use crate::{PG_CATALOG, Rows, Table, comments, row};
+use crate::{PG_CATALOG, Rows, Table, comments, row, user_types};
 
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
@@ -51,19 +51,29 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_attribute",
         "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, \
-         attnotnull bool, atthasdef bool, attidentity char, attcollation oid, attstorage char=p, attcompression char=, \
-         attgenerated char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
+         attnotnull bool, atthasdef bool, attidentity char, attcollation oid, attgenerated char, attstorage char=p, \
+         attcompression char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
          attacl text[], attoptions text[], attfdwoptions text[], attalign char, atthasmissing bool=f, attmissingval text[]",
         |catalog| {
             each_attribute(all_relations(catalog), |relation, a| {
                 let identity =
                     a.identity().map_or("", |kind| if kind == Identity::Always { "a" } else { "d" });
                 let (ty, dimensions) = (a.ty, i64::from(a.ty.element().is_some()));
-                let typed =
-                    row![relation.oid, a.name, ty.oid(), ty.size(), a.number, a.type_modifier(), dimensions];
+                let ((declared, modifier), generated) =
+                    (a.declared_type(), if a.is_generated() { "s" } else { "" });
+                let typed = row![relation.oid, a.name, declared, ty.size(), a.number, modifier, dimensions];
                 Some(
-                    [typed, row![a.not_null(), a.default().is_some(), identity, collation(ty, a.collation)]]
-                        .concat(),
+                    [
+                        typed,
+                        row![
+                            a.not_null(),
+                            a.expression().is_some(),
+                            identity,
+                            collation(ty, a.collation),
+                            generated
+                        ],
+                    ]
+                    .concat(),
                 )
             })
         },
@@ -74,7 +84,7 @@ pub static TABLES: &[Table] = &[
                 own.oid,
                 own.table.oid,
                 own.table.column_number(own.position),
-                respelt(own.value.sql(catalog))
+                respelt(own.value.sql_in(catalog, Some(own.table)))
             ]
         };
         defaults(catalog).map(describe).collect()
@@ -82,9 +92,9 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_type",
         "oid oid, typname name, typlen int2, typtype char, typcategory char, typelem oid, typarray oid, \
-         typinput regclass, typcollation oid, typowner oid, typnamespace oid=11, typisdefined bool=t, typdelim char=,, \
-         typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typdefault text, \
-         typacl text[], typstorage char=p",
+         typinput regclass, typcollation oid, typowner oid, typnamespace oid=11, typnotnull bool=f, typbasetype oid=0, \
+         typtypmod int4=-1, typndims int4=0, typdefault text, typdefaultbin text, typisdefined bool=t, typdelim char=,, \
+         typrelid oid=0, typacl text[], typstorage char=p",
         types,
     ),
     table(
@@ -120,10 +130,10 @@ pub static TABLES: &[Table] = &[
     ),
     table(
         "pg_constraint",
-        "oid oid, conname name, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, \
+        "oid oid, conname name, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, contypid oid=0, \
          condeferrable bool=f, condeferred bool=f, convalidated bool=t, confrelid oid=0, confkey int2[], confupdtype char= , \
          confdeltype char= , confmatchtype char= , confdelsetcols int2[], connamespace oid=2200, conenforced bool=t, \
-         contypid oid=0, conparentid oid=0, conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f",
+         conparentid oid=0, conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f",
         |catalog| {
             let describe = |c: Constraint| {
                 let index =
@@ -146,11 +156,24 @@ pub static TABLES: &[Table] = &[
                     c.table.oid,
                     index,
                     numbers(c.table, c.columns),
-                    c.condition
+                    c.condition,
+                    0
                 ];
                 [own, foreign.unwrap_or_default()].concat()
             };
-            constraints(catalog).map(describe).collect()
+            let of_domains = user_types::checks(catalog).map(|(own, domain, check)| {
+                row![
+                    check.oid,
+                    &*check.name,
+                    "c",
+                    0,
+                    0,
+                    Value::Null,
+                    check.sql(catalog, &domain.as_table()),
+                    own.oid
+                ]
+            });
+            constraints(catalog).map(describe).chain(of_domains).collect()
         },
     ),
     table(
@@ -245,7 +268,7 @@ pub static TABLES: &[Table] = &[
         comments::on_relations,
     ),
     table("pg_shdescription", "objoid oid, classoid oid, description text", comments::on_roles),
-    empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
+    table("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name", user_types::labels),
     empty("pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"),
     table(
         "pg_opclass",
@@ -256,11 +279,16 @@ pub static TABLES: &[Table] = &[
             CLASSES.iter().map(|&(oid, name, ty)| row![oid, name, ty, true]).chain(patterns).collect()
         },
     ),
-    empty(
+    table(
         "pg_extension",
         "oid oid, extname name, extowner oid, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[], extcondition text[]",
+        user_types::extensions,
     ),
-    empty("pg_available_extensions", "name name, default_version text, installed_version text, comment text"),
+    table(
+        "pg_available_extensions",
+        "name name, default_version text, installed_version text, comment text",
+        user_types::available_extensions,
+    ),
     empty("pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"),
     empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
     empty(
@@ -373,7 +401,7 @@ fn has_index(table: &lg_catalog::Table) -> bool {
     table.primary_key.is_some() || !table.indexes.is_empty()
 }
 
-fn collation(ty: &Type, declared: Option<Collation>) -> Oid {
+pub fn collation(ty: &Type, declared: Option<Collation>) -> Oid {
     let own = match ty.element().unwrap_or(ty) {
         Type::Name => Some(Collation::C),
         ty => ty.is_string().then_some(Collation::Default),
@@ -481,18 +509,11 @@ fn schema_grants(catalog: &Catalog) -> Vec<Value> {
 fn types(catalog: &Catalog) -> Rows {
     let mut rows = Vec::new();
     for ty in Type::scalars() {
-        let category = match ty {
-            _ if ty.is_number() || matches!(ty, Type::Oid | Type::Reference) => "N",
-            _ if ty.is_string() => "S",
-            Type::Bool => "B",
-            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
-            Type::Interval => "T",
-            _ => "U",
-        };
+        let category = user_types::category(&ty);
         let kind = if matches!(ty, Type::Void | Type::Unknown) { "p" } else { "b" };
         let (name, array, owner) = (ty.name(), ty.clone().array().oid(), first_role(catalog).oid);
-        let is_spaced =
-            matches!(category, "D" | "T") || matches!(name, "numeric" | "uuid" | "json" | "jsonb" | "void");
+        let is_spaced = matches!(category, "D" | "I" | "T")
+            || matches!(name, "numeric" | "uuid" | "json" | "jsonb" | "void");
         let input = Value::reference(0, &format!("{name}{}in", if is_spaced { "_" } else { "" }));
         rows.push(row![
             ty.oid(),
@@ -522,5 +543,6 @@ fn types(catalog: &Catalog) -> Rows {
             ]);
         }
     }
+    rows.extend(user_types::types(catalog));
     rows
 }

@@ -16,13 +16,13 @@ use crate::objects::{indexes, keys, sequence_of, type_with_modifier};
 pub struct Script {
     /// Each role's name, and the statement that creates it.
     pub roles: Vec<(String, String)>,
-    /// Tables, views and sequences, as `DROP` names them, each after those that it needs.
+    /// Types, tables, views and sequences, as `DROP` names them, each after those that it needs.
     pub relations: Vec<(String, String)>,
     /// Creates the relations.
     pub before_rows: Vec<String>,
     /// Privileges, comments, foreign keys, and settings under which rows could not be loaded.
     pub after_rows: Vec<String>,
-    /// Each table's name, and its columns' names and types.
+    /// Each table's name, and its columns' names and types. Generated columns are left out.
     pub tables: Vec<TableColumns>,
     /// Each sequence's name, and an expression for its name once `before_rows` has run.
     pub sequences: Vec<(String, String)>,
@@ -38,6 +38,7 @@ impl Script {
     pub(crate) fn of(catalog: &Catalog) -> Script {
         let mut script = Script::default();
         catalog.roles().for_each(|role| script.role(role));
+        script.types_and_extensions(catalog);
         let columns = catalog.tables().flat_map(|table| &table.columns);
         let identities: BTreeSet<_> = columns.filter_map(Column::identity_sequence).collect();
         for sequence in catalog.sequences() {
@@ -50,6 +51,7 @@ impl Script {
         catalog.views().for_each(|view| script.view(catalog, view, &mut done));
         script.before_rows.extend(catalog.views().filter_map(|view| view_again(catalog, view)));
         script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
+        script.domain_expressions(catalog);
         script.after_rows.extend(catalog.entries().flat_map(|entry| comments::statements(catalog, entry)));
         script
     }
@@ -116,13 +118,14 @@ impl Script {
                 Some(format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {})", options(sequence)))
             });
             let not_null = if column.not_null { " NOT NULL" } else { "" };
-            let collation = column.collation.map(|own| format!(" COLLATE \"{}\"", own.name()));
+            let generated = column.generated.as_ref().map(|own| own.sql_in(catalog, Some(table)));
+            let generated = generated.map(|value| format!(" GENERATED ALWAYS AS ({value}) STORED"));
             let name = column.not_null_name.as_ref().map(|name| format!(" CONSTRAINT {}", quoted(name)));
             format!(
                 "{} {}{}{not_null}",
                 quoted(&column.name),
-                column_type(column),
-                [collation, identity, name].into_iter().flatten().collect::<String>()
+                column_type(catalog, column),
+                [collate(column), identity, generated, name].into_iter().flatten().collect::<String>()
             )
         });
         let own = keys(table);
@@ -143,7 +146,8 @@ impl Script {
                 own.definition()
             )
         }));
-        let columns = table.visible().map(|(_, column)| (column.name.clone(), column.ty.clone())).collect();
+        let given = table.visible().filter(|(_, column)| column.generated.is_none());
+        let columns = given.map(|(_, column)| (column.name.clone(), column.ty.clone())).collect();
         self.tables.push(TableColumns { name: table.name.clone(), columns });
     }
 
@@ -157,9 +161,15 @@ impl Script {
     }
 }
 
+pub(crate) fn collate(column: &Column) -> Option<String> {
+    column.collation.map(|own| format!(" COLLATE \"{}\"", own.name()))
+}
+
 /// A `bpchar` of 0.1.0 or 0.2.0 drops trailing spaces, and has a name that only a restore knows.
-fn column_type(column @ Column { ty, .. }: &Column) -> String {
-    if column.names_precision {
+pub(crate) fn column_type(catalog: &Catalog, column @ Column { ty, .. }: &Column) -> String {
+    if let Some((domain, _)) = catalog.domains(column.domain).next() {
+        domain.sql(catalog)
+    } else if column.names_precision {
         type_with_modifier(ty, column.type_modifier())
     } else if ty.holds(&Type::Char(None)) {
         type_sql(ty).replace("bpchar", lg_bind::AS_BEFORE)

@@ -25,6 +25,12 @@ pub static TABLES: &[Table] = &[
         },
     ),
     table(
+        "domains",
+        "domain_catalog name, domain_schema name, domain_name name, data_type varchar, domain_default varchar, \
+         udt_catalog name, udt_schema name, udt_name name",
+        crate::user_types::standard_domains,
+    ),
+    table(
         "views",
         "table_catalog name, table_schema name, table_name name, view_definition varchar, is_updatable varchar=NO",
         |catalog| catalog.views().map(|view| named(&view.name, row![view.query.sql(catalog)])).collect(),
@@ -36,14 +42,16 @@ pub static TABLES: &[Table] = &[
          character_octet_length int4, numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, \
          datetime_precision int4, collation_catalog name, collation_schema name, collation_name name, udt_catalog name, \
          udt_schema name, udt_name name, dtd_identifier name, is_updatable varchar, is_identity varchar, \
+         is_generated varchar, generation_expression varchar, domain_catalog name, domain_schema name, domain_name name, \
          identity_generation varchar, identity_start varchar, identity_increment varchar, identity_maximum varchar, \
-         identity_minimum varchar, identity_cycle varchar=NO, is_generated varchar=NEVER, generation_expression varchar, \
+         identity_minimum varchar, identity_cycle varchar=NO, \
          is_self_referencing varchar=NO, interval_type varchar, interval_precision int4, character_set_catalog name, \
-         character_set_schema name, character_set_name name, domain_catalog name, domain_schema name, domain_name name, \
+         character_set_schema name, character_set_name name, \
          scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4",
         |catalog| {
             each_attribute(relations(catalog), |relation, own| {
-                (!matches!(relation.kind, Kind::Index(_))).then(|| named(relation.name, column(catalog, own)))
+                (!matches!(relation.kind, Kind::Index(_)))
+                    .then(|| named(relation.name, column(catalog, relation, own)))
             })
         },
     ),
@@ -138,12 +146,19 @@ fn column_usage<'a>(constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
     constraints.flat_map(columns).collect()
 }
 
-fn column(catalog: &lg_catalog::Catalog, attribute: Attribute) -> Vec<Value> {
+/// Its `data_type`, `udt_schema` and `udt_name`.
+pub fn type_names(ty: &Type) -> (String, &'static str, String) {
+    let schema = if ty.enumeration().is_some() { SCHEMA } else { PG_CATALOG };
+    match ty {
+        Type::Array(_) => ("ARRAY".into(), schema, format!("_{}", ty.name())),
+        Type::Enum(_) => ("USER-DEFINED".into(), schema, ty.name().into()),
+        _ => (ty.base().to_string(), schema, ty.name().into()),
+    }
+}
+
+fn column(catalog: &Catalog, relation: &Relation, attribute: Attribute) -> Vec<Value> {
     let ty = attribute.ty;
-    let (kind, udt) = match ty {
-        Type::Array(_) => ("ARRAY".into(), format!("_{}", ty.name())),
-        _ => (ty.base().to_string(), ty.name().into()),
-    };
+    let (kind, udt_schema, udt) = type_names(ty);
     let length = if let Type::Varchar(length) | Type::Char(length) = *ty { length } else { None };
     let (precision, radix, scale) = match *ty {
         _ if ty.is_integer() => (Some(i32::from(ty.size()) * 8), Some(2), Some(0)),
@@ -161,14 +176,19 @@ fn column(catalog: &lg_catalog::Catalog, attribute: Attribute) -> Vec<Value> {
     };
     let octets = matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Padded)
         .then(|| length.map_or(1 << 30, |characters| 4 * characters));
-    let default = attribute.default().map(|own| respelt(own.sql(catalog)));
+    let table = if let Kind::Table(table) = relation.kind { Some(table) } else { None };
+    let mut default = attribute.expression().map(|own| respelt(own.sql_in(catalog, table)));
+    let generated = default.take_if(|_| attribute.is_generated());
+    let domain = catalog.domains(attribute.stored.and_then(|own| own.domain)).next().map(|own| &*own.0.name);
     let collation = attribute.collation.filter(|own| *own != Collation::Default).map(Collation::name);
     [
         row![attribute.name, attribute.number, default, yes_no(!attribute.not_null())],
         row![kind, length, octets, precision, radix, scale, fraction],
         row![collation.map(|_| DATABASE), collation.map(|_| PG_CATALOG), collation],
-        row![DATABASE, PG_CATALOG, udt, attribute.number.to_string(), yes_no(attribute.stored.is_some())],
+        row![DATABASE, udt_schema, udt, attribute.number.to_string(), yes_no(attribute.stored.is_some())],
         row![yes_no(attribute.identity().is_some())],
+        row![if generated.is_some() { "ALWAYS" } else { "NEVER" }, generated],
+        row![domain.map(|_| DATABASE), domain.map(|_| SCHEMA), domain],
         identity(catalog, attribute).unwrap_or_default(),
     ]
     .concat()

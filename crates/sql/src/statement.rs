@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Privilege};
+use lg_catalog::{Catalog, Column, Privilege, Table};
 use lg_query::{Effort, Literals, Namespace};
 use lg_syntax::ast::{self, Data};
 use lg_types::{Result, SqlState, TableId, error};
@@ -215,6 +215,23 @@ fn check_copyable(catalog: &Catalog, written: &ast::Name) -> Result<()> {
     if written.relation().is_ok_and(is_no_table) && !Vocabulary::beside(catalog).is_system_table(written) {
         return Err(error!(WRONG_OBJECT_TYPE, "cannot copy from \"{written}\", which is not a table")
             .with_detail("Use COPY (SELECT ..) TO."));
+    }
+    Ok(())
+}
+
+/// `data` is the query that `COPY table TO` amounts to.
+fn leave_out_generated(table: &Table, data: &mut Data) -> Result<()> {
+    let Data::Query(ast::Query { body: ast::Body::Select(select), .. }) = data else { return Ok(()) };
+    let (generated, others): (Vec<_>, Vec<_>) =
+        table.visible().map(|own| own.1).partition(|own| own.generated.is_some());
+    let output = |column: &Column| ast::Output::Expr {
+        expr: ast::Expr::Column(ast::Name::new(&column.name)),
+        alias: None,
+    };
+    if let Some(column) = generated.iter().find(|column| select.outputs.contains(&output(column))) {
+        return Err(column.not_for_copy());
+    } else if !generated.is_empty() && matches!(select.outputs[..], [ast::Output::Star { .. }]) {
+        select.outputs = others.into_iter().map(output).collect();
     }
     Ok(())
 }
@@ -458,8 +475,11 @@ impl Session {
                 syntax::refuse([(hold && locks, "a cursor WITH HOLD that has FOR UPDATE or FOR SHARE")])?;
                 (data, Purpose::Declare { name, binary, hold })
             }
-            Command::CopyTo { table, data, options } => {
+            Command::CopyTo { table, mut data, options } => {
                 table.iter().try_for_each(|table| check_copyable(catalog, table))?;
+                if let Some(Ok(table)) = table.map(|written| catalog.table(&written.name)) {
+                    leave_out_generated(table, &mut data)?;
+                }
                 (data, Purpose::Copy(options))
             }
             utility => {
@@ -476,7 +496,8 @@ impl Session {
             }
         };
         let (system, held_before) = (Viewer::of(self), lg_memory::held());
-        let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
+        let declared = Vec::from_iter(declared.iter().map(|ty| catalog.refreshed(ty)));
+        let mut bound = self.bound(&data, &declared, Namespace { catalog, system: &system }).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
         // Drivers remember what a number stands for, and a change that is undone leaves its numbers to the next.
         let origins = if self.transaction.draft.is_some() { Vec::new() } else { bound.origins.clone() };
@@ -499,6 +520,7 @@ impl Session {
         let program = Program::new(bound, &unreadable)?;
         let reliance = match &program.point {
             _ if reads_views || system.shows_catalog() => Reliance::OnLatest,
+            Some(Point::Compute(_)) if system.names_definition() => Reliance::OnTables,
             Some(Point::Compute(_) | Point::Lease(..)) => Reliance::None,
             Some(Point::Read { .. } | Point::Change { .. }) => Reliance::OnTables,
             None if has_indexes || program.write_command.is_some() => Reliance::OnAll,

@@ -4,6 +4,7 @@ use bigdecimal::Signed;
 use bigdecimal::num_bigint::Sign;
 use lg_types::{Error, Result, error};
 
+use crate::inet::Inet;
 use crate::text::{self, utf8};
 use crate::time::{self, DAY};
 use crate::{Coercion, Context, Interval, Type, Value, numeric};
@@ -45,6 +46,13 @@ impl Value {
             Value::Text(text) | Value::Padded(text) => {
                 out.extend((*ty == Type::Jsonb).then_some(JSONB_VERSION));
                 text::write_padded(text, ty, out);
+            }
+            Value::Bytes(rank) if let Type::Enum(own) = ty => out.extend(own.label(rank).bytes()),
+            Value::Bytes(bytes)
+                if *ty == Type::Inet
+                    && let Some(own) = Inet::from_held(bytes) =>
+            {
+                own.write_binary(out)
             }
             Value::Bytes(bytes) => out.extend_from_slice(bytes),
             Value::Date(days) => {
@@ -136,7 +144,8 @@ impl<'a> Input<'a> {
 
     fn array(&mut self, element: &Type, context: &Context) -> Result<Value> {
         let (dimensions, _has_nulls, oid) = (self.i32()?, self.i32()?, self.i32()?);
-        if oid as u32 != element.oid() {
+        // An enum has another number in each database.
+        if oid as u32 != element.oid() && element.enumeration().is_none() {
             return Err(error!(DATATYPE_MISMATCH, "binary data has array element type {oid}, not {element}"));
         }
         let count = match dimensions {
@@ -171,6 +180,7 @@ fn read(bytes: &[u8], ty: &Type, context: &Context) -> Result<Value> {
         Type::Float4 => f64::from(f32::from_be_bytes(input.chunk()?)).into(),
         Type::Float8 => f64::from_be_bytes(input.chunk()?).into(),
         Type::Numeric(_) => input.numeric()?,
+        Type::Inet => return Inet::from_binary(bytes).map(Value::from).ok_or_else(|| input.malformed()),
         Type::Bytea => return Ok(Value::Bytes(bytes.to_vec())),
         Type::Date => Value::Date(match input.i32()? {
             days if time::is_finite_date(days) => time::checked_date(i64::from(days) + i64::from(EPOCH))?,

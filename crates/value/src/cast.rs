@@ -5,6 +5,7 @@ use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::arithmetic::{float, integer};
+use crate::inet::Inet;
 use crate::json::Json;
 use crate::time::{self, DAY};
 use crate::{Context, Interval, Type, Value, missing, numeric, reserve_text, text};
@@ -160,6 +161,9 @@ impl Value {
                 text::parse(&value.to_text(from, context), to, context)?
             }
             (Value::Text(text), _) => text::parse(&text, to, context)?,
+            (Value::Bytes(bytes), Type::Text | Type::Varchar(_) | Type::Char(_)) if *from == Type::Inet => {
+                Inet::from_held(&bytes).map(Inet::in_full).into()
+            }
             (Value::Bool(b), Type::Int4) => Value::Int(b.into()),
             (Value::Bool(b), Type::Text | Type::Varchar(_) | Type::Char(_)) => b.to_string().into(),
             (value, _) if to.is_string() => {

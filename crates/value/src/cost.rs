@@ -20,7 +20,7 @@ const OWNER_WEIGHT: usize = 1 << 20;
 
 /// Calls whose time and result are at most proportional to their arguments, besides those on types of fixed size.
 const PROPORTIONAL: &str = "+ - || ^@ abs array_append array_length cardinality ceil ceiling char_length \
-    character_length concat date_part date_trunc extract floor greatest least leasegrid_unusable left length \
+    character_length concat date_part date_trunc domain_check extract floor greatest least leasegrid_unusable left length \
     lower md5 null_fields nullif num_nonnulls num_nulls octet_length pinned_zones rethrow right round sign starts_with subscript \
     substr substring timezone trunc upper";
 

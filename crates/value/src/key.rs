@@ -9,7 +9,7 @@ use bigdecimal::{BigDecimal, Zero};
 use lg_types::{Key, Result, error};
 use smallvec::SmallVec;
 
-use crate::{Interval, Value};
+use crate::{Interval, Type, Value};
 
 /// Ends an array, and sorts below any further item.
 const END: u8 = 0x00;
@@ -119,10 +119,21 @@ pub fn decode(key: &[u8]) -> Result<Vec<Value>> {
 
 /// A key for people: `42`, `(42, abc)`. Bytes that are no whole key, as a range's end may be, show in hex.
 pub fn display(key: &[u8]) -> String {
+    display_as(key, &[])
+}
+
+/// The same, given its columns' types. Without them, an enum or an `inet` shows as the bytes that it is held as.
+pub fn display_as(key: &[u8], types: &[&Type]) -> String {
+    let show = |(at, value): (usize, &Value)| match types.get(at) {
+        Some(ty) if ty.element().unwrap_or(ty).is_bytes() && !value.is_null() => {
+            value.to_text(ty, &Default::default())
+        }
+        _ => value.to_string(),
+    };
     match decode(key).as_deref() {
         Ok([]) => String::new(),
-        Ok([value]) => value.to_string(),
-        Ok(values) => format!("({})", values.iter().map(Value::to_string).collect::<Vec<_>>().join(", ")),
+        Ok([value]) => show((0, value)),
+        Ok(values) => format!("({})", values.iter().enumerate().map(show).collect::<Vec<_>>().join(", ")),
         Err(_) => format!("\\x{}", hex::encode(key)),
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use bigdecimal::BigDecimal;
 use lg_types::{Error, Result, error};
 
+use crate::inet::Inet;
 use crate::json::Json;
 use crate::time::{self, format};
 use crate::{Coercion, Context, Interval, IntervalStyle, Type, Value, missing, numeric};
@@ -43,6 +44,13 @@ impl Value {
             Value::Numeric(number) => numeric::write(number, out),
             Value::Text(text) if ty.is_reference() => out.extend(Value::split_reference(text).1.bytes()),
             Value::Text(text) | Value::Padded(text) => write_padded(text, ty, out),
+            Value::Bytes(rank) if let Type::Enum(own) = ty => out.extend(own.label(rank).bytes()),
+            Value::Bytes(bytes)
+                if *ty == Type::Inet
+                    && let Some(own) = Inet::from_held(bytes) =>
+            {
+                out.extend(own.to_string().bytes())
+            }
             Value::Bytes(bytes) => out.extend(b"\\x".iter().chain(hex::encode(bytes).as_bytes())),
             Value::Date(days) => format::date(*days, out),
             Value::Time(micros) => format::time(micros.unsigned_abs(), out),
@@ -109,6 +117,8 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         }
         Type::Interval => Interval::qualified(text, "", None)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
+        Type::Enum(own) => own.value(text)?,
+        Type::Inet => Inet::parse(text).ok_or_else(|| invalid(ty, text))?.into(),
         Type::Json => Json::outline(text).map(|_| text.into())?,
         Type::Jsonb => Json::parse(text)?.into(),
         Type::Array(element) => parse_array(text, element, context)?,

@@ -1,8 +1,11 @@
 //! SQL types, with the names and numbers that PostgreSQL gives them.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{Enum, missing, quote_identifier};
 
 /// Stored in the catalog by position, so new variants go last.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,10 +50,12 @@ pub enum Type {
     Padded,
     /// `regtype`, held as a `Reference` is.
     Regtype,
+    Enum(Arc<Enum>),
+    Inet,
 }
 
 /// Every scalar type: its OID, its array's OID, its name in the catalog and its name in SQL.
-static SCALARS: [(Type, u32, u32, &str, &str); 27] = [
+static SCALARS: [(Type, u32, u32, &str, &str); 28] = [
     (Type::Int8, 20, 1016, "int8", "bigint"),
     (Type::Int4, 23, 1007, "int4", "integer"),
     (Type::Text, 25, 1009, "text", "text"),
@@ -78,12 +83,13 @@ static SCALARS: [(Type, u32, u32, &str, &str); 27] = [
     (Type::Reference, 2205, 2210, "regclass", "regclass"),
     (Type::Regtype, 2206, 2211, "regtype", "regtype"),
     (Type::Vector, 22, 1006, "int2vector", "int2vector"),
+    (Type::Inet, 869, 1041, "inet", "inet"),
 ];
 
 const RECORD: (Type, u32, u32, &str, &str) = (Type::Unknown, 2249, 2287, "record", "record");
 
 impl Type {
-    /// Every type that is neither an array nor a record.
+    /// Every built-in type that is neither an array nor a record.
     pub fn scalars() -> impl Iterator<Item = Type> {
         SCALARS.iter().map(|entry| entry.0.clone())
     }
@@ -137,12 +143,22 @@ impl Type {
     }
 
     pub fn oid(&self) -> u32 {
-        if let Type::Array(element) = self { element.entry().2 } else { self.entry().1 }
+        match self {
+            Type::Enum(own) => own.oid,
+            Type::Array(element) => {
+                element.enumeration().map_or_else(|| element.entry().2, |own| own.oid + 1)
+            }
+            _ => self.entry().1,
+        }
     }
 
     /// The catalog's name for this type or, for an array, its elements: `int4`, `timestamptz`.
-    pub fn name(&self) -> &'static str {
-        if let Type::Array(element) = self { element.entry().3 } else { self.entry().3 }
+    pub fn name(&self) -> &str {
+        match self {
+            Type::Enum(own) => &own.name,
+            Type::Array(element) => element.name(),
+            _ => self.entry().3,
+        }
     }
 
     /// `pg_type.typlen`: the size in bytes, or -1 if it varies.
@@ -151,7 +167,7 @@ impl Type {
             Type::Bool | Type::Byte => 1,
             Type::Int2 => 2,
             Type::Int4 | Type::Float4 | Type::Date | Type::Oid | Type::Void => 4,
-            Type::Reference | Type::Regtype => 4,
+            Type::Reference | Type::Regtype | Type::Enum(_) => 4,
             Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::TimestampTz => 8,
             Type::Interval | Type::Uuid => 16,
             Type::Name => 64,
@@ -233,6 +249,11 @@ impl Type {
         matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Padded | Type::Name)
     }
 
+    /// Its values are [`Value::Bytes`](crate::Value).
+    pub fn is_bytes(&self) -> bool {
+        matches!(self, Type::Bytea | Type::Enum(_) | Type::Inet)
+    }
+
     pub fn is_reference(&self) -> bool {
         matches!(self, Type::Reference | Type::Regtype)
     }
@@ -274,6 +295,12 @@ impl Type {
     }
 }
 
+/// A user's type as SQL names it. It needs its schema where a built-in type would be found first.
+pub fn user_type_sql(name: &str, wants_schema: bool) -> String {
+    let schema = if wants_schema || missing::is_type(name) { "public." } else { "" };
+    format!("{schema}{}", quote_identifier(name))
+}
+
 /// As `format_type` writes it: `character varying(20)`, `integer[]`.
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -281,6 +308,7 @@ impl fmt::Display for Type {
             Type::Array(element) => write!(f, "{element}[]"),
             Type::Numeric(Some((precision, scale))) => write!(f, "numeric({precision},{scale})"),
             Type::Varchar(Some(n)) | Type::Char(Some(n)) => write!(f, "{}({n})", self.entry().4),
+            Type::Enum(own) => f.write_str(&user_type_sql(&own.name, false)),
             _ => f.write_str(self.entry().4),
         }
     }

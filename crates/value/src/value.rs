@@ -20,6 +20,7 @@ pub enum Value {
     Numeric(#[serde(with = "decimal")] Box<BigDecimal>),
     /// Never contains NUL. Also `jsonb`, in its normal form.
     Text(String),
+    /// Also an enum and an `inet`, in forms that sort as they do.
     Bytes(Vec<u8>),
     /// Days since 1970. The extremes stand for the infinities.
     Date(i32),

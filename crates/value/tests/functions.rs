@@ -3,7 +3,7 @@
 
 use lg_types::{Result, SqlState};
 use lg_value::typing::Typer;
-use lg_value::{Coercion, Context, Expr, Function, Inputs, Type, Value, Zone};
+use lg_value::{Coercion, Context, Enum, Expr, Function, Inputs, Labels, Type, Value, Zone};
 
 fn extremes(ty: &Type) -> Vec<Value> {
     let near_one = format!("1.{}1", "0".repeat(2500));
@@ -25,6 +25,7 @@ fn extremes(ty: &Type) -> Vec<Value> {
         Type::Uuid => "00000000000000000000000000000000",
         Type::Json | Type::Jsonb => r#"null|1e400|"é"|[]|[[1], {}]|{"a": {"é": null}}"#,
         Type::Array(_) => "{}|{NULL}|{-1,0,NULL}",
+        Type::Inet => "0.0.0.0/0|255.255.255.255|::/0|ffff::ffff|::1.2.3.4/127",
         Type::Vector => "|1 2",
         Type::Bytea => "|\\xff00",
         Type::Text => "|é|\\|%_(|a b|0|week|epoch|century|UTC+15|Asia/Tokyo|hex|YYYY é\"|DD Mon|%s%I|1:|+é1",
@@ -74,11 +75,17 @@ fn call(name: &str, types: &[Type]) -> Result<Expr> {
         .call(name, types.iter().enumerate().map(|(at, ty)| Expr::column(at, ty.clone())).collect())
 }
 
+fn an_enum() -> Type {
+    let mut labels = Labels::default();
+    ["", "é"].into_iter().for_each(|label| labels.insert(0, label));
+    Type::Enum(Enum { oid: 20_000, name: "mood".into(), labels }.into())
+}
+
 fn all_types() -> Vec<Type> {
     let scalars = Type::scalars().filter(|ty| !matches!(ty, Type::Unknown | Type::Reference));
     scalars
         .chain([Type::Numeric(Some((5, 2))), Type::Char(Some(2)), Type::Int4.array(), Type::Text.array()])
-        .chain([Type::Padded])
+        .chain([Type::Padded, an_enum()])
         .collect()
 }
 
@@ -86,8 +93,12 @@ fn all_types() -> Vec<Type> {
 fn functions_survive_extremes() {
     for signature in Function::signatures() {
         let (name, rest) = signature.split_once('(').unwrap();
-        let params = rest.split_once(')').unwrap().0.replace('T', "int4").replace("any..", "date, text");
-        let ty = |name: &str| Type::from_name(name.trim_end_matches("..")).unwrap_or(Type::Interval);
+        let element = if rest.ends_with(" enums") { "enum" } else { "int4" };
+        let params = rest.split_once(')').unwrap().0.replace('T', element).replace("any..", "date, text");
+        let ty = |name: &str| match name {
+            "enum" => an_enum(),
+            _ => Type::from_name(name.trim_end_matches("..")).unwrap_or(Type::Interval),
+        };
         let types: Vec<Type> = params.split_terminator(", ").map(ty).collect();
         exercise(&call(name, &types).expect(signature), &types);
     }

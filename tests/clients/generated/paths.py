@@ -60,6 +60,9 @@ class Server:
         for db in self.db, self.other:
             self.run("; ".join(f"SET {setting}" for setting in scenario.settings), db=db)
         self.run("; ".join([scenario.setup, *indexes]))
+        # Each server numbers a user's types in its own way, so those are compared by name.
+        own = self.db.execute("SELECT oid, typname FROM pg_type WHERE typname ~ %s", [f"_{suffix}$"])
+        self.type_names = {oid: name.removesuffix(f"_{suffix}") for oid, name in own}
 
     def close(self):
         self.other.close()
@@ -93,7 +96,8 @@ class Server:
             while more := self.rows(result := self.run(f"FETCH {fetches + len(rows) // 4} FROM c")):
                 rows += more
             tag = f"SELECT {len(rows)}"
-        return {"tag": tag, "types": [result.ftype(column) for column in range(result.nfields)], "rows": rows}
+        types = [self.type_names.get(oid, oid) for oid in map(result.ftype, range(result.nfields))]
+        return {"tag": tag, "types": types, "rows": rows}
 
     def unlocked(self, lock=" FOR UPDATE SKIP LOCKED"):
         return set(self.rows(self.run(self.scenario.lockable + lock, db=self.other)))

@@ -89,7 +89,7 @@ impl Table {
         let name = client.run(&format!("SELECT {table}::text")).await?.only_row()?.get(0)?;
         let sql = format!(
             "SELECT attname, format_type(atttypid, NULL) FROM pg_catalog.pg_attribute \
-             WHERE attrelid = {table} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
+             WHERE attrelid = {table} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
         );
         let column = |row: &lg_client::Row| Ok((row.get(0)?, row.get(1)?));
         Ok(Table { name, columns: client.run(&sql).await?.rows.iter().map(column).collect::<Result<_>>()? })

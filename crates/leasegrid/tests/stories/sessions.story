@@ -105,7 +105,7 @@ ERROR 42P02
 # What is missing is refused by name.
 a> LISTEN news
 ERROR 0A000
-a> CREATE TYPE mood AS ENUM ('fine')
+a> CREATE TYPE pair AS (a int, b int)
 ERROR 0A000
 a> CREATE TEMP TABLE scratch (id int)
 ERROR 0A000

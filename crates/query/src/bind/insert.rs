@@ -26,7 +26,11 @@ impl Namespace<'_> {
     /// The types of the named columns, or of all, and a whole row over the positions of their values.
     pub fn given_row(self, table: &Arc<Table>, columns: &[String]) -> Result<(Columns, Vec<Expr>)> {
         let mut binder = Binder::new(self);
-        let shape = binder.shape(table, columns, true)?;
+        let mut shape = binder.shape(table, columns, true)?;
+        let generated = shape.targets.extract_if(.., |at| table.columns[*at].generated.is_some()).last();
+        if let Some(position) = generated.filter(|_| shape.listed) {
+            return Err(table.columns[position].not_for_copy());
+        }
         let given = shape.targets.iter().map(|&position| &table.columns[position]);
         let given: Columns = given.map(|column| (column.name.clone(), column.ty.clone())).collect();
         let values = given.iter().enumerate().map(|(place, (_, ty))| Some(Expr::column(place, ty.clone())));
@@ -54,6 +58,7 @@ impl Binder<'_> {
                 table: table.clone(),
                 action: Action::Insert { rows, on_conflict, columns },
                 constraints,
+                generated: binder.generated(&table, |_| true)?,
             };
             binder.returning(plan.then(Op::Write(Box::new(write))), &insert.returning, &table, &own)
         })
@@ -82,7 +87,9 @@ impl Binder<'_> {
         let mut row = shape.defaults.clone();
         for (value, &position) in values.into_iter().zip(&shape.targets) {
             let (Some(value), column) = (value, &shape.table.columns[position]) else { continue };
-            if column.identity == Some(Identity::Always) && !shape.overriding_identity {
+            if column.identity == Some(Identity::Always) && !shape.overriding_identity
+                || column.generated.is_some()
+            {
                 let name = &column.name;
                 return Err(error!(
                     GENERATED_ALWAYS,

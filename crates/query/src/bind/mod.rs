@@ -7,6 +7,7 @@ mod aggregate;
 mod branch;
 mod collation;
 mod constants;
+mod defined;
 mod first;
 mod from;
 mod group;
@@ -371,6 +372,10 @@ impl Scope for Binder<'_> {
         data_type(written, self.catalog)
     }
 
+    fn constrain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
+        self.within_domain(value, to)
+    }
+
     fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {
         self.note_expr(expr)?;
         if matches!(expr, ast::Expr::Param(number) if *number > MAX_PARAMS) {
@@ -407,6 +412,7 @@ impl Scope for Binder<'_> {
     fn function(&mut self, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
         match self.set_function(name, args)? {
             Some(bound) => Ok(Some(bound)),
+            None if let Some(bound) = self.extension_function(name, args)? => Ok(Some(bound)),
             None => self.system.function(&mut self.typer, name, args),
         }
     }

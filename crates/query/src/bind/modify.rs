@@ -64,12 +64,9 @@ impl Binder<'_> {
                 plan = binder.attach_subqueries(plan).filter(conditions);
             }
             let mut set = modify.set.as_ref().map(|set| binder.assignments(&table, set)).transpose()?;
-            let constraints = match &set {
-                Some(set) => {
-                    binder.constraints(&table, |column| set.iter().any(|(own, _)| *own == column))?
-                }
-                None => Vec::new(),
-            };
+            let changes = |column| set.iter().flatten().any(|(own, _)| *own == column);
+            let constraints = if set.is_some() { binder.constraints(&table, changes)? } else { Vec::new() };
+            let generated = binder.generated(&table, changes)?;
             plan = binder.attach_subqueries(plan);
             // They are computed in the order of the columns.
             let values =
@@ -84,6 +81,7 @@ impl Binder<'_> {
                 table: table.clone(),
                 action: set.map_or(Action::Delete, Action::Update),
                 constraints,
+                generated,
             };
             let plan = plan.then(Op::Lock(vec![Locked { scan, lock }]));
             binder.returning(plan.then(Op::Write(Box::new(write))), &modify.returning, &table, &own)
@@ -112,12 +110,17 @@ impl Binder<'_> {
             let column = &table.columns[position];
             let value = match value {
                 ast::Expr::Default => self.default(table, position)?,
-                _ if column.identity == Some(Identity::Always) => {
+                _ if column.identity == Some(Identity::Always) || column.generated.is_some() => {
                     return Err(error!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"));
                 }
                 _ => self.in_clause(Clause::Scalar("UPDATE"), |binder| lg_bind::bind(binder, value))?,
             };
             set.push((position, value));
+        }
+        for (position, column) in table.visible().filter(|(_, own)| own.generated.is_some()) {
+            if set.iter().any(|own| column.follows(own.0)) && set.iter().all(|own| own.0 != position) {
+                set.push((position, expr::null(column.ty.clone())));
+            }
         }
         // Only now, so that one parameter in two columns must suit both.
         let assign = |(position, value): (usize, Expr)| {

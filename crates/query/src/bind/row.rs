@@ -1,6 +1,6 @@
 //! Expressions over a single row, whose columns they name by position: defaults, checks and the like.
 
-use lg_catalog::Table;
+use lg_catalog::{Check, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
@@ -31,6 +31,11 @@ impl Namespace<'_> {
     /// The value that a column gets if a row gives it none.
     pub fn default(self, table: &Table, position: usize) -> Result<Expr> {
         Binder::new(self).default(table, position)
+    }
+
+    /// The value of each generated column, over the positions of the new row.
+    pub fn generated(self, table: &Table) -> Result<Vec<(usize, Expr)>> {
+        Binder::new(self).generated(table, |_| true)
     }
 
     /// All of a table's `NOT NULL` and `CHECK` constraints.
@@ -95,13 +100,37 @@ impl Binder<'_> {
 
     pub(super) fn default(&mut self, table: &Table, position: usize) -> Result<Expr> {
         let column = &table.columns[position];
-        let written = match &column.default {
+        let inherited =
+            self.catalog.domains(column.domain).next().and_then(|(_, own)| own.value.default.as_ref());
+        let written = match column.default.as_ref().or(inherited) {
             Some(default) => lg_syntax::expression(&default.sql(self.catalog))?,
             None if column.hidden && table.key == [position] => return Ok(self.system.row_id()),
             None => return Ok(expr::null(column.ty.clone())),
         };
         let bound = self.over_row(None, "DEFAULT expressions", |binder| lg_bind::bind(binder, &written))?;
         self.typer.assign(bound, &column.name, &column.ty)
+    }
+
+    /// Those of [`Namespace::generated`] that pass `changes`.
+    pub(super) fn generated(
+        &mut self,
+        table: &Table,
+        changes: impl Fn(usize) -> bool,
+    ) -> Result<Vec<(usize, Expr)>> {
+        let mut all = Vec::new();
+        for (position, column) in table.visible() {
+            let Some(definition) = column.generated.as_ref().filter(|_| changes(position)) else { continue };
+            let written = lg_syntax::expression(&definition.sql_in(self.catalog, Some(table)))?;
+            let bound =
+                self.over_row(Some(table), "generated columns", |binder| lg_bind::bind(binder, &written))?;
+            all.push((position, self.typer.assign(bound, &column.name, &column.ty)?));
+        }
+        Ok(all)
+    }
+
+    pub(super) fn check(&mut self, table: &Table, check: &Check) -> Result<Expr> {
+        let written = lg_syntax::expression(&check.sql(self.catalog, table))?;
+        self.over_row(Some(table), "check constraints", |binder| binder.test(&written, "CHECK"))
     }
 
     /// The constraints that a write could break, if it changes the columns that pass `changes`. That is every
@@ -112,13 +141,16 @@ impl Binder<'_> {
         changes: impl Fn(usize) -> bool,
     ) -> Result<Vec<Constraint>> {
         let required = table.visible().filter(|(position, column)| column.not_null && changes(*position));
-        let mut all: Vec<_> =
-            required.map(|(column, own)| Constraint::NotNull { column, name: own.name.clone() }).collect();
+        let mut all = Vec::new();
+        for (position, column) in table.visible().filter(|(at, own)| own.domain.is_some() && changes(*at)) {
+            let tests = self.domain_tests(column.domain, &Expr::column(position, column.ty.clone()))?;
+            all.extend(
+                tests.into_iter().map(|condition| Constraint::Check { name: column.name.clone(), condition }),
+            );
+        }
+        all.extend(required.map(|(column, own)| Constraint::NotNull { column, name: own.name.clone() }));
         for check in &table.checks {
-            let written = lg_syntax::expression(&check.sql(self.catalog, table))?;
-            let condition =
-                self.over_row(Some(table), "check constraints", |binder| binder.test(&written, "CHECK"))?;
-            all.push(Constraint::Check { name: check.name.clone(), condition });
+            all.push(Constraint::Check { name: check.name.clone(), condition: self.check(table, check)? });
         }
         Ok(all)
     }

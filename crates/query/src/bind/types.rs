@@ -4,15 +4,22 @@ use std::collections::BTreeMap;
 
 use lg_catalog::Catalog;
 use lg_syntax::ast;
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Expr, Kind, Type};
 
 use super::Bound;
 use crate::plan::expr::ONLY_ROW;
 use crate::plan::{Aggregate, Column, Held, Id, Ids, Op, Plan, Reduce, Rooted, Source};
 
-/// As [`lg_bind::data_type`]. In PostgreSQL each table and view also names a type, which is refused here.
+/// As [`lg_bind::data_type`], also for users' types. In PostgreSQL each table and view also names a type, which is refused here.
 pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
+    if let Some(own) = written.name.user_type(catalog) {
+        if !written.modifiers.is_empty() {
+            return Err(error!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", own.name));
+        }
+        super::refuse([(written.array && own.domain().is_some(), "an array of a domain")])?;
+        return Ok(if written.array { own.ty().array() } else { own.ty() });
+    }
     lg_bind::data_type(written).map_err(|cause| match written.name.relation() {
         Ok(name) if catalog.table(&name).is_ok() || catalog.view(&name).is_some() => {
             Error::unsupported(format_args!("the row type of \"{name}\""))

@@ -49,6 +49,8 @@ pub struct Write {
     pub action: Action,
     /// Those that it could break, over the positions of the new row.
     pub constraints: Vec<Constraint>,
+    /// The generated columns that it writes, likewise. `action` gives each NULL.
+    pub generated: Vec<(usize, Expr)>,
 }
 
 #[derive(Clone, Debug)]

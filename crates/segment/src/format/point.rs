@@ -82,9 +82,9 @@ fn write_value(ty: &Type, page: &[u8], row: usize, scratch: &mut Scratch, out: &
     let from_integer = match ty {
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int,
         Type::Timestamp | Type::TimestampTz => Value::Timestamp,
-        Type::Text | Type::Varchar(_) | Type::Bytea => {
+        Type::Text | Type::Varchar(_) | Type::Bytea | Type::Enum(_) | Type::Inet => {
             match page::cell(page, Kind::Bytes, row, scratch)? {
-                Some((_, bytes)) if *ty == Type::Bytea => out.push_ref(&ValueRef::Bytes(bytes)),
+                Some((_, bytes)) if ty.is_bytes() => out.push_ref(&ValueRef::Bytes(bytes)),
                 Some((_, text)) => {
                     out.push_ref(&ValueRef::Text(str::from_utf8(text).map_err(Error::internal)?))
                 }

@@ -85,10 +85,11 @@ macro_rules! executor {
 }
 use {executor, watch};
 
-fn declared_type(oid: u32) -> Result<Type> {
+fn declared_type(oid: u32, session: &Session) -> Result<Type> {
     match oid {
         0 => Ok(Type::Unknown),
         _ => Type::from_oid(oid)
+            .or_else(|| session.catalog().type_from_oid(oid))
             .map(|ty| ty.unlimited())
             .ok_or_else(|| Error::unsupported(format_args!("a parameter of the type with OID {oid}"))),
     }
@@ -415,7 +416,8 @@ impl Connection {
     }
 
     async fn parse(&mut self, name: &str, text: &str, oids: &[u32]) -> Result<()> {
-        let declared = oids.iter().copied().map(declared_type).collect::<Result<Vec<_>>>()?;
+        let declared =
+            oids.iter().map(|&oid| declared_type(oid, &self.session)).collect::<Result<Vec<_>>>()?;
         self.start_statement(shown(text).into());
         if name.is_empty() {
             self.forget_unnamed().await;

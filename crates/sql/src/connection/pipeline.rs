@@ -93,7 +93,7 @@ impl Connection {
         let mut kind = None;
         let mut bind = |Step { parse, bind, describe, length }: Step| {
             if let Some((text, oids)) = &parse {
-                let declared = oids.iter().map(|&oid| super::declared_type(oid).ok());
+                let declared = oids.iter().map(|&oid| super::declared_type(oid, session).ok());
                 unnamed = Some(session.cached(text, &declared.collect::<Option<Vec<Type>>>()?)?);
             }
             let statement = match bind.statement {

@@ -151,6 +151,7 @@ impl Editor<'_> {
             Change::RenameConstraint { name, to } => self.rename_constraint(table, name, to.clone())?,
             Change::Rename { to } => {
                 self.name_is_free(to, false)?;
+                self.check_no_type(to)?;
                 table.name.clone_from(to);
             }
             // These concern only foreign keys, which come last.
@@ -170,14 +171,16 @@ impl Editor<'_> {
     async fn add_column(&mut self, table: &mut Table, definition: &ast::ColumnDefinition) -> Result<()> {
         let (old, position) = (table.clone(), table.columns.len());
         self.define_column(table, definition)?;
+        self.define_generated(table, definition)?;
         let default = self.default_of(table, position)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
-        let constant = default.is_stable().then(|| default.eval(&arguments.over(&[]))).transpose()?;
+        let is_constant = default.is_stable() && table.columns[position].generated.is_none();
+        let constant = is_constant.then(|| default.eval(&arguments.over(&[]))).transpose()?;
         if let Some(value) = constant.filter(|value| value.bytes() <= MAX_IMPLIED_BYTES) {
             let column = &mut table.columns[position];
             column.missing = value;
-            if column.not_null && column.missing.is_null() {
-                self.validate_not_null(table).await?;
+            if column.not_null && column.missing.is_null() || column.domain.is_some() {
+                self.validate_columns(table).await?;
             }
         } else {
             self.rewrite(&old, table, &[(position, default)]).await?;
@@ -185,12 +188,13 @@ impl Editor<'_> {
         Ok(())
     }
 
-    async fn validate_not_null(&mut self, table: &Table) -> Result<()> {
+    /// Checks every row against its columns' `NOT NULL` and domains.
+    pub(super) async fn validate_columns(&mut self, table: &Table) -> Result<()> {
         self.validate(&Table { checks: Vec::new(), ..table.clone() }).await
     }
 
     /// Takes along the constraints, indexes and sequences that involve it.
-    async fn drop_column(&mut self, table: &mut Table, position: usize) -> Result<()> {
+    pub(super) async fn drop_column(&mut self, table: &mut Table, position: usize) -> Result<()> {
         self.drop_rules_of(table, position).await?;
         for sequence in self.sequences_of(table, Some(position)) {
             self.catalog.remove(sequence.oid);
@@ -221,10 +225,15 @@ impl Editor<'_> {
         match change {
             ColumnChange::SetNotNull => {
                 column.not_null = true;
-                self.validate_not_null(table).await?;
+                self.validate_columns(table).await?;
             }
             ColumnChange::SetType { .. } => {
                 return Err(Error::internal("new types have a pass of their own"));
+            }
+            ColumnChange::AddIdentity(_) | ColumnChange::SetDefault(_) | ColumnChange::DropDefault
+                if column.generated.is_some() =>
+            {
+                return Err(error!(SYNTAX_ERROR, "column \"{}\" is a generated column", column.name));
             }
             ColumnChange::AddIdentity(identity) if column.not_null && column.default.is_none() => {
                 self.make_identity(table, position, identity)?
@@ -246,7 +255,7 @@ impl Editor<'_> {
             }
             ColumnChange::DropNotNull => (column.not_null, column.not_null_name) = (false, None),
             ColumnChange::DropDefault => column.default = None,
-            ColumnChange::SetDefault(value) => self.set_default(table, position, value)?,
+            ColumnChange::SetDefault(value) => self.set_default(column, value)?,
         }
         Ok(())
     }
@@ -278,7 +287,8 @@ impl Editor<'_> {
             // Beside a `char(n)`, text and varchar compare differently.
             let is_retyped =
                 |&at: &usize| (table.columns[at].ty == Type::Text) != (old.columns[at].ty == Type::Text);
-            if table.checks.iter().any(|check| check.columns.iter().any(is_retyped)) {
+            let has_domain = computed.iter().any(|(at, _)| table.columns[*at].domain.is_some());
+            if has_domain || table.checks.iter().any(|check| check.columns.iter().any(is_retyped)) {
                 self.validate(table).await?;
             }
         } else {
@@ -300,6 +310,7 @@ impl Editor<'_> {
         let (ty, mut typer) = (self.column_type(written)?, Typer::default());
         check_storable(&ty)?;
         self.check_unused_by_views(table, position)?;
+        super::generated::check_new_type(table, position, using.is_some())?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
             let sequence = self.catalog.name_of(sequence).unwrap_or_default().to_owned();
             self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())]).await?;
@@ -326,7 +337,8 @@ impl Editor<'_> {
         let value = typer.assign(value, &column.name, &ty)?;
         (column.names_precision, column.ty, column.missing) =
             (names_precision(written, &ty), ty, Value::Null);
-        reset_collation(table, position);
+        column.domain = self.domain_named(written);
+        reset_collation(column, &self.catalog);
         self.default_of(table, position)?;
         Ok(value)
     }

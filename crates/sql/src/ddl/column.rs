@@ -1,6 +1,6 @@
 //! Column definitions, for `CREATE TABLE` and `ADD COLUMN`.
 
-use lg_catalog::{Collation, Column, Definition, Identity, MAX_NAME_BYTES, ROW_ID, Table};
+use lg_catalog::{Catalog, Collation, Column, Definition, Identity, MAX_NAME_BYTES, Oid, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
 use lg_types::{Error, Result, error};
 use lg_value::{Expr, Type};
@@ -52,9 +52,9 @@ pub(super) fn names_precision(written: &ast::TypeName, ty: &Type) -> bool {
 }
 
 /// Gives a column the collation of its type, if that has one.
-pub(super) fn reset_collation(table: &mut Table, position: usize) {
-    let column = &mut table.columns[position];
+pub(super) fn reset_collation(column: &mut Column, catalog: &Catalog) {
     column.collation = match column.ty.element().unwrap_or(&column.ty) {
+        _ if let Some((_, domain)) = catalog.domains(column.domain).next() => domain.value.collation,
         Type::Name => Some(Collation::C),
         ty => ty.is_string().then_some(Collation::Default),
     };
@@ -111,15 +111,20 @@ impl Editor<'_> {
         })
     }
 
+    pub(super) fn domain_named(&self, written: &ast::TypeName) -> Option<Oid> {
+        written.name.user_type(&self.catalog).filter(|own| own.domain().is_some()).map(|own| own.oid)
+    }
+
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
         let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
         let names_precision = names_precision(&column.ty, &ty);
         self.plain_column(table, column.name.clone(), ty)?;
         table.columns[position].names_precision = names_precision;
+        table.columns[position].domain = self.domain_named(&column.ty);
         // A backup names every collation that was known.
         if !self.session.is_restoring()? {
-            reset_collation(table, position);
+            reset_collation(&mut table.columns[position], &self.catalog);
         }
         if let Some(name) = &column.not_null_name {
             // Cut short as in PostgreSQL, since earlier releases took a name of any length here.
@@ -142,23 +147,31 @@ impl Editor<'_> {
         match option {
             ColumnOption::Null => {}
             ColumnOption::NotNull => column.not_null = true,
-            ColumnOption::Default(_) | ColumnOption::Identity(_) if column.default.is_some() => {
+            ColumnOption::Default(_) | ColumnOption::Identity(_) | ColumnOption::Generated(_)
+                if column.default.is_some() || column.generated.is_some() =>
+            {
                 return Err(error!(
                     SYNTAX_ERROR,
                     "multiple default values specified for column \"{}\"", column.name
                 ));
             }
-            ColumnOption::Default(default) => self.set_default(table, position, default)?,
+            ColumnOption::Default(default) => self.set_default(column, default)?,
+            // It may name a later column, so `define_generated` completes it.
+            ColumnOption::Generated(_) => column.generated = Some(Definition::default()),
             ColumnOption::Identity(identity) => self.make_identity(table, position, identity)?,
             ColumnOption::Collate(name) => collate(table, position, name)?,
         }
         Ok(())
     }
 
-    pub(super) fn set_default(&mut self, table: &mut Table, position: usize, default: &str) -> Result<()> {
-        let column = &mut table.columns[position];
+    pub(super) fn set_default(&mut self, column: &mut Column, default: &str) -> Result<()> {
         let is_null = matches!(lg_syntax::expression(default)?, ast::Expr::Literal(ast::Literal::Null, _));
-        column.default = if is_null { None } else { Some(self.resolver()?.default(default, column)?) };
+        // A NULL still hides a domain's default.
+        column.default = if is_null && column.domain.is_none() {
+            None
+        } else {
+            Some(self.resolver()?.default(default, column)?)
+        };
         Ok(())
     }
 
@@ -172,6 +185,12 @@ impl Editor<'_> {
         position: usize,
         identity: &ast::Identity,
     ) -> Result<()> {
+        if table.columns[position].domain.is_some() {
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "identity column type must be smallint, integer, or bigint"
+            ));
+        }
         table.columns[position].identity =
             Some(if identity.always { Identity::Always } else { Identity::ByDefault });
         self.number_from_sequence(table, position, &identity.options)

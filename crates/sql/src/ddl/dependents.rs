@@ -1,6 +1,8 @@
-//! What happens to views, defaults, checks and foreign keys when something that they name is dropped or changed.
+//! What happens to views, domains, columns, defaults, checks and foreign keys when something that they name is dropped or changed.
 
-use lg_catalog::{Catalog, Entry, Table};
+use std::collections::BTreeSet;
+
+use lg_catalog::{Catalog, Column, Entry, Table, UserType, Values};
 use lg_types::{Error, Result, error};
 
 use super::Editor;
@@ -18,7 +20,19 @@ impl Editor<'_> {
         what: &str,
         cascade: bool,
     ) -> Result<()> {
-        let mut dropped = Vec::new();
+        let mut dropped = self.drop_from_domains(before);
+        for (table, position) in self.broken_columns(before) {
+            let column =
+                format!("column {} of table {table}", self.catalog.table(&table)?.columns[position].name);
+            if !cascade {
+                return Err(still_needed(what, format_args!("The {column}")));
+            }
+            let mut table = self.lease_table(&table).await?;
+            self.session.txn.bar_readers(table.id).await?;
+            Box::pin(self.drop_column(&mut table, position)).await?;
+            self.put_table(&table);
+            dropped.push(column);
+        }
         loop {
             let views = self.catalog.affected_since(before).into_iter().filter_map(Entry::view);
             let broken: Vec<_> = views.filter(|view| !view.query.is_whole(&self.catalog)).cloned().collect();
@@ -63,6 +77,62 @@ impl Editor<'_> {
         }
         dropped.into_iter().for_each(|name| self.session.notice(format!("drop cascades to {name}")));
         Ok(())
+    }
+
+    pub(super) fn has_types_of(&self, column: &Column) -> bool {
+        column.user_types().all(|oid| self.catalog.entry(oid).is_some())
+    }
+
+    /// It has not lost anything that it is generated from.
+    pub(super) fn can_generate(&self, table: &Table, column: &Column) -> bool {
+        let is_lost = |(at, source): (usize, &Column)| source.hidden && column.follows(at);
+        column
+            .generated
+            .iter()
+            .all(|own| own.is_whole(&self.catalog) && !table.columns.iter().enumerate().any(is_lost))
+    }
+
+    /// Drops the domains, and domains' checks, that have lost what they need. Returns their descriptions.
+    fn drop_from_domains(&mut self, before: &Catalog) -> Vec<String> {
+        let mut dropped = Vec::new();
+        loop {
+            let (count, affected) = (dropped.len(), self.catalog.affected_since(before));
+            for own in Vec::from_iter(affected.into_iter().filter_map(Entry::user_type).cloned()) {
+                let Some(mut domain) = own.domain().cloned() else { continue };
+                let broken = Vec::from_iter(
+                    domain.checks.extract_if(.., |own| !own.condition.is_whole(&self.catalog)),
+                );
+                if !self.has_types_of(&domain.value)
+                    || domain.value.default.iter().any(|own| !own.is_whole(&self.catalog))
+                {
+                    self.catalog.remove(own.oid);
+                    dropped.push(format!("type {}", own.name));
+                } else if !broken.is_empty() {
+                    self.catalog
+                        .put(UserType { values: Values::Domain(domain.into()), ..UserType::clone(&own) });
+                    dropped.extend(broken.iter().map(|check| format!("constraint {}", check.name)));
+                }
+            }
+            if dropped.len() == count {
+                return dropped;
+            }
+        }
+    }
+
+    /// The columns that have lost their type, or something that they are generated from. Each comes with its table's name.
+    fn broken_columns(&self, before: &Catalog) -> Vec<(String, usize)> {
+        let edited = before.edits(&self.catalog).filter_map(|edit| edit.new);
+        let mut broken = BTreeSet::new();
+        for table in edited.chain(self.catalog.affected_since(before)).filter_map(Entry::table) {
+            for (position, column) in table.visible() {
+                let is_whole = self.has_types_of(column) && self.can_generate(table, column);
+                broken.extend(
+                    (!is_whole).then(|| (table.key.contains(&position), table.name.clone(), position)),
+                );
+            }
+        }
+        // Those of a key come last, since dropping one copies the rows.
+        broken.into_iter().map(|(_, table, position)| (table, position)).collect()
     }
 
     /// A new type would change what a view computes.

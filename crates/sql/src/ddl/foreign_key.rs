@@ -99,7 +99,10 @@ impl Editor<'_> {
             let is_all_null = match change {
                 Change::AddColumn { column, .. } => match table.position(&column.name)? {
                     skipped if skipped < old.columns.len() => continue,
-                    position => table.columns[position].default.is_none(),
+                    position => matches!(
+                        table.columns[position],
+                        lg_catalog::Column { default: None, generated: None, domain: None, .. }
+                    ),
                 },
                 _ => false,
             };
@@ -150,6 +153,7 @@ impl Editor<'_> {
         let (columns, mut set_columns) =
             (positions(table, &declared.columns)?, positions(table, &declared.set_columns)?);
         set_columns.dedup();
+        super::generated::check_key_actions(table, &columns, declared.rules)?;
         if let Some(&other) = set_columns.iter().find(|at| !columns.contains(at)) {
             let other = &table.columns[other].name;
             return Err(error!(

@@ -15,16 +15,21 @@ mod comment;
 mod constraint;
 mod courtesy;
 mod dependents;
+mod domain;
 mod drop;
 mod entries;
+mod enums;
+mod extension;
 mod fill;
 mod foreign_key;
+mod generated;
 mod rebase;
 mod rename;
 mod role;
 mod sequence;
 mod storage;
 mod table;
+mod user_type;
 mod view;
 
 use std::sync::Arc;
@@ -377,6 +382,13 @@ impl<'a> Editor<'a> {
                 }
                 alter_tag(*kind)
             }
+            Define::CreateEnum { name, labels } => self.create_enum(name, labels).map(|()| "CREATE TYPE")?,
+            Define::CreateDomain(create) => self.create_domain(create).map(|()| "CREATE DOMAIN")?,
+            Define::CreateExtension(create) => self.create_extension(create).map(|()| "CREATE EXTENSION")?,
+            Define::AlterType { kind, name, change } => self.alter_type(*kind, name, change).await?,
+            Define::DropObjects { kind, names, if_exists, cascade } => {
+                self.drop_objects(*kind, names, *if_exists, *cascade).await?
+            }
             Define::Comment { on, text } => self.comment(on, text.as_deref()).map(|()| "COMMENT")?,
             Define::SetOwner { kind, name, if_exists, owner } => {
                 if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
@@ -453,10 +465,16 @@ impl<'a> Editor<'a> {
 
     /// `false` if the name is taken and that is no error.
     fn may_create(&mut self, name: &str, if_not_exists: bool) -> Result<bool> {
-        if !self.catalog.may_create(&self.session.role) {
-            return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema public"));
-        }
+        self.check_may_create()?;
+        self.check_no_type(name)?;
         self.name_is_free(name, if_not_exists)
+    }
+
+    fn check_may_create(&self) -> Result<()> {
+        match self.catalog.may_create(&self.session.role) {
+            true => Ok(()),
+            false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema public")),
+        }
     }
 
     fn name_is_free(&mut self, name: &str, if_not_exists: bool) -> Result<bool> {

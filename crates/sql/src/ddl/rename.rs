@@ -22,6 +22,7 @@ impl Editor<'_> {
     pub(super) async fn rename_view_or_sequence(&mut self, name: &str, to: &str) -> Result<()> {
         self.check_owner(name)?;
         self.name_is_free(to, false)?;
+        self.check_no_type(to)?;
         let entry = self.catalog.named(name).ok_or_else(|| no_such_relation(name))?.clone();
         // A plan calls a default's sequence by name, which another may take. So its table must refuse that plan.
         for user in Vec::from_iter(self.catalog.dependents(entry.oid()).filter_map(Entry::table).cloned()) {

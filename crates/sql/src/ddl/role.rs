@@ -143,11 +143,16 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn set_owner(&mut self, relation: &str, owner: &str) -> Result<()> {
+    pub(super) fn check_may_give_to(&self, owner: &str) -> Result<()> {
         self.catalog.role(owner).ok_or_else(|| no_such_role(owner))?;
         if !self.catalog.acts_as(&self.session.role, owner) {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "must be a member of role \"{owner}\""));
         }
+        Ok(())
+    }
+
+    pub(super) fn set_owner(&mut self, relation: &str, owner: &str) -> Result<()> {
+        self.check_may_give_to(owner)?;
         let sequences =
             self.catalog.table(relation).ok().map(|table| self.sequences_of(table, None)).unwrap_or_default();
         for relation in sequences.iter().map(|sequence| &*sequence.name).chain([relation]) {

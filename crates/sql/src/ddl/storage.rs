@@ -168,7 +168,13 @@ impl Editor<'_> {
 
     fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
         // A copy changes no row.
-        let copy = Arc::new(Table { require_lease: false, foreign_keys: Vec::new(), ..table.clone() });
+        let mut copy = Table { require_lease: false, foreign_keys: Vec::new(), ..table.clone() };
+        // A cascade may copy the rows before it has come to these.
+        copy.checks.retain(|check| check.condition.is_whole(&self.catalog));
+        for column in copy.columns.iter_mut().filter(|column| !self.can_generate(table, column)) {
+            column.generated = None;
+        }
+        let copy = Arc::new(copy);
         let writing = Writing::of(Vocabulary::beside(&self.catalog), &copy)?;
         Ok((writing, Arguments::new(Vec::new(), self.session.context())))
     }
@@ -199,6 +205,7 @@ impl Editor<'_> {
                 }
                 values.into_iter().for_each(|(column, value)| row[column] = value);
                 dropped.iter().for_each(|&column| row[column] = lg_value::Value::Null);
+                writing.generate(&mut row)?;
                 edits.push(Edit { old: None, new: Some(row) });
             }
             self.executor().write(&writing, &edits, &arguments).await?;

@@ -52,6 +52,7 @@ impl Editor<'_> {
         self.catalog.put(table.clone());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
+        create.columns.iter().try_for_each(|column| self.define_generated(&mut table, column))?;
         if let Some(query) = &create.query {
             return self.create_table_as(table, query, create.if_not_exists).await;
         }
@@ -104,6 +105,12 @@ impl Editor<'_> {
         self.finish_fills().await?;
         if !self.may_create(&table.name, if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
+        }
+        for column in &mut table.columns {
+            if !self.has_types_of(column) {
+                return Err(super::rebase::concurrent_change());
+            }
+            column.ty = self.catalog.refreshed(&column.ty);
         }
         let oid = self.new_oid();
         self.put_table(&Table { oid, require_lease, ..table });

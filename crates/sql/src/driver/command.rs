@@ -78,8 +78,10 @@ impl Executor<'_> {
             Command::Reset(None) => self.session.reset_all().map(|()| "RESET")?,
             Command::Show(name) => return self.session.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
-                let types: Vec<_> =
-                    types.iter().map(|ty| Ok(lg_bind::data_type(ty)?.unlimited())).collect::<Result<_>>()?;
+                let types: Vec<_> = types
+                    .iter()
+                    .map(|ty| Ok(lg_query::data_type(ty, &self.session.catalog())?.unlimited()))
+                    .collect::<Result<_>>()?;
                 let statement = self.session.prepare(text, &types).await?;
                 self.session.keep_statement(name, statement).map(|()| "PREPARE")?
             }

@@ -112,6 +112,8 @@ impl Drier<'_> {
             self.written[self.written.len() - 1].clone()
         };
         match write.action {
+            // Their values are not among those of its action.
+            _ if !write.generated.is_empty() => None,
             Action::Delete => Some(input),
             Action::Update(set) => {
                 let computed = Vec::from_iter(set.iter().map(|(_, value)| (written(value), value.clone())));

@@ -161,6 +161,8 @@ pub struct Ask {
 pub struct Writing {
     pub stored: Stored,
     pub constraints: Vec<Constraint>,
+    /// See [`Writing::generate`].
+    pub generated: Vec<(usize, Expr)>,
     /// Over the new row or the deleted one, and then whatever else its source's row had.
     pub returning: Option<Vec<Expr>>,
     /// The whole statement, in a form that one row's owner can run, if it has one.

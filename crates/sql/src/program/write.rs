@@ -6,7 +6,7 @@ use lg_catalog::Table;
 use lg_query::Namespace;
 use lg_query::plan::{self, OnConflict, Plan, Write, expr};
 use lg_types::Result;
-use lg_value::{Action, ChangePlan, Conflict, Constraint, Expr, Kind, Update};
+use lg_value::{Action, ChangePlan, Conflict, Constraint, Context, Expr, Inputs, Kind, Update, Value};
 
 use super::lay::{Laid, Layer, whole_row, with_read};
 use super::{Body, Columns, Insert, Modify, Pipeline, Program, Stored, Writing, asks_session};
@@ -44,12 +44,13 @@ impl Program {
 
 impl Layer<'_> {
     pub(super) fn write(&self, write: Write, input: Plan, returning: Option<Vec<Expr>>) -> Result<Body> {
-        let Write { table, action, constraints } = write;
+        let Write { table, action, constraints, generated } = write;
         let writing = |row: &[_]| -> Result<Writing> {
             let returning = returning.as_ref().map(|exprs| expr::all_positioned(exprs, row)).transpose()?;
             Ok(Writing {
                 stored: Stored::new(&table),
                 constraints,
+                generated,
                 returning,
                 at_owner: None,
                 makes_keys: false,
@@ -138,14 +139,25 @@ impl Writing {
         Ok(Writing {
             stored: Stored::new(table),
             constraints: namespace.constraints(table)?,
+            generated: namespace.generated(table)?,
             returning: None,
             at_owner: None,
             makes_keys: false,
         })
     }
 
+    /// Completes a new row, once its other columns have their values. Nothing may read it before.
+    pub fn generate(&self, row: &mut [Value]) -> Result<()> {
+        for (position, value) in &self.generated {
+            row[*position] = value.eval(&Inputs { row, params: &[], context: &Context::default() })?;
+        }
+        Ok(())
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        self.checks().chain(self.returning.iter().flatten())
+        self.checks()
+            .chain(self.generated.iter().map(|(_, value)| value))
+            .chain(self.returning.iter().flatten())
     }
 
     fn checks(&self) -> impl Iterator<Item = &Expr> {
@@ -160,10 +172,10 @@ impl Writing {
         self.at_owner = action.and_then(plan).map(Into::into);
     }
 
-    /// `None` if one of its expressions needs the session, or could hold up the owner's thread.
+    /// `None` if it generates a column, or if one of its expressions needs the session or could hold up the owner's thread.
     pub(super) fn plan_at_owner(&self, action: Action, returning: Vec<Expr>) -> Option<ChangePlan> {
         // Every field is named, so that whoever gives writes a new duty must say whether a one-row plan can do it.
-        let Writing { stored, constraints, returning: _, at_owner: _, makes_keys: _ } = self;
+        let Writing { stored, constraints, generated, returning: _, at_owner: _, makes_keys: _ } = self;
         let own: Vec<_> = match &action {
             Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
             Action::Delete { filter } => filter.iter().collect(),
@@ -172,7 +184,7 @@ impl Writing {
         let mut steps = 0..MAX_STEPS_AT_OWNER;
         let mut is_too_long = |expr: &Expr| expr.any(&mut |_| steps.next().is_none());
         let is_unfit = |expr: &Expr| is_too_long(expr) || !expr.is_proportional() || asks_session(expr);
-        if own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit) {
+        if !generated.is_empty() || own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit) {
             return None;
         }
         let (table, constraints) = (stored.table.name.clone(), constraints.clone());

@@ -79,6 +79,7 @@ impl Resolver<'_> {
         add_casts: bool,
         edits: &mut Edits,
     ) -> Result<()> {
+        self.fix_defined_names(tree, edits);
         let mut types: BTreeMap<usize, Vec<Type>> = BTreeMap::new();
         typed.iter().for_each(|(start, ty)| types.entry(*start).or_default().push(ty.base()));
         for literal in quoted_literals(tree) {
@@ -89,6 +90,11 @@ impl Resolver<'_> {
             let mut types = types.remove(&literal.span.start).unwrap_or_default();
             types.dedup();
             let value = match &types[..] {
+                [ty] if let Some(of) = ty.enumeration() => {
+                    let add_cast = add_casts && !matches!(literal.place, Place::Cast(_));
+                    edits.replace(literal.span, super::defined::label(&literal.text, ty, of, add_cast)?);
+                    continue;
+                }
                 [ty] if is_dated(ty) => match self.reading(&literal.text, ty)? {
                     Reading::Fixed(value) => value,
                     Reading::AtEachUse(value) => {

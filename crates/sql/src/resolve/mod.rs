@@ -5,12 +5,13 @@
 
 mod as_before;
 mod constants;
+mod defined;
 mod upgrade;
 mod view;
 
 use lg_catalog::{Catalog, Column, Definition, Part, Table};
 use lg_syntax::ast::{self, Span};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind};
 
@@ -57,6 +58,24 @@ impl Resolver<'_> {
         resolved.or_else(|cause| Ok((Definition::text(self.failure(written, cause)?), Vec::new())))
     }
 
+    pub fn generated(self, written: &str, table: &Table, column: &Column) -> Result<Definition> {
+        let invalid = |message: String| Error::new(SqlState(*b"42P17"), message);
+        let (definition, sources) = self.scalar(written, Some(table), |typer, value| {
+            let value = typer.assign(value, &column.name, &column.ty)?;
+            if value.is_immutable() {
+                Ok(value)
+            } else {
+                Err(invalid("generation expression is not immutable".into()))
+            }
+        })?;
+        match sources.iter().map(|&at| &table.columns[at]).find(|source| source.generated.is_some()) {
+            Some(Column { name, .. }) => Err(invalid(format!(
+                "cannot use generated column \"{name}\" in column generation expression"
+            ))),
+            None => Ok(definition),
+        }
+    }
+
     /// `finish` gives the bound expression the type that its place calls for.
     fn scalar(
         self,
@@ -90,7 +109,7 @@ impl Resolver<'_> {
     }
 
     /// A condition that raises an error with `cause` and the text, or `cause` itself if there is a client to tell.
-    fn failure(self, written: &str, cause: lg_types::Error) -> Result<String> {
+    fn failure(self, written: &str, cause: Error) -> Result<String> {
         if !self.is_stored() || lg_memory::check().is_err() {
             return Err(cause);
         }

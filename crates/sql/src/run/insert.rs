@@ -78,7 +78,7 @@ impl Executor<'_> {
             let given = std::mem::take(&mut pending);
             for given in given.chunks(at_once.min(8 * BATCH_ROWS)) {
                 for templates in insert.rows.chunks(at_once) {
-                    let rows = self.proposed_rows(templates, given, arguments).await?;
+                    let rows = self.proposed_rows(&insert.writing, templates, given, arguments).await?;
                     self.insert_proposed(insert, rows, arguments, &mut written, &mut touched, &mut loads)
                         .await?;
                 }
@@ -146,6 +146,7 @@ impl Executor<'_> {
     /// Whole rows, with their defaults and casts, from those of the insert's source.
     async fn proposed_rows(
         &mut self,
+        writing: &Writing,
         templates: &[Vec<Expr>],
         given: &[Values],
         arguments: &Arguments,
@@ -178,6 +179,7 @@ impl Executor<'_> {
                 .await?;
             }
         }
+        rows.iter_mut().try_for_each(|row| writing.generate(row))?;
         Ok(rows)
     }
 
@@ -214,8 +216,11 @@ impl Executor<'_> {
         let mut given = given.into_iter();
         while given.len() > 0 {
             let batch: Vec<_> = given.by_ref().take(8 * BATCH_ROWS).collect();
-            let rows =
-                if whole { batch } else { self.proposed_rows(&insert.rows, &batch, arguments).await? };
+            let rows = if whole {
+                batch
+            } else {
+                self.proposed_rows(&insert.writing, &insert.rows, &batch, arguments).await?
+            };
             let count = rows.len() as u64;
             self.insert_rows(&insert.writing, rows, arguments, loads).await?;
             self.attempt.rows_before += count;
@@ -289,6 +294,7 @@ impl Executor<'_> {
                         }
                         let mut new = self.updated(&update.set, &both, arguments, 1).await?;
                         new.truncate(old.len());
+                        writing.generate(&mut new)?;
                         (Some((key, old)), new)
                     }
                 };

@@ -53,6 +53,7 @@ impl Executor<'_> {
                     Some(set) => Some(self.updated(set, &old, arguments, rows_left).await?),
                     None => None,
                 };
+                new.iter_mut().try_for_each(|row| writing.generate(row))?;
                 self.returning(writing, new.as_ref().unwrap_or(&old), arguments, &mut written).await?;
                 new.iter_mut()
                     .chain([&mut old])

@@ -54,10 +54,10 @@ fn only_adds(old: &Catalog, new: &Catalog) -> bool {
     old.changes(new).all(|change| change.old.is_none())
 }
 
-/// The tables and views of `pinned`, under the roles and privileges of `latest`, and with its sequences.
+/// The tables, views and types of `pinned`, under the roles and privileges of `latest`, and with its sequences.
 fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
     let mut mixed = pinned.clone();
-    let is_pinned = |entry: &Entry| matches!(entry, Entry::Table(_) | Entry::View(_));
+    let is_pinned = |entry: &Entry| !matches!(entry, Entry::Sequence(_) | Entry::Role(_));
     for Change { oid, old, new } in pinned.changes(latest) {
         match (old, new) {
             (Some(old), Some(new)) if is_pinned(old) => {
@@ -65,7 +65,7 @@ fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
             }
             // No tablet would refuse a view that has been dropped.
             (Some(view @ Entry::View(_)), None) => mixed.put(view.with_access(Default::default())),
-            (Some(Entry::Table(_)), _) => {}
+            (Some(old), _) if is_pinned(old) => {}
             (_, Some(Entry::Sequence(new)))
                 if pinned.relation(&new.name).is_some_and(|own| is_pinned(own.entry)) =>
             {

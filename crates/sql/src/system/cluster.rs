@@ -6,7 +6,7 @@ use std::iter::repeat;
 use lg_catalog::Privilege;
 use lg_tablet::protocol::{LeaseHolder, ListLeases};
 use lg_types::{KeyRange, Result, Span, SqlState, TableId};
-use lg_value::{Value, key};
+use lg_value::{Type, Value, key};
 
 use super::{Viewer, int, millis, text};
 use crate::activity::PEER_TIMEOUT;
@@ -22,14 +22,20 @@ pub const LEASES: &str = "table_name text, key text, end_key text, mode text, to
 const MAX_LEASES: u32 = 200_000;
 
 impl Viewer {
-    /// The name of each table and index, and whether this role may see its keys.
-    fn storage(&self) -> BTreeMap<TableId, (&str, bool)> {
-        let mut all = BTreeMap::from([(TableId::CATALOG, ("(catalog)", self.facts.superuser))]);
+    /// The name of each table and index, whether this role may see its keys, and their types.
+    fn storage(&self) -> BTreeMap<TableId, (&str, bool, Vec<&Type>)> {
+        let mut all = BTreeMap::from([(TableId::CATALOG, ("(catalog)", self.facts.superuser, Vec::new()))]);
         for table in self.catalog.tables() {
             let readable =
                 self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
-            all.insert(table.id, (&table.name, readable));
-            all.extend(table.indexes.iter().map(|index| (index.id, (index.name.as_str(), readable))));
+            let types = |columns: &[usize]| Vec::from_iter(columns.iter().map(|&at| &table.columns[at].ty));
+            all.insert(table.id, (&table.name, readable, types(&table.key)));
+            all.extend(
+                table
+                    .indexes
+                    .iter()
+                    .map(|index| (index.id, (index.name.as_str(), readable, types(&index.columns)))),
+            );
         }
         all
     }
@@ -74,10 +80,11 @@ impl Viewer {
             .unwrap_or_default();
         let (map, storage) = (self.node.control.map(), self.storage());
         let rows = map.tablets().filter_map(|tablet| {
-            let (&(name, readable), report) = (storage.get(&tablet.table)?, reports.get(&tablet.id));
+            let (&(name, readable, ref types), report) =
+                (storage.get(&tablet.table)?, reports.get(&tablet.id));
             let bound = |key: Option<&[u8]>| {
                 key.filter(|key| readable && !key.is_empty())
-                    .map_or(Value::Null, |key| text(key::display(key)))
+                    .map_or(Value::Null, |key| text(key::display_as(key, types)))
             };
             Some(vec![
                 text(name),
@@ -100,7 +107,8 @@ impl Viewer {
     /// Holders and waiters, in the tables that this role may read.
     pub(super) async fn leases(&self) -> Result<Vec<Values>> {
         let mut rows = Vec::new();
-        for (id, (name, _)) in self.storage().into_iter().filter(|(_, (_, readable))| *readable) {
+        for (id, (name, _, types)) in self.storage().into_iter().filter(|(_, (_, readable, _))| *readable) {
+            let show = |key: &[u8]| key::display_as(key, &types);
             let list = |_: &KeyRange| ListLeases { limit: MAX_LEASES };
             let tablets =
                 match self.node.gateway.ask_each(lg_txn::Table::system(id), &KeyRange::default(), list).await
@@ -111,7 +119,7 @@ impl Viewer {
             for lease in tablets.into_iter().flatten() {
                 let end = match &lease.span {
                     Span::Key(_) => Value::Null,
-                    Span::Range(range) => text(range.end.as_deref().map_or_else(String::new, key::display)),
+                    Span::Range(range) => text(range.end.as_deref().map_or_else(String::new, show)),
                 };
                 let holder = match lease.holder {
                     LeaseHolder::Txn(txn) => {
@@ -130,7 +138,7 @@ impl Viewer {
                     lease.token.map_or(Value::Null, |token| int(token.0)),
                     Value::Bool(lease.token.is_some()),
                 );
-                let what = [text(name), text(key::display(lease.span.start())), end, mode, token, granted];
+                let what = [text(name), text(show(lease.span.start())), end, mode, token, granted];
                 rows.push(
                     what.into_iter()
                         .chain(holder)

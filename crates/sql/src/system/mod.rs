@@ -53,6 +53,8 @@ pub struct Viewer {
     shows_catalog: Arc<AtomicBool>,
     /// Likewise for a view of the cluster that only takes its tables' names from there.
     names_tables: Arc<AtomicBool>,
+    /// Likewise for a type or an extension's function.
+    names_definition: Arc<AtomicBool>,
     failing_constant: Arc<OnceLock<lg_types::Error>>,
 }
 
@@ -64,6 +66,7 @@ impl Viewer {
             facts: session.facts(),
             shows_catalog: Arc::default(),
             names_tables: Arc::default(),
+            names_definition: Arc::default(),
             failing_constant: Arc::default(),
         }
     }
@@ -78,6 +81,10 @@ impl Viewer {
 
     pub fn shows_catalog(&self) -> bool {
         self.shows_catalog.load(Relaxed)
+    }
+
+    pub fn names_definition(&self) -> bool {
+        self.names_definition.load(Relaxed)
     }
 
     pub fn names_tables(&self) -> bool {
@@ -130,6 +137,10 @@ fn millis(time: std::time::Duration) -> Value {
 
 #[async_trait::async_trait]
 impl System for Viewer {
+    fn note_definition(&self) {
+        self.names_definition.store(true, Relaxed);
+    }
+
     fn note_failing_constant(&self, error: lg_types::Error) {
         self.failing_constant.get_or_init(|| error);
     }

@@ -5,7 +5,7 @@
 use lg_catalog::{KeyRules, PatternClass, Timing};
 use lg_types::{Error, error};
 
-use super::{Expr, Name, Query, TypeName};
+use super::{CreateDomain, CreateExtension, Expr, Name, ObjectKind, Query, TypeChange, TypeName};
 
 /// An expression or query that is known to parse, from its first token to its last.
 pub type Written = String;
@@ -60,6 +60,23 @@ pub enum Define {
         if_exists: bool,
         cascade: bool,
     },
+    CreateEnum {
+        name: Name,
+        labels: Vec<String>,
+    },
+    CreateDomain(CreateDomain),
+    CreateExtension(CreateExtension),
+    AlterType {
+        kind: ObjectKind,
+        name: Name,
+        change: TypeChange,
+    },
+    DropObjects {
+        kind: ObjectKind,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
     Comment {
         on: Commented,
         /// Never empty.
@@ -74,6 +91,7 @@ pub enum Commented {
     Column(Name, String),
     Constraint(Name, String),
     Role(String),
+    Object(ObjectKind, Name),
 }
 
 impl Define {
@@ -134,6 +152,8 @@ pub enum ColumnOption {
     NotNull,
     Default(Written),
     Identity(Identity),
+    /// `GENERATED ALWAYS AS (..) STORED`
+    Generated(Written),
     Collate(Name),
 }
 

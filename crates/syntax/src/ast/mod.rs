@@ -8,6 +8,7 @@ mod define;
 mod expr;
 mod query;
 mod role;
+mod user_type;
 mod walk;
 mod write;
 
@@ -19,6 +20,7 @@ pub use expr::*;
 use lg_types::{Result, error};
 pub use query::*;
 pub use role::*;
+pub use user_type::*;
 pub use walk::*;
 pub use write::*;
 

@@ -56,7 +56,7 @@ impl Parser<'_> {
         })
     }
 
-    fn owner(&mut self) -> Result<Option<String>> {
+    pub(super) fn owner(&mut self) -> Result<Option<String>> {
         if self.eat_any(&OWN_ROLE).is_some() { Ok(None) } else { self.role_name().map(Some) }
     }
 

@@ -31,11 +31,11 @@ const VERBS: &[&str] = &[
 #[rustfmt::skip]
 pub(super) const OBJECTS: &[&str] = &[
     "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
-    "database", "default conversion", "default privileges", "domain", "event trigger", "extension",
+    "database", "default conversion", "default privileges", "event trigger",
     "foreign data wrapper", "foreign table", "function", "group", "language", "large object",
     "materialized view", "operator", "owned", "policy", "procedural language", "procedure", "publication",
     "recursive view", "routine", "rule", "schema", "server", "statistics", "subscription", "system",
-    "tablespace", "text search", "transform", "trigger", "trusted", "type", "user mapping for",
+    "tablespace", "text search", "transform", "trigger", "trusted", "user mapping for",
     "user mapping if",
 ];
 
@@ -123,6 +123,9 @@ impl Parser<'_> {
             return self.role_statement(verb, noun == "user").map(Command::Admin);
         }
         let define = match verb {
+            "create" | "alter" | "drop" if let Some(kind) = self.object_kind() => {
+                self.object_statement(verb, kind)?
+            }
             "alter" => self.alter()?,
             "drop" => self.drop()?,
             _ => self.create(verb != "create")?,

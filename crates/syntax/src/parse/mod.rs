@@ -18,6 +18,7 @@ mod session;
 mod table;
 mod terminal;
 mod types;
+mod user_type;
 mod write;
 
 use std::cell::Cell;

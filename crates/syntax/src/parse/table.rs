@@ -21,7 +21,15 @@ impl Parser<'_> {
         &mut self,
         constraints: &mut Vec<Constraint>,
     ) -> Result<ColumnDefinition> {
-        let (column, ty, mut options) = (self.name()?, self.type_name()?, Vec::new());
+        self.name().and_then(|name| self.column_named(name, constraints))
+    }
+
+    pub(super) fn column_named(
+        &mut self,
+        column: String,
+        constraints: &mut Vec<Constraint>,
+    ) -> Result<ColumnDefinition> {
+        let (ty, mut options) = (self.type_name()?, Vec::new());
         self.refuse_any("a column with", &["storage", "compression", "options"])?;
         let mut not_null_name = None;
         loop {
@@ -39,6 +47,7 @@ impl Parser<'_> {
                 }
                 Some("null") => ColumnOption::Null,
                 Some("default") => ColumnOption::Default(self.written(Self::restricted_expr)?),
+                Some(_) if self.sees("always as (") => ColumnOption::Generated(self.generation()?),
                 Some(_) => ColumnOption::Identity(self.identity()?),
                 None if name.is_some() => return Err(self.unexpected()),
                 None if !collated && self.eat("collate") => ColumnOption::Collate(self.dotted(Self::name)?),
@@ -48,6 +57,12 @@ impl Parser<'_> {
                 None => return Ok(ColumnDefinition { name: column, ty, options, not_null_name }),
             });
         }
+    }
+
+    fn generation(&mut self) -> Result<String> {
+        self.expect("always as")?;
+        let value = self.bracketed(|parser| parser.written(Self::expr))?;
+        if self.eat("stored") { Ok(value) } else { unsupported("a generated column that is not STORED") }
     }
 
     /// `None` if a column comes next.
@@ -64,7 +79,7 @@ impl Parser<'_> {
     }
 
     /// A key or a check, if one comes next. A key after a `column` lists none.
-    fn rule(&mut self, column: Option<&str>) -> Result<Option<Rule>> {
+    pub(super) fn rule(&mut self, column: Option<&str>) -> Result<Option<Rule>> {
         if let Some(key) = self.foreign_key(column)? {
             return Ok(Some(Rule::ForeignKey(key)));
         }

@@ -8,7 +8,7 @@ use crate::expr::{expr, name, type_name};
 use crate::postgres::{Node, Read};
 use crate::query::{query, relation};
 
-fn written(node: &mut Node) -> Read<Written> {
+pub fn written(node: &mut Node) -> Read<Written> {
     expr(node).map(|tree| format!("{tree:?}"))
 }
 
@@ -23,13 +23,23 @@ pub fn print_written(define: &mut Define) {
     let in_column = |column: &mut ColumnDefinition| {
         column.options.sort_by_key(|option| matches!(option, ColumnOption::Collate(_)));
         for option in &mut column.options {
-            if let ColumnOption::Default(text) = option {
+            if let ColumnOption::Default(text) | ColumnOption::Generated(text) = option {
                 print(text);
             }
         }
     };
     match define {
         Define::CreateView(view) => view.query = format!("{:?}", lg_syntax::query(&view.query).unwrap()),
+        Define::CreateDomain(domain) => {
+            in_column(&mut domain.value);
+            domain.constraints.iter_mut().for_each(in_constraint);
+        }
+        Define::AlterType { change: TypeChange::Domain(DomainChange::Default(Some(text))), .. } => {
+            print(text)
+        }
+        Define::AlterType { change: TypeChange::Domain(DomainChange::AddConstraint(own)), .. } => {
+            in_constraint(own)
+        }
         Define::CreateTable(table) => {
             table.columns.iter_mut().for_each(in_column);
             table.constraints.iter_mut().for_each(in_constraint);
@@ -57,11 +67,14 @@ fn kind(object: String) -> Read<RelationKind> {
     })
 }
 
-fn cascade(node: &mut Node) -> bool {
+pub fn cascade(node: &mut Node) -> bool {
     node.text("behavior") == "DROP_CASCADE"
 }
 
 pub fn define(node: &mut Node) -> Read<Define> {
+    if let Some(own) = crate::user_type::define(node)? {
+        return Ok(own);
+    }
     let (if_exists, if_not_exists) = (node.flag("missing_ok"), node.flag("if_not_exists"));
     Ok(match node.kind().as_str() {
         "CreateStmt" => {
@@ -199,7 +212,15 @@ fn storage_option(node: &mut Node) -> Read<StorageOption> {
 
 fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefinition> {
     node.flag("is_local");
-    let (column, mut options, mut not_null_name) = (node.text("colname"), Vec::new(), None);
+    column_named(node.text("colname"), node, constraints)
+}
+
+pub fn column_named(
+    column: String,
+    node: &mut Node,
+    constraints: &mut Vec<Constraint>,
+) -> Read<ColumnDefinition> {
+    let (mut options, mut not_null_name) = (Vec::new(), None);
     node.all("constraints", |node| {
         if node.is("contype", "CONSTR_NULL") {
             options.push(ColumnOption::Null);
@@ -209,6 +230,11 @@ fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefi
             not_null_name = not_null_name.take().or((!name.is_empty()).then_some(name));
         } else if node.is("contype", "CONSTR_DEFAULT") {
             options.push(ColumnOption::Default(node.one("raw_expr", written)?));
+        } else if node.is("contype", "CONSTR_GENERATED")
+            && node.is("generated_when", "a")
+            && node.is("generated_kind", "s")
+        {
+            options.push(ColumnOption::Generated(node.one("raw_expr", written)?));
         } else if node.is("contype", "CONSTR_IDENTITY") {
             options.push(ColumnOption::Identity(identity(node)?));
         } else if let Some(Constraint { rule: Rule::ForeignKey(key), .. }) = constraints.last_mut()
@@ -232,7 +258,7 @@ fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefi
     Ok(ColumnDefinition { name: column, ty: node.one("typeName", type_name)?, options, not_null_name })
 }
 
-fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {
+pub fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {
     let keys = column.map_or_else(|| node.texts("keys"), |column| Ok(vec![column.into()]))?;
     let rule = match node.text("contype").as_str() {
         "CONSTR_PRIMARY" => Rule::PrimaryKey(keys),

@@ -9,6 +9,7 @@ mod expr;
 mod generate;
 mod postgres;
 mod query;
+mod user_type;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;

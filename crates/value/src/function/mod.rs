@@ -2,16 +2,19 @@
 //!
 //! A signature reads `name(argument, ..) result`. Besides type names it may use `T` for one type that the
 //! call decides, `any` for a value of any type, `scalar` for any but an array, and `..` after a last argument
-//! that repeats. It ends with `lax` if the function sees NULL arguments, and `volatile` if equal calls may
-//! differ.
+//! that repeats. It ends with `lax` if the function sees NULL arguments, `volatile` if equal calls may
+//! differ, and `enums` if `T` must be an enum.
 
 mod array;
+mod enums;
 mod hash;
+mod inet;
 mod json;
 mod number;
 mod pattern;
 mod string;
 mod time;
+mod uuids;
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -49,6 +52,7 @@ struct Definition {
     result: Slot,
     lax: bool,
     volatile: bool,
+    enums: bool,
     /// It may make text of arguments of any type.
     prints: bool,
     code: Code,
@@ -69,7 +73,17 @@ struct Registry {
 }
 
 static DEFINITIONS: LazyLock<Vec<Definition>> = LazyLock::new(|| {
-    let tables = [number::TABLE, string::TABLE, pattern::TABLE, time::TABLE, json::TABLE, array::TABLE];
+    let tables = [
+        number::TABLE,
+        string::TABLE,
+        pattern::TABLE,
+        time::TABLE,
+        json::TABLE,
+        array::TABLE,
+        enums::TABLE,
+        inet::TABLE,
+        uuids::TABLE,
+    ];
     let overloads = |&(signatures, code): &(&'static str, Code)| {
         signatures.split("; ").map(move |signature| Definition::parse(signature, code).expect(signature))
     };
@@ -111,6 +125,7 @@ impl Definition {
             result: slot(rest.split(' ').next()?)?,
             lax: rest.contains(" lax"),
             volatile: rest.contains(" volatile"),
+            enums: rest.contains(" enums"),
             prints: ["any", "scalar", "T[]"].iter().any(|slot| params.contains(slot))
                 && ["text", "json"].iter().any(|result| rest.starts_with(result)),
             code,
@@ -132,6 +147,9 @@ impl Definition {
             }
         }
         let mut element = common_type(elements.iter().copied(), self.name).ok()?;
+        if self.enums && !matches!(element, Type::Enum(_)) {
+            return None;
+        }
         // The length or scale of the other arguments must not cut or round an untyped one.
         if slots().any(|(slot, arg)| untyped(arg) && matches!(slot, Slot::Element | Slot::Array)) {
             element = element.unlimited();
@@ -224,6 +242,10 @@ impl Function {
         self.0.volatile
     }
 
+    pub(crate) fn prints(self) -> bool {
+        self.0.prints
+    }
+
     /// Any NULL argument makes the result NULL.
     pub fn is_strict(self) -> bool {
         !self.0.lax
@@ -296,6 +318,7 @@ impl<'a> Call<'a> {
         numeric -> &'a BigDecimal: Value::Numeric(number) => number,
         text -> &'a str: Value::Text(text) | Value::Padded(text) => text,
         bytes -> &'a [u8]: Value::Bytes(bytes) => bytes,
+        uuid -> &'a [u8]: Value::Uuid(bytes) => bytes,
         date -> i32: Value::Date(days) => *days,
         micros -> i64: Value::Time(micros) | Value::Timestamp(micros) => *micros,
         interval -> Interval: Value::Interval(interval) => *interval,

@@ -1,14 +1,9 @@
 //! Functions of text and bytes. Letters are those of the C locale, so only ASCII has case.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::UNIX_EPOCH;
-
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use lg_types::{Error, Result, error};
 use md5::{Digest, Md5};
-use ring::rand::{SecureRandom, SystemRandom};
 
 use super::{Call, Table, affordable, failure, within_limit};
 use crate::arithmetic::integer;
@@ -177,28 +172,13 @@ pub const TABLE: Table = &[
         crate::Interval::qualified(text, "", None).or_else(summed).map(Value::Interval)
     }),
     ("rethrow(text) bool", |c| Err(crate::expr::thrown(c.text(0)?))),
-    ("gen_random_uuid() uuid volatile; uuidv4() uuid volatile", |_| {
-        Ok(Value::Uuid(uuid::Builder::from_random_bytes(random_bytes()?).into_uuid().into_bytes()))
+    ("domain_check(bool, text) bool lax", |c| match c.args[0] {
+        Value::Bool(false) => Err(crate::expr::thrown(c.text_or(1, ""))),
+        _ => Ok(true.into()),
     }),
-    ("uuidv7() uuid volatile", |_| uuid_of_now()),
     ("parse_ident(text) text[]", |c| parse_identifiers(c.text(0)?, true)),
     ("parse_ident(text, bool) text[]", |c| parse_identifiers(c.text(0)?, c.args[1] == true.into())),
 ];
-
-fn random_bytes<const N: usize>() -> Result<[u8; N]> {
-    let mut bytes = [0; N];
-    SystemRandom::new().fill(&mut bytes).map_err(Error::internal).map(|()| bytes)
-}
-
-/// As in PostgreSQL, twelve bits hold the fraction of the millisecond, and each value from one node is above the last.
-fn uuid_of_now() -> Result<Value> {
-    static LAST: AtomicU64 = AtomicU64::new(0);
-    let now = (UNIX_EPOCH.elapsed().map_err(Error::internal)?.as_nanos() * 4096 / 1_000_000) as u64;
-    let next = |last: u64| now.max(last + 1);
-    let (time, mut rest) = (next(LAST.update(Relaxed, Relaxed, next)), random_bytes()?);
-    rest[..2].copy_from_slice(&(time as u16 & 0xfff).to_be_bytes());
-    Ok(Value::Uuid(uuid::Builder::from_unix_timestamp_millis(time >> 12, &rest).into_uuid().into_bytes()))
-}
 
 /// The parts of a name such as `public."Orders"`. Unless it is `strict`, anything may follow.
 fn parse_identifiers(text: &str, strict: bool) -> Result<Value> {

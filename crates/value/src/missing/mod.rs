@@ -57,9 +57,13 @@ pub fn operator(symbol: &str, args: &[&Type]) -> Error {
     }
 }
 
-/// `name` is as the catalog has it: `timetz`, `_inet`.
+/// Whether PostgreSQL has this type built in. `name` is as the catalog has it: `timetz`, `_cidr`.
+pub fn is_type(name: &str) -> bool {
+    has("type", name.strip_prefix('_').unwrap_or(name))
+}
+
 pub fn data_type(name: &str) -> Error {
-    match has("type", name.strip_prefix('_').unwrap_or(name)) {
+    match is_type(name) {
         true => Error::unsupported(format_args!("the type {name}")),
         false => error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
     }
@@ -150,6 +154,7 @@ fn accepts(param: &str, arg: &Type) -> bool {
         "any" | "anyelement" | "anycompatible" => true,
         "anyarray" | "anycompatiblearray" => is_array,
         "anynonarray" | "anycompatiblenonarray" => !is_array,
+        "anyenum" => matches!(arg, Type::Enum(_)),
         "record" => matches!(arg, Type::Record(_)),
         _ => {
             Type::from_name(param).is_some_and(|param| Coercion::Implicit.allows(arg, &param))

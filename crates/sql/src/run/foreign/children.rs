@@ -127,6 +127,7 @@ impl Executor<'_> {
                     }
                 };
             }
+            new.iter_mut().try_for_each(|row| writing.generate(row))?;
             edits.push(Edit { old: Some((key, old)), new });
         }
         // In one batch, so that they may trade keys as their parents did.

@@ -1,0 +1,97 @@
+//! The types that users define: enums and domains (journal/user-types.md).
+
+use std::sync::Arc;
+
+use lg_value::{Enum, Labels, Type, user_type_sql};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Catalog, Check, Column, Comments, Entry, Oid, Table, is_default};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserType {
+    /// The next is kept for its array.
+    pub oid: Oid,
+    pub name: String,
+    pub values: Values,
+    /// Everyone may use a type, so this only names its owner.
+    pub access: Access,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub comments: Comments,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Values {
+    Enum(Labels),
+    Domain(Box<Domain>),
+}
+
+/// Rules for another type's values. They apply where a value is stored or cast, and no [`Type`] shows them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Domain {
+    /// What its checks call `VALUE`.
+    pub value: Column,
+    pub checks: Vec<Check>,
+}
+
+impl UserType {
+    /// What its values are computed as.
+    pub fn ty(&self) -> Type {
+        match &self.values {
+            Values::Enum(labels) => {
+                Type::Enum(Arc::new(Enum { oid: self.oid, name: self.name.clone(), labels: labels.clone() }))
+            }
+            Values::Domain(domain) => domain.value.ty.clone(),
+        }
+    }
+
+    pub fn domain(&self) -> Option<&Domain> {
+        if let Values::Domain(domain) = &self.values { Some(domain) } else { None }
+    }
+
+    pub fn sql(&self, catalog: &Catalog) -> String {
+        user_type_sql(&self.name, catalog.spells_schemas)
+    }
+}
+
+impl Domain {
+    /// What its checks are about: a table whose one column is `VALUE`.
+    pub fn as_table(&self) -> Table {
+        Table { columns: vec![self.value.clone()], ..Table::new(0, String::new()) }
+    }
+}
+
+impl Catalog {
+    pub fn type_numbered(&self, oid: Oid) -> Option<&Arc<UserType>> {
+        self.entry(oid).and_then(Entry::user_type)
+    }
+
+    /// As [`Type::from_oid`], also for users' types and their arrays.
+    pub fn type_from_oid(&self, oid: Oid) -> Option<Type> {
+        let element = || self.type_numbered(oid.checked_sub(1)?).filter(|own| own.domain().is_none());
+        Type::from_oid(oid)
+            .or_else(|| Some(self.type_numbered(oid)?.ty()))
+            .or_else(|| Some(element()?.ty().array()))
+    }
+
+    /// The domain `first`, and those that it is built on.
+    pub fn domains(&self, first: Option<Oid>) -> impl Iterator<Item = (&UserType, &Domain)> {
+        let find = |oid: Option<Oid>| self.type_numbered(oid?).and_then(|own| Some((&**own, own.domain()?)));
+        std::iter::successors(find(first), move |(_, domain)| find(domain.value.domain))
+    }
+
+    /// A [`Type`] has a copy of its enum's name and labels. This gives it today's.
+    pub fn refreshed(&self, ty: &Type) -> Type {
+        match ty {
+            Type::Enum(old)
+                if let Some(own) = self.type_numbered(old.oid).filter(|own| own.domain().is_none()) =>
+            {
+                own.ty()
+            }
+            Type::Array(element) => self.refreshed(element).array(),
+            Type::Record(fields) => Type::Record(fields.iter().map(|own| self.refreshed(own)).collect()),
+            _ => ty.clone(),
+        }
+    }
+}

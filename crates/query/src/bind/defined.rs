@@ -1,0 +1,79 @@
+//! What users have defined for expressions: types, and extensions' functions.
+
+use lg_bind::Argument;
+use lg_catalog::{Available, Oid, SCHEMA};
+use lg_syntax::ast;
+use lg_types::{Error, Result, error};
+use lg_value::{Expr, Kind, Type, missing};
+
+use super::{Binder, refuse};
+use crate::Effect;
+use crate::plan::expr;
+
+impl Binder<'_> {
+    /// Conditions that are true, or else fail with the error for a `value` that breaks a rule of `domain`.
+    pub(super) fn domain_tests(&mut self, domain: Option<Oid>, value: &Expr) -> Result<Vec<Expr>> {
+        let (catalog, mut rules) = (self.catalog, Vec::new());
+        let domains = Vec::from_iter(catalog.domains(domain));
+        for (_, domain) in domains.iter().rev() {
+            let (name, table) = (domains[0].0.sql(catalog), domain.as_table());
+            if domain.value.not_null {
+                let is_null = Expr::new(Kind::IsNull, Type::Bool, vec![value.copy()?]);
+                rules.push((
+                    is_null.negated_if(true),
+                    error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"),
+                ));
+            }
+            for check in &domain.checks {
+                let (mut condition, value) =
+                    (self.without_notes(|own| own.check(&table, check))?, value.copy()?);
+                condition.rewrite(&mut |part| {
+                    if part.kind == Kind::Column(0) {
+                        part.clone_from(&value);
+                    }
+                });
+                let check = &check.name;
+                rules.push((
+                    condition,
+                    error!(CHECK_VIOLATION, "value for domain {name} violates check constraint \"{check}\""),
+                ));
+            }
+        }
+        let test = |(condition, Error { state, message, .. })| {
+            let failure = Expr::constant(format!("{}{message}", state.as_str()), Type::Text);
+            self.typer.call("domain_check", vec![condition, failure])
+        };
+        rules.into_iter().map(test).collect()
+    }
+
+    /// As [`lg_bind::Scope::constrain`].
+    pub(super) fn within_domain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
+        let Some(own) = to.name.user_type(self.catalog) else { return Ok(value) };
+        self.system.note_definition();
+        let tests = self.domain_tests(Some(own.oid), &value)?;
+        if tests.is_empty() {
+            return Ok(value);
+        }
+        // Each test computes it again.
+        let varies = value.is_volatile() || self.system.effect_of(&value) != Effect::None;
+        refuse([(varies, "casting a volatile value to a domain that has constraints")])?;
+        let ty = value.ty.clone();
+        Ok(Expr::new(Kind::Case, ty.clone(), vec![Expr::joined(Kind::And, tests), value, expr::null(ty)]))
+    }
+
+    /// As [`lg_bind::Scope::function`].
+    pub(super) fn extension_function(
+        &mut self,
+        called: &str,
+        args: &mut Vec<Argument>,
+    ) -> Result<Option<Expr>> {
+        let Some((extension, name)) = Available::with_function(called) else { return Ok(None) };
+        if self.catalog.extension(extension.name).is_none() || args.iter().any(|arg| arg.name.is_some()) {
+            return Err(missing::no_function(called, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty))));
+        } else if extension.refuses(name) {
+            return Err(Error::unsupported(format_args!("the function {name} of {}", extension.name)));
+        }
+        self.system.note_definition();
+        self.typer.call(&format!("{SCHEMA}.{name}"), args.drain(..).map(|arg| arg.value).collect()).map(Some)
+    }
+}

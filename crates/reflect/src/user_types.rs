@@ -1,0 +1,183 @@
+//! Enums, domains and extensions, as the catalogs list them and as a backup makes them again.
+
+use lg_catalog::{Available, Catalog, Check, Column, DATABASE, Domain, Entry, Oid, SCHEMA, UserType, Values};
+use lg_value::{Type, Value, quote_identifier as quoted, quote_literal, user_type_sql};
+
+use crate::defaults::respelt;
+use crate::objects::{PUBLIC_OID, role_oid, type_with_modifier};
+use crate::pg_catalog::{ARRAY_IN, collation};
+use crate::script::{collate, column_type};
+use crate::{Rows, Script, row};
+
+/// A label has no number of its own, so it takes one far above all others.
+const FIRST_LABEL: Oid = 0x7000_0000;
+
+pub fn domains(catalog: &Catalog) -> impl Iterator<Item = (&UserType, &Domain)> {
+    catalog.user_types().filter_map(|own| Some((&**own, own.domain()?)))
+}
+
+/// As `format_type` spells any type.
+pub fn type_name(catalog: &Catalog, oid: Oid, modifier: i32) -> Option<String> {
+    Some(match (catalog.type_numbered(oid), catalog.type_from_oid(oid)?) {
+        (Some(own), _) => own.sql(catalog),
+        (_, array) if array.enumeration().is_some() => {
+            user_type_sql(array.name(), catalog.spells_schemas) + "[]"
+        }
+        (_, ty) => type_with_modifier(&ty, modifier),
+    })
+}
+
+/// The number and the modifier of the type that it was declared with.
+pub fn declared_type(column: &Column) -> (Oid, i32) {
+    column.domain.map_or((column.ty.oid(), column.type_modifier()), |domain| (domain, -1))
+}
+
+/// Their rows in `pg_type`.
+pub fn types(catalog: &Catalog) -> Rows {
+    let mut rows = Vec::new();
+    for own in catalog.user_types() {
+        let (ty, owner) = (own.ty(), role_oid(catalog, &own.access.owner));
+        let Some(Domain { value, .. }) = own.domain() else {
+            let (array, input) = (ty.array().oid(), Value::reference(ARRAY_IN.0, ARRAY_IN.1));
+            rows.push(row![
+                own.oid,
+                &*own.name,
+                4,
+                "e",
+                "E",
+                0,
+                array,
+                Value::reference(0, "enum_in"),
+                0,
+                owner,
+                PUBLIC_OID
+            ]);
+            rows.push(row![
+                array,
+                format!("_{}", own.name),
+                -1,
+                "b",
+                "A",
+                own.oid,
+                0,
+                input,
+                0,
+                owner,
+                PUBLIC_OID
+            ]);
+            continue;
+        };
+        let ((base, modifier), input) = (declared_type(value), Value::reference(0, "domain_in"));
+        let default = value.default.as_ref().map(|own| respelt(own.sql(catalog)));
+        let parts = [
+            row![own.oid, &*own.name, ty.size(), "d", category(&ty), 0, 0, input],
+            row![collation(&ty, value.collation), owner, PUBLIC_OID, value.not_null, base, modifier],
+            row![i64::from(ty.element().is_some()), default.clone(), default],
+        ];
+        rows.push(parts.concat());
+    }
+    rows
+}
+
+pub fn category(ty: &Type) -> &'static str {
+    match ty {
+        _ if ty.is_number() || matches!(ty, Type::Oid | Type::Reference) => "N",
+        _ if ty.is_string() => "S",
+        Type::Array(_) => "A",
+        Type::Bool => "B",
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
+        Type::Enum(_) => "E",
+        Type::Inet => "I",
+        Type::Interval => "T",
+        _ => "U",
+    }
+}
+
+pub fn labels(catalog: &Catalog) -> Rows {
+    let mut rows = Vec::new();
+    for own in catalog.user_types() {
+        let Values::Enum(labels) = &own.values else { continue };
+        for (place, label) in (1..).zip(labels.names()) {
+            rows.push(row![FIRST_LABEL + rows.len() as Oid, own.oid, f64::from(place), label]);
+        }
+    }
+    rows
+}
+
+pub fn checks(catalog: &Catalog) -> impl Iterator<Item = (&UserType, &Domain, &Check)> {
+    domains(catalog).flat_map(|(own, domain)| domain.checks.iter().map(move |check| (own, domain, check)))
+}
+
+pub fn check_definition(catalog: &Catalog, domain: &Domain, check: &Check) -> String {
+    format!("CHECK ({})", check.sql(catalog, &domain.as_table()))
+}
+
+/// The rows of `information_schema.domains`.
+pub fn standard_domains(catalog: &Catalog) -> Rows {
+    let describe = |(own, Domain { value, .. }): (&UserType, &Domain)| {
+        let default = value.default.as_ref().map(|own| respelt(own.sql(catalog)));
+        let (kind, schema, name) = crate::standard::type_names(&value.ty);
+        row![DATABASE, SCHEMA, &*own.name, kind, default, DATABASE, schema, name]
+    };
+    domains(catalog).map(describe).collect()
+}
+
+pub fn extensions(catalog: &Catalog) -> Rows {
+    let describe = |available: &Available| {
+        let own = catalog.extension(available.name)?;
+        Some(row![
+            own.oid,
+            available.name,
+            role_oid(catalog, &own.access.owner),
+            PUBLIC_OID,
+            available.version,
+            false
+        ])
+    };
+    Available::ALL.iter().filter_map(describe).collect()
+}
+
+pub fn available_extensions(catalog: &Catalog) -> Rows {
+    let describe = |own: &Available| {
+        row![own.name, own.version, catalog.extension(own.name).map(|_| own.version), own.summary]
+    };
+    Available::ALL.iter().map(describe).collect()
+}
+
+impl Script {
+    /// In the order in which they were made, so that each type follows its base.
+    pub(crate) fn types_and_extensions(&mut self, catalog: &Catalog) {
+        let extensions = catalog.extensions().map(|own| quoted(&own.name));
+        self.before_rows.extend(extensions.map(|name| format!("CREATE EXTENSION IF NOT EXISTS {name}")));
+        for own in catalog.entries().filter_map(Entry::user_type) {
+            let name = own.sql(catalog);
+            self.relations.push(("TYPE".into(), own.name.clone()));
+            self.before_rows.push(match &own.values {
+                Values::Enum(labels) => {
+                    let labels = Vec::from_iter(labels.names().map(quote_literal));
+                    format!("CREATE TYPE {name} AS ENUM ({})", labels.join(", "))
+                }
+                Values::Domain(domain) => {
+                    let (base, collation) = (column_type(catalog, &domain.value), collate(&domain.value));
+                    let not_null = if domain.value.not_null { " NOT NULL" } else { "" };
+                    format!("CREATE DOMAIN {name} AS {base}{}{not_null}", collation.unwrap_or_default())
+                }
+            });
+            self.after_rows.push(format!("ALTER TYPE {name} OWNER TO {}", quoted(&own.access.owner)));
+        }
+    }
+
+    /// These come late, since they may name any relation or type.
+    pub(crate) fn domain_expressions(&mut self, catalog: &Catalog) {
+        for (own, domain) in domains(catalog) {
+            let default =
+                domain.value.default.as_ref().map(|own| format!("SET DEFAULT {}", own.sql(catalog)));
+            let add = |check: &Check| {
+                format!("ADD CONSTRAINT {} {}", quoted(&check.name), check_definition(catalog, domain, check))
+            };
+            let changes = default.into_iter().chain(domain.checks.iter().map(add));
+            self.before_rows
+                .extend(changes.map(|change| format!("ALTER DOMAIN {} {change}", own.sql(catalog))));
+        }
+    }
+}

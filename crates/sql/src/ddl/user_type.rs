@@ -1,0 +1,173 @@
+//! What enums and domains share: their names, their owners, and how a change reaches their users.
+
+use std::collections::BTreeMap;
+
+use lg_catalog::{Entry, Oid, UserType, Values, View};
+use lg_syntax::ast::{Name, ObjectKind, TypeChange};
+use lg_types::{Error, Result, SqlState, error};
+use lg_value::missing;
+
+use super::{Editor, check_name};
+
+impl Editor<'_> {
+    pub(super) fn create_type(&mut self, name: &Name, values: Values) -> Result<()> {
+        let name = name.relation()?;
+        self.check_may_create()?;
+        self.check_type_name(&name)?;
+        let (oid, _of_array) = (self.new_oid(), self.new_oid());
+        self.catalog.put(UserType {
+            oid,
+            name,
+            values,
+            access: self.own_access(),
+            comments: Default::default(),
+        });
+        Ok(())
+    }
+
+    /// In PostgreSQL each table and view is a type too.
+    fn check_type_name(&self, name: &str) -> Result<()> {
+        check_name(name)?;
+        match self.catalog.named(name) {
+            Some(Entry::Table(_) | Entry::View(_)) => Err(type_exists(name)),
+            _ => self.check_no_type(name),
+        }
+    }
+
+    pub(super) fn check_no_type(&self, name: &str) -> Result<()> {
+        self.catalog.user_type(name).map_or(Ok(()), |_| Err(type_exists(name)))
+    }
+
+    /// A type or an extension, which the session's role must own.
+    pub(super) fn own_object(&self, kind: ObjectKind, name: &Name) -> Result<Entry> {
+        let entry: Entry = match (kind, name.user_type(&self.catalog)) {
+            (ObjectKind::Extension, _) => match self.catalog.extension(&name.name) {
+                Some(own) => Entry::Extension(own.clone()),
+                None => return Err(error!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist")),
+            },
+            (ObjectKind::Domain, Some(own)) if own.domain().is_none() => {
+                return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain"));
+            }
+            (_, Some(own)) => own.clone().into(),
+            _ if name.builtin().is_some_and(missing::is_type) => {
+                return Err(Error::unsupported(format_args!("changing the built-in type {name}")));
+            }
+            _ => return name.relation().and(Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))),
+        };
+        match entry.access().is_some_and(|access| self.catalog.acts_as(&self.session.role, &access.owner)) {
+            true => Ok(entry),
+            false => Err(error!(INSUFFICIENT_PRIVILEGE, "must be owner of {} {name}", entry.kind())),
+        }
+    }
+
+    pub(super) async fn alter_type(
+        &mut self,
+        kind: ObjectKind,
+        name: &Name,
+        change: &TypeChange,
+    ) -> Result<&'static str> {
+        let tag = if kind == ObjectKind::Domain { "ALTER DOMAIN" } else { "ALTER TYPE" };
+        let entry = self.own_object(kind, name)?;
+        let old = entry.user_type().ok_or_else(|| Error::internal("an extension is altered"))?;
+        let mut own = UserType::clone(old);
+        match (change, &mut own.values) {
+            (TypeChange::SetOwner(owner), _) => {
+                let owner = self.role_or_own(owner);
+                self.check_may_give_to(&owner)?;
+                own.access.hand_over(&owner);
+            }
+            (TypeChange::Rename(to), _) => {
+                self.check_type_name(to)?;
+                own.name.clone_from(to);
+            }
+            (TypeChange::Enum(change), Values::Enum(labels)) => self.change_enum(labels, change)?,
+            (TypeChange::Domain(change), Values::Domain(domain)) => {
+                self.change_domain(&own.name, domain, change)?
+            }
+            _ => return Err(error!(WRONG_OBJECT_TYPE, "{name} is not an enum")),
+        }
+        let is_stricter = own.domain().zip(old.domain()).is_some_and(|(new, old)| {
+            new.checks.len() > old.checks.len() || new.value.not_null && !old.value.not_null
+        });
+        let concerns_users = (&own.name, &own.values) != (&old.name, &old.values);
+        self.catalog.put(own);
+        if concerns_users {
+            self.renew_users(old.oid, is_stricter).await?;
+        }
+        Ok(tag)
+    }
+
+    /// What depends on a type, also through domains.
+    fn users_of(&self, oid: Oid) -> BTreeMap<Oid, Entry> {
+        let (mut found, mut types) = (BTreeMap::new(), vec![oid]);
+        while let Some(next) = types.pop() {
+            for user in self.catalog.dependents(next) {
+                let is_new = found.insert(user.oid(), user.clone()).is_none();
+                types.extend(user.user_type().filter(|_| is_new).map(|own| own.oid));
+            }
+        }
+        found
+    }
+
+    /// Each table gets a new layout, so that its tablets refuse plans that have the old labels or rules.
+    async fn renew_users(&mut self, oid: Oid, checks_rows: bool) -> Result<()> {
+        let (users, mut tables) = (self.users_of(oid), Vec::new());
+        for user in users.into_values() {
+            match user {
+                Entry::Table(old) => {
+                    let mut table = self.lease_table(&old.name).await?;
+                    table
+                        .columns
+                        .iter_mut()
+                        .for_each(|column| column.ty = self.catalog.refreshed(&column.ty));
+                    self.put_table(&table);
+                    tables.push(table);
+                }
+                Entry::View(old) => {
+                    let columns =
+                        old.columns.iter().map(|(name, ty)| (name.clone(), self.catalog.refreshed(ty)));
+                    let (columns, version) = (columns.collect(), old.version.wrapping_add(1));
+                    self.catalog.put(View { columns, version, ..View::clone(&old) });
+                }
+                Entry::UserType(old) if let Some(mut domain) = old.domain().cloned() => {
+                    domain.value.ty = self.catalog.refreshed(&domain.value.ty);
+                    self.catalog
+                        .put(UserType { values: Values::Domain(domain.into()), ..UserType::clone(&old) });
+                }
+                _ => {}
+            }
+        }
+        for table in tables.iter().filter(|_| checks_rows) {
+            self.validate_columns(table).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn drop_objects(
+        &mut self,
+        kind: ObjectKind,
+        names: &[Name],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<&'static str> {
+        let (before, mut found) = (self.catalog.clone(), Vec::new());
+        for name in names {
+            match self.own_object(kind, name) {
+                Err(error)
+                    if [SqlState::UNDEFINED_OBJECT, SqlState::INVALID_SCHEMA_NAME].contains(&error.state) =>
+                {
+                    self.missing(error, if_exists)?
+                }
+                entry => found.push(entry?),
+            }
+        }
+        found.iter().for_each(|entry| self.catalog.remove(entry.oid()));
+        let what = Vec::from_iter(found.iter().map(|entry| format!("{} {}", entry.kind(), entry.name())));
+        self.drop_dependents(&before, &what.join(", "), cascade).await?;
+        Ok(["DROP TYPE", "DROP DOMAIN", "DROP EXTENSION"][kind as usize])
+    }
+}
+
+fn type_exists(name: &str) -> Error {
+    error!(DUPLICATE_OBJECT, "type \"{name}\" already exists")
+}

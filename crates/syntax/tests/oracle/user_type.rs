@@ -1,0 +1,95 @@
+//! PostgreSQL's statements about types and extensions, as our tree would hold them.
+
+use lg_syntax::ast::*;
+
+use crate::command::{option, role, values};
+use crate::define::{cascade, column_named, constraint, written};
+use crate::expr::{name, type_name};
+use crate::postgres::{Node, Read};
+
+fn kind(node: &mut Node, field: &str) -> Option<ObjectKind> {
+    let all = [ObjectKind::Type, ObjectKind::Domain, ObjectKind::Extension];
+    all.into_iter().find(|kind| node.is(field, format!("OBJECT_{kind:?}").to_uppercase()))
+}
+
+fn object(node: &mut Node) -> Read<Name> {
+    if node.kind() == "TypeName" { type_name(node).map(|ty| ty.name) } else { values(node).map(name) }
+}
+
+/// `None` for any other statement.
+pub fn define(node: &mut Node) -> Read<Option<Define>> {
+    Ok(Some(match node.kind().as_str() {
+        "CreateEnumStmt" => {
+            Define::CreateEnum { name: name(node.texts("typeName")?), labels: node.texts("vals")? }
+        }
+        "CreateDomainStmt" => {
+            let mut constraints = Vec::new();
+            let value = column_named("value".into(), node, &mut constraints)?;
+            Define::CreateDomain(CreateDomain { name: name(node.texts("domainname")?), value, constraints })
+        }
+        "CreateExtensionStmt" => {
+            let options = node.all("options", option)?;
+            let given = |name| options.iter().rfind(|own| own.0 == name).map(|own| own.1.concat());
+            let (name, if_not_exists) = (node.text("extname"), node.flag("if_not_exists"));
+            Define::CreateExtension(CreateExtension {
+                name,
+                if_not_exists,
+                schema: given("schema"),
+                version: given("new_version"),
+            })
+        }
+        "AlterEnumStmt" => {
+            let change = TypeChange::Enum(enum_change(node));
+            Define::AlterType { kind: ObjectKind::Type, name: name(node.texts("typeName")?), change }
+        }
+        "AlterDomainStmt" => {
+            let change = TypeChange::Domain(domain_change(node)?);
+            Define::AlterType { kind: ObjectKind::Domain, name: name(node.texts("typeName")?), change }
+        }
+        "RenameStmt" if let Some(kind) = kind(node, "renameType") => {
+            node.skip(&["relationType", "behavior"]);
+            Define::AlterType {
+                kind,
+                name: node.one("object", object)?,
+                change: TypeChange::Rename(node.text("newname")),
+            }
+        }
+        "AlterOwnerStmt" if let Some(kind) = kind(node, "objectType") => {
+            let change = TypeChange::SetOwner(role(&mut node.node("newowner").unwrap()).ok());
+            Define::AlterType { kind, name: node.one("object", object)?, change }
+        }
+        "CommentStmt" if let Some(kind) = kind(node, "objtype") => Define::Comment {
+            on: Commented::Object(kind, node.one("object", object)?),
+            text: node.optional_text("comment"),
+        },
+        "DropStmt" if let Some(kind) = kind(node, "removeType") => {
+            let (if_exists, cascade) = (node.flag("missing_ok"), cascade(node));
+            Define::DropObjects { kind, names: node.all("objects", object)?, if_exists, cascade }
+        }
+        _ => return Ok(None),
+    }))
+}
+
+fn enum_change(node: &mut Node) -> EnumChange {
+    let label = node.text("newVal");
+    match node.optional_text("oldVal") {
+        Some(old) => EnumChange::Rename { label: old, to: label },
+        None => EnumChange::Add {
+            label,
+            if_not_exists: node.flag("skipIfNewValExists"),
+            neighbour: node.optional_text("newValNeighbor"),
+            after: node.flag("newValIsAfter"),
+        },
+    }
+}
+
+fn domain_change(node: &mut Node) -> Read<DomainChange> {
+    cascade(node);
+    Ok(match node.text("subtype").as_str() {
+        "T" => DomainChange::Default(node.optional("def", written)?),
+        letter @ ("O" | "N") => DomainChange::NotNull(letter == "O"),
+        "C" => DomainChange::AddConstraint(node.one("def", |node| constraint(node, None))?),
+        "X" => DomainChange::DropConstraint { name: node.text("name"), if_exists: node.flag("missing_ok") },
+        other => return Err(other.into()),
+    })
+}

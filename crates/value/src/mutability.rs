@@ -1,0 +1,50 @@
+//! Which expressions give the same value for the same row, in every session and at every time.
+
+use crate::{Expr, Kind, Type};
+
+impl Type {
+    fn is_dated(&self) -> bool {
+        [Type::Date, Type::Time, Type::Timestamp, Type::TimestampTz].iter().any(|own| self.holds(own))
+    }
+
+    /// A setting or a new label can change its text.
+    fn has_mutable_text(&self) -> bool {
+        match self {
+            Type::Array(element) => element.has_mutable_text(),
+            Type::Record(fields) => fields.iter().any(Type::has_mutable_text),
+            _ => self.is_dated() || matches!(self, Type::Interval | Type::Enum(_)),
+        }
+    }
+}
+
+impl Expr {
+    pub fn is_immutable(&self) -> bool {
+        !self.any(&mut Expr::step_is_mutable)
+    }
+
+    fn step_is_mutable(&self) -> bool {
+        let has = |test: fn(&Type) -> bool| self.args.iter().map(|arg| &arg.ty).chain([&self.ty]).any(test);
+        let is_zoned = has(|ty| ty.holds(&Type::TimestampTz));
+        match self.kind {
+            Kind::External(_) => true,
+            // A definition spells it so that every session reads it alike.
+            Kind::Cast(_) if self.is_unread_literal() => false,
+            Kind::Cast(_) => {
+                is_zoned || has(Type::has_mutable_text) && has(|ty| ty.element().unwrap_or(ty).is_string())
+            }
+            Kind::Call(function) if function.is_volatile() => true,
+            Kind::Call(function) => match (function.name(), self.args.len()) {
+                (_, 0) => self.ty.is_dated(),
+                ("age", 1) | ("to_char" | "to_date" | "to_timestamp", 2) => true,
+                ("timezone", 2) | ("to_timestamp", 1) | ("date_trunc", 3) => false,
+                (
+                    "greatest" | "least" | "nullif" | "isfinite" | "date_bin" | "num_nulls" | "num_nonnulls",
+                    _,
+                ) => false,
+                ("-", 2) if self.ty == Type::Interval => false,
+                _ => is_zoned || function.prints() && has(Type::has_mutable_text),
+            },
+            _ => false,
+        }
+    }
+}
