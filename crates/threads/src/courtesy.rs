@@ -3,7 +3,8 @@
 //! The kernel owes even a thread of the idle class a little time, and pays it when a busy thread's slice ends. It may
 //! then not look again until its next tick, up to 4 ms later, and several such threads can follow each other. So each
 //! has a timer whose signal makes it yield. The timer has run out by the time a thread is given a core that it had to
-//! wait for, so one that another thread wants gives it back at once.
+//! wait for, so one that another thread wants gives it back at once. A thread whose signal comes on time keeps its core,
+//! since nobody but its own kind is waiting for that.
 //!
 //! On a core that is always wanted it would then never run at all, and never reach the end of the step after which
 //! its task can move elsewhere. So a thread that has been starved keeps its turns for a while.
@@ -14,6 +15,8 @@ use std::time::{Duration, Instant};
 
 /// Each signal costs a few microseconds.
 const PERIOD: Duration = Duration::from_micros(1000);
+/// A longer gap between two signals shows that the thread had to wait for its core.
+const LATE: Duration = Duration::from_micros(1250);
 /// How long a thread outside the idle class may keep a core that another wants.
 pub const SLICE: Duration = Duration::from_micros(250);
 /// Nothing else here uses it, and without a handler it is ignored.
@@ -35,24 +38,29 @@ struct Turns {
     /// When a signal last came on time, which shows that the thread had a core.
     ran: Instant,
     to_keep: u32,
+    was_late: bool,
 }
 
 impl Turns {
     fn new(now: Instant) -> Turns {
-        Turns { signalled: now, ran: now, to_keep: 0 }
+        Turns { signalled: now, ran: now, to_keep: 0, was_late: false }
     }
 
     fn after_signal(self, now: Instant) -> Turns {
         let ran = if now - self.signalled < 2 * PERIOD { now } else { self.ran };
         let (limit, signals) = STARVED;
         let to_keep = if now - ran > limit { signals } else { self.to_keep.saturating_sub(1) };
-        Turns { signalled: now, ran, to_keep }
+        Turns { signalled: now, ran, to_keep, was_late: now - self.signalled > LATE }
+    }
+
+    fn gives_way(self) -> bool {
+        self.was_late && self.to_keep == 0
     }
 }
 
 extern "C" fn give_way(_: libc::c_int) {
     TURNS.set(TURNS.get().map(|turns| turns.after_signal(Instant::now())));
-    if TURNS.get().is_none_or(|turns| turns.to_keep == 0) {
+    if TURNS.get().is_none_or(Turns::gives_way) {
         // SAFETY: a bare system call with no arguments, which cannot fail and so leaves `errno` alone.
         unsafe { libc::sched_yield() };
     }
@@ -119,7 +127,7 @@ mod tests {
         let mut turns = Turns::new(Instant::now());
         let signal = |&gap| {
             turns = turns.after_signal(turns.signalled + Duration::from_millis(gap));
-            turns.to_keep == 0
+            turns.gives_way()
         };
         gaps.iter().map(signal).collect()
     }
@@ -140,9 +148,9 @@ mod tests {
 
     #[test]
     fn only_a_starved_thread_keeps_its_turns_and_only_for_a_while() {
-        assert!(!gives_way(&[400, 1].repeat(10)).contains(&false));
+        assert_eq!(gives_way(&[400, 1].repeat(10)), [true, false].repeat(10));
         assert_eq!(gives_way(&[200, 200, 200, 1]), [true, true, false, false]);
-        let after_one_wait = gives_way(&[&[600][..], &[1; 300]].concat());
+        let after_one_wait = gives_way(&[&[600][..], &[1, 2].repeat(150)].concat());
         assert_eq!(after_one_wait.iter().position(|&gives| gives), Some(200));
     }
 }
