@@ -31,7 +31,7 @@ impl Ration {
     /// Notes a turn of a node that is serving. `limit` is what its link allows.
     pub fn note_turn(&mut self, micros: u64, limit: u64, round_trip: u64, now: u64) {
         // One stall says nothing of bulk.
-        let micros = micros.min(4 * TURN_MICROS);
+        let micros = micros.min(2 * TURN_MICROS);
         (self.sum, self.squares) = (self.sum + micros, self.squares + micros * micros);
         if now - self.since < ROUND_MICROS {
             return;
@@ -69,6 +69,16 @@ mod tests {
         assert!((135_000..=205_000).contains(&settled(100)));
         assert!((60_000..=90_000).contains(&settled(600)));
         assert_eq!(settled(3000), FLOOR);
+    }
+
+    #[test]
+    fn a_stall_in_each_round_takes_nothing_from_bulk() {
+        let (mut ration, mut now) = (Ration::default(), 0);
+        for turn in (0..1000).map(|nth| if nth % 20 == 0 { 4000 } else { 400 }) {
+            now += turn;
+            ration.note_turn(turn, LIMIT, 0, now);
+        }
+        assert!(ration.bytes() >= LIMIT);
     }
 
     #[test]
