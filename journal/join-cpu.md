@@ -80,6 +80,26 @@ Batches of 500 kB of pages, not 192, saved 2% alone, which is also within it.
 
 Keeping 70% means 1.4 s, so about 9 cores at today's cost. The updates must leave them, or the join must cost less.
 
+[even-bulk.md](even-bulk.md) has later runs, in which yielding only after a late signal did gain.
+
+## Better symbols
+
+Every cost of text, from the coder to the links, goes by the number of codes. FSST's training ranks a symbol by the bytes that it covers, so it keeps many long ones that overlap.
+`exchange/refine.rs` starts from that table, and swaps symbols by the codes that they save. These are ratios on 1 MB of each kind, as means of four samples of 32 kB.
+
+| | Manifests | Parcel numbers | Addresses | JSON | English | Rust |
+|---|--:|--:|--:|--:|--:|--:|
+| The library's table | 2.47 | 1.97 | 3.93 | 3.65 | 1.78 | 1.87 |
+| 20 rounds, joining only pairs that fit in eight bytes | 3.01 | 1.98 | 4.12 | 4.56 | 1.86 | 1.99 |
+| **8 rounds, with longer pairs cut short at half their gain** | 3.05 | 1.98 | 4.18 | 4.79 | 1.87 | 1.99 |
+| The same on 64 kB | 3.07 | 1.99 | 4.22 | 4.88 | 1.88 | 2.00 |
+| 20 rounds from an empty table, on 64 kB | 2.97 | 1.95 | 3.86 | 4.38 | 1.91 | 2.04 |
+
+On manifests the scalar coder went from 1.57 to 1.97 GB/s, and the decoder from 5.2 to 6.3, at best on a busy Zen 5. By their shares of a profile, that is 4% of the query threads' time.
+
+While one producer learned the symbols, the others had sent plain text. They now wait. On a crowded machine, with 4 million shipments, the shipments' bytes on the wire fell from 251 to 204 MB, which is mostly the symbols.
+The events' fell from 79 to 54 MB, which is all the waiting; a quiet machine had lost less there.
+
 ## Argued, and not built
 
 | Option | Why not |
