@@ -81,8 +81,6 @@ pub(crate) struct Budget {
     lines: [Line; 2],
     /// When the shares given so far would have left, if the limit were spread over a round trip.
     pace: u64,
-    /// The same for those that were not writers', and [`Limit::spread`].
-    others_pace: u64,
     /// There is room, but the next share is not due yet.
     pub is_early: bool,
 }
@@ -201,8 +199,8 @@ impl Budget {
         while self.is_contended() {
             let next = self.next_class(now);
             // On a long path the limit is many times the queue, so it must not leave in one burst.
-            let Some(class) = next.filter(|_| self.pace <= now) else {
-                self.is_early = next.is_some() || self.others_pace > now;
+            self.is_early = next.is_some() && self.pace > now;
+            let Some(class) = next.filter(|_| !self.is_early) else {
                 self.limit.was_reached();
                 break;
             };
@@ -218,8 +216,6 @@ impl Budget {
                 line.allow(peer, bytes, now);
                 if class == Class::Writers {
                     self.reserve.draw(bytes, now);
-                } else {
-                    self.others_pace = self.limit.spread(bytes, self.others_pace, now);
                 }
                 return Some(Share { peer, class, bytes });
             }
@@ -256,7 +252,7 @@ impl Budget {
             Class::ALL.map(|class| self.limit_and_share(class, now));
         let [writers, others] = self.lines.each_ref().map(|line| line.in_flight);
         let kept = share.max(limit / OTHERS_PART);
-        let is_rationed = others >= self.ration.bytes() || self.others_pace > now;
+        let is_rationed = others >= self.ration.bytes();
         let choices = [
             (Class::Others, !is_rationed && others + share <= kept),
             (Class::Writers, writers == 0 || writers + others.min(kept) + writers_share <= writers_limit),

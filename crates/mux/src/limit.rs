@@ -10,20 +10,8 @@ use crate::switches::switches;
 
 /// The quantile below is held at this, so that nearly all bytes queue for under 2 ms.
 const TARGET_MICROS: f64 = 1500.0;
-/// A leased update crosses the network a dozen times, so a node that serves many keeps shorter queues. Senders can do
-/// that at less cost to bulk, by [spreading](Limit::spread) it, so receivers leave it to them up to a point.
-const SERVING_TARGET_MICROS: f64 = 800.0;
-const SPREADING_TARGET_MICROS: f64 = 100.0;
-/// Longer than a busy peer usually takes to answer, so that the rate holds bulk back, and not the bytes in flight.
-const SPREAD_MICROS: f64 = 4000.0;
-/// Bytes a microsecond. Under this, so few are in flight that they make no bursts.
-const MIN_SPREAD_RATE: f64 = 16.0;
-/// Shares that are overdue by a turn may leave together, and by this much anyway.
-const MIN_TURN_MICROS: f64 = 400.0;
-/// A rate that is too high makes a queue that keeps growing, so it rises by only this part of what seems free.
-const SPREADING_GAIN: f64 = 0.2;
-/// Its shares ride on the writes of small messages, so they can be smaller.
-const SPREADING_BURST_MICROS: f64 = 80.0;
+/// A leased update crosses the network a dozen times, so a node that serves many lets it queue for 5 ms in all.
+const SERVING_TARGET_MICROS: f64 = 400.0;
 /// The queue that is steered is the one that this part of the arrivals stayed under.
 const QUANTILE: f64 = 0.75;
 /// How much longer a queue the smallest limit aims at, so that nodes behind one link get equal shares.
@@ -77,8 +65,6 @@ pub(crate) struct Limit {
     pub round_trip: u64,
     /// Many small requests share the link.
     pub is_serving: bool,
-    /// That, and this is the outbound limit.
-    pub is_spreading: bool,
     /// How long arrivals wait for a processor, as a moving average.
     idle: f64,
     /// How long it then takes to answer them.
@@ -106,7 +92,6 @@ impl Default for Limit {
             queueing: 0,
             round_trip: 0,
             is_serving: false,
-            is_spreading: false,
             idle: 0.0,
             work: 0.0,
             round: Round::default(),
@@ -167,8 +152,7 @@ impl Limit {
     /// The most that one peer should get at a time, so that its burst is short. One of many senders
     /// sees only a trickle, and without a floor would swamp their receiver with tiny writes.
     pub fn burst(&self) -> u64 {
-        let micros = if self.is_spreading { SPREADING_BURST_MICROS } else { BURST_MICROS };
-        let bytes = self.peak_rate * (micros + self.round_trip as f64 * BURST_OF_PATH);
+        let bytes = self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH);
         // On a slower link, writes and headers cost more than a burst twice as long does.
         bytes.max((2.0 * bytes).min(MAX_PAYLOAD as f64)).max(FLOOR) as u64
     }
@@ -178,30 +162,6 @@ impl Limit {
         self.idle + self.work > TARGET_MICROS / 2.0
     }
 
-    /// When a serving node's next share is due, after one of `bytes` that was `due`. It sends at an even rate, a limit's
-    /// worth in a cycle. If it sent whatever had arrived, each late turn of a peer would end in a burst, and small messages
-    /// would queue behind that.
-    pub fn spread(&self, bytes: u64, due: u64, now: u64) -> u64 {
-        if !self.is_spreading {
-            return now;
-        }
-        let rate = (self.bytes() as f64 / self.cycle()).max(MIN_SPREAD_RATE);
-        let turn = self.turn().max(MIN_TURN_MICROS);
-        due.max(now.saturating_sub(turn as u64)) + (bytes as f64 / rate) as u64
-    }
-
-    /// From one turn to the next. An arrival waits for about half of that.
-    fn turn(&self) -> f64 {
-        self.idle + self.idle.max(self.work)
-    }
-
-    /// Bytes wait for a turn at each end, and each turn works before it writes.
-    fn cycle(&self) -> f64 {
-        self.round_trip as f64
-            + 2.0 * (self.idle + self.work)
-            + if self.is_spreading { SPREAD_MICROS } else { 0.0 }
-    }
-
     fn adjust(&mut self, now: u64) {
         let mut round = std::mem::replace(&mut self.round, Round { start: now, ..Round::default() });
         let middle = round.samples.len() / 2;
@@ -209,15 +169,11 @@ impl Limit {
         self.queueing = round.samples.select_nth_unstable(high).1.0;
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
-        let cycle = self.cycle();
+        // Bytes wait for a turn at each end, and each turn works before it writes.
+        let cycle = round_trip + 2.0 * (self.idle + self.work);
 
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let (base, gain) = match (self.is_spreading, self.is_serving) {
-            (true, _) if self.bytes < MIN_SPREAD_RATE * cycle => (SERVING_TARGET_MICROS / 2.0, 1.0),
-            (true, _) => (SPREADING_TARGET_MICROS + self.turn() / 5.0, SPREADING_GAIN),
-            (_, true) => (SERVING_TARGET_MICROS, 1.0),
-            _ => (TARGET_MICROS, 1.0),
-        };
+        let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
         // What leaves in one turn is a burst, so long turns make some queue at any rate.
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + cycle * TARGET_OF_PATH
@@ -232,12 +188,9 @@ impl Limit {
         } else if round.was_full {
             // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
             // An empty queue leaves more slack, since busy peers are slow to use their shares.
-            // Spreading never makes up for a long turn, and so gets less than its rate.
-            let cycles = if self.is_spreading { 1.5 * CEILING } else { CEILING };
             let ceiling =
-                self.peak_rate * (cycles * cycle + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
-            self.bytes =
-                (self.bytes * (1.0 + gain * (ideal - 1.0)).min(MAX_GROWTH)).min(ceiling.max(self.bytes));
+                self.peak_rate * (CEILING * cycle + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
+            self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
         self.is_starting &= before < START && queueing <= LONG_QUEUE_MICROS;
         let shortest = round.samples.iter().map(|sample| sample.0).min().unwrap_or_default();

@@ -32,7 +32,6 @@ impl Budgets {
     pub fn set_serving(&mut self, is_serving: bool) {
         self.inbound.limit.set_serving(is_serving);
         self.outbound.limit.set_serving(is_serving);
-        self.outbound.limit.is_spreading = is_serving;
     }
 }
 

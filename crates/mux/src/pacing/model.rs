@@ -28,8 +28,6 @@ pub struct Flood {
     pub wake_every: u64,
     /// They then read, and work for this long before they write.
     pub work: u64,
-    /// Those two are only means, and one turn in sixty ends in a stall of 1 to 4 ms.
-    pub is_uneven: bool,
     /// After its first second, the path takes this much longer each way.
     pub noise: u64,
     pub is_serving: bool,
@@ -104,8 +102,6 @@ struct Node {
     /// The peers that it may have something to write to.
     due: BTreeSet<usize>,
     phase: u64,
-    /// With uneven turns: when it last read, when it writes, and when it next reads.
-    turn: [u64; 3],
 }
 
 #[derive(Default)]
@@ -138,7 +134,6 @@ impl Flood {
             round_trip,
             wake_every,
             work: 0,
-            is_uneven: false,
             noise: 0,
             is_serving: false,
             small: 0.0,
@@ -206,37 +201,17 @@ impl Model {
             }
         }
         for node in 0..self.nodes.len() {
-            if self.flood.is_uneven {
-                self.step_unevenly(node, now);
-                continue;
-            }
             let clock = now + self.nodes[node].phase;
             if clock.is_multiple_of(wake_every) {
                 self.read(node, now);
                 // The runtime's timers fire once a millisecond.
                 if clock % 1000 < wake_every {
-                    self.make_messages(node, wake_every.max(1000), work, now);
+                    self.make_messages(node, now);
                 }
             }
             if clock % wake_every == work && (clock % 1000 < wake_every || !self.nodes[node].due.is_empty()) {
                 self.write(node, now);
             }
-        }
-    }
-
-    fn step_unevenly(&mut self, own: usize, now: u64) {
-        let [last, _, next] = self.nodes[own].turn;
-        if now >= next {
-            let scale = 0.4 - 0.6 * (1.0 - self.rng.f64()).ln();
-            let [length, work] = [self.flood.wake_every, self.flood.work]
-                .map(|mean| (mean as f64 * scale) as u64 / STEP * STEP);
-            let stall = if self.rng.u64(..60) == 0 { self.rng.u64(1000..4000) } else { 0 };
-            self.nodes[own].turn = [now, now + work, now + length + stall];
-            self.read(own, now);
-            self.make_messages(own, (now - last).max(1), work, now);
-        }
-        if now == self.nodes[own].turn[1] {
-            self.write(own, now);
         }
     }
 
@@ -268,8 +243,9 @@ impl Model {
         }
     }
 
-    fn make_messages(&mut self, own: usize, period: u64, work: u64, now: u64) {
-        let Flood { small, large, batched_from, .. } = self.flood;
+    fn make_messages(&mut self, own: usize, now: u64) {
+        let (Flood { small, large, batched_from, work, .. }, period) =
+            (self.flood, self.flood.wake_every.max(1000));
         let Node { budgets, links, due, .. } = &mut self.nodes[own];
         let rate = |way: usize| links.values().map(|link| link.pacing.small_rates()[way]).sum();
         budgets.set_small_rates([rate(0), rate(1)]);

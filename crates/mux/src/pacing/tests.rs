@@ -54,14 +54,6 @@ fn beside_updates_bulk_takes_most_of_what_they_leave_and_adds_little_to_their_qu
 }
 
 #[test]
-fn uneven_turns_cost_bulk_little_and_make_no_long_queues() {
-    let flood =
-        Flood { is_serving: true, small: 0.2, wake_every: 500, work: 200, is_uneven: true, ..all_to_all() };
-    let Outcome { queueing, paced: [_, bulk], .. } = flood.run();
-    assert!(queueing <= 380 && bulk >= 0.48, "{queueing} µs, {bulk}");
-}
-
-#[test]
 fn large_rows_go_before_queries() {
     for (is_serving, round_trip) in [(false, 0), (true, 0), (false, 2000)] {
         let slow = Flood::new(Pattern::AllToAll, 200.0, round_trip);
