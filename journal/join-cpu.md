@@ -80,7 +80,7 @@ Batches of 500 kB of pages, not 192, saved 2% alone, which is also within it.
 
 Keeping 70% means 1.4 s, so about 9 cores at today's cost. The updates must leave them, or the join must cost less.
 
-[even-bulk.md](even-bulk.md) has later runs, in which yielding only after a late signal did gain.
+[what-joins-wait-for.md](what-joins-wait-for.md) has later runs, in which yielding only after a late signal did gain.
 
 ## Better symbols
 

@@ -34,7 +34,7 @@ A row is the mean of two or three joins, so differences under a tenth are noise.
 
 Updates take about 22 MB/s of each link at 20,000 a second, and so about 55 at 50,000. There, a join that fills the links alone can keep little over half its speed, whatever it costs in processor time.
 
-## A rate in place of a window
+## A rate in place of a window, which lost
 
 A window lets bulk out as arrivals are reported. Turns are uneven, so reports come in bunches, and a window that is large enough to cover the gaps makes a burst after each.
 The link model had hidden this, since its turns were even. With uneven ones it gave about what the machine did, so we tried the options there.
@@ -56,3 +56,26 @@ This is all to all, with small messages taking 20% of each link. Their times inc
 We first kept the window's steering, which was wrong: a window that is too large makes a queue of a fixed length, but a rate that is too high makes one that grows.
 Two more failures shaped it. A sender that could not catch up on a whole turn fell under its rate, which lowered its ceiling, down to a quarter of the link. And on a slow link,
 the smallest limit was then 2 MB/s, so under 16 MB/s the window rules as before. Writers' bytes are not spread, since a client waits for each.
+
+On the machine it gained nothing, as the table below shows, and it was removed. The model's senders always have bytes waiting, and real ones often wait for a core.
+The commit "Send queries' bytes at an even rate while a node serves requests" has it, and the model's uneven turns.
+
+## What it came to
+
+**The goal of 70% is missed.** Three changes stay: a yield only after a late signal, a ration that one stall cannot cut, and [better symbols](join-cpu.md#better-symbols).
+Cells are a join's seconds, and the updates' p50 and p99 in ms, again from two or three joins. During the run at 20,000 the host was short of cores, so that column is slow and noisy.
+
+| | 35,000 a second | 20,000 |
+|---|--:|--:|
+| Before, except that producers wait for the symbols | 3.31; 20, 48 | 3.11; 20, 59 |
+| **The three changes** | 2.61; 22, 54 | 2.36; 20, 50 |
+| Those and the even rate | 2.77; 22, 52 | 2.61; 21, 73 |
+| All four, but yielding at every signal | 2.91; 20, 52 | 2.91; 17, 44 |
+| All four, but with the old ration | 3.26; 21, 64 | 2.82; 22, 67 |
+| All four, but with no ration | 2.77; 28, 88 | |
+| All four, but with the library's symbols | | 2.76; 20, 64 |
+
+One whole run, with all four, had a join of 0.90 s alone. Beside 20,000 a second it took 2.11 s, with a p99 of 36 ms; and beside 30,000 it took 2.44 s, with 56 ms.
+Renewals' p99 was 14 and 20 ms. The three changes alone had no whole run.
+
+A join beside updates still takes 11 to 12 core-seconds, and gets 4.5 to 6 cores. To keep 70% it would need nine. So the updates must take fewer, or the join must cost half.
