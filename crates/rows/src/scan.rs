@@ -260,7 +260,8 @@ impl Storage {
         let columns_if = |is_shown: bool| if is_shown { &columns[..] } else { &[] };
         let stored = part.sources.iter().enumerate().map(|(nth, source)| {
             // A row that is passed over could not hide the older version of itself.
-            let bounds = if hides_older(nth) { &[][..] } else { &options.bounds };
+            let bounds =
+                if hides_older(nth) || nth + part.loaded >= files.len() { &[][..] } else { &options.bounds };
             let wanted = Projection { layout, columns: columns_if(part.shows(nth)), keys: overlap, bounds };
             self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
         });

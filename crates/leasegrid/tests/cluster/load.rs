@@ -150,6 +150,16 @@ async fn large_changes_replace_rows_and_entries_round_a_lease(client: &Client, o
     }
 }
 
+/// The old rows are only in memory, and the filter rules out every new one.
+async fn a_large_update_hides_the_old_rows_from_a_filter(client: &Client) {
+    let fill = "CREATE TABLE wide (id bigint PRIMARY KEY, code bigint, pad text);
+                INSERT INTO wide SELECT n, 0 FROM generate_series(1, 60000) n";
+    client.batch_execute(fill).await.unwrap();
+    client.batch_execute("BEGIN; UPDATE wide SET code = 1, pad = repeat('x', 1000)").await.unwrap();
+    assert_eq!(number(client, "SELECT count(*) FROM wide WHERE code = 0").await, 0);
+    client.batch_execute("ROLLBACK").await.unwrap();
+}
+
 async fn of_rival_loads_with_one_key_in_common_one_commits(cluster: &Cluster) {
     let load = async |node: u16| {
         let own = (0..ROWS).map(|nth| 4 * nth + i64::from(node)).map(|id| (id, -id));
@@ -185,6 +195,7 @@ async fn loads_mix_with_other_writes_loads_and_leases() {
     a_transaction_reads_and_changes_its_loads(&client, &other).await;
     client.batch_execute(create).await.unwrap();
     large_changes_replace_rows_and_entries_round_a_lease(&client, &other).await;
+    a_large_update_hides_the_old_rows_from_a_filter(&client).await;
     client.batch_execute(create).await.unwrap();
     of_rival_loads_with_one_key_in_common_one_commits(&cluster).await;
     client.batch_execute(create).await.unwrap();
