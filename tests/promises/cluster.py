@@ -41,10 +41,17 @@ class Cluster:
     """A cluster from `leasegrid up`."""
 
     def __init__(
-        self, program: Path, directory: Path, port: int, record: Record, flags: Sequence[str] = (), size: int = 8
+        self,
+        program: Path,
+        directory: Path,
+        port: int,
+        record: Record,
+        flags: Sequence[str] = (),
+        size: int = 8,
+        zones: int = 0,
     ) -> None:
         self.program, self.directory, self.port, self.record = program, directory, port, record
-        self.flags = [*NODE_FLAGS, *flags]
+        self.zones, self.flags = zones, [*([f"--zones={zones}"] if zones else []), *NODE_FLAGS, *flags]
         self.pids: dict[int, int] = {}
         self.members = list(range(1, size + 1))  # without the removed
         self.client_urls: list[str] = []  # by node; clients share this list, and so find new nodes

@@ -38,9 +38,11 @@ class Faults:
         plan = self.random.sample(list(plan), len(plan))
         return [step for fault in plan for step in (fault, (getattr(self, often), 8))] if often else plan
 
+    def victims(self, count: int) -> list[int]:
+        return self.random.sample(self.cluster.members, count)
+
     def strike(self, fault: Callable[[Op], None], count: int) -> Op:
-        nodes = self.random.sample(self.cluster.members, count)
-        op = self.cluster.record.begin("fault", name=fault.__name__, nodes=nodes, ended=[])
+        op = self.cluster.record.begin("fault", name=fault.__name__, nodes=self.victims(count), ended=[])
         try:
             fault(op)
         except (

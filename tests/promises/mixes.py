@@ -36,6 +36,7 @@ class Mix:
     endings: list[Workload] = dataclasses.field(default_factory=list)  # read those tables at the end
     node_flags: list[str] = dataclasses.field(default_factory=list)
     nodes: int = 8
+    zones: int = 0  # if any, the faults strike whole zones
     faults: list[tuple[str, int]] = dataclasses.field(default_factory=list)  # instead of the usual, with their sizes
     restores: bool = False  # whether the run ends with a backup, and its restore
 
@@ -164,6 +165,15 @@ MIXES = {
             *[("remove_live", 5), ("remove_dead", 3), ("remove_dead", 2)],
             *[("expire", 2), ("return_late", 2), ("outage", 4), ("kill", 12)],
         ],
+    ),
+    "zones": Mix(
+        CONTENDED | {archive.archivist: 1, archive.visitor: 2},
+        [*WORK, "refile", "fetch"],
+        schema=archive.SCHEMA,
+        endings=[archive.read_all],
+        node_flags=archive.NODE_FLAGS,
+        nodes=9,
+        zones=3,
     ),
     "strangers": Mix(
         CONTENDED, WORK, faults=[("foreign", 1), ("foreign", 2), ("foreign_cold", 1), ("foreign_cold", 2)]

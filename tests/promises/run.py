@@ -17,6 +17,7 @@ from mixes import MIXES
 from record import Record
 from report import report
 from upheavals import Upheavals
+from zones import ZoneFaults
 
 LABS = Path("/var/lib/leasegrid-lab")
 
@@ -41,8 +42,9 @@ def arguments() -> argparse.Namespace:
 
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
+    faults = (ZoneFaults if cluster.zones else Upheavals)(cluster, out, args.seed, args.mbit)
     try:
-        drive(cluster, Upheavals(cluster, out, args.seed, args.mbit), MIXES[args.mix], args.seconds, args.seed)
+        drive(cluster, faults, MIXES[args.mix], args.seconds, args.seed)
     finally:
         cluster.record.save(out / "record.jsonl")
     return report(Record.load(out / "record.jsonl"))
@@ -63,8 +65,9 @@ def small_disk(directory: Path) -> Iterator[None]:
 
 def main() -> bool:
     args = arguments()
-    flags = MIXES[args.mix].node_flags
-    lab = Lab(args.program, LABS / os.environ.setdefault("LEASEGRID_LAB", "promises"), 0, Record(), flags)
+    mix = MIXES[args.mix]
+    shape = (mix.node_flags, mix.nodes, mix.zones)
+    lab = Lab(args.program, LABS / os.environ.setdefault("LEASEGRID_LAB", "promises"), 0, Record(), *shape)
     if args.inside_lab:
         return run_and_check(lab, args.out, args)
 
@@ -75,7 +78,7 @@ def main() -> bool:
         if lab.directory.exists():
             sys.exit(f"{lab.directory} is in use; set LEASEGRID_LAB to another name")
         try:
-            lab.command("up", *link(args.mbit), *lab.flags)
+            lab.command("up", f"--machines={mix.nodes}", f"--nodes={mix.nodes}", *link(args.mbit), *lab.flags)
             inner = [sys.executable, *sys.argv, "--inside-lab", "--out", str(out)]
             passed = subprocess.run([args.program, "lab", "exec", "--", *inner]).returncode == 0
             kept = ["*.log"] if passed else ["*.log", "node-?", "secrets"]
@@ -85,8 +88,8 @@ def main() -> bool:
         finally:
             lab.command("down")
     else:
-        cluster = Cluster(args.program, out / "cluster", args.port, Record(), flags, MIXES[args.mix].nodes)
-        with small_disk(cluster.directory) if MIXES[args.mix].small_disk else contextlib.nullcontext():
+        cluster = Cluster(args.program, out / "cluster", args.port, Record(), *shape)
+        with small_disk(cluster.directory) if mix.small_disk else contextlib.nullcontext():
             try:
                 passed = run_and_check(cluster, out, args)
             finally:
