@@ -125,4 +125,4 @@ These shares are from call graphs of those runs, with each sample counted for ou
 - **We send the floor's messages.** An owner already has one append, one acknowledgement and one confirmation for each store, for all its tablets, and a store one frame and checksum for all owners.
   What differs is that records travel whole, and have a header for each tablet. One log for each owner would save part of the 9% and the 28%, so under 22 µs. We did not build it.
 - **Cold rows are at most 6%** of the core thread, and all searches of trees 2%. Outside the kernel and TLS no function has 3%.
-- **The floor misses the goal of three cores at light load too.** At 2,000 a second on loopback it took 3.9 cores, with a p50 of 2.7 ms, in one run. We take 7.0 to 7.2, with 5.4 to 5.6 ms.
+- **The floor misses the goal of three cores at light load too.** At 2,000 a second on loopback it took 3.9 cores, with a p50 of 2.7 ms, in one run. We take 7.0 to 7.3, with 5.4 to 5.6 ms.

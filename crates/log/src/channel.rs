@@ -15,7 +15,7 @@ use crate::tail::Sent;
 /// The most requests in flight to one store. Full ones queue on its disk, where more would only make it late.
 const WINDOW: usize = 6;
 const FULL_WINDOW: usize = 3;
-/// An append costs far more than a record in it, so a small one waits for the last one's answer, and
+/// An append costs far more than a record in it, so while two are in flight a small one waits for an answer, and
 /// takes all that has queued meanwhile. After this time, about a busy node's turn, it goes ahead anyway.
 const SPACING: Duration = Duration::from_micros(700);
 const MIN_PATIENCE: Duration = Duration::from_millis(4);
@@ -161,6 +161,7 @@ impl Channel {
         let last = self.flights.back().filter(|_| self.has_batch())?;
         match last.was_full {
             true => (self.flights.len() < FULL_WINDOW).then_some(last.sent_at),
+            false if self.flights.len() == 1 => Some(last.sent_at),
             false => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing()),
         }
     }
