@@ -98,8 +98,9 @@ pub(crate) enum Sent {
 pub(crate) struct Common {
     rounds: Rounds,
     spares: Spares,
-    /// Outlives a request, so that building one allocates little.
+    /// These outlive a request, so that building one allocates little.
     shards: Vec<u8>,
+    pub request: Vec<u8>,
 }
 
 impl Tail {

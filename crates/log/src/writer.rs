@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use bytes::Bytes;
 use lg_shard::coding::SHARDS;
 use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
 use lg_types::cluster::{ClusterMap, LARGEST_GROUP, LogRef, Member};
@@ -303,7 +304,9 @@ impl Batch {
         actions: &mut Actions,
     ) {
         let (kind, is_probe) = (self.request.kind, channel.wants_probe(self.now));
-        let (mut parts, mut appends, mut confirms) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut parts, mut appends) =
+            (Vec::with_capacity(channel.queue.len()), std::mem::take(&mut common.request));
+        let mut confirms = Vec::with_capacity(if kind == Kind::Confirm { channel.queue.len() } else { 0 });
         let is_pressing =
             |(key, seat): &(u64, usize)| logs.get(key).is_some_and(|log| log.tail.presses(*seat));
         let presses = channel.is_crowded && channel.queue.iter().any(is_pressing);
@@ -315,7 +318,6 @@ impl Batch {
             if !monitor.has_ended() && tail.has_more_for(seat, kind) {
                 let sent = match kind {
                     Kind::Append => {
-                        appends.reserve(4096);
                         // Even without records it brings trims, which a store that is out of memory needs.
                         let has_records = if presses { tail.presses(seat) } else { !is_probe };
                         tail.pack_news(
@@ -345,11 +347,16 @@ impl Batch {
         channel.sent(self.request.serial, parts, presses, self.now);
         let Member { node, boot } = self.to;
         match kind {
-            Kind::Append => {
-                actions.appends.push((node, self.request, Appends { boot, presses, appends: appends.into() }))
-            }
+            Kind::Append => actions.appends.push((
+                node,
+                self.request,
+                Appends { boot, presses, appends: Bytes::copy_from_slice(&appends) },
+            )),
             Kind::Confirm => actions.confirms.push((node, self.request, Confirm { boot, logs: confirms })),
         }
+        appends.clear();
+        appends.shrink_to(REQUEST_BYTES);
+        common.request = appends;
     }
 }
 
