@@ -33,6 +33,11 @@ The first version let any waiter on a cycle fail. A story showed that wrong wher
 Now a waiter fails only if each on the cycle has what the one before wants, and one that is only in line goes to the front. A waiter for a row cannot be sent there, so such a cycle
 counts as a deadlock once it has been found ten times.
 
+## In `WHERE`
+
+Queues write `WHERE pg_try_advisory_lock(id) ORDER BY ... LIMIT 1`. Such a condition is taken out of the filter and computed after the sort, where the session stops at the limit.
+PostgreSQL tests it in the scan, so under a sort it locks every row. Here only the rows that are returned, or that `OFFSET` skips, are locked.
+
 ## Limits
 
 All locks are in the catalog's table, so they are as fast as its tablets. Row leases remain the way to lock at a high rate.

@@ -18,6 +18,9 @@ These options were judged on paper, and only the last was built.
 A `DELETE` of a referenced table, and every exclusive lease on a whole table, ask for `Total`. An update cannot know that it changes a key until it has the row, so it adds `KeyChange` afterwards,
 as does a delete under an explicit lease. That request passes the line, whose members all wait for its row.
 
+`FOR UPDATE` of a referenced table asks for `Total` too, as in PostgreSQL. At first it did not, so that no lease at all would hold up a child. But applications lock a parent, find no
+children and delete it. The cascade then took a child whose insert had been acknowledged in between, where PostgreSQL refuses that insert. `FOR NO KEY UPDATE` still lets children in.
+
 Two rules of the lock table had to learn of sharers. A holder goes first in line, and a search for deadlocks counts every holder near a waiter. A crowd that shares a hot key and queues
 to update its row would have been served last to first, and each would have waited for itself. So a shared key counts for either only if some waiter conflicts with it.
 

@@ -92,6 +92,25 @@ t
 c resumes
 1|
 
+# A query's WHERE tries locks last, in the query's order, and only until its limit.
+a> INSERT INTO t SELECT g, g % 2 FROM generate_series(101, 120) g
+a> SELECT id FROM t WHERE pg_try_advisory_lock(id) AND n = 0 ORDER BY id LIMIT 2
+102
+104
+b> SELECT id FROM t WHERE n = 0 AND pg_try_advisory_lock(id) ORDER BY id + n LIMIT 2
+106
+108
+b> SELECT n, pg_try_advisory_lock(id + 10) FROM t WHERE id IN (102, 103) AND pg_try_advisory_lock(id)
+1|t
+c> SELECT array_agg(id ORDER BY id) FROM (SELECT id, pg_try_advisory_xact_lock(id) AS free FROM t) s WHERE NOT free
+{102,103,104,106,108,113}
+c> SELECT 1 WHERE pg_try_advisory_xact_lock(102); SELECT 2 WHERE pg_try_advisory_xact_lock(101)
+2
+c> SELECT count(*) FROM t WHERE pg_try_advisory_lock(id)
+ERROR 0A000
+c> SELECT id FROM t WHERE pg_try_advisory_lock(id) FOR UPDATE
+ERROR 0A000
+
 # Names hash as in PostgreSQL 18.
 a> SELECT sum(hashtext(t)), sum(hashtextextended(t, -77 * length(t))) FROM (SELECT left(repeat('jobs é 9', 5), n) t FROM generate_series(0, 40) n) s
 1757144235|4538407739197728685

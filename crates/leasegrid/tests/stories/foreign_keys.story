@@ -6,7 +6,7 @@ a> CREATE TABLE p (id int PRIMARY KEY, code int UNIQUE, n int DEFAULT 0);
 # A parent that is leased, locked or updated holds up no child, and its children hold up none of that.
 a> SELECT lease_acquire_range('p', 1, 3, ttl => '1 hour')
 = range
-b> BEGIN; UPDATE p SET n = 1, code = code WHERE id = 3; SELECT id FROM p WHERE id = 4 FOR UPDATE
+b> BEGIN; UPDATE p SET n = 1, code = code WHERE id = 3; SELECT id FROM p WHERE id = 4 FOR NO KEY UPDATE
 4
 c> BEGIN; INSERT INTO c VALUES (1, 1), (3, 3), (4, 4), (5, 5); INSERT INTO u VALUES (20), (30)
 c> SELECT id FROM p WHERE id IN (3, 6) FOR KEY SHARE
@@ -48,6 +48,27 @@ b resumes
 ERROR 23503
 c resumes
 AFFECTS 1
+
+# FOR UPDATE keeps new children out, so one who finds none may delete the parent.
+a> BEGIN; SELECT id FROM p WHERE id = 16 FOR UPDATE; SELECT count(*) FROM c WHERE p = 16
+16
+0
+b> INSERT INTO c VALUES (16, 16)
+WAITS
+a> DELETE FROM p WHERE id = 16; COMMIT
+b resumes
+ERROR 23503
+b> BEGIN; INSERT INTO c VALUES (17, 17)
+a> SELECT id FROM p WHERE id >= 17 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
+18
+a> SELECT id FROM p WHERE code = 170 FOR UPDATE NOWAIT
+ERROR 55P03
+a> SELECT id FROM p WHERE id = 17 FOR UPDATE
+WAITS
+b> SELECT id FROM p WHERE id = 17 FOR UPDATE; ROLLBACK
+17
+a resumes
+17
 
 # A parent waits for whoever is deleting its child, or moving it.
 a> BEGIN; DELETE FROM u WHERE code = 80; UPDATE c SET id = 33 WHERE id = 3; DELETE FROM u WHERE code = 30

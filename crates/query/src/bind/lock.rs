@@ -36,10 +36,18 @@ impl Binder<'_> {
         query: &ast::Query,
         late: &mut Late,
     ) -> Result<Relation> {
-        let Relation { mut plan, mut outputs } = self.select(select, &query.order)?;
+        let (Relation { mut plan, mut outputs }, attempts) = self.select(select, &query.order)?;
         let locked = self.locked(&plan, select, query)?;
-        *late =
-            self.postpone(&mut plan, !query.order.is_empty(), select.distinct.is_some(), !locked.is_empty())?;
+        if !locked.is_empty() && !attempts.is_empty() {
+            return Err(misplaced_call());
+        }
+        let locks = !locked.is_empty() || !attempts.is_empty();
+        *late = self.postpone(&mut plan, !query.order.is_empty(), select.distinct.is_some(), locks)?;
+        // After the sort, so that a limit stops them, and no lock is taken for a row that is not returned.
+        for attempt in attempts {
+            let outcome = self.names.column("outcome", attempt.ty.clone());
+            plan = plan.compute(vec![(outcome.clone(), attempt)]).filter(vec![outcome.expr()]);
+        }
         // Under a sort PostgreSQL too runs the subqueries first.
         if query.order.is_empty() && select.distinct.is_none() {
             let mut computed = late.iter_mut().peekable();
@@ -130,10 +138,10 @@ impl Binder<'_> {
                 )])?;
             } else {
                 let (table, scan) = self.scan_to_lock(plan, item)?;
+                let is_referenced = self.namespace().catalog.is_referenced(&table);
                 let mode = match strength {
-                    LockStrength::KeyShare if self.namespace().catalog.is_referenced(&table) => {
-                        Mode::KeyShare
-                    }
+                    LockStrength::KeyShare if is_referenced => Mode::KeyShare,
+                    LockStrength::Update if is_referenced => Mode::Total,
                     LockStrength::KeyShare | LockStrength::Share => Mode::Shared,
                     _ => Mode::Exclusive,
                 };

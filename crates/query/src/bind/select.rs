@@ -8,6 +8,7 @@ use lg_types::{Result, error};
 use lg_value::{Comparison, Expr, Kind, Type};
 
 use super::{Binder, Clause, Field, Reach, Relation, constants, query, refuse, steps};
+use crate::Effect;
 use crate::plan::{Column, Ids, Op, Plan, Rooted, SortKey, Window, WindowCall, WindowFunction, expr};
 
 /// PostgreSQL's limit.
@@ -34,8 +35,13 @@ struct Targets<'q> {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::SortBy]) -> Result<Relation> {
-        let mut plan = self.from(&select.from)?;
+    /// Also returns the conditions of its `WHERE` that act, which the caller must still test.
+    pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order: &[ast::SortBy],
+    ) -> Result<(Relation, Vec<Expr>)> {
+        let (mut plan, mut attempts) = (self.from(&select.from)?, Vec::new());
         self.name_windows(&select.windows)?;
         if select.from.is_empty()
             && select.outputs.iter().any(|item| matches!(item, ast::Output::Star { table: None, .. }))
@@ -58,7 +64,8 @@ impl Binder<'_> {
         let output_steps = std::mem::take(&mut self.level().steps);
         if let Some(selection) = &select.filter {
             let keys = std::mem::take(&mut self.level().grouped);
-            let conditions = self.conditions(selection, Clause::Scalar("WHERE"))?;
+            let mut conditions = self.conditions(selection, Clause::Scalar("WHERE"))?;
+            attempts.extend(conditions.extract_if(.., |condition| self.is_attempt(condition)));
             (plan, self.level().grouped) = (self.attach_subqueries(plan).filter(conditions), keys);
         }
         plan = key_steps.into_iter().fold(plan, Plan::then);
@@ -82,7 +89,13 @@ impl Binder<'_> {
         let level = self.level();
         let mut reductions = steps::adds(&level.windows);
         reductions.extend(level.aggregates.iter().map(|(column, _)| column.id));
-        if sets.is_some() || having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
+        let groups =
+            sets.is_some() || having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty();
+        let reshapes =
+            groups || !reductions.is_empty() || level.expand.is_some() || select.distinct.is_some();
+        if reshapes && !attempts.is_empty() {
+            return Err(crate::misplaced_call());
+        } else if groups {
             let later = targets.all.iter_mut().map(|(_, expr)| expr).chain(&mut having);
             plan = self.group(plan, sets.unwrap_or_else(|| vec![Vec::new()]), later.collect())?;
         }
@@ -131,7 +144,13 @@ impl Binder<'_> {
         if let Some(expand) = self.level().expand.take() {
             plan = self.project(plan.then(expand), &mut targets, |_| true);
         }
-        Ok(Relation { plan, outputs: targets.all })
+        Ok((Relation { plan, outputs: targets.all }, attempts))
+    }
+
+    /// Whether it is a call that acts and says whether it could, such as `pg_try_advisory_lock`.
+    fn is_attempt(&self, condition: &Expr) -> bool {
+        matches!(condition.kind, Kind::External(id) if self.system.effect(id) == Effect::Acts)
+            && condition.args.iter().all(|arg| self.system.effect_of(arg) == Effect::None)
     }
 
     /// The windows, after the steps that they may read and before those that read them.
