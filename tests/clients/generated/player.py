@@ -146,6 +146,9 @@ class Stage:
 
     def excuse(self, scene, got, message):
         reason = scene.tolerated.get(brief(got).removeprefix("ERROR "))
+        # A lost lease has the same code, and a move must lose none.
+        if reason == "move_after_flush_fails_repeatable_read" and not message.endswith("concurrent update"):
+            return None
         return reason if self.flushes or reason not in NEED_A_FLUSH else None
 
     def outcome(self, client, passing):
