@@ -152,6 +152,11 @@ impl Channel {
         Some(last.sent_at + self.kind.spacing()).filter(|due| now < *due)
     }
 
+    /// [`Channel::wants_batch`] without the spacing.
+    pub fn has_room_for_batch(&self) -> bool {
+        self.has_batch() && (self.flights.is_empty() || self.next_batch().is_some())
+    }
+
     fn has_batch(&self) -> bool {
         !self.queue.is_empty() && !matches!(self.condition, Condition::Failed { .. })
     }

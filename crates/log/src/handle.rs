@@ -204,6 +204,13 @@ impl Log {
         self.change(|tail, _| tail.press());
     }
 
+    /// Has the payloads so far sent and written without waiting for others to join them. That costs more CPU, so it is
+    /// for those that a line is waiting behind (journal/queues-and-hot-keys.md).
+    pub fn hurry(&self) {
+        self.shared.writer.lock().hurries = true;
+        self.shared.poll_soon();
+    }
+
     /// Payload bytes that are not yet saved. The caller bounds them.
     pub fn unsaved_bytes(&self) -> usize {
         self.shared.writer.lock().tail(self.key).unsaved_bytes()

@@ -64,6 +64,8 @@ pub(crate) struct Writer {
     /// Confirmations wait to share the appends' packets, which are what a large cluster runs out of. In one that is
     /// a single group, a busy turn writes to every store anyway. See journal/the-logs-cpu.md.
     saves_packets: bool,
+    /// See [`crate::Log::hurry`]. It lasts for one poll.
+    pub hurries: bool,
     common: Common,
 }
 
@@ -185,7 +187,7 @@ impl Writer {
         let farewell = |seat: usize| {
             let (Member { node, boot }, mut appends) = (self.links[tail.seats[seat].link].member, Vec::new());
             tail.pack_news(seat, 0, &mut self.common, now, &mut appends);
-            (node, Appends { boot, presses: false, appends: appends.into() })
+            (node, Appends { boot, presses: false, hurries: false, appends: appends.into() })
         };
         seats.map(farewell).collect()
     }
@@ -264,7 +266,7 @@ impl Writer {
                 self.next_scan.get_or_insert(now + SCAN_EVERY);
             }
         }
-        let mut deadline = self.next_scan;
+        let (mut deadline, hurries) = (self.next_scan, std::mem::take(&mut self.hurries));
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
                 if self.saves_packets
@@ -275,10 +277,13 @@ impl Writer {
                     continue;
                 }
                 let channel = &mut link.channels[kind as usize];
-                while channel.wants_batch(now) || channel.wants_probe(now) {
+                while channel.wants_batch(now)
+                    || channel.wants_probe(now)
+                    || hurries && channel.has_room_for_batch()
+                {
                     self.serial += 1;
                     let request = RequestId { link: key, kind, serial: self.serial };
-                    let batch = Batch { to: link.member, request, now };
+                    let batch = Batch { to: link.member, request, now, hurries };
                     batch.build(channel, &mut self.logs, &mut self.common, actions);
                 }
                 deadline = deadline.into_iter().chain(channel.deadline(&self.patience[kind as usize])).min();
@@ -292,6 +297,7 @@ struct Batch {
     to: Member,
     request: RequestId,
     now: Instant,
+    hurries: bool,
 }
 
 impl Batch {
@@ -345,12 +351,12 @@ impl Batch {
             return;
         }
         channel.sent(self.request.serial, parts, presses, self.now);
-        let Member { node, boot } = self.to;
+        let (Member { node, boot }, hurries) = (self.to, self.hurries);
         match kind {
             Kind::Append => actions.appends.push((
                 node,
                 self.request,
-                Appends { boot, presses, appends: Bytes::copy_from_slice(&appends) },
+                Appends { boot, presses, hurries, appends: Bytes::copy_from_slice(&appends) },
             )),
             Kind::Confirm => actions.confirms.push((node, self.request, Confirm { boot, logs: confirms })),
         }

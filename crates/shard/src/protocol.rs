@@ -131,6 +131,8 @@ pub struct Appends {
     pub boot: BootId,
     /// Its shards must be saved before their logs can shrink, so a store whose memory is full takes them too.
     pub presses: bool,
+    /// A line waits behind it, whose next write will follow soon. So the store does not pause to let writes gather.
+    pub hurries: bool,
     /// Packed [`Append`]s.
     pub appends: Bytes,
 }

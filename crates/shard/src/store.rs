@@ -39,6 +39,8 @@ const SWEEP_PAUSE: Duration = Duration::from_millis(200);
 const BUSY_RATE: u32 = 4 << 20;
 /// The longest from the start of one write to that of the next.
 const LONGEST_GATHER: Duration = Duration::from_millis(2);
+/// Nothing gathers for this long after a request that hurries: a few hand-overs of a hot key.
+const HURRY: Duration = Duration::from_millis(10);
 /// A frame of this size is worth its write.
 const AMPLE_BYTES: usize = 64 << 10;
 
@@ -300,10 +302,13 @@ impl Shared {
 
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
     async fn commit(self: Arc<Self>, disk: Arc<dyn Disk>, mut ring: Ring) -> io::Result<()> {
-        let mut arrived = Vec::new();
+        let (mut arrived, mut hurries_until) = (Vec::new(), Instant::now());
         loop {
             self.work.answer();
             std::mem::swap(&mut arrived, &mut self.inbox.lock());
+            if arrived.iter().any(|(request, _)| request.hurries) {
+                hurries_until = Instant::now() + HURRY;
+            }
             self.prefetch(&arrived);
             arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
@@ -326,7 +331,7 @@ impl Shared {
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
             self.state.lock().shelf.queue.reuse(blocks);
-            if Instant::now() < next_write {
+            if (hurries_until..next_write).contains(&Instant::now()) {
                 disk.pause_until(next_write).await;
             }
         }

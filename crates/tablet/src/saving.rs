@@ -39,6 +39,7 @@ pub struct Saving {
     /// All entries of one event share a record.
     record: Record,
     has_rows_ahead: bool,
+    hurries: bool,
     pub fences: Vec<Fence>,
     last: Lsn,
     /// Bytes appended in this epoch.
@@ -56,6 +57,7 @@ impl Saving {
             progress: Progress::default(),
             record: first,
             has_rows_ahead: false,
+            hurries: false,
             fences: Vec::new(),
             last: Lsn::default(),
             appended: 0,
@@ -102,6 +104,11 @@ impl Saving {
         *entry.rows().expect("it had some") = rows;
     }
 
+    /// [`Log::hurry`] for the open record.
+    pub fn hurry(&mut self) {
+        self.hurries = true;
+    }
+
     pub fn then(&mut self, effect: Effect) {
         self.unplaced.push(effect);
     }
@@ -133,6 +140,9 @@ impl Saving {
         }
         if self.unplaced.iter().any(|effect| matches!(effect, Effect::Signal(_))) {
             self.log.press();
+        }
+        if std::mem::take(&mut self.hurries) {
+            self.log.hurry();
         }
         self.effects.extend(self.unplaced.drain(..).map(|effect| (self.last, effect)));
         self.last

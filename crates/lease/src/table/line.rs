@@ -19,6 +19,8 @@ pub const FIRST_ARRIVAL: Place = Place(0);
 pub const PASSING: Place = Place(i128::MIN / 2);
 
 const CROWD: usize = 16;
+/// Fewer also meet at a row by chance.
+const LONG_LINE: usize = 3;
 
 #[derive(Default)]
 pub struct Line {
@@ -127,6 +129,12 @@ impl LockTable {
     /// Whether most claims are ranges that wait. Their line then sets the pace, and a cut through them would slow it.
     pub fn is_crowded_with_ranges(&self) -> bool {
         self.line.ranges > CROWD.max(self.claims.len() / 2)
+    }
+
+    /// Whether so many wait for the row `key` that its hand-overs set their pace.
+    pub fn has_long_line(&self, key: &Key) -> bool {
+        let span = Span::Key(key.clone());
+        self.line.claims.conflicting(&span, Mode::Exclusive, Place::BACK).nth(LONG_LINE - 1).is_some()
     }
 
     /// The holders whose turn has come since the last call, in order.

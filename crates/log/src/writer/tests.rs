@@ -82,3 +82,20 @@ fn a_confirmation_waits_under_a_millisecond_even_when_every_disk_stalls() {
     assert!(waits.len() > 11_500);
     assert!(waits.iter().all(|wait| *wait <= Duration::from_millis(1)));
 }
+
+#[test]
+fn only_an_append_that_hurries_follows_an_unanswered_one_at_once() {
+    let (mut writer, now) = (Writer::new(NodeId(1)), Instant::now());
+    let key = open(&mut writer, Arc::default());
+    let mut opening = Actions::default();
+    writer.poll(now, &mut opening);
+    opening.appends.iter().for_each(|(_, request, _)| writer.on_answer(*request, Ok(Vec::new()), now));
+    let mut append = |hurries| {
+        let mut actions = Actions::default();
+        writer.touch(key).0.append("a row".into(), &[]);
+        writer.hurries |= hurries;
+        writer.poll(now, &mut actions);
+        Vec::from_iter(actions.appends.iter().map(|(.., request)| request.hurries))
+    };
+    assert_eq!([false, false, true, false].map(&mut append), [vec![false; 6], vec![], vec![true; 6], vec![]]);
+}

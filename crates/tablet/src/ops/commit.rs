@@ -124,6 +124,9 @@ impl Tablet {
         if is_large {
             self.saving.start_with(std::mem::take(&mut progress.encoded));
         }
+        if !is_large && writes.rows.iter().any(|(key, _)| self.locks.has_long_line(key)) {
+            self.saving.hurry();
+        }
         Ok(Batch { at, rows: std::mem::take(&mut writes.rows), layout: writes.layout.take().map(Arc::new) })
     }
 

@@ -1,5 +1,7 @@
 //! Transactions over many tablets, tablets with many leases, and small writes beside large ones.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
@@ -178,4 +180,27 @@ async fn a_successor_finds_writes_whole_that_were_logged_in_slices() {
     let (all, mut session) = (vec![Span::Range(KeyRange::default())], c.gateway.session("test"));
     let mut scan = session.scan(Table::system(TABLE), all, Reading::default()).await.unwrap();
     assert!(scan.all().await.unwrap().into_iter().eq((0..120_050).map(|id| (key(id), row(id, id)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_do_not_pause_between_the_hand_overs_of_a_hot_key() {
+    let c = Cluster::start().await;
+    c.load(0..1, 0).await;
+    // So that nothing takes time but the stores' pauses, which the paused clock rounds up to a millisecond.
+    c.network.set_delay(Duration::ZERO, Duration::ZERO);
+    let add = async |times| {
+        for _ in 0..times {
+            let txn = c.txn();
+            let (hold, value) = c.lock(TABLE, txn, 0).await.unwrap();
+            c.ask(TABLE, 0, c.commit(txn, &hold, 0, value.unwrap() + 1)).await.unwrap();
+        }
+    };
+    let millis_with = async |clients| {
+        let began = Instant::now();
+        join_all((0..clients).map(|_| add(200 / clients))).await;
+        began.elapsed().as_millis()
+    };
+    let (pair, line) = (millis_with(2).await, millis_with(8).await);
+    assert!(pair > 150 && line < 20, "{pair} and {line}");
+    assert_eq!(c.get(TABLE, 0).await, Some(400));
 }
