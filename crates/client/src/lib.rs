@@ -89,7 +89,6 @@ impl Client {
             if known.is_none() {
                 Box::pin(self.prepare(&name, sql)).await?;
             }
-            crowd::run_beside(sql);
             let as_text =
                 |param: &Param, out: &mut BytesMut| Ok(write!(out, "{param}").map(|()| IsNull::No)?);
             frontend::bind("", &name, [], params, as_text, [], &mut self.output)

@@ -180,7 +180,6 @@ impl Connection {
             self.start_message();
             let left_open = self.portal_left_open();
             let mut execution = if left_open.is_none() { self.take_execution() } else { None };
-            execution.iter().for_each(|(bound, _)| crowd::run_beside(&*bound.statement));
             crowd::reach(Stage::Run).await;
             let (result, ends_request) = match &mut execution {
                 None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),

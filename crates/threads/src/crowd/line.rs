@@ -39,8 +39,6 @@ pub(super) struct Member<T: ?Sized> {
     number: usize,
     state: Vec<Lines>,
     pub wishes: Wishes,
-    /// The last that it has named.
-    pub kind: u32,
 }
 
 /// All that other threads touch.
@@ -87,15 +85,7 @@ impl<T: ?Sized> Line<T> {
         let bell = Arc::new(Bell { has_rung: true.into(), member: number, woken: self.woken.clone() });
         state.push(Lines::of(&*task));
         let (waker, wishes) = (Waker::from(bell.clone()), Wishes::default());
-        self.places.insert(Place::Here(Member {
-            task: Some(task),
-            bell,
-            waker,
-            number,
-            state,
-            wishes,
-            kind: 0,
-        }));
+        self.places.insert(Place::Here(Member { task: Some(task), bell, waker, number, state, wishes }));
         announce(&self.woken, number);
     }
 
@@ -162,7 +152,6 @@ impl<T: Future<Output = ()> + ?Sized> Member<T> {
         let task = self.task.as_mut().expect("one that has ended is not polled").as_mut();
         let polled;
         (polled, self.wishes) = wishes::hear(stage, || task.poll(&mut Context::from_waker(&self.waker)));
-        self.kind = self.wishes.kind.unwrap_or(self.kind);
         if polled == Poll::Ready(()) {
             self.bell.has_rung.store(true, Relaxed);
             (self.task, self.wishes) = (None, Wishes::default());

@@ -1,7 +1,7 @@
 //! Runs the hundreds of connections that share a thread, a batch at a time and a stage at a time.
 //!
 //! One statement passes through more code than a core's caches hold, half of it the kernel's. So a pass first lets
-//! each member of its batch read, then lets each run, like beside like, and then sends what they have queued.
+//! each member of its batch read, then lets each run, and then sends what they have queued.
 //!
 //! A pass takes only a few of those that are ready, and the rest keep their place in line. Urgent members, and the
 //! thread's other tasks, therefore never wait behind more than one pass, even when 10,000 are woken at once.
@@ -25,7 +25,7 @@ use self::line::{Line, Member};
 use self::pace::Pace;
 pub use self::socket::Socket;
 use self::socket::{OUTBOX, Outbox};
-pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, run_beside, take_step};
+pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, take_step};
 use crate::doorbell::{self, Doorbell};
 use crate::prefetch::Lines;
 
@@ -94,9 +94,6 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
         let (began, count) = (Instant::now(), batch.iter().map(Vec::len).sum());
         for stage in [Stage::Read, Stage::Run] {
             let mut members = std::mem::take(&mut batch[stage as usize]);
-            if stage == Stage::Run {
-                members.sort_unstable_by_key(|member| member.kind);
-            }
             members.first().into_iter().for_each(Member::prefetch);
             let mut rest = members.drain(..);
             doorbell::batch(|| {

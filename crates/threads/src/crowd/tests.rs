@@ -27,21 +27,6 @@ async fn a_batch_finishes_each_stage_before_any_member_begins_the_next() {
     assert_eq!(*steps.lock(), "rrrxxx");
 }
 
-#[tokio::test]
-async fn members_with_the_same_work_run_in_a_row() {
-    let (crowd, steps, works) = (Crowd::default(), &Mutex::new(String::new()), &['a', 'b']);
-    for work in works.iter().cycle().take(6) {
-        let member = async move {
-            run_beside(work);
-            tokio::task::yield_now().await;
-            steps.lock().push(*work);
-        };
-        crowd.add(Box::pin(member), Vec::new());
-    }
-    crowd.run().await;
-    assert_eq!(*steps.lock(), "aaabbb");
-}
-
 async fn socket_and_peer() -> (Socket, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();

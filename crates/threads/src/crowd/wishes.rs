@@ -20,14 +20,13 @@ pub(super) struct Wishes {
     pub stage: Stage,
     pub at_once: bool,
     pub is_urgent: bool,
-    pub kind: Option<u32>,
     steps: u8,
 }
 
 thread_local! {
     /// `None` while no member is being polled.
     static STAGE: Cell<Option<Stage>> = const { Cell::new(None) };
-    static WISHES: Cell<Wishes> = const { Cell::new(Wishes { stage: Stage::Run, at_once: false, is_urgent: false, kind: None, steps: 0 }) };
+    static WISHES: Cell<Wishes> = const { Cell::new(Wishes { stage: Stage::Run, at_once: false, is_urgent: false, steps: 0 }) };
 }
 
 /// Polls a member in `stage`, and notes what it asks for.
@@ -41,11 +40,6 @@ pub(super) fn hear<T>(stage: Stage, poll: impl FnOnce() -> T) -> (T, Wishes) {
 
 pub(super) fn is_member() -> bool {
     STAGE.get().is_some()
-}
-
-/// From now on this member runs next to others that name the same `work`, which will take the same branches.
-pub fn run_beside<T: ?Sized>(work: &T) {
-    WISHES.set(Wishes { kind: Some(std::ptr::from_ref(work).addr() as u32), ..WISHES.get() });
 }
 
 /// Lets the rest of the batch catch up first, if `stage` is still to come in this pass. Nothing between here and
