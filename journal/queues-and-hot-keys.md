@@ -52,3 +52,20 @@ PostgreSQL 2,400 to 4,400: ratios of 1.0, 1.5, 1.3 and 1.0, on a disk that build
 
 Sending the row ahead to the next gateway saves nothing, since word that it is saved must make the same trip. Stores could send that word
 themselves and save one hop of eight, but gateways would then have to know the log's rules. Neither was built.
+
+### The waits inside that commit
+
+With 40 ms between machines, a hand-over took 88 ms and a `COMMIT` 86. So no round is hidden, and the commit's own time is all that there is to cut. Two waits in it only save CPU:
+the owner spaces its appends by up to 0.7 ms, and a store pauses to let writes gather. We switched each off for all commits, alternating every 0.3 s inside one run of 9 s, on 32 idle cores.
+
+| Zipf, a second | 16 clients | 64 | 256 |
+|---|--:|--:|--:|
+| With both waits | 5,510 | 6,810 | 7,050 |
+| No spacing | 5,710 | 6,990 | 7,560 |
+| No gathering | 5,510 | 7,030 | 7,620 |
+| Neither | 5,700 | 7,630 | 8,020 |
+| PostgreSQL with two standbys, one run of 3 s | 6,530 | 6,130 | |
+
+That is from 1.08 times PostgreSQL to 1.23, and the goal is 1.5. The main job needs both waits, so now only a commit with three or more in line for one of its rows skips them.
+**That rule itself is not timed,** and the last of our rows is about the most that it can gain. The rest is a round of syncs, for PostgreSQL too: one key alone changed hands 800 times a second, against its 900.
+Granting the row before it is saved would remove that, and would show a value that may yet be lost.

@@ -56,3 +56,5 @@ The core thread is 90% busy at 25,000 a second and 65% at 5,000, since shorter t
 An update's latency is hops times turns: at 30,000 a second a local statement takes 1.2 ms, a read 4.9 and a saved write 8.2. p99 is about twice p50 even on a calm
 run, because one update in a hundred is a range transfer with more statements, and about as many wait for a held key. So p99 stays under 50 ms only while p50 is under about 21.
 The next step that we can see is for the gateway to ask for confirmations beside its request. That would save two of a read's four hops, or about a tenth of an update.
+
+[A later entry](the-gateways-cost.md) changed the last stage, the size of a pass and the work of the spares.
