@@ -67,5 +67,5 @@ the owner spaces its appends by up to 0.7 ms, and a store pauses to let writes g
 | PostgreSQL with two standbys, one run of 3 s | 6,530 | 6,130 | |
 
 That is from 1.08 times PostgreSQL to 1.23, and the goal is 1.5. The main job needs both waits, so now only a commit with three or more in line for one of its rows skips them.
-**That rule itself is not timed,** and the last of our rows is about the most that it can gain. The rest is a round of syncs, for PostgreSQL too: one key alone changed hands 800 times a second, against its 900.
+**That rule itself is not timed,** and the last of our rows is about the most that it can gain. These runs came before a second append was let past the spacing. The rest is a round of syncs, for PostgreSQL too: one key alone changed hands 800 times a second, against its 900.
 Granting the row before it is saved would remove that, and would show a value that may yet be lost.

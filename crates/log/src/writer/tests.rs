@@ -84,7 +84,7 @@ fn a_confirmation_waits_under_a_millisecond_even_when_every_disk_stalls() {
 }
 
 #[test]
-fn only_an_append_that_hurries_follows_an_unanswered_one_at_once() {
+fn only_an_append_that_hurries_follows_two_unanswered_ones_at_once() {
     let (mut writer, now) = (Writer::new(NodeId(1)), Instant::now());
     let key = open(&mut writer, Arc::default());
     let mut opening = Actions::default();
@@ -97,5 +97,6 @@ fn only_an_append_that_hurries_follows_an_unanswered_one_at_once() {
         writer.poll(now, &mut actions);
         Vec::from_iter(actions.appends.iter().map(|(.., request)| request.hurries))
     };
-    assert_eq!([false, false, true, false].map(&mut append), [vec![false; 6], vec![], vec![true; 6], vec![]]);
+    assert_eq!([false, false].map(&mut append), [[false; 6]; 2]);
+    assert_eq!([false, true, false].map(&mut append), [vec![], vec![true; 6], vec![]]);
 }
