@@ -88,6 +88,9 @@ SELECT 0::ty_size ¦ SELECT 0::ty_small ¦ SELECT 10::ty_small ¦ SELECT NULL::t
   CREATE DOMAIN ty_new serial ¦ CREATE DOMAIN ty_new int CHECK (a > 0) ¦ ALTER DOMAIN ty_small DROP NOT NULL
   ALTER DOMAIN ty_size RENAME TO ty_new ¦ UPDATE ty_t SET size = NULL WHERE id = 2
 DROP DOMAIN ty_size ¦ ALTER TABLE ty_t DROP code ¦ DROP DOMAIN ty_size CASCADE
+DROP DOMAIN ty_size CASCADE ¦ INSERT INTO ty_t DEFAULT VALUES RETURNING *
+CREATE DOMAIN ty_new int; CREATE TABLE ty_x (a ty_new PRIMARY KEY, b int GENERATED ALWAYS AS (a) STORED, c int)
+  INSERT INTO ty_x VALUES (1) ¦ DROP DOMAIN ty_new CASCADE ¦ TABLE ty_x
 INSERT INTO ty_t (code) VALUES ('a') ¦ INSERT INTO ty_t VALUES (DEFAULT, DEFAULT) RETURNING *
   UPDATE ty_t SET low = true ¦ UPDATE ty_t SET low = DEFAULT
   UPDATE ty_t SET id = nextval('ty_t_id_seq') WHERE id = 1 RETURNING code

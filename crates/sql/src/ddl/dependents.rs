@@ -85,7 +85,9 @@ impl Editor<'_> {
 
     /// It has not lost anything that it is generated from.
     pub(super) fn can_generate(&self, table: &Table, column: &Column) -> bool {
-        let is_lost = |(at, source): (usize, &Column)| source.hidden && column.follows(at);
+        let is_lost = |(at, source): (usize, &Column)| {
+            (source.hidden || !self.has_types_of(source)) && column.follows(at)
+        };
         column
             .generated
             .iter()
