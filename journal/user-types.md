@@ -29,6 +29,11 @@ A stored view, check or default has holes for a type's name and for a label, as 
 A `Type::Domain` would have to be seen through in each match on a type, and a missed one would be a wrong answer. So a column has the base type and the domain's number.
 The binder adds the domain's rules to the table's constraints and to casts. The cost is that views and `CREATE TABLE AS` forget the domain, and that there are no arrays of one.
 
+## A time's precision belongs to the column
+
+Prisma declares every time as `timestamp(3)`. A field in `Type::Timestamp` would change how stored layouts encode that type, and about 80 places name the three time types.
+So the column keeps its digits, and the binder wraps each assignment and cast in `round_time`. As with a domain, views and `CREATE TABLE AS` forget them.
+
 ## Generated columns are computed from the finished row
 
 Substituting each source's new value into the expression would need no change to any write path. But it computes a source twice, which is wrong for the commonest one, a serial key.

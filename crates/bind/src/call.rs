@@ -11,7 +11,7 @@ const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
 /// Only the binder's own formulas call these.
-const INTERNAL: [&str; 9] = [
+const INTERNAL: [&str; 10] = [
     "comparable",
     "domain_check",
     "interval_with_repeats",
@@ -19,6 +19,7 @@ const INTERNAL: [&str; 9] = [
     "null_fields",
     "pinned_zones",
     "rethrow",
+    "round_time",
     "spread",
     "subscript",
 ];

@@ -130,7 +130,11 @@ impl Binder<'_> {
             E::Literal(literal, _) => constant(literal),
             E::Param(number) => self.typer().param(number.wrapping_sub(1)),
             E::Default => Err(error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
-            E::Cast(operand, to) => self.cast(operand, to).and_then(|value| self.scope.constrain(value, to)),
+            E::Cast(operand, to) => {
+                let value = self.cast(operand, to)?;
+                let value = self.typer().round_time(value, crate::time_precision(to))?;
+                self.scope.constrain(value, to)
+            }
             E::Operator { left, symbol, right } => self.operator(symbol, left.as_deref(), right),
             E::And(parts) => self.chain(Kind::And, "AND", parts),
             E::Or(parts) => self.chain(Kind::Or, "OR", parts),

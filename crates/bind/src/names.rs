@@ -54,7 +54,8 @@ pub fn data_type(written: &ast::TypeName) -> Result<Type> {
     let name = &written.name;
     let ty = match (named_type(name)?, &written.modifiers[..]) {
         (ty, [])
-        | (ty @ (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval), [6..=i32::MAX]) => ty,
+        | (ty @ (Type::Time | Type::Timestamp | Type::TimestampTz), [0..=i32::MAX])
+        | (ty @ Type::Interval, [6..=i32::MAX]) => ty,
         (Type::Numeric(_), &[precision]) => numeric(precision, 0)?,
         (Type::Numeric(_), &[precision, scale]) => numeric(precision, scale)?,
         (ty @ (Type::Char(_) | Type::Varchar(_)), &[length @ 1..=10_485_760]) => ty.with_modifier(length + 4),
@@ -71,6 +72,14 @@ pub fn data_type(written: &ast::TypeName) -> Result<Type> {
         _ if written.array => Ok(ty.array()),
         _ => Ok(ty),
     }
+}
+
+/// The digits of a second that `timestamp(3)` or the like names. [`data_type`] leaves them out.
+pub fn time_precision(written: &ast::TypeName) -> Option<u8> {
+    let digits = *written.modifiers.first()?;
+    let ty = named_type(&written.name).ok()?;
+    matches!(ty, Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval)
+        .then(|| digits.clamp(0, 6) as u8)
 }
 
 fn numeric(precision: i32, scale: i32) -> Result<Type> {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lg_types::{Error, Result, TableId, error};
-use lg_value::{Layout, Type, Value};
+use lg_value::typing::Typer;
+use lg_value::{Expr, Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Catalog, Comments, Definition, ForeignKey, Oid, ROW_ID, is_default};
@@ -40,9 +41,9 @@ pub struct Table {
 pub struct Column {
     pub name: String,
     pub ty: Type,
-    /// It was declared as `timestamp(6)` or the like. Every time has that precision, but clients read it back.
+    /// The digits of a second that it or its domain was declared with, as in `timestamp(3)`. Writes are rounded to them.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub names_precision: bool,
+    pub time_precision: Option<u8>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub not_null: bool,
     /// Of that constraint, if it was given one.
@@ -214,7 +215,7 @@ impl Column {
         Column {
             name,
             ty,
-            names_precision: false,
+            time_precision: None,
             generated: None,
             domain: None,
             not_null,
@@ -230,11 +231,17 @@ impl Column {
     /// As PostgreSQL packs a length, a precision or a scale.
     pub fn type_modifier(&self) -> i32 {
         const ALL_FIELDS: i32 = 0x7fff << 16;
-        match self.ty.element().unwrap_or(&self.ty) {
-            _ if !self.names_precision => self.ty.modifier(),
-            Type::Interval => ALL_FIELDS | 6,
-            _ => 6,
+        match self.time_precision.map(i32::from) {
+            None => self.ty.modifier(),
+            Some(digits) if self.ty.holds(&Type::Interval) => ALL_FIELDS | digits,
+            Some(digits) => digits,
         }
+    }
+
+    /// Converts a value for storing here.
+    pub fn assign(&self, typer: &mut Typer, value: Expr) -> Result<Expr> {
+        let value = typer.assign(value, &self.name, &self.ty)?;
+        typer.round_time(value, self.time_precision)
     }
 
     /// The users' types that it has.

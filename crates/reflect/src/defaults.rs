@@ -62,7 +62,10 @@ fn cast(operand: &ast::Expr, written: &ast::TypeName) -> Option<Spelt> {
     {
         return Some(constant(&interval.into(), Type::Interval));
     }
-    let ty = lg_bind::data_type(written).ok()?;
+    // The type's name would lack a time's precision.
+    let ty = lg_bind::data_type(written)
+        .ok()
+        .filter(|_| lg_bind::time_precision(written).is_none_or(|digits| digits == 6))?;
     let name = lg_catalog::type_sql(&ty);
     let sql = match operand {
         ast::Expr::Literal(Literal::Null, _) => format!("NULL::{name}"),

@@ -169,7 +169,7 @@ pub(crate) fn collate(column: &Column) -> Option<String> {
 pub(crate) fn column_type(catalog: &Catalog, column @ Column { ty, .. }: &Column) -> String {
     if let Some((domain, _)) = catalog.domains(column.domain).next() {
         domain.sql(catalog)
-    } else if column.names_precision {
+    } else if column.time_precision.is_some() {
         type_with_modifier(ty, column.type_modifier())
     } else if ty.holds(&Type::Char(None)) {
         type_sql(ty).replace("bpchar", lg_bind::AS_BEFORE)

@@ -171,7 +171,9 @@ fn column(catalog: &Catalog, relation: &Relation, attribute: Attribute) -> Vec<V
     };
     let fraction = match ty {
         Type::Date => Some(0),
-        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Some(6),
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
+            Some(attribute.stored.and_then(|own| own.time_precision).map_or(6, i32::from))
+        }
         _ => None,
     };
     let octets = matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Padded)

@@ -10,7 +10,7 @@ use crate::time::{self, DAY};
 use crate::{Coercion, Context, Interval, Type, Value, numeric};
 
 /// Days from 1970 to 2000, from which the binary forms count.
-const EPOCH: i32 = 10_957;
+pub(crate) const EPOCH: i32 = 10_957;
 const JSONB_VERSION: u8 = 1;
 const NEGATIVE: u16 = 0x4000;
 

@@ -206,6 +206,24 @@ impl Value {
         })
     }
 
+    /// Rounds times to that many digits of a second. As in PostgreSQL, a half goes away from the start of 2000.
+    pub fn round_time(self, precision: Option<u8>) -> Result<Value> {
+        let Some(digits @ ..6) = precision else { return Ok(self) };
+        let step = 10i128.pow(6 - u32::from(digits));
+        let round = |micros: i128| (micros + micros.signum() * step / 2) / step * step;
+        Ok(match self {
+            Value::Time(micros) => Value::Time(round(micros.into()) as i64),
+            Value::Timestamp(micros) if time::is_finite(micros) => {
+                let epoch = i128::from(crate::binary::EPOCH) * i128::from(DAY);
+                Value::Timestamp(time::checked_timestamp(round(i128::from(micros) - epoch) + epoch)?)
+            }
+            Value::Array(items) => {
+                Value::Array(items.into_iter().map(|item| item.round_time(precision)).collect::<Result<_>>()?)
+            }
+            other => other,
+        })
+    }
+
     /// Applies the type's length, or precision and scale.
     #[inline]
     pub(crate) fn fit(mut self, ty: &Type, how: Coercion) -> Result<Value> {

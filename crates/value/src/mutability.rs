@@ -36,7 +36,7 @@ impl Expr {
             Kind::Call(function) => match (function.name(), self.args.len()) {
                 (_, 0) => self.ty.is_dated(),
                 ("age", 1) | ("to_char" | "to_date" | "to_timestamp", 2) => true,
-                ("timezone", 2) | ("to_timestamp", 1) | ("date_trunc", 3) => false,
+                ("timezone" | "round_time", 2) | ("to_timestamp", 1) | ("date_trunc", 3) => false,
                 (
                     "greatest" | "least" | "nullif" | "isfinite" | "date_bin" | "num_nulls" | "num_nonnulls",
                     _,

@@ -233,6 +233,16 @@ impl Typer {
         self.coerce(expr, to, Coercion::Assignment)
     }
 
+    /// Applies a time's precision, which is the one modifier that a [`Type`] does not keep.
+    pub fn round_time(&mut self, expr: Expr, precision: Option<u8>) -> Result<Expr> {
+        match precision {
+            Some(digits @ ..6) => {
+                self.call("round_time", vec![expr, Expr::constant(i64::from(digits), Type::Int4)])
+            }
+            _ => Ok(expr),
+        }
+    }
+
     /// Requires a boolean, for `clause` (`WHERE`, `AND`).
     pub fn condition(&mut self, expr: Expr, clause: &str) -> Result<Expr> {
         match &expr.ty {

@@ -96,7 +96,7 @@ impl Binder<'_> {
                     "cannot insert a non-DEFAULT value into column \"{name}\""
                 ));
             }
-            row[position] = self.typer.assign(value, &column.name, &column.ty)?;
+            row[position] = column.assign(&mut self.typer, value)?;
         }
         Ok(row)
     }

@@ -125,7 +125,7 @@ impl Binder<'_> {
         // Only now, so that one parameter in two columns must suit both.
         let assign = |(position, value): (usize, Expr)| {
             let column = &table.columns[position];
-            Ok((position, self.typer.assign(value, &column.name, &column.ty)?))
+            Ok((position, column.assign(&mut self.typer, value)?))
         };
         set.into_iter().map(assign).collect()
     }

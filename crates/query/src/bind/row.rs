@@ -108,7 +108,7 @@ impl Binder<'_> {
             None => return Ok(expr::null(column.ty.clone())),
         };
         let bound = self.over_row(None, "DEFAULT expressions", |binder| lg_bind::bind(binder, &written))?;
-        self.typer.assign(bound, &column.name, &column.ty)
+        column.assign(&mut self.typer, bound)
     }
 
     /// Those of [`Namespace::generated`] that pass `changes`.
@@ -123,7 +123,7 @@ impl Binder<'_> {
             let written = lg_syntax::expression(&definition.sql_in(self.catalog, Some(table)))?;
             let bound =
                 self.over_row(Some(table), "generated columns", |binder| lg_bind::bind(binder, &written))?;
-            all.push((position, self.typer.assign(bound, &column.name, &column.ty)?));
+            all.push((position, column.assign(&mut self.typer, bound)?));
         }
         Ok(all)
     }

@@ -7,7 +7,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Type, Value};
 
 use super::Editor;
-use super::column::{check_storable, hide_column, names_precision, reset_collation};
+use super::column::{check_storable, hide_column, reset_collation};
 use super::constraint::Declared;
 use super::table::set_options;
 use crate::run::Arguments;
@@ -334,9 +334,8 @@ impl Editor<'_> {
         if old.require_lease && !is_cast_of(&value, position) {
             return Err(needs_lease(old).with_detail("To compute new values, first RESET (require_lease)."));
         }
-        let value = typer.assign(value, &column.name, &ty)?;
-        (column.names_precision, column.ty, column.missing) =
-            (names_precision(written, &ty), ty, Value::Null);
+        (column.time_precision, column.ty, column.missing) = (self.time_precision(written), ty, Value::Null);
+        let value = column.assign(&mut typer, value)?;
         column.domain = self.domain_named(written);
         reset_collation(column, &self.catalog);
         self.default_of(table, position)?;

@@ -46,11 +46,6 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
     }
 }
 
-/// A time's precision is the one modifier that its type does not keep.
-pub(super) fn names_precision(written: &ast::TypeName, ty: &Type) -> bool {
-    !written.modifiers.is_empty() && ty.modifier() < 0
-}
-
 /// Gives a column the collation of its type, if that has one.
 pub(super) fn reset_collation(column: &mut Column, catalog: &Catalog) {
     column.collation = match column.ty.element().unwrap_or(&column.ty) {
@@ -115,12 +110,18 @@ impl Editor<'_> {
         written.name.user_type(&self.catalog).filter(|own| own.domain().is_some()).map(|own| own.oid)
     }
 
+    pub(super) fn time_precision(&self, written: &ast::TypeName) -> Option<u8> {
+        match self.catalog.domains(self.domain_named(written)).next() {
+            Some((_, domain)) => domain.value.time_precision,
+            None => lg_bind::time_precision(written),
+        }
+    }
+
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
         let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
-        let names_precision = names_precision(&column.ty, &ty);
         self.plain_column(table, column.name.clone(), ty)?;
-        table.columns[position].names_precision = names_precision;
+        table.columns[position].time_precision = self.time_precision(&column.ty);
         table.columns[position].domain = self.domain_named(&column.ty);
         // A backup names every collation that was known.
         if !self.session.is_restoring()? {

@@ -23,6 +23,7 @@ pub const TABLE: Table = &[
             SystemTime::now().duration_since(UNIX_EPOCH).map_err(Error::internal)?.as_micros() as i64,
         ))
     }),
+    ("round_time(T, int4) T", |c| c.args[0].clone().round_time(c.int(1)?.try_into().ok())),
     ("+(date, int4) date", |c| add_days(c.date(0)?, c.int(1)?)),
     ("+(int4, date) date", |c| add_days(c.date(1)?, c.int(0)?)),
     ("-(date, int4) date", |c| add_days(c.date(0)?, -c.int(1)?)),

@@ -118,12 +118,10 @@ impl Executor<'_> {
                     _ => {
                         let (from, to) =
                             (&link.parent.columns[link.key.parent_columns[place]], &link.child.columns[at]);
-                        parent.new[place].clone().cast(
-                            &from.ty,
-                            &to.ty,
-                            Coercion::Assignment,
-                            &arguments.context,
-                        )?
+                        parent.new[place]
+                            .clone()
+                            .cast(&from.ty, &to.ty, Coercion::Assignment, &arguments.context)?
+                            .round_time(to.time_precision)?
                     }
                 };
             }
