@@ -24,8 +24,8 @@ These entries overrule each other in places. This is what stands.
 | The compiler | Link-time and profile-guided optimization, for the shipped program | [shipped-build](shipped-build.md) |
 | Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md), [the-logs-cpu](the-logs-cpu.md) |
 | Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
-| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md) |
-| Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md) |
+| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md), [the-gateways-cost](the-gateways-cost.md) |
+| Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
 | The figures of earlier releases | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
@@ -34,10 +34,10 @@ These entries overrule each other in places. This is what stands.
 
 | Topic | Entries |
 |---|---|
-| Leases | [lock-table](lock-table.md), [waiting](waiting.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md), [queues-and-hot-keys](queues-and-hot-keys.md) |
+| Leases | [lock-table](lock-table.md), [waiting](waiting.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md), [queues-and-hot-keys](queues-and-hot-keys.md), [advisory-locks](advisory-locks.md) |
 | Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [write-rounds](write-rounds.md), [rights](rights.md) |
-| Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md), [rolling-upgrades](rolling-upgrades.md) |
-| Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [scrub-period](scrub-period.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md) |
-| SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md) |
+| Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md), [rolling-upgrades](rolling-upgrades.md), [zones](zones.md), [many-founders](many-founders.md), [replacing-secrets](replacing-secrets.md) |
+| Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [scrub-period](scrub-period.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md), [placement](placement.md), [quiet-compaction](quiet-compaction.md), [slow-stores](slow-stores.md) |
+| SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md), [foreign-keys](foreign-keys.md), [user-types](user-types.md) |
 | Queries | [query-planner](query-planner.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md), [quadratic-operators](quadratic-operators.md), [memory-budget](memory-budget.md) |
 | Checking | [simulator](simulator.md), [invariants](invariants.md), [generated-tests](generated-tests.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md) |
