@@ -6,17 +6,23 @@ import os
 import re
 import shutil
 import sys
+from pathlib import Path
 
 from cluster import cli
 from lib import ask, cluster, verdict
 from loss import accept_loss
 
 
+def logged_bytes(node_dir):
+    return sum(len(file.read_bytes().replace(b"\0", b"")) for file in Path(node_dir, "journal").iterdir())
+
+
 async def main():
     with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1") as c:
         assert await ask(c, 1, "CREATE VIEW v AS SELECT 1") == []
-        [[stores]] = await ask(c, 1, "SELECT stores FROM leasegrid.tablets WHERE table_name = '(catalog)'")
-        lost = list(map(int, stores.strip("{}").split(",")))[:3]
+        # Two of the group are spares, and any store that was late may have become one.
+        logged = {i: logged_bytes(c.dir(i)) for i in c.members}
+        lost = [i for i in c.members if logged[i] >= 0.95 * sorted(logged.values())[-3]][:3]
         via, hung = sorted(set(c.members) - set(lost))[:2]
         await asyncio.sleep(3)
         c.kill(*lost)
