@@ -36,6 +36,7 @@ calls! {
     0x30a ScrubNow => ScrubProgress,
     0x30b Forward => Option<Result<()>>,
     0x30c HasFile => bool,
+    0x30d HasStalled => bool,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -75,6 +76,10 @@ pub struct Forward {
 /// Does the store have a file for this shard, sound or not?
 #[derive(Serialize, Deserialize)]
 pub struct HasFile(pub ShardRef);
+
+/// Has the store's disk stopped finishing its writes of shards?
+#[derive(Serialize, Deserialize)]
+pub struct HasStalled;
 
 /// Raw bytes of a shard, end to end. The caller checks them.
 #[derive(Serialize, Deserialize)]

@@ -24,13 +24,13 @@ use lg_types::cluster::Control;
 use lg_types::{Error, Host, KeyRange, Result, TableId, error};
 use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::notes::Bookmark;
 use self::reads::{Reader, Reads};
 use crate::descriptor::Extent;
 use crate::format::{Index, QUICK_BYTES, Search};
-use crate::protocol::{HasRoom, Lookup, Probe, Put, Read, Released, Suspect};
+use crate::protocol::{HasRoom, HasStalled, Lookup, Probe, Put, Read, Released, Suspect};
 use crate::{Cache, Config, Found, SegmentId, ShardRef};
 
 const DIR: &str = "segments";
@@ -42,6 +42,8 @@ const SYNC_BYTES: usize = 2 << 20;
 const MAX_WRITES: usize = 16;
 /// By then its sender has given a shard up.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+/// A disk that finishes any step of a write in this time is only busy.
+const STALLED: Duration = Duration::from_secs(5);
 
 /// Notices are only hints, since sweeps and scrubs reach every file in the end.
 const MAX_NOTICES: usize = 4096;
@@ -57,6 +59,8 @@ pub(crate) struct Store {
     suspects: mpsc::Sender<ShardRef>,
     pub reads: Reads,
     writes: Semaphore,
+    /// When a step of a write last ended, or began on an idle disk.
+    wrote_at: parking_lot::Mutex<Instant>,
 }
 
 pub(crate) struct Stored {
@@ -87,8 +91,9 @@ impl Store {
         let (released, released_queue) = mpsc::channel(MAX_NOTICES);
         let indexes = crate::cache(config.index_cache_bytes, 4);
         let (reads, writes) = (Reads::new(host.clone()), Semaphore::new(MAX_WRITES));
-        let files = ArcSwap::default();
-        let store = Arc::new(Store { host, disk, control, files, indexes, suspects, reads, writes });
+        let (files, wrote_at) = (ArcSwap::default(), Instant::now().into());
+        let store =
+            Arc::new(Store { host, disk, control, files, indexes, suspects, reads, writes, wrote_at });
         let (mut copies, mut damaged) = (BTreeMap::<_, Vec<_>>::new(), store.noted_damage().await);
         for file in store.disk.list(DIR).await.map_err(disk_error)? {
             let name = format!("{DIR}/{}", file.name);
@@ -161,6 +166,10 @@ impl Store {
             tokio::spawn(async move { responder.reply(&store.check_room(None).await.is_ok()) });
         });
         let store = self.clone();
+        net.serve(move |_, HasStalled, responder| {
+            responder.reply(&(store.running_writes() > 0 && store.wrote_at.lock().elapsed() >= STALLED))
+        });
+        let store = self.clone();
         net.serve(move |_, Suspect(shard), _| store.suspect(shard));
     }
 
@@ -190,7 +199,16 @@ impl Store {
     async fn in_turn<T>(&self, step: impl Future<Output = Result<T, std::io::Error>>) -> Result<T> {
         let turn = timeout(WRITE_PATIENCE, self.writes.acquire()).await;
         let _turn = turn.map_err(|_| stalled_disk())?;
-        step.await.map_err(disk_error)
+        if self.running_writes() == 1 {
+            *self.wrote_at.lock() = Instant::now();
+        }
+        let outcome = step.await;
+        *self.wrote_at.lock() = Instant::now();
+        outcome.map_err(disk_error)
+    }
+
+    fn running_writes(&self) -> usize {
+        MAX_WRITES - self.writes.available_permits()
     }
 
     async fn check_room(&self, from_reserve: Option<u64>) -> Result<()> {

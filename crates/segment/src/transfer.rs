@@ -7,14 +7,14 @@ use bytes::Bytes;
 use lg_mux::Lane;
 use lg_shard::coding::DATA;
 use lg_types::cluster::Member;
-use lg_types::{Pacer, Result, error};
+use lg_types::{NodeId, Pacer, Result, error};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::descriptor::Extent;
-use crate::protocol::{Forward, HasFile, Restore};
+use crate::protocol::{Forward, HasFile, HasStalled, Restore};
 use crate::rebuild::BULK_PATIENCE;
-use crate::store::another_run;
+use crate::store::{another_run, stalled_disk};
 use crate::writer::no_answer;
 use crate::{Segment, Segments};
 
@@ -24,6 +24,7 @@ const MAX_FORWARDS: usize = 4;
 const SEGMENT_LOCKS: usize = 64;
 /// After this long, a shard is rebuilt without the store that should have it.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(5);
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(crate) struct Transfers {
     /// Tablets that share a segment ask for the same shard, and take turns here.
@@ -85,27 +86,58 @@ impl Segments {
             )
     }
 
-    /// Returns once `to` has a durable copy of the shard.
+    /// Returns once `to` has a durable copy of the shard. That may wait long for its turn, so time says little of
+    /// a store. It is given up once it is down, or if another could be tried, once its disk stalls.
     pub(crate) async fn transfer(
         &self,
         segment: &Segment,
         position: usize,
         has_file: bool,
         to: Member,
+        is_last_resort: bool,
     ) -> Result<()> {
+        let has_stalled = || async { !is_last_resort && self.has_stalled(to.node).await };
+        let stall = async {
+            loop {
+                sleep(ASK_AGAIN).await;
+                if has_stalled().await {
+                    break;
+                }
+            }
+        };
         let from = segment.stores[position];
         let either_way = async {
+            if has_stalled().await {
+                return Err(stalled_disk());
+            }
             // Every tablet that shares the segment comes here, and only the new store can do the work once for all.
             if has_file && from != to.node && !self.is_shared(segment) {
                 let forward = Forward { segment: segment.clone(), position, to };
-                if let Ok(Some(outcome)) = self.ask(from, Lane::Commit, &forward).await {
-                    return outcome;
+                tokio::select! { biased;
+                    answer = self.ask(from, Lane::Commit, &forward) => if let Ok(Some(outcome)) = answer {
+                        return outcome;
+                    },
+                    () = self.until_down(from) => {}
                 }
             }
             self.ask(to.node, Lane::Commit, &Restore { boot: to.boot, segment: segment.clone(), position })
                 .await?
         };
-        timeout(BULK_PATIENCE, either_way).await.map_err(|_| no_answer())?
+        tokio::select! { biased;
+            outcome = timeout(BULK_PATIENCE, either_way) => outcome.map_err(|_| no_answer())?,
+            () = self.until_down(to.node) => Err(no_answer()),
+            () = stall => Err(stalled_disk()),
+        }
+    }
+
+    async fn has_stalled(&self, store: NodeId) -> bool {
+        matches!(self.ask(store, Lane::Commit, &HasStalled).await, Ok(true))
+    }
+
+    async fn until_down(&self, store: NodeId) {
+        while self.is_live(store) {
+            sleep(ASK_AGAIN).await;
+        }
     }
 
     /// `None` if this store has no sound copy to send.

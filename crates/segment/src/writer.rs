@@ -175,14 +175,16 @@ impl Segments {
                     )
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
-                let source = body.clone();
+                let (source, is_last_resort) = (body.clone(), shunned.contains(&store));
                 let put = async move {
                     let to = self.member(store)?;
                     match source {
                         Source::Body(body) => {
                             self.put(labelled, position, to, body, lane, uses_reserve).await
                         }
-                        Source::Stores { has_file } => self.transfer(labelled, position, has_file, to).await,
+                        Source::Stores { has_file } => {
+                            self.transfer(labelled, position, has_file, to, is_last_resort).await
+                        }
                     }
                 };
                 puts.insert(position, Box::pin(put.map(move |put| (position, put))));

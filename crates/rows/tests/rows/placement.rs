@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use lg_rows::Config;
-use lg_types::cluster::{NodePlan, PlacementEdit};
+use lg_types::cluster::{NodePlan, NodeState, PlacementEdit};
 use lg_types::{NodeId, Timestamp};
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, SECOND, Table};
 
@@ -159,4 +161,49 @@ async fn segments_lie_two_to_a_zone_and_a_zone_that_is_down_is_long_awaited() {
     zone[1..].iter().for_each(|node| cluster.kill(*node));
     cluster.settle(65).await;
     assert_eq!((zone_crowding(&cluster), cluster.trouble()), (3, None));
+}
+
+/// Does upkeep while `fault` strikes, and returns how long it took until every segment was whole.
+async fn time_to_mend(cluster: &Cluster, fault: impl AsyncFnOnce()) -> Duration {
+    let began = Instant::now();
+    tokio::join!(cluster.settle(1), fault());
+    while cluster.trouble().is_some() {
+        cluster.settle(1).await;
+    }
+    began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_goes_round_a_spare_whose_disk_hangs() {
+    let (mut cluster, table) = loaded(10).await;
+    cluster.kill(NodeId(2));
+    let took = time_to_mend(&cluster, async || cluster.disks[&NodeId(3)].set_stalled(true)).await;
+    assert!(took < 20 * SECOND, "{took:?}");
+    [4, 5].into_iter().for_each(|id| cluster.kill(NodeId(id)));
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_waits_for_a_very_slow_disk_that_is_the_only_spare() {
+    let (mut cluster, table) = loaded(8).await;
+    cluster.disks[&NodeId(4)].set_least_sync_time(8 * SECOND);
+    [2, 3].into_iter().for_each(|id| cluster.kill(NodeId(id)));
+    cluster.settle(10).await;
+    assert_eq!(cluster.trouble(), None);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_freezes_while_it_is_drained_holds_up_no_rebuild() {
+    let (cluster, table) = loaded(10).await;
+    cluster.disks.values().for_each(|disk| disk.set_least_sync_time(SECOND / 100));
+    cluster.control.set_plan(NodeId(5), NodePlan::Drain);
+    let freeze = async || {
+        tokio::time::sleep(SECOND / 2).await;
+        cluster.network.pause(NodeId(5));
+        cluster.control.set_state(NodeId(5), NodeState::Down);
+    };
+    let took = time_to_mend(&cluster, freeze).await;
+    assert!(took < 10 * SECOND, "{took:?}");
+    cluster.check(&table).await.unwrap();
 }
