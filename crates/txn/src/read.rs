@@ -16,6 +16,8 @@ use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table};
 
 /// Under a limit of up to this many rows, a SERIALIZABLE scan leases only as far as it reads.
 const SHORT_SCAN: usize = 4096;
+/// A scan asks for at least so many rows if its transaction's load may have deleted them, or each would take a round.
+const PAGE_UNDER_LOAD: usize = 1024;
 
 #[derive(Clone, Default)]
 pub struct Reading {
@@ -459,8 +461,9 @@ impl Scan {
     /// The next saved rows. The page's `rest` reaches to the end of the whole scan.
     async fn fetch(&self, max_rows: usize) -> Result<Page> {
         let (Some(within), reverse) = (&self.rest, self.route.reverse) else { return Ok(Page::default()) };
-        let wanted = max_rows.min(self.rows_left.saturating_add(self.own_writes.len()));
-        let window = Window { max_rows: wanted.clamp(1, u32::MAX as usize) as u32, reverse };
+        let wanted = max_rows.min(self.rows_left.saturating_add(self.own_writes.len())).max(1);
+        let least = if self.own_loads.iter().any(|own| own.loaded.replaces) { PAGE_UNDER_LOAD } else { 1 };
+        let window = Window { max_rows: wanted.clamp(least, u32::MAX as usize) as u32, reverse };
         let read = |leg: &Leg<Span>| Read {
             spans: leg.spans(),
             at: self.snapshot.as_ref().map(Snapshot::at),
@@ -492,9 +495,13 @@ impl Scan {
             None => {}
         }
         page.rest = leg.rest(within, reverse).filter(|rest| !reaching(&self.spans, rest).is_empty());
+        let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse };
         for staged in &self.own_loads {
-            let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse };
             Box::pin(staged.lay_over(&mut page, &self.spans, within, limit)).await?;
+        }
+        if let Some((unwanted, _)) = page.rows.get(wanted) {
+            page.rest = limit.rest_from(unwanted).intersect(within);
+            page.rows.truncate(wanted);
         }
         Ok(page)
     }

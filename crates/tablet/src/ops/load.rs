@@ -59,6 +59,9 @@ impl Serve for LockGaps {
         let Some(replaces) = self.for_load else {
             return Ok((tablet.lock_gaps(self, Token(fresh.0)), After::Confirmed));
         };
+        if let Some(earlier) = tablet.ledger.prepared.values().find(|open| !open.loads.is_empty()) {
+            return Err(Need::Holder(Holder::Txn(earlier.txn)).into());
+        }
         let (gaps, hiding) = self.found.take().unwrap_or_else(|| {
             let logged = &mut tablet.logged_rows;
             let hiding = if replaces { logged.applied } else { logged.last_deletion };
@@ -127,6 +130,10 @@ impl Tablet {
 
     /// Checks the loads among `writes`, whose holds are checked already, and returns their fences.
     pub(super) fn admit_loads(&self, holder: Holder, writes: &Writes) -> Step<Vec<Fence>> {
+        // Snapshots and the row cache need loads adopted in the order of their times, and decisions come in any.
+        if self.has_prepared_load() {
+            return Err(error!(SERIALIZATION_FAILURE, "another load of the table is committing").into());
+        }
         let mut fences = Vec::new();
         for (loaded, expected_at) in &writes.loads {
             if self.ledger.expected.get(&loaded.id).is_none_or(|load| load.since > *expected_at) {

@@ -3,18 +3,21 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_rows::{Load, LoadKind, RowNumber};
-use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, StopExpecting, Wait};
+use lg_rows::{Load, LoadKind, RowNumber, Sorter};
+use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, LockGaps, Prepare, StopExpecting, Wait, Writes};
 use lg_txn::{Isolation, Locking, Reading, Session, Table};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
 
 pub fn new_load(c: &Cluster) -> Arc<Load> {
+    load_that(c, false)
+}
+
+fn load_that(c: &Cluster, replaces: bool) -> Arc<Load> {
     let duplicate = Arc::new(|_: &_| error!(UNIQUE_VIOLATION, "taken"));
-    let kind =
-        LoadKind { table: TABLE, name: String::new(), replaces: false, layout: layout(1).into(), duplicate };
+    let kind = LoadKind { table: TABLE, name: String::new(), replaces, layout: layout(1).into(), duplicate };
     Load::new(&c.storage(lg_types::NodeId(c.owner().0 % 8 + 1)), kind)
 }
 
@@ -32,6 +35,18 @@ async fn stage(c: &Cluster, ids: impl Iterator<Item = i64>) -> Session {
 
 async fn bulk_load(c: &Cluster, ids: impl Iterator<Item = i64>) -> Result<()> {
     stage_in(c, new_load(c), ids).await?.commit().await
+}
+
+/// It commits a load. No gateway will tell the tablet so, which must find out by itself.
+async fn prepare_for(c: &Cluster, ids: impl Iterator<Item = i64>) -> Prepare {
+    let (mut sorter, txn) = (Sorter::new(new_load(c)), c.txn());
+    c.ask(TABLE, 0, Expect(sorter.load.id)).await.unwrap();
+    sorter.add(ids.map(|id| (key(id), Some(row(id, 7)), RowNumber::NONE)).collect()).await.unwrap();
+    let loaded = sorter.finish().await.unwrap().unwrap();
+    let gaps = LockGaps { txn, range: loaded.range(), takes: true, for_load: Some(false), found: None };
+    c.ask(TABLE, 0, gaps).await.unwrap();
+    let writes = Writes { loads: vec![(loaded, c.now())], ..Writes::default() };
+    Prepare { once: c.once(), txn, writes, participants: vec![(TABLE, KeyRange::default())] }
 }
 
 async fn delete(c: &Cluster, id: i64) {
@@ -174,5 +189,50 @@ async fn a_kept_snapshot_outlasts_an_owner_that_dies_just_after_a_load() {
         for (id, rows) in [(0, 1), (1, 0)] {
             assert_eq!(c.ask(TABLE, id, read(id, Some(at))).await.unwrap().rows.len(), rows);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_between_two_loads_sees_the_first_however_late_that_is_decided() {
+    let c = Cluster::start().await;
+    let (first, rival) = (prepare_for(&c, 0..10).await, prepare_for(&c, 20..30).await);
+    c.ask(TABLE, 0, first).await.unwrap();
+    assert_eq!(state(c.ask(TABLE, 0, rival).await), SqlState::SERIALIZATION_FAILURE);
+    let between = c.now();
+    stage_in(&c, load_that(&c, true), 10..20).await.unwrap().commit().await.unwrap();
+    for (id, rows) in [(5, 1), (15, 0)] {
+        assert_eq!(c.ask(TABLE, id, read(id, Some(between))).await.unwrap().rows.len(), rows);
+        assert_eq!(c.get(TABLE, id).await, Some(7));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_load_brings_back_no_row_after_a_compaction() {
+    let c = Cluster::start().await;
+    let prepare = prepare_for(&c, 0..4).await;
+    c.ask(TABLE, 0, prepare.clone()).await.unwrap();
+    assert_eq!(c.get(TABLE, 2).await, Some(7));
+    delete(&c, 2).await;
+    sleep(60 * SECOND).await;
+    let _ = c.ask(TABLE, 0, prepare).await;
+    assert_eq!((c.get(TABLE, 1).await, c.get(TABLE, 2).await), (Some(7), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_scan_passes_the_rows_that_its_own_load_deletes_by_the_page() {
+    let c = Cluster::start().await;
+    bulk_load(&c, 0..6004).await.unwrap();
+    let (table, mut session) = (Table::new(TABLE, 1), c.gateway.session("test"));
+    let mut loading = session.begin_load(load_that(&c, true), table, None).await.unwrap();
+    let deletions = (0..3000).chain(3004..6004).map(|id| (key(id), None, RowNumber::NONE));
+    session.load(&mut loading, deletions.collect()).await.unwrap();
+    session.finish_load(loading).await.unwrap();
+    for (reverse, ids) in [(false, [3000, 3001, 3002]), (true, [3003, 3002, 3001])] {
+        let (began, reading) = (Instant::now(), Reading { reverse, limit: Some(3), snapshot: None });
+        let mut scans = session.scans(table, vec![vec![between(0, 7000)]], reading).await.unwrap();
+        for id in ids {
+            assert_eq!(scans[0].next(1).await.unwrap(), Some(vec![(key(id), row(id, 7))]));
+        }
+        assert!(began.elapsed() < SECOND / 2, "{:?} on the simulated clock", began.elapsed());
     }
 }
