@@ -25,8 +25,9 @@ async def main():
         owner = int((await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = 't'"))[0][0])
         sessions = [await connect(c, node) for node in 2 * c.members if node != owner]
         for n, db in enumerate(sessions):
-            keys = f"generate_series({n * ROWS}, {n * ROWS + ROWS - 1}) g"
-            await db.q(f"BEGIN; INSERT INTO t SELECT g, repeat('x', 100000) FROM {keys}")
+            await db.q("BEGIN")
+            for low in range(n * ROWS, (n + 1) * ROWS, 100):  # a larger statement would be a load, and skip the log
+                await db.q(f"INSERT INTO t SELECT g, repeat('x', 100000) FROM generate_series({low}, {low + 99}) g")
 
         commits, peak = asyncio.gather(*map(commit, sessions[: 1 if os.environ.get("CONTROL") else None])), 0
         while not commits.done():

@@ -15,7 +15,9 @@ async def main():
         await ask(c, 1, "CREATE TABLE t (id bigint PRIMARY KEY, v text); INSERT INTO t VALUES (0, '')")
         owner = int((await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = 't'"))[0][0])
         holders = await Canaries(c, "t").start()
-        insert = f"BEGIN; INSERT INTO t SELECT g, 'x' FROM generate_series(1, {ROWS}) g; COMMIT"
+        # A larger statement would be a load, and skip the log.
+        part = "INSERT INTO t SELECT g + {}, 'x' FROM generate_series(1, 75000) g;"
+        insert = f"BEGIN; {' '.join(map(part.format, range(0, ROWS, 75000)))} COMMIT"
         got = await ask(c, owner % 8 + 1, insert, 120) or "saved"
         return verdict(
             "saved, no node is taken for dead, and no renewal takes 200 ms",

@@ -18,6 +18,15 @@ from pg import Conn, PgError
 LAB = ["lab", "--name", f"transport-{PORT}"]
 
 
+async def copy_both_ways(loader, parts):
+    """Small statements go through the log, in one large commit. A large one writes segments."""
+    await loader.q("BEGIN")
+    for part in parts[:6]:
+        await loader.q("COPY big FROM STDIN", part)
+    await loader.q("COMMIT")
+    await loader.q("COPY big FROM STDIN", b"".join(parts[6:]))
+
+
 async def main():
     urls = [re.match(r"postgresql://\w+:(\w+)@([\d.]+):(\d+)", url).groups() for url in cli(*LAB, "urls")[1].split()]
 
@@ -37,8 +46,9 @@ async def main():
         await open_at(gateway),
         await open_at(gateway % 8 + 1 if os.environ.get("CONTROL") == "1" else gateway),
     )
-    rows = "".join(f"{k}\t{os.urandom(500).hex()}\n" for k in range(1, 60000)).encode()
-    load, outcomes, slowest = asyncio.create_task(loader.q("COPY big FROM STDIN", rows)), {}, 0
+    rows = [f"{k}\t{os.urandom(500).hex()}\n" for k in range(1, 120000)]
+    parts = ["".join(rows[at : at + 10000]).encode() for at in range(0, len(rows), 10000)]
+    load, outcomes, slowest = asyncio.create_task(copy_both_ways(loader, parts)), {}, 0
     while not load.done():
         began, outcome = time.monotonic(), "saved"
         try:
