@@ -25,7 +25,7 @@ async def failed_updates(c):
 
 
 async def main(c):
-    assert c.wait_healthy(60)
+    assert c.wait_healthy(60) is None
     assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY, v int, note text)") == []
     rows = f"SELECT g, 0, repeat(md5(g::text), 8) FROM generate_series(0, {ROWS - 1}) g"
     assert await ask(c, 1, f"INSERT INTO t {rows}") == []
