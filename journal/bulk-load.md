@@ -96,3 +96,7 @@ The earlier figures are from an optimized build on another busy machine. Both in
 
 One load meets the goals of 40 s and 3.5 bytes. Loads whose keys lie among each other miss both, since compaction must then merge their runs. So does the larger index.
 A large update still asks its owners twice for each 256 rows, one request at a time, which makes it slow.
+
+A release build of `8e09a34f` on an idle machine [agreed](../docs/loading.md#figures), once each: 29 s and 3.0 bytes for one `COPY`, at 176 MB/s, and 59 s and 4.7 for eight, at 481 MB/s. The indexes took less, 2.0 and 2.4 µs a row.
+Those nodes had `--memory-mib 2048 --row-cache-mib 64`. With default settings, the main job ran for 10 s on a million shipments, alone and then beside four loads of 2 million rows in turn, each with an index build.
+Its p99 went from 27 to 234 ms, which misses the goal of twice. We have not looked for what it waits for.

@@ -8,4 +8,4 @@ A poll names the nodes that should poll too, which is how a wiped voter far down
 Two more things made every node dial every other: asking all seeds for their cluster, which a sample now settles, and looking for a twin of the leader.
 Asking any of the 16 for the leader was not enough. Eleven of them do not know it, a request to those waits a second, and founding took over 4 s of simulated time. So a node that is being polled asks the voters.
 
-A hundred simulated founders take 1.3 s and 37 links each. 200 processes were healthy after 4.7 s, in one run on a busy 32-core machine.
+A hundred simulated founders take 1.3 s and 37 links each. 200 processes were healthy after 4.7 s, in one run on a busy 32-core machine, and after 3.0 s in one on an idle one (`8e09a34f`).

@@ -81,7 +81,7 @@ Against PostgreSQL, 0.1.0 had 2.7 and 5 times on 12 shared cores with up to 1,02
 
 ## After one round of syncs
 
-This is `96cf3d05` against 0.3.0, as plain release builds at full size in the lab. [The manual](../docs/performance.md#the-main-job-at-full-size) has the method and the ranges.
+This is `96cf3d05` against 0.3.0, as plain release builds at full size in the lab. Their peaks were 53,400 to 57,500 and 43,600 to 51,000 a second, in trials of 5 s.
 These are the medians of three saturated runs without joins, from cores that were read to a tenth.
 
 | CPU for an update, µs | 0.3.0 | Now | Cores now |
@@ -126,3 +126,24 @@ These shares are from call graphs of those runs, with each sample counted for ou
   What differs is that records travel whole, and have a header for each tablet. One log for each owner would save part of the 9% and the 28%, so under 22 µs. We did not build it.
 - **Cold rows are at most 6%** of the core thread, and all searches of trees 2%. Outside the kernel and TLS no function has 3%.
 - **The floor misses the goal of three cores at light load too.** At 2,000 a second on loopback it took 3.9 cores, with a p50 of 2.7 ms, in one run. We take 7.0 to 7.3, with 5.4 to 5.6 ms.
+
+## The shipped program
+
+This is `8e09a34f` against 0.3.0, at full size in the lab. [The manual](../docs/performance.md#the-main-job-at-full-size) has the method and every run. Time ran out before this version's third.
+These are saturated runs without joins, from cores that were read to a tenth.
+
+| CPU for an update, µs | 0.3.0 | Plain | Shipped | Its cores |
+|---|--:|--:|--:|--:|
+| Core threads | 155–164 | 134–144 | 113–119 | 7.8 of 8 |
+| Sessions' threads | 140–143 | 126–136 | 107–113 | 7.4 of 8 |
+| Their spare threads | 70–81 | 41–48 | 30–32 | 2.1 |
+| Threads named `worker` | 34–36 | 32–35 | 26–29 | 1.8–1.9 |
+| The nodes in all | 407–427 | 339–369 | 281–298 | 19.4–19.6 |
+
+The floor was not run again. Against its earlier 81 µs on loopback and 94 in the lab, the shipped program costs 3.6 and 3.1 times. About half of the gain on 0.3.0 is [the compiler's](shipped-build.md).
+
+- **The plain build's peak has not moved since `96cf3d05`.** It is still 1.14 times 0.3.0's, and 339 to 369 µs overlaps the earlier 353 to 386.
+- **The peak, 65,800 to 69,200,** again finds the core threads full, and the sessions' and the generator's (7.4 to 7.5 of 8) nearly so.
+- **Beside joins, 50,000 a second is carried, but with a p99 of 256 to 287 ms.** The limit of 50 ms lies between 20,000 (34 ms) and 35,000 (55 to 57).
+- **Joins get less as the rate rises:** 6.1 to 6.9 cores at 20,000, 4.6 to 5.0 at 35,000 and 2.4 to 2.8 at 50,000. The nodes' total stays at 21 to 22, and the core threads' at 7.6 to 7.7.
+- **Light load still takes 6.2 to 6.6 cores,** of which 3.6 to 3.8 are the core threads' and 1.5 to 1.6 the `worker` threads'.

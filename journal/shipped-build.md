@@ -36,3 +36,19 @@ The first timing showed no gain. These are three alternating saturated runs in t
 
 An instrumented process saves its counts as it exits, and `leasegrid down` kills. So only the generator and the other commands were in the profile, and the compiler took all
 of a node's own code for cold. It gives no warning of that. The script now interrupts the nodes and waits for them, and fails if the profile has none of the tablets' code.
+
+## With the nodes in the profile
+
+This is `8e09a34f` at full size in the lab, with the plain build as the generator for both, in two alternating runs ([method](../docs/performance.md#the-main-job-at-full-size)).
+
+| | Plain release | Shipped | Change in each pair |
+|---|--:|--:|--:|
+| Saturated, updates a second | 54,200; 58,800 | 65,800; 69,200 | +21%; +18% |
+| The nodes' CPU for each, µs | 369; 339 | 298; 281 | −19%; −17% |
+| 20,000 a second beside joins: p99, ms | 41; 38 | 34; 34 | −16%; −12% |
+| The same, a join in s | 2.90; 2.28 | 1.91; 1.62 | −34%; −29% |
+| 35,000 a second beside joins: p99, ms | 136 | 57; 55 | −58% |
+| A join alone, s | 0.95; 0.92 | 0.90; 0.89 | −5%; −3% |
+
+So the gain is what the earlier trial found for PGO. The training includes the main job, so other work may gain less.
+The script ended within 655 s, with two plain release builds running beside it. The program has 124 MB, against 142.
