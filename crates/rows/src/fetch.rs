@@ -39,7 +39,7 @@ impl Fetch {
     pub(crate) fn new(rows: &Rows, state: &State, spans: Vec<Span>, mut limit: Limit) -> Fetch {
         // Deletions count against the limit at the stores, so a long stretch of them needs a higher one.
         if spans.iter().any(|span| matches!(span, Span::Range(_))) {
-            let mut files = state.manifest.segments().flat_map(|segment| segment.files.iter());
+            let mut files = state.manifest.row_segments().flat_map(|segment| segment.files.iter());
             if rows.memtables.iter().any(|each| each.has_deletions) || files.any(|file| file.deletions > 0) {
                 limit.rows = limit.rows.saturating_add(256);
             }
@@ -52,9 +52,18 @@ impl Fetch {
 
     /// For rows that are in no tablet.
     pub(crate) fn of_run(storage: Arc<Storage>, run: Run, spans: Vec<Span>, limit: Limit) -> Fetch {
+        Fetch::of_runs(storage, Arc::new(vec![run]), spans, limit)
+    }
+
+    pub(crate) fn of_runs(
+        storage: Arc<Storage>,
+        runs: Arc<Vec<Run>>,
+        spans: Vec<Span>,
+        limit: Limit,
+    ) -> Fetch {
         let (lineage, unflushed, newest, rest, entries) = Default::default();
         let fetched = Fetched { lineage, unflushed, newest, spans, limit, rest, entries };
-        Fetch { storage, runs: Arc::new(vec![run]), fetched }
+        Fetch { storage, runs, fetched }
     }
 
     /// Bounded in time. Fails with `SYSTEM_ERROR` if more than two stores of a segment are away.

@@ -24,6 +24,7 @@ impl Rows {
     /// Rows that are read only at `at`, and whose flush leaves out later versions.
     pub fn frozen_at(mut self, at: Timestamp) -> Rows {
         (self.until, self.inherited_at) = (at, None);
+        self.states[0].manifest.history = None;
         self
     }
 

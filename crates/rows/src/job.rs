@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_mux::Lane;
-use lg_segment::{Aim, Batch, Builder, Destinations, Entry, Filter, Layer, Segment, SegmentId, ShardRef};
+use lg_segment::{
+    Aim, Batch, Builder, Destinations, Encoded, Entry, Filter, Layer, Segment, SegmentId, ShardRef,
+};
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, Result, TableId, Timestamp};
+use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::Layout;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::compaction::Compaction;
+use crate::history::{Piece, Tidied, Tidying};
 use crate::manifest::Run;
 use crate::memtable::{self, Memtable};
 use crate::redundancy::{Audit, Findings, Repair};
@@ -54,6 +57,9 @@ pub(crate) enum Work {
     Audit(Audit),
     Repair(Repair),
     Spread(Spreading),
+    Tidy(Tidying),
+    /// Drops all rows.
+    Empty,
 }
 
 pub(crate) struct Flush {
@@ -61,11 +67,15 @@ pub(crate) struct Flush {
     memtables: Vec<Arc<Memtable>>,
     until: Timestamp,
     unflushed: u64,
-    is_first: bool,
+    /// What it goes on top of.
+    runs: Arc<Vec<Run>>,
+    /// Some of those are lost for good, which must not keep it from writing the changes.
+    has_loss: bool,
 }
 
 pub(crate) struct Flushed {
     runs: Vec<Run>,
+    changes: Vec<Piece>,
     unflushed: u64,
     newest: Timestamp,
 }
@@ -76,6 +86,8 @@ pub struct Edit {
     /// From before any shard was written.
     map: Arc<ClusterMap>,
     filters: Vec<(ShardRef, Filter)>,
+    /// The stores of the segments that it wrote for the history.
+    change_stores: Vec<NodeId>,
     change: Change,
 }
 
@@ -88,6 +100,8 @@ pub(crate) enum Change {
     },
     Audited(Findings),
     Repaired(Vec<(Segment, Vec<usize>)>),
+    Tidied(Tidied),
+    Emptied,
     /// Its turn did not come.
     Nothing,
 }
@@ -124,8 +138,9 @@ impl Rows {
         let (mut memtables, unflushed) =
             (self.memtables_after(self.current()), self.memtables.back()?.number);
         memtables.pop();
-        let is_first = self.current().manifest.runs.is_empty();
-        Some(Flush { layout, memtables, until: self.until, unflushed, is_first })
+        let runs = self.current().manifest.runs.clone();
+        let has_loss = self.keeps_changes() && self.has_final_loss();
+        Some(Flush { layout, memtables, until: self.until, unflushed, runs, has_loss })
     }
 
     /// The next audit, repair or compaction, if one is due.
@@ -140,6 +155,14 @@ impl Rows {
         self.update_account(map, is_undisturbed);
         let work =
             self.redundancy.next(&self.storage, &manifest, map, now, is_undisturbed).or_else(|| {
+                if self.is_retired && self.keeps_changes() && self.is_flushed() && !manifest.runs.is_empty() {
+                    return Some(Work::Empty);
+                } else if !std::mem::take(&mut self.is_tidying)
+                    && let Some(tidying) = self.next_tidying()
+                {
+                    self.is_tidying = true;
+                    return Some(Work::Tidy(tidying));
+                }
                 // Spreading and compaction take turns, since either can go on for hours.
                 let compaction = self.next_compaction(is_quiet);
                 let is_due = compaction.is_none() || !self.redundancy.has_spread;
@@ -206,7 +229,7 @@ impl Rows {
 
     /// Returns whether the manifest changed. If so, checkpoint it and then call [`Rows::manifest_saved`].
     /// An edit from another `Rows`, such as the one this was split from, is ignored.
-    pub fn install(&mut self, Edit { claim, map, filters, change }: Edit) -> bool {
+    pub fn install(&mut self, Edit { claim, map, filters, change_stores, change }: Edit) -> bool {
         if self.maintaining.as_ptr() == Arc::as_ptr(&claim) {
             self.maintain_at = Instant::now();
         } else if self.flushing.as_ptr() != Arc::as_ptr(&claim) {
@@ -214,11 +237,15 @@ impl Rows {
         }
         let mut next: State = self.current().clone();
         let runs = Arc::make_mut(&mut next.manifest.runs);
+        self.redundancy.wrote(change_stores.into_iter(), &map);
         match change {
-            Change::Flushed(Flushed { runs: added, unflushed, newest }) => {
+            Change::Flushed(Flushed { runs: added, changes, unflushed, newest }) => {
                 let segments = added.iter().flat_map(|run| &run.0);
                 self.redundancy.wrote(segments.flat_map(|segment| segment.stores), &map);
                 runs.extend(added);
+                if let Some(history) = next.manifest.history_mut() {
+                    history.add(changes);
+                }
                 (next.unflushed, next.manifest.newest) = (unflushed, next.manifest.newest.max(newest));
             }
             Change::Frozen(_) => return false,
@@ -229,6 +256,15 @@ impl Rows {
                     self.rows_scanned = 0;
                 }
                 runs.splice(replaced, [run]);
+            }
+            Change::Tidied(tidied) => {
+                let Some(history) = next.manifest.history_mut() else { return false };
+                history.install(tidied);
+            }
+            Change::Emptied => {
+                runs.clear();
+                // No snapshot may take the table for empty.
+                next.manifest.newest = self.storage.host.clock.now();
             }
             Change::Audited(findings) => {
                 self.redundancy.audited(findings);
@@ -242,15 +278,14 @@ impl Rows {
             Change::Repaired(repaired) => {
                 for (segment, positions) in repaired {
                     self.redundancy.repaired(&segment, &positions, &map);
-                    let old = runs.iter_mut().flat_map(|run| &mut run.0).find(|old| old.id == segment.id);
-                    *old.expect("only this job could have replaced it") = Arc::new(segment);
+                    next.manifest.replace(Arc::new(segment));
                 }
                 if self.redundancy.has_failed_repair {
                     self.maintain_at += RETRY_AFTER;
                 }
             }
         }
-        runs.retain(|run| !run.0.is_empty());
+        Arc::make_mut(&mut next.manifest.runs).retain(|run| !run.0.is_empty());
         filters.into_iter().for_each(|(shard, filter)| self.storage.filters.insert(shard, filter));
         self.advance(next);
         true
@@ -267,10 +302,12 @@ impl Rows {
 impl Edit {
     /// What a job from [`Rows::flush_frozen`] did for each snapshot.
     pub fn per_snapshot(self) -> Vec<(Timestamp, Edit)> {
-        let Edit { claim, map, mut filters, change: Change::Frozen(all) } = self else { return Vec::new() };
+        let Edit { claim, map, mut filters, change: Change::Frozen(all), .. } = self else {
+            return Vec::new();
+        };
         let edit = |(at, flushed)| {
             let (filters, change) = (std::mem::take(&mut filters), Change::Flushed(flushed));
-            (at, Edit { claim: claim.clone(), map: map.clone(), filters, change })
+            (at, Edit { claim: claim.clone(), map: map.clone(), filters, change_stores: Vec::new(), change })
         };
         all.into_iter().map(edit).collect()
     }
@@ -287,11 +324,16 @@ impl Flush {
         let versions = memtable::visible_after(&self.memtables, range, after, self.until);
         let newest = versions.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         // In the first run, a deletion has nothing to hide.
-        let is_first = self.is_first && after.is_none();
+        let is_first = self.runs.is_empty() && after.is_none();
         let entries = versions.into_iter().map(|(key, _, row)| (key, row));
         out.push_entries(&self.layout, entries.filter(|(_, row)| row.is_some() || !is_first).collect())
             .await?;
-        Ok(Flushed { runs: vec![out.finish().await?], unflushed: self.unflushed, newest })
+        Ok(Flushed {
+            runs: vec![out.finish().await?],
+            changes: Vec::new(),
+            unflushed: self.unflushed,
+            newest,
+        })
     }
 }
 
@@ -346,7 +388,9 @@ impl Job {
         let change = match work {
             Work::Flush(flush) => {
                 let _turn = storage.flushes.acquire().await;
-                Change::Flushed(flush.write(&range, None, &mut out).await?)
+                let runs = Some(&flush.runs).filter(|_| !flush.has_loss);
+                let changes = storage.flush_changes(&flush.memtables, runs, &range, &mut out).await?;
+                Change::Flushed(Flushed { changes, ..flush.write(&range, None, &mut out).await? })
             }
             Work::Freeze(all) => {
                 let _turn = storage.flushes.acquire().await;
@@ -367,9 +411,11 @@ impl Job {
                 Err(_) => Change::Nothing,
             },
             Work::Spread(spreading) => Change::Repaired(spreading.run(&storage, &claim.sent).await?),
+            Work::Tidy(tidying) => Change::Tidied(tidying.run(&storage, &range, &mut out).await?),
+            Work::Empty => Change::Emptied,
         };
-        let filters = out.filters;
-        Ok(Edit { claim, map, filters, change })
+        let (filters, change_stores) = (out.filters, out.change_stores);
+        Ok(Edit { claim, map, filters, change_stores, change })
     }
 }
 
@@ -387,11 +433,12 @@ pub(crate) struct Output<'a> {
     builder: Option<Builder>,
     segments: Vec<Arc<Segment>>,
     filters: Vec<(ShardRef, Filter)>,
+    pub change_stores: Vec<NodeId>,
 }
 
 impl<'a> Output<'a> {
     pub fn new(storage: &'a Storage, table: TableId, sent: &'a Destinations, next_id: u64) -> Output<'a> {
-        let (builder, segments, filters) = Default::default();
+        let (builder, segments, filters, change_stores) = Default::default();
         Output {
             storage,
             is_busy: true,
@@ -403,6 +450,7 @@ impl<'a> Output<'a> {
             builder,
             segments,
             filters,
+            change_stores,
         }
     }
 
@@ -459,14 +507,21 @@ impl<'a> Output<'a> {
 
     async fn write(&mut self) -> Result<()> {
         let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
-        let id = SegmentId(self.next_id);
-        self.next_id += 1;
-        let segment =
-            self.storage.segments.write(self.table, id, &encoded, self.aim, self.sent, self.lane).await?;
+        let segment = self.store(&encoded).await?;
         self.filters.extend(
             encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
         );
-        self.segments.push(Arc::new(segment));
+        self.segments.push(segment);
         Ok(())
+    }
+
+    pub async fn store(&mut self, encoded: &Encoded) -> Result<Arc<Segment>> {
+        let id = SegmentId(self.next_id);
+        self.next_id += 1;
+        self.storage
+            .segments
+            .write(self.table, id, encoded, self.aim, self.sent, self.lane)
+            .await
+            .map(Arc::new)
     }
 }

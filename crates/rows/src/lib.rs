@@ -12,8 +12,9 @@ mod compaction;
 mod fetch;
 mod frozen;
 mod heads;
+mod history;
 mod job;
-mod load;
+pub mod load;
 mod loan;
 mod loss;
 mod manifest;
@@ -30,6 +31,7 @@ mod storage;
 mod tally;
 
 pub use fetch::{Fetch, Fetched};
+pub use history::{ChangePage, ChangePlan, Cutoff, History, Position, RowChange, changes_are_gone};
 pub use job::{Edit, Job};
 pub use lg_segment::{
     ColumnBounds, Config as SegmentConfig, Entry, Found, InUse, Limit, ScrubNow, ScrubProgress, ShardRef,

@@ -31,6 +31,9 @@ impl Rows {
         let (mut ranges, mut nodes) = (Vec::new(), BTreeSet::new());
         for (segment, missing) in self.broken(map) {
             nodes.extend(missing.iter().map(|&position| segment.stores[position]));
+            if !self.current().manifest.row_segments().any(|own| own.id == segment.id) {
+                continue;
+            }
             let files = missing.iter().filter_map(|&position| segment.files.get(position));
             ranges.extend(files.filter_map(|file| file.range().intersect(&self.range)));
         }
@@ -42,6 +45,12 @@ impl Rows {
             ranges,
             nodes,
         })
+    }
+
+    /// Whether it has broken segments that no node's return would mend.
+    pub(crate) fn has_final_loss(&self) -> bool {
+        let map = self.storage.control.map();
+        self.loss(TabletId(0), &map).is_some_and(|loss| loss.awaited(&map).is_empty())
     }
 
     /// A job that rewrites what is left of the broken segments. It replaces any other maintenance.

@@ -1,10 +1,13 @@
 //! Which segments hold a tablet's flushed rows, and how to cut them into pieces of bounded size.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lg_segment::{File, Segment, ShardRef};
 use lg_types::{Key, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::History;
 
 /// What a checkpoint records: the segments that hold every flushed write.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -15,6 +18,9 @@ pub struct Manifest {
     pub newest: Timestamp,
     /// Oldest first. A key's version in a later run hides those in earlier ones.
     pub(crate) runs: Arc<Vec<Run>>,
+    /// If the tablet keeps its changes. A log has it in an entry of its own.
+    #[serde(skip)]
+    pub history: Option<Arc<History>>,
 }
 
 /// Segments in key order that do not overlap. After a split, the outer ones may reach past the tablet.
@@ -35,8 +41,36 @@ pub(crate) struct Piece {
 }
 
 impl Manifest {
+    /// Each that it names, once.
     pub(crate) fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.row_segments().chain(self.history_segments())
+    }
+
+    pub(crate) fn row_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.runs.iter().flat_map(|run| &run.0)
+    }
+
+    /// Those that only its history names.
+    pub(crate) fn history_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        let named = self.history.iter().flat_map(|history| history.segments());
+        let mut own = BTreeMap::from_iter(named.map(|segment| (segment.id, segment)));
+        if !own.is_empty() {
+            self.row_segments().for_each(|segment| _ = own.remove(&segment.id));
+        }
+        own.into_values()
+    }
+
+    pub(crate) fn history_mut(&mut self) -> Option<&mut History> {
+        self.history.as_mut().map(Arc::make_mut)
+    }
+
+    /// Notes a segment's new stores.
+    pub(crate) fn replace(&mut self, segment: Arc<Segment>) {
+        self.history_mut().into_iter().for_each(|history| history.replace(&segment));
+        let mut all = Arc::make_mut(&mut self.runs).iter_mut().flat_map(|run| &mut run.0);
+        if let Some(old) = all.find(|old| old.id == segment.id) {
+            *old = segment;
+        }
     }
 
     /// What its shards take on disk, parity included.
@@ -51,7 +85,8 @@ impl Manifest {
     pub(crate) fn clip(&self, range: &KeyRange) -> Manifest {
         let clip = |run: &Run| Run(run.segments_in(range).to_vec());
         let runs = self.runs.iter().map(clip).filter(|run| !run.0.is_empty()).collect();
-        Manifest { runs: Arc::new(runs), ..*self }
+        let history = self.history.as_ref().map(|history| Arc::new(history.clip(range)));
+        Manifest { runs: Arc::new(runs), history, ..*self }
     }
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::loan::Loan;
+use crate::{ChangePage, Position, RowChange};
 
 /// What a version costs in memory beside its row.
 const VERSION_BYTES: u64 = 128;
@@ -28,12 +29,17 @@ pub(crate) struct Memtable {
     /// Random, so that a scan planned before a restart finds nothing.
     pub id: u64,
     pub keys: RwLock<BTreeMap<Key, Versions>>,
+    /// The same writes by time, if the tablet keeps its changes.
+    changes: RwLock<BTreeMap<Position, Noted>>,
     /// A Bloom filter, from the first write on. It spares a cold key a wait for memory at each level of the tree.
     filter: OnceLock<Box<[AtomicU64; FILTER_WORDS]>>,
     pub loan: Mutex<Weak<Loan>>,
     bytes: AtomicU64,
     all: Arc<Memtables>,
 }
+
+/// The rest of a [`RowChange`].
+type Noted = (Option<Row>, Option<bool>);
 
 /// Oldest first, and never empty. With them goes the time of the last delete among them.
 #[derive(Default)]
@@ -64,10 +70,38 @@ impl Memtable {
         self.filter.get().is_some_and(|filter| filter[word].load(Relaxed) & bits == bits)
     }
 
-    pub fn put(&self, key: Key, at: Timestamp, row: Option<Row>) {
-        let bytes = VERSION_BYTES + row.as_ref().map_or(0, |row| row.0.len() as u64);
+    fn grow(&self, bytes: u64) {
         self.bytes.fetch_add(bytes, Relaxed);
         self.all.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn note(&self, RowChange { position, row, had_row }: RowChange) {
+        self.grow(VERSION_BYTES);
+        self.changes.write().entry(position).or_insert((None, had_row)).0 = row;
+    }
+
+    /// Adds to `page` the changes that belong there, and ends it early after so many keys or bytes.
+    pub fn copy_changes(
+        &self,
+        range: &KeyRange,
+        from: &Position,
+        (max_keys, max_bytes): (usize, usize),
+        page: &mut ChangePage,
+    ) {
+        let (changes, mut bytes) = (self.changes.read(), 0);
+        for (count, (position, (row, had_row))) in changes.range(from..).enumerate() {
+            if *position >= page.next || count == max_keys || bytes > max_bytes {
+                return page.end_before(Some(position));
+            } else if range.contains(&position.key) {
+                let change = RowChange { position: position.clone(), row: row.clone(), had_row: *had_row };
+                bytes += change.bytes();
+                page.changes.push(change);
+            }
+        }
+    }
+
+    pub fn put(&self, key: Key, at: Timestamp, row: Option<Row>) {
+        self.grow(VERSION_BYTES + row.as_ref().map_or(0, |row| row.0.len() as u64));
         let mut keys = self.keys.write();
         let (word, bits) = Filter::place(Filter::hash(&key), FILTER_WORDS);
         let word = &self.filter.get_or_init(|| Box::new([const { AtomicU64::new(0) }; _]))[word];
@@ -102,6 +136,9 @@ impl Memtable {
         for (key, Versions(versions, _)) in keys.range(range) {
             versions.iter().for_each(|(at, row)| copy.put(key.clone(), *at, row.clone()));
         }
+        let mut own = ChangePage { changes: Vec::new(), next: Position::after(Timestamp::MAX) };
+        self.copy_changes(range, &Position::default(), (usize::MAX, usize::MAX), &mut own);
+        own.changes.into_iter().for_each(|change| copy.note(change));
         copy
     }
 
@@ -170,6 +207,17 @@ pub(crate) fn visible_at_any(
     versions
 }
 
+/// In an order in which they can be put.
+pub(crate) fn every_version(memtables: &[Arc<Memtable>], range: &KeyRange) -> Vec<Written> {
+    let mut all = Vec::new();
+    for memtable in memtables {
+        for (key, Versions(versions, _)) in memtable.keys.read().range(range) {
+            all.extend(versions.iter().map(|(at, row)| (key.clone(), *at, row.clone())));
+        }
+    }
+    all
+}
+
 /// Every memtable on this node.
 #[derive(Default)]
 pub(crate) struct Memtables {
@@ -210,8 +258,9 @@ impl Memtables {
     }
 
     pub fn create(self: &Arc<Self>, host: &Host) -> Arc<Memtable> {
-        let (keys, filter, loan, bytes) = Default::default();
-        let memtable = Arc::new(Memtable { id: host.random(), keys, filter, loan, bytes, all: self.clone() });
+        let (keys, changes, filter, loan, bytes) = Default::default();
+        let memtable =
+            Arc::new(Memtable { id: host.random(), keys, changes, filter, loan, bytes, all: self.clone() });
         let mut by_id = self.by_id.lock();
         if by_id.len() == by_id.capacity() {
             by_id.retain(|_, memtable| memtable.strong_count() > 0);

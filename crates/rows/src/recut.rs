@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::manifest::Run;
 use crate::rows::{Generation, State};
-use crate::{Manifest, Rows};
+use crate::{History, Manifest, Rows};
 
 impl Rows {
     /// The rows of `range`, which share this tablet's memtables and segments, old versions too. Their log
@@ -75,7 +75,7 @@ impl Rows {
         let range = KeyRange { start: first.range.start.clone(), end: last.range.end.clone() };
         let mut whole = Rows::open(first.storage.clone(), first.table, range, Manifest::default());
         let state = |(number, (states, &replaced_at)): (u64, (&Vec<&State>, _))| State {
-            manifest: side_by_side(states, number + 1),
+            manifest: side_by_side(states, number + 1, first.storage.host.clock.now()),
             unflushed: number,
             replaced_at,
         };
@@ -110,12 +110,13 @@ impl Rows {
 }
 
 /// Neighbours share no key, so each one's nth run can continue the last one's.
-fn side_by_side(states: &[&State], revision: u64) -> Manifest {
+fn side_by_side(states: &[&State], revision: u64, now: Timestamp) -> Manifest {
     let mut runs = Vec::<Run>::new();
     for own in states.iter().map(|state| &state.manifest.runs) {
         runs.resize_with(runs.len().max(own.len()), Run::default);
         runs.iter_mut().zip(own.iter()).for_each(|(run, own)| run.0.extend_from_slice(&own.0));
     }
     let newest = states.iter().map(|state| state.manifest.newest).max().unwrap_or_default();
-    Manifest { revision, newest, runs: Arc::new(runs) }
+    let histories = Vec::from_iter(states.iter().map(|state| state.manifest.history.as_deref()));
+    Manifest { revision, newest, runs: Arc::new(runs), history: History::join(&histories, now).map(Arc::new) }
 }

@@ -15,7 +15,7 @@ use crate::job::Claim;
 use crate::manifest::Source;
 use crate::memtable::{self, Memtable, Written, too_old};
 use crate::redundancy::Redundancy;
-use crate::{Manifest, Storage};
+use crate::{Manifest, Position, RowChange, Storage};
 
 /// How long a tablet's memtables outlive it, for the scans that it planned before it split or moved.
 const SCAN_GRACE: Duration = Duration::from_secs(60);
@@ -48,6 +48,8 @@ pub struct Rows {
     /// The same, for a load that replaces rows.
     pub(crate) overwritten_at: Timestamp,
     pub expects_loads: bool,
+    /// Its table has gone to other storage, and only its changes are still read.
+    pub is_retired: bool,
     /// The last timestamp that was put, and how many rows in a row had it.
     pub(crate) streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
@@ -58,6 +60,8 @@ pub struct Rows {
     pub(crate) quiet_since: Option<Instant>,
     /// It is to be merged, and must first rewrite the segments that it shares.
     pub(crate) sheds: bool,
+    /// The last job of upkeep was for its history, so the next is not.
+    pub(crate) is_tidying: bool,
     pub(crate) last_scan: Option<Instant>,
     /// Since newer runs were last merged into the oldest.
     pub(crate) rows_scanned: u64,
@@ -108,12 +112,14 @@ impl Rows {
             adopted_at: Timestamp::MIN,
             overwritten_at: Timestamp::MIN,
             expects_loads: false,
+            is_retired: false,
             streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),
             maintain_at: Instant::now(),
             quiet_since: None,
             sheds: false,
+            is_tidying: false,
             tally: Default::default(),
             account: None,
             heads: Heads::default(),
@@ -136,6 +142,10 @@ impl Rows {
 
     /// Applies a saved write. Each key's timestamps must not fall; an equal one replaces the row.
     pub fn put(&mut self, key: Key, at: Timestamp, row: Option<Row>) {
+        if self.keeps_changes() {
+            let (position, had_row) = (Position { at, key: key.clone() }, self.has_row(&key));
+            self.active().memtable.note(RowChange { position, row: row.clone(), had_row });
+        }
         self.heads.put(&key, at, &row);
         let active = self.memtables.back_mut().expect("one memtable takes the writes");
         active.writes += 1;
@@ -271,7 +281,11 @@ impl Rows {
     }
 
     /// What [`Rows::manifest`] lacks of the latest rows and of these rising `snapshots`, for a new log's first record.
+    /// If it keeps its changes, that is every version.
     pub fn unflushed(&self, snapshots: &[Timestamp]) -> Vec<Written> {
+        if self.keeps_changes() {
+            return memtable::every_version(&self.memtables_after(self.current()), &self.range);
+        }
         let times = [snapshots, &[Timestamp::MAX]].concat();
         memtable::visible_at_any(&self.memtables_after(self.current()), &self.range, &times)
     }
@@ -344,7 +358,8 @@ impl Rows {
     pub fn split_key(&self) -> Option<Key> {
         let total = |weights: &[(Key, u64)]| weights.iter().map(|(_, weight)| weight).sum::<u64>();
         // A cut between segments leaves the halves nothing to rewrite.
-        let whole = self.current().manifest.segments().filter(|segment| self.range.contains(segment.first()));
+        let whole =
+            self.current().manifest.row_segments().filter(|segment| self.range.contains(segment.first()));
         let bytes = |segment: &Segment| segment.files.iter().map(|file| u64::from(file.bytes)).sum();
         let mut weights: Vec<(Key, u64)> =
             whole.map(|segment| (segment.first().clone(), bytes(segment))).collect();

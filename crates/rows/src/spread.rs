@@ -128,7 +128,9 @@ impl Rows {
         map: &ClusterMap,
         is_wanted: impl Fn(&Segment) -> bool,
     ) -> Vec<Segment> {
-        let mut all = Vec::from_iter(self.current().manifest.runs.iter().take(runs).flat_map(|run| &run.0));
+        let manifest = &self.current().manifest;
+        let mut all = Vec::from_iter(manifest.runs.iter().take(runs).flat_map(|run| &run.0));
+        all.extend(manifest.history_segments());
         let first = self.storage.host.random() as usize % all.len().max(1);
         all.rotate_left(first);
         let wanted = all

@@ -110,6 +110,18 @@ impl File {
     }
 }
 
+impl crate::Encoded {
+    /// For a segment that is not sorted by its table's keys. Stores ask the owners of `first..=last` whether it is still
+    /// needed. Returns each file's true last key. Only [`crate::Segments::lookup`] can read it.
+    pub fn relabel(&mut self, first: &Key, last: &Key) -> Vec<Key> {
+        let relabel = |file: &mut File| {
+            file.first = first.clone();
+            std::mem::replace(&mut file.last, last.clone())
+        };
+        self.files.iter_mut().map(relabel).collect()
+    }
+}
+
 impl Extent {
     pub fn of(offset: usize, bytes: &[u8]) -> Extent {
         Extent { offset: offset as u32, len: bytes.len() as u32, crc: crc32fast::hash(bytes) }

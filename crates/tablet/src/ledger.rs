@@ -151,7 +151,8 @@ impl Ledger {
     pub fn apply(&mut self, entry: Entry) -> Option<Batch> {
         match entry {
             Entry::Checkpoint { ledger, .. } => *self = ledger.into_owned(),
-            Entry::Segments { .. } | Entry::Rows(_) | Entry::Keep(..) | Entry::Forget(_) => {}
+            Entry::Segments { .. } | Entry::History(_) | Entry::Rows(_) => {}
+            Entry::Keep(..) | Entry::Forget(_) => {}
             Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
             Entry::Outcome(id, outcome) => self.remember(id, outcome),
             Entry::Write(batch) => return Some(self.commit(batch)),

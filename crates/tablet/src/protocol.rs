@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use lg_lease::WaitsFor;
 use lg_mux::{Lane, Room};
-use lg_rows::{LoadId, Loaded, ScanPart};
+use lg_rows::{ChangePlan, LoadId, Loaded, Position, ScanPart};
 use lg_types::cluster::TabletInfo;
 use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, SqlState, TableId, TabletId, Timestamp,
@@ -155,6 +155,8 @@ ops! {
     0x460 Expect => (),
     0x461 StopExpecting => (),
     0x462 LockGaps => Gaps,
+    0x470 KeepChanges => (),
+    0x471 PlanChanges => ChangePlan,
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -735,6 +737,25 @@ pub struct PlanScan {
     pub at: Timestamp,
 }
 
+/// Has the tablet keep its changes for so long, or not at all, and answers once that is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepChanges {
+    pub retention: Option<Duration>,
+    /// The latest choice stands.
+    pub chosen: Timestamp,
+    /// The storage has never had a row.
+    pub is_new: bool,
+}
+
+/// Plans a page of changes. It treats `until` as a [`Read`] treats its snapshot, so nothing commits by then afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlanChanges {
+    pub range: KeyRange,
+    pub from: Position,
+    pub until: Timestamp,
+    pub bytes: u32,
+}
+
 /// The leases and waiters here. More than `limit` fail with `LIMIT_EXCEEDED`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListLeases {
@@ -805,5 +826,6 @@ pub struct Gaps {
 
 /// Refuses every later [`Prepare`], for good, and answers once no transaction's fate rests on this tablet.
 /// Ask every tablet of a table before dropping it, since a participant that is gone counts as having refused.
+/// A table that keeps its changes need not be dropped: it lets go of its rows, and drops itself once those have expired.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retire;

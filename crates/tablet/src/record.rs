@@ -1,12 +1,13 @@
 //! What a tablet's log holds, and how a successor replays it. `docs/formats/tablet-log.md` has the format.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
-use lg_rows::{LoadId, Loaded, Manifest};
+use lg_rows::{History, LoadId, Loaded, Manifest};
 use lg_types::release::{self, REHEARSAL, Release, formats};
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
@@ -70,6 +71,8 @@ pub enum Entry<'a> {
     StopExpecting(LoadId),
     /// Part of the prepare before it. The record that commits that has the new list of segments.
     Loads(RequestId, Vec<Loaded>),
+    /// Part of the manifest before it.
+    History(Arc<History>),
 }
 
 impl Entry<'_> {
@@ -114,6 +117,11 @@ impl Record {
             self.0.push(VERSION);
         }
         postcard::to_io(entry, &mut self.0).expect("an entry can be written to memory");
+        if let Entry::Checkpoint { manifest, .. } | Entry::Segments { manifest, .. } = entry
+            && let Some(history) = &manifest.history
+        {
+            self.push(&Entry::History(history.clone()));
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -185,6 +193,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                     state.manifest = manifest.clone();
                     rows.retain(|(logged, _)| logged > flushed);
                 }
+                Entry::History(history) => state.manifest.history = Some(history.clone()),
                 Entry::Handover { txns, terms, snapshots, .. } => {
                     state.terms = std::mem::take(terms);
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))

@@ -9,7 +9,7 @@ use lg_value::Row;
 use tokio::sync::oneshot;
 
 use crate::job::Answer;
-use crate::record::{Entry, Record};
+use crate::record::{Entry, Record, Version};
 
 /// Something to do once everything logged before it is saved.
 pub enum Effect {
@@ -19,6 +19,8 @@ pub enum Effect {
         at: Timestamp,
         rows: std::vec::IntoIter<(Key, Option<Row>)>,
     },
+    /// The same for several versions of one row.
+    Versions(Holder, Vec<Version>),
     Free(Holder),
     StartTerm(Token),
     Ceiling(Timestamp),

@@ -541,6 +541,10 @@ impl Tablet {
                     None => self.free(holder, true),
                 }
             }
+            Effect::Versions(holder, versions) => {
+                versions.into_iter().for_each(|(key, at, row)| self.put(at, [(key, row)].into_iter()));
+                self.free(holder, true);
+            }
             Effect::Free(holder) => self.free(holder, true),
             Effect::StartTerm(token) => self.start_term(token),
             Effect::Ceiling(ceiling) => {

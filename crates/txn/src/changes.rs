@@ -1,5 +1,8 @@
 //! What has changed in a table between two snapshots, for long work that follows it.
 
+pub(crate) mod reader;
+mod start;
+
 use std::sync::Arc;
 
 use lg_rows::{Crew, Differences, ScanPart, persist};

@@ -3,10 +3,9 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use lg_mux::Lane;
-use lg_tablet::protocol::{Keep, MAX_SPANS, Now, Op, OpenPrepares, Pin, SNAPSHOT_TERM, Unpin};
-use lg_types::{HashMap, KeyRange, Result, SqlState, TableId, Timestamp, error};
+use lg_tablet::protocol::{Keep, MAX_SPANS, Op, Pin, SNAPSHOT_TERM, Unpin};
+use lg_types::{HashMap, KeyRange, Result, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -94,25 +93,13 @@ impl Gateway {
 
     /// A snapshot of one table that outlasts changes of owner from the start.
     pub async fn kept_snapshot(&self, table: TableId) -> Result<Snapshot> {
-        let all = KeyRange::default();
-        let snapshot = self.snapshot_of(vec![(table, all.clone())]).await?;
-        self.ask_each(Table::system(table), &all, |_| Keep { at: snapshot.at(), term: KEEP_TERM }).await?;
-        // This is answered only once all that the tablet has logged is saved.
-        self.ask_each(Table::system(table), &all, |_| OpenPrepares).await.map(|_| snapshot)
+        let snapshot = self.snapshot_of(vec![(table, KeyRange::default())]).await?;
+        self.save_snapshot(Table::system(table), Keep { at: snapshot.at(), term: KEEP_TERM }).await?;
+        Ok(snapshot)
     }
 
     async fn take_snapshot(&self, ranges: Vec<(TableId, KeyRange)>, is_partial: bool) -> Result<Taken> {
-        let clocks = ranges.iter().map(|(table, range)| async {
-            match self.ask_each(Table::system(*table), range, |_| Now).await {
-                // Dropped meanwhile. Whoever reads it will hear so.
-                Err(error) if error.state == SqlState::STALE_PLAN => Ok(Vec::new()),
-                clocks => clocks,
-            }
-        });
-        for clock in try_join_all(clocks).await?.into_iter().flatten() {
-            self.host.clock.observe(clock);
-        }
-        Ok(Taken { at: self.host.clock.now(), ranges: ranges.into(), is_guess: false, is_partial })
+        Ok(Taken { at: self.time_in(&ranges).await?, ranges: ranges.into(), is_guess: false, is_partial })
     }
 
     fn register(&self, taken: Taken, told: Option<Instant>, is_portable: bool) -> Snapshot {

@@ -45,6 +45,9 @@ impl Rows {
         }
         let mut next = self.current().clone();
         self.redundancy.doubt(loaded.stores());
+        if let Some(history) = next.manifest.history_mut() {
+            history.add_load(self.range.clone(), loaded.run.clone(), at, loaded.replaces);
+        }
         Arc::make_mut(&mut next.manifest.runs).push(loaded.run);
         next.manifest.newest = next.manifest.newest.max(at);
         self.advance(next);

@@ -25,7 +25,7 @@ const SETS: i64 = 4;
 pub(super) struct Loads {
     /// The new tables, each with its number of rows.
     filled: Vec<(TableId, i64)>,
-    pair: Option<[TableId; 2]>,
+    pub pair: Option<[TableId; 2]>,
     /// With their sets, from just before they commit.
     additions: BTreeMap<OpId, (i64, Fate)>,
 }

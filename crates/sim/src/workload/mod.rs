@@ -1,5 +1,6 @@
 //! Clients. Each runs on a node, through that node's gateway, and dies with it.
 
+mod feed;
 mod leases;
 mod loads;
 mod reads;
@@ -10,6 +11,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use lg_txn::{Session, Table};
 use lg_types::{Result, TableId};
 use parking_lot::Mutex;
@@ -48,6 +50,7 @@ struct Shared {
     /// The transfers that have leased their receipt's key.
     promised: Vec<(OpId, TableId)>,
     loads: loads::Loads,
+    feeds: feed::Feeds,
 }
 
 /// A node that is cut off soon has its patient clients stuck. The others go on asking it, which is
@@ -57,6 +60,7 @@ pub enum Temper {
     Patient,
     /// Hangs up on a slow operation, wherever that has got to.
     Impatient,
+    /// Also follows the feeds.
     Reader,
     /// Runs bulk loads, and erases and reads their rows.
     Loader,
@@ -81,7 +85,9 @@ impl Workload {
             history: History::default(),
             hot,
             rest,
-            shared: Arc::default(),
+            shared: Arc::new(
+                Shared { feeds: feed::Feeds::draw(&mut rng.clone()), ..Shared::default() }.into(),
+            ),
         }
     }
 
@@ -109,7 +115,13 @@ impl Workload {
 }
 
 impl Client {
-    pub async fn run(mut self, temper: Temper) {
+    pub async fn run(self, temper: Temper) {
+        let (workload, services, rng) = (self.workload.clone(), self.services.clone(), self.rng.clone());
+        let feeds = matches!(temper, Temper::Reader).then(|| workload.follow_feeds(&services, rng));
+        futures::future::join(self.work(temper), OptionFuture::from(feeds)).await;
+    }
+
+    async fn work(mut self, temper: Temper) {
         self.thinks = !matches!(temper, Temper::Steady);
         while !self.workload.is_over() {
             self.session = self.services.gateway.session(ROLE);
@@ -149,7 +161,7 @@ impl Client {
     /// Writes every register and then reads them all, as it does the loaded tables. `None` if any of that failed.
     pub async fn conclude(mut self) -> Option<OpId> {
         let op = self.workload.history.begin(Kind::ReadLoads, &[], None);
-        let result = self.check_loads().await;
+        let result = self.check_loads().await.and(self.workload.check_feeds(&self.services).await);
         self.finish(op, result).await.then_some(())?;
         self.transfer(&self.workload.shape.all(), None, None).await.then_some(())?;
         self.snapshot().await

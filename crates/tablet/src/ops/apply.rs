@@ -1,11 +1,12 @@
 //! One-row statements, run whole at the owner.
 //!
 //! The first in line for a key takes its lease. Those queued right behind it *ride* along: each computes on
-//! the row that the last left, and all share one token, one version and one fsync.
+//! the row that the last left, and all share one token, one version and one fsync. If the tablet keeps its changes,
+//! each has a version of its own.
 
 use lg_lease::{Holder, Term};
 use lg_log::Fence;
-use lg_types::{Key, Mode, Span, TxnId};
+use lg_types::{Key, Mode, Span, Timestamp, TxnId};
 use lg_value::{Row, Write};
 
 use super::read::ready;
@@ -14,11 +15,14 @@ use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Batch, Outcome};
 use crate::protocol::{Applied, Apply, Once};
 use crate::record::Entry;
-use crate::tablet::{SLICE, Tablet};
+use crate::saving::Effect;
+use crate::tablet::{SLICE, SLICE_BYTES, Tablet};
 
+#[derive(Default)]
 pub struct Ride {
     row: Option<Row>,
     changed: bool,
+    versions: Vec<(Timestamp, Option<Row>)>,
 }
 
 impl Apply {
@@ -27,7 +31,7 @@ impl Apply {
     }
 
     /// Computes on `ride`, and logs the answer.
-    fn compute(&self, tablet: &mut Tablet, ride: &mut Ride) -> Step<Applied> {
+    fn compute(&self, tablet: &mut Tablet, ride: &mut Ride, at: Timestamp) -> Step<Applied> {
         tablet.check_not_overtaken(self.relies_since)?;
         let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
         let outcome = self.change.run_at_owner(layout, ride.row.as_ref())?;
@@ -35,7 +39,8 @@ impl Apply {
         if affected {
             tablet.check_writable(self.under.is_some(), matches!(outcome.write, Write::Put(_)))?;
             let row = if let Write::Put(row) = outcome.write { Some(row) } else { None };
-            *ride = Ride { row, changed: true };
+            ride.versions.extend(tablet.rows.keeps_changes().then(|| (at, row.clone())));
+            (ride.row, ride.changed) = (row, true);
         }
         Ok(self.answer(tablet, Applied { affected, returned: outcome.returned }))
     }
@@ -46,14 +51,30 @@ impl Apply {
     }
 }
 
+impl Ride {
+    fn is_long(&self) -> bool {
+        self.row.as_ref().is_some_and(|row| self.versions.len() * row.0.len() > SLICE_BYTES)
+    }
+}
+
 impl Tablet {
+    fn write_ride(&mut self, holder: Holder, key: &Key, at: Timestamp, ride: Ride) {
+        let write = |at, row| Entry::Write(Batch { at, rows: vec![(key.clone(), row)], layout: None });
+        if ride.versions.len() <= 1 {
+            return self.write(holder, write(at, ride.row));
+        }
+        ride.versions.iter().for_each(|(at, row)| drop(self.log(write(*at, row.clone()))));
+        let versions = ride.versions.into_iter().map(|(at, row)| (key.clone(), at, row));
+        self.saving.then(Effect::Versions(holder, versions.collect()));
+    }
+
     fn take_riders(&mut self, leader: Holder, key: &Key, ride: Ride) -> Ride {
         self.ride = Some(ride);
         for _ in 0..SLICE {
             let next = self.locks.next_behind(leader, key);
             let Some(rider) = next.and_then(|next| self.parked.rider(next)) else { break };
             self.resume(rider);
-            if self.locks.next_behind(leader, key) == next {
+            if self.locks.next_behind(leader, key) == next || self.ride.as_ref().is_some_and(Ride::is_long) {
                 break;
             }
         }
@@ -73,7 +94,7 @@ impl Serve for Apply {
         let at = tablet.issue()?;
         tablet.enter(txn, progress, at)?;
         if let Some(mut ride) = tablet.ride.take() {
-            let applied = self.compute(tablet, &mut ride);
+            let applied = self.compute(tablet, &mut ride, at);
             tablet.ride = Some(ride);
             tablet.free(holder, false);
             return Ok((applied?, After::Saved));
@@ -93,8 +114,8 @@ impl Serve for Apply {
         let (_, token) = tablet.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
         tablet.await_room(progress)?;
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
-        let mut ride = Ride { row, changed: false };
-        let applied = self.compute(tablet, &mut ride)?;
+        let mut ride = Ride { row, ..Ride::default() };
+        let applied = self.compute(tablet, &mut ride, at)?;
         tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });
         if self.under.is_none() {
             ride = tablet.take_riders(holder, &self.key, ride);
@@ -102,10 +123,7 @@ impl Serve for Apply {
         if ride.changed {
             tablet.locks.check_sole_writer(holder, &span, token);
             tablet.fence(Fence { span, token });
-            tablet.write(
-                holder,
-                Entry::Write(Batch { at, rows: vec![(self.key.clone(), ride.row)], layout: None }),
-            );
+            tablet.write_ride(holder, &self.key, at, ride);
             // The riders are answered only once the row is visible.
             tablet.saving.hoist();
             if let Some(hold) = self.under.as_ref().filter(|_| self.change.plan.releases) {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use lg_lease::{ClaimView, Grant, Holder, Term};
-use lg_log::{Fence, Lsn};
+use lg_log::Fence;
 use lg_rows::Loaded;
 use lg_types::{KeyRange, Mode, Span, Timestamp, Token, error};
 
@@ -13,7 +13,6 @@ use super::{Want, disks_full};
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{Expect, Gaps, LockGaps, StopExpecting, Writes};
 use crate::record::Entry;
-use crate::saving::Effect;
 use crate::tablet::{SLICE, Tablet};
 
 /// With more leases of transactions in its way, a load waits for those rather than go round each.
@@ -167,9 +166,7 @@ impl Tablet {
     /// For a prepare that has committed, in the record that says so.
     pub(super) fn adopt(&mut self, holder: Holder, loads: &[Loaded], at: Timestamp) {
         loads.iter().for_each(|loaded| self.rows.adopt(loaded, at));
-        let manifest = self.rows.manifest();
-        self.saving.then(Effect::Manifest(manifest.revision));
-        self.log(Entry::Segments { manifest, flushed: Lsn::default() });
+        self.log_manifest();
         // Its other writes may take longer to show, so from now on every reader waits.
         self.locks.set_term(holder, Term::Pinned { at: Timestamp::MIN, prepared: true });
         self.urgent = true;

@@ -1,6 +1,7 @@
 //! Each request of the protocol as a step, and the checks that several share.
 
 mod apply;
+mod changes;
 mod commit;
 mod convert;
 mod count;

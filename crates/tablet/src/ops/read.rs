@@ -58,7 +58,7 @@ impl Tablet {
 
     /// Once this succeeds, every write in `spans` at or below `at` is visible, and neither this owner nor a
     /// successor will add one.
-    fn fix_snapshot(&mut self, at: Timestamp, spans: &[Span]) -> Step<()> {
+    pub(super) fn fix_snapshot(&mut self, at: Timestamp, spans: &[Span]) -> Step<()> {
         self.hear_time(at)?;
         self.issue()?;
         spans.iter().try_for_each(|span| self.await_writes(span, |written, _| written <= at))

@@ -45,6 +45,8 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
     let edit = job.run().await?;
     let save = |tablet: &mut Tablet| {
         tablet.rows.install(edit);
+        // A reader's copy would keep the rows that are gone.
+        tablet.rows.forget_changes_until(tablet.host.clock.now(), lg_rows::Cutoff::Loss);
         tablet.log(Entry::Segments { manifest: tablet.rows.manifest(), flushed: Lsn::default() });
         if let Some(layout) = tablet.ledger.layout.as_deref().filter(|_| !agreed.ranges.is_empty()) {
             let layout = Some(Arc::new(Layout { version: Layout::FORFEITED, ..layout.clone() }));

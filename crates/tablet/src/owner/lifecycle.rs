@@ -47,6 +47,7 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
             never = upkeep::compact(&node, &slot) => match never {},
             never = resolve::resolve_prepares(&node, &slot) => match never {},
             never = resolve::forget_outcomes(&node, &slot) => match never {},
+            never = resolve::drop_when_spent(&node, &slot) => match never {},
             never = gateways::forget_settled(&node, &slot) => match never {},
             never = gateways::clear_doubts(&node, &slot) => match never {},
             never = gateways::report_suspects(&node, &slot) => match never {},

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
-use lg_types::cluster::TabletInfo;
+use lg_types::cluster::{Command, TabletInfo};
 use lg_types::{HashMap, HashSet, KeyRange, RequestId, Timestamp};
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +17,7 @@ use super::Node;
 use super::slot::Slot;
 use crate::ledger::MANY_COMMITTED;
 use crate::participants::{Participants, Peers, lies_in};
-use crate::protocol::{Inquire, Op, OpenPrepares, Request, Vote};
+use crate::protocol::{Inquire, Op, OpenPrepares, Request, Retire, Vote};
 use crate::tablet::Tablet;
 
 /// A question that goes unanswered is asked again, of whoever owns those keys by then.
@@ -129,6 +129,23 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
             }
             tablet.parked.wake_on_change();
         });
+    }
+}
+
+/// Drops a retired table that was left for the readers of its changes. The last of those is in its first tablet.
+pub async fn drop_when_spent(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let (table, patience) = (slot.info.table, Patience::default());
+    let is_spent = |tablet: &mut Tablet| {
+        tablet.ledger.retired && tablet.range.start.is_empty() && tablet.rows.has_spent_history()
+    };
+    loop {
+        slot.until(|| slot.with(is_spent)?.then_some(())).await;
+        if let Some(tablets) = node.tablets_of(&[&vec![(table, KeyRange::default())]]).await
+            && !node.ask_all(&tablets, Retire, &patience).await.contains(&None)
+        {
+            let _ = node.control.propose(Command::DropTable { table }).await;
+        }
+        sleep(FORGET_EVERY).await;
     }
 }
 

@@ -95,7 +95,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             failed = true;
             // Dropping a table frees space, and must write to the catalog.
             if error.state == SqlState::DISK_FULL && slot.info.table != TableId::CATALOG {
-                slot.on(|tablet| tablet.cannot_flush = true).await;
+                slot.on(run_out_of_room).await;
             }
         }
         failed |= flush_due && slot.on(|tablet| tablet.cannot_flush).await;
@@ -125,6 +125,14 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         if failed || must_rest {
             sleep(RETRY_DELAY).await;
         }
+    }
+}
+
+/// Writers go before the readers of changes.
+fn run_out_of_room(tablet: &mut Tablet) {
+    tablet.cannot_flush = true;
+    if tablet.rows.forget_stored_changes() {
+        tablet.log_manifest();
     }
 }
 
@@ -186,6 +194,7 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
     loop {
         let next = |tablet: &mut Tablet| {
             tablet.rows.expects_loads = !tablet.ledger.expected.is_empty();
+            tablet.rows.is_retired = tablet.ledger.retired && !tablet.is_participant();
             tablet.rows.maintain(&node.control.map())
         };
         let job = slot.until(|| slot.with(next).flatten()).await;
