@@ -110,7 +110,7 @@ pub trait Snapshot: Send + Sync + 'static {
     async fn plan_scan(&self, table: &Table, range: &KeyRange) -> Result<Vec<ScanPart>>;
 
     /// The transaction's own writes from before the statement, sorted by key. `None` deletes.
-    fn unsaved_writes(&self, table: TableId) -> Vec<(Key, Option<Row>)>;
+    fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)>;
 }
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]

@@ -249,9 +249,14 @@ impl Statement {
             layout: table.layout(),
             columns: scan.columns.iter().map(|(_, position)| *position).collect(),
             bounds: bounds::column_bounds(scan),
-            overlay: self.snapshot.unsaved_writes(table.id),
+            overlay: scan
+                .ranges
+                .iter()
+                .flat_map(|range| self.snapshot.unsaved_writes(table.id, range))
+                .collect(),
             ordered: false,
         };
+        lg_memory::check()?;
         Ok(Located { options, parts: parts.into_iter().flatten().collect() })
     }
 

@@ -1,17 +1,16 @@
 //! What one transaction holds and has written in one table.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use lg_tablet::protocol::{Hold, Writes};
 use lg_types::{HashMap, Key, KeyRange, Mode, Span, Timestamp, Token};
 use lg_value::{Layout, Row};
 use parking_lot::Mutex;
 
-use crate::Table;
 use crate::claim::Owed;
 use crate::few::FewMap;
 use crate::load::Staged;
+use crate::{Table, Unsaved};
 
 #[derive(Default)]
 pub(crate) struct Footprint {
@@ -22,7 +21,7 @@ pub(crate) struct Footprint {
     pub ranges: BTreeMap<(Mode, Key), (KeyRange, Token)>,
     /// The explicit leases that the transaction has acted under.
     pub explicit: FewMap<Token, Hold>,
-    pub writes: FewMap<Key, Option<Row>>,
+    pub writes: Unsaved,
     /// They lie beneath `writes`.
     pub loads: Vec<Staged>,
     pub layout: Option<Box<Layout>>,
@@ -112,12 +111,6 @@ impl Footprint {
         self.writes.get(key).or_else(|| {
             self.keys.get(key).filter(|held| held.mode.keeps_row() && self.loads.is_empty())?.saved.as_ref()
         })
-    }
-
-    pub fn writes_in(&self, span: &Span) -> impl Iterator<Item = (Key, Option<Row>)> {
-        let KeyRange { start, end } = span.to_range();
-        let range = (Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded));
-        self.writes.range(range).map(|(key, row)| (key.clone(), row.clone()))
     }
 
     pub fn has_writes(&self) -> bool {

@@ -46,6 +46,7 @@ mod stale_entries;
 mod statement;
 mod table_lock;
 mod turns;
+mod unsaved;
 mod vouch;
 mod watch;
 
@@ -64,3 +65,4 @@ pub use read::{Extent, Reading, Scan};
 pub use route::Table;
 pub use session::{Isolation, MAX_TRANSACTION_BYTES, Savepoint, Session};
 pub use snapshot::Snapshot;
+pub use unsaved::Unsaved;

@@ -314,9 +314,12 @@ impl Session {
                     (!progress.met_conflict()).then(|| found.map(|position| page.rows[position].1.clone()));
             }
             if !footprint.writes.is_empty() {
-                let is_read =
-                    |(key, _): &(Key, _)| !unread.as_ref().is_some_and(|unread| unread.contains(key));
-                own_writes.extend(footprint.writes_in(&span).filter(is_read));
+                let writes = footprint.writes.range(&span.to_range());
+                own_writes.extend(
+                    writes
+                        .filter(|(key, _)| !unread.as_ref().is_some_and(|unread| unread.contains(key)))
+                        .map(|(key, row)| (key.clone(), row.clone())),
+                );
             }
             progress.unread.extend(unread);
         }

@@ -12,12 +12,14 @@ use lg_value::Row;
 use crate::footprint::{clip, normalize};
 use crate::load::Staged;
 use crate::route::{Leg, Route, Spanned, reaching};
-use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table};
+use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table, Unsaved};
 
 /// Under a limit of up to this many rows, a SERIALIZABLE scan leases only as far as it reads.
 const SHORT_SCAN: usize = 4096;
 /// A scan asks for at least so many rows if its transaction's load may have deleted them, or each would take a round.
 const PAGE_UNDER_LOAD: usize = 1024;
+/// A scan asks for this many rows more, in case its transaction has deleted some, and multiplies by it while pages come short.
+const SPARE_ROWS: usize = 16;
 
 #[derive(Clone, Default)]
 pub struct Reading {
@@ -38,8 +40,8 @@ pub struct Scan {
     rest: Option<KeyRange>,
     snapshot: Option<Snapshot>,
     pub(crate) under: Vec<Hold>,
-    /// In the order of the scan.
-    own_writes: VecDeque<(Key, Option<Row>)>,
+    own_writes: Unsaved,
+    spare_rows: usize,
     own_loads: Vec<Staged>,
     rows_left: usize,
     ready: Vec<(Key, Row)>,
@@ -333,14 +335,6 @@ impl Session {
         let leases = spans.iter().flat_map(|span| self.leases.overlapping(table.id, span));
         let mut under: Vec<_> = leases.map(|lease| lease.hold()).collect();
         under.dedup();
-        let footprint = self.txn.tables.get(&table.id).filter(|footprint| !footprint.writes.is_empty());
-        let mut own_writes: VecDeque<_> = footprint
-            .iter()
-            .flat_map(|footprint| spans.iter().flat_map(|span| footprint.writes_in(span)))
-            .collect();
-        if reading.reverse {
-            own_writes.make_contiguous().reverse();
-        }
         Ok(Scan {
             gateway: self.gateway.clone(),
             route: Route { reverse: reading.reverse, ..Route::reading(self.as_saved(table)?) },
@@ -348,7 +342,8 @@ impl Session {
             rest: Some(KeyRange::default()),
             snapshot: reading.snapshot,
             under,
-            own_writes,
+            own_writes: self.unsaved_writes(table.id),
+            spare_rows: SPARE_ROWS,
             own_loads: self.staged(table.id).to_vec(),
             rows_left: reading.limit.unwrap_or(usize::MAX),
             ready: Vec::new(),
@@ -377,7 +372,7 @@ impl Scan {
     pub async fn next(&mut self, max_rows: usize) -> Result<Option<Vec<(Key, Row)>>> {
         while self.ready.is_empty() && !self.is_finished() {
             let page = self.fetch(max_rows).await?;
-            self.accept(page);
+            self.accept(page, max_rows);
         }
         Ok(Some(std::mem::take(&mut self.ready)).filter(|rows| !rows.is_empty()))
     }
@@ -413,9 +408,8 @@ impl Scan {
         if self.rows_left < usize::MAX || matches!(self.spans[..], [Span::Key(_)]) || self.is_in_one_tablet()
         {
             let page = self.fetch(usize::MAX).await?;
-            if page.rest.is_none() || page.rows.len() >= self.rows_left.saturating_add(self.own_writes.len())
-            {
-                self.accept(page);
+            if page.rest.is_none() || page.rows.len() >= self.rows_left {
+                self.accept(page, usize::MAX);
                 return Ok(());
             }
         }
@@ -427,8 +421,12 @@ impl Scan {
 
     /// The keys that its next page would pass, if it were read now.
     async fn next_reach(&self, max_rows: usize) -> Result<KeyRange> {
+        self.reach_of(&self.fetch(max_rows).await?)
+    }
+
+    fn reach_of(&self, next: &Page) -> Result<KeyRange> {
         let within = self.rest.clone().unwrap_or_default();
-        Ok(match self.fetch(max_rows).await?.rest {
+        Ok(match next.rest.clone() {
             None => within,
             Some(rest) if self.route.reverse => {
                 KeyRange { start: rest.end.ok_or_else(no_progress)?, ..within }
@@ -447,7 +445,10 @@ impl Scan {
             (None, false) => reach.end.map(|start| KeyRange { start, ..whole }),
             (None, true) => Some(KeyRange { end: Some(reach.start), ..whole }),
         };
-        self.accept(Page { rest: rest.filter(|rest| !reaching(&self.spans, rest).is_empty()), ..page });
+        self.accept(
+            Page { rest: rest.filter(|rest| !reaching(&self.spans, rest).is_empty()), ..page },
+            max_rows,
+        );
         Ok(())
     }
 
@@ -458,12 +459,13 @@ impl Scan {
         rest.is_none_or(|rest| reaching(&self.spans, &rest).is_empty())
     }
 
-    /// The next saved rows. The page's `rest` reaches to the end of the whole scan.
+    /// The next rows, as the transaction sees them. The page's `rest` reaches to the end of the whole scan.
     async fn fetch(&self, max_rows: usize) -> Result<Page> {
         let (Some(within), reverse) = (&self.rest, self.route.reverse) else { return Ok(Page::default()) };
-        let wanted = max_rows.min(self.rows_left.saturating_add(self.own_writes.len())).max(1);
+        let wanted = max_rows.min(self.rows_left).max(1);
+        let asked = wanted.saturating_add(self.spare_rows.min(self.own_writes.len()));
         let least = if self.own_loads.iter().any(|own| own.loaded.replaces) { PAGE_UNDER_LOAD } else { 1 };
-        let window = Window { max_rows: wanted.clamp(least, u32::MAX as usize) as u32, reverse };
+        let window = Window { max_rows: asked.clamp(least, u32::MAX as usize) as u32, reverse };
         let read = |leg: &Leg<Span>| Read {
             spans: leg.spans(),
             at: self.snapshot.as_ref().map(Snapshot::at),
@@ -499,20 +501,38 @@ impl Scan {
         for staged in &self.own_loads {
             Box::pin(staged.lay_over(&mut page, &self.spans, within, limit)).await?;
         }
-        if let Some((unwanted, _)) = page.rows.get(wanted) {
-            page.rest = limit.rest_from(unwanted).intersect(within);
+        if !self.own_writes.is_empty() {
+            self.lay_writes_over(&mut page, wanted.saturating_add(1))?;
+        }
+        if page.rows.len() > wanted {
             page.rows.truncate(wanted);
+            let last = &page.rows[wanted - 1].0;
+            page.rest = Some(match reverse {
+                false => KeyRange { start: last.next(), end: within.end.clone() },
+                true => KeyRange { start: within.start.clone(), end: Some(last.clone()) },
+            });
         }
         Ok(page)
     }
 
-    fn accept(&mut self, page: Page) {
+    /// Keeps only the first `most` rows, and looks at no write beyond them.
+    fn lay_writes_over(&self, page: &mut Page, most: usize) -> Result<()> {
+        let (reach, saved) = (self.reach_of(page)?, std::mem::take(&mut page.rows));
+        let writes = (reaching(&self.spans, &reach).iter().filter_map(|span| span.clip(&reach)))
+            .flat_map(|span| self.own_writes.range(&span.to_range()))
+            .map(|(key, row)| (key.clone(), row.clone()));
+        page.rows = match self.route.reverse {
+            false => merged(saved, writes, false).take(most).collect(),
+            true => merged(saved, writes.rev(), true).take(most).collect(),
+        };
+        lg_memory::reserve(0)
+    }
+
+    fn accept(&mut self, page: Page, max_rows: usize) {
+        let is_short = page.rows.len() < max_rows.min(self.rows_left);
+        self.spare_rows = SPARE_ROWS.saturating_mul(if is_short { self.spare_rows } else { 1 });
         self.newest = self.newest.max(page.newest);
-        self.rest = page.rest;
-        let passed =
-            |(key, _): &(Key, Option<Row>)| !self.rest.as_ref().is_some_and(|rest| rest.contains(key));
-        let own_writes = self.own_writes.drain(..self.own_writes.partition_point(passed));
-        self.ready = overlay(page.rows, own_writes, self.route.reverse);
+        (self.rest, self.ready) = (page.rest, page.rows);
         self.ready.truncate(self.rows_left);
         self.rows_left -= self.ready.len();
     }
@@ -525,18 +545,28 @@ pub(crate) fn overlay(
     reverse: bool,
 ) -> Vec<(Key, Row)> {
     let mut writes = writes.peekable();
-    if writes.peek().is_none() {
-        return saved;
-    }
-    let (mut saved, mut merged) = (saved.into_iter().peekable(), Vec::new());
-    for (key, row) in writes {
-        let earlier = |(other, _): &(Key, Row)| if reverse { *other > key } else { *other < key };
-        merged.extend(std::iter::from_fn(|| saved.next_if(earlier)));
-        saved.next_if(|(other, _)| *other == key);
-        merged.extend(row.map(|row| (key, row)));
-    }
-    merged.extend(saved);
-    merged
+    if writes.peek().is_none() { saved } else { merged(saved, writes, reverse).collect() }
+}
+
+fn merged(
+    saved: Vec<(Key, Row)>,
+    writes: impl Iterator<Item = (Key, Option<Row>)>,
+    reverse: bool,
+) -> impl Iterator<Item = (Key, Row)> {
+    let (mut saved, mut writes) = (saved.into_iter().peekable(), writes.peekable());
+    std::iter::from_fn(move || {
+        while let Some((key, _)) = writes.peek() {
+            if let Some(earlier) = saved.next_if(|(other, _)| if reverse { other > key } else { other < key })
+            {
+                return Some(earlier);
+            }
+            saved.next_if(|(other, _)| other == key);
+            if let (key, Some(row)) = writes.next()? {
+                return Some((key, row));
+            }
+        }
+        saved.next()
+    })
 }
 
 pub(crate) fn concurrent_update() -> Error {

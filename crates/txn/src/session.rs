@@ -16,7 +16,7 @@ use crate::leases::{Asker, Leases};
 use crate::load::Staged;
 use crate::read::concurrent_update;
 use crate::route::Route;
-use crate::{Gateway, Snapshot, Table};
+use crate::{Gateway, Snapshot, Table, Unsaved};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
 pub const MAX_TRANSACTION_BYTES: usize = 1 << 30;
@@ -222,11 +222,9 @@ impl Session {
         self.gateway.each(route, &everything, |_| Vouch { txn, holds: Vec::new() }).await.map(drop)
     }
 
-    /// This transaction's writes and deletes in `range`, in key order, for a query to lay over its scan.
-    pub fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)> {
-        let footprint = self.txn.tables.get(&table).filter(|_| !range.is_empty());
-        footprint
-            .map_or_else(Vec::new, |footprint| footprint.writes_in(&Span::Range(range.clone())).collect())
+    /// This transaction's writes so far, for a query to lay over its scans.
+    pub fn unsaved_writes(&self, table: TableId) -> Unsaved {
+        self.txn.tables.get(&table).map(|footprint| footprint.writes.clone()).unwrap_or_default()
     }
 
     /// `table` as its owners know it: a layout that this transaction has yet to save is not theirs.
@@ -255,7 +253,7 @@ impl Session {
                     drop(tables.or_insert_with(table, Footprint::default).writes.insert(key, row))
                 }
                 Undo::Write(table, key, None) => {
-                    drop(tables.or_insert_with(table, Footprint::default).writes.remove(&key))
+                    tables.or_insert_with(table, Footprint::default).writes.remove(&key)
                 }
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout

@@ -196,7 +196,7 @@ impl Editor<'_> {
             || !session.transaction.may_fill()
             || session.transaction.draft.as_ref().is_some_and(is_changed)
             || session.txn.leases.has_any_in(table.id)
-            || !session.txn.unsaved_writes(table.id, &KeyRange::default()).is_empty()
+            || !session.txn.unsaved_writes(table.id).is_empty()
             || !session.txn.loaded(table.id).is_empty()
             || !self.is_in_use(&table).await
         {

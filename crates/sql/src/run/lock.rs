@@ -13,7 +13,7 @@ use lg_types::{Error, Key, Result, Span, Timestamp, error};
 use lg_value::{Row, Value};
 
 use super::lookup::find;
-use super::query::{Seen, Writes};
+use super::query::Seen;
 use super::{ALL, Execution, Values};
 use crate::driver::Executor;
 use crate::program::{Ask, Lock, Lookup, Recheck, Target};
@@ -94,17 +94,16 @@ impl Executor<'_> {
 
     /// Whether this transaction has changed the target's part of `row` since its writes were `earlier`. A cursor
     /// passes over such a row, as in PostgreSQL.
-    pub(super) fn has_written_since(&self, target: &Target, row: &[Value], earlier: &Writes) -> bool {
+    pub(super) fn has_written_since(
+        &self,
+        target: &Target,
+        row: &[Value],
+        earlier: &lg_txn::Unsaved,
+    ) -> bool {
         let key = target.stored.layout.key_of(&row[target.start..]);
-        let before = earlier.binary_search_by(|(own, _)| own.cmp(&key)).ok().map(|at| &earlier[at]);
         // A write may leave the same values. `earlier` keeps its rows alive, so no later one has their address.
-        let address = |(_, row): &(Key, Option<Row>)| row.as_ref().map(|row| row.0.as_ptr());
-        self.session
-            .txn
-            .unsaved_writes(target.stored.table.id, &Span::Key(key).to_range())
-            .first()
-            .map(address)
-            != before.map(address)
+        let address = |writes: &lg_txn::Unsaved| Some(writes.get(&key)?.as_ref().map(|row| row.0.as_ptr()));
+        address(&self.session.txn.unsaved_writes(target.stored.table.id)) != address(earlier)
     }
 
     /// A volatile condition may now fail whatever has changed in a row, but a row that nobody wrote has had its one draw.

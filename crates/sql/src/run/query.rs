@@ -7,7 +7,7 @@ use lg_catalog::Table;
 use lg_query::shortcut::{Bypass, Pieces};
 use lg_query::{Part, Query, Request, Rows};
 use lg_rows::{Loaded, ScanPart};
-use lg_txn::Isolation;
+use lg_txn::{Isolation, Unsaved};
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
 use lg_value::Row;
 
@@ -24,11 +24,9 @@ pub(super) struct Seen {
     pub snapshot: lg_txn::Snapshot,
     /// What it was taken for.
     pub reads: Reads,
-    tables: HashMap<TableId, (lg_txn::Table, Writes, Vec<Arc<Loaded>>)>,
+    tables: HashMap<TableId, (lg_txn::Table, Unsaved, Vec<Arc<Loaded>>)>,
     piece: Option<(TableId, KeyRange)>,
 }
-
-pub(super) type Writes = Vec<(Key, Option<Row>)>;
 
 pub(super) type Reads = Vec<(lg_txn::Table, KeyRange)>;
 
@@ -45,8 +43,9 @@ impl lg_query::Snapshot for Seen {
         Ok(parts.into_iter().flat_map(|part| part.with_loads(loads, &self.node.engine.storage)).collect())
     }
 
-    fn unsaved_writes(&self, table: TableId) -> Writes {
-        self.tables.get(&table).map_or_else(Vec::new, |(_, writes, _)| writes.clone())
+    fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)> {
+        let writes = self.tables.get(&table).into_iter().flat_map(|(_, writes, _)| writes.range(range));
+        writes.map(|(key, row)| (key.clone(), row.clone())).collect()
     }
 }
 
@@ -237,7 +236,7 @@ impl Executor<'_> {
         self.confirm_meanings().await?;
         self.session.venue.heavy_if(self.session.txn.holds_leases()).await;
         for table in scanned {
-            let writes = self.session.txn.unsaved_writes(table.id, &KeyRange::default());
+            let writes = self.session.txn.unsaved_writes(table.id);
             tables.insert(
                 table.id,
                 (self.session.txn.as_saved(storage(table))?, writes, self.session.txn.loaded(table.id)),

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::vec;
 
-use lg_types::{Error, HashSet, Key, KeyRange, Result, Timestamp, error, shrunk};
+use lg_types::{Error, HashSet, Key, Result, Timestamp, error, shrunk};
 use lg_value::{Expr, Value};
 
 use super::claim::Claim;
 use super::eval::acquires_together;
 use super::head::Head;
 use super::lookup::Cursor;
-use super::query::{Route, Seen, Writes};
+use super::query::{Route, Seen};
 use super::skip::SPARE_CANDIDATES;
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::driver::Executor;
@@ -47,13 +47,14 @@ pub(super) struct Progress {
     /// When its first rows reached the lock. Its source shows no later write.
     read_by: Option<Timestamp>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
-    earlier_writes: Option<Vec<Writes>>,
+    earlier_writes: Option<Vec<lg_txn::Unsaved>>,
     /// Rows of the source that a lock which skips has yet to try.
     candidates: Vec<Values>,
     /// The keys that have reached the lock, if a row may come by both an old and a new index entry.
     met: Option<HashSet<Key>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost every lookup an allocation")]
 enum Origin {
     /// How many rows it has given.
     Values(usize),
@@ -169,9 +170,7 @@ impl Executor<'_> {
     /// Makes sure that it sees no later write, if need be by reading the rest of its source. Its steps still wait.
     pub async fn hide_later_writes(&mut self, stream: &mut Stream) -> Result<()> {
         if let (Some(lock), earlier @ None) = (stream.pipeline.lock(), &mut stream.progress.earlier_writes) {
-            let writes = |target: &Target| {
-                self.session.txn.unsaved_writes(target.stored.table.id, &KeyRange::default())
-            };
+            let writes = |target: &Target| self.session.txn.unsaved_writes(target.stored.table.id);
             *earlier = Some(lock.targets.iter().map(writes).collect());
         }
         match &mut stream.progress.origin {

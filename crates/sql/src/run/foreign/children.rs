@@ -3,7 +3,7 @@
 use lg_catalog::KeyAction;
 use lg_query::plan::RowLock;
 use lg_txn::Locking;
-use lg_types::{HashSet, Key, Mode, Result, Span};
+use lg_types::{HashSet, Key, Mode, Result};
 use lg_value::{Coercion, Value, key};
 
 use super::latest::Latest;
@@ -35,12 +35,8 @@ impl Executor<'_> {
 
     async fn require_no_children(&mut self, link: &Link, action: KeyAction, mut parents: Keys) -> Result<()> {
         // Only this transaction can have given the key to another row.
-        let is_gone = |address| {
-            matches!(
-                self.session.txn.unsaved_writes(link.directory().id, &Span::Key(address).to_range())[..],
-                [(_, None)]
-            )
-        };
+        let writes = self.session.txn.unsaved_writes(link.directory().id);
+        let is_gone = |address| matches!(writes.get(&address), Some(None));
         parents.retain(|_, noted| {
             action == KeyAction::Restrict || link.address(&noted.values).is_some_and(is_gone)
         });
