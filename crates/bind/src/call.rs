@@ -11,7 +11,8 @@ const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
 /// Only the binder's own formulas call these.
-const INTERNAL: [&str; 10] = [
+const INTERNAL: [&str; 11] = [
+    "among_sorted",
     "comparable",
     "domain_check",
     "interval_with_repeats",

@@ -8,10 +8,12 @@ mod account;
 mod allocator;
 mod charge;
 mod machine;
+mod memo;
 mod work;
 
 pub use account::{Usage, is_short, set_budget, set_spare, usage};
 pub use allocator::Counting;
 pub use charge::{Charge, Charged};
 pub use machine::machine_bytes;
+pub use memo::memoized;
 pub use work::{Work, cancelled, check, check_holdings, has_room, held, reserve, timed_out, uncharged};

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use lg_types::{Error, Result, error};
 
 use crate::account::Account;
+use crate::memo::Memo;
 
 const NO_DEADLINE: u64 = u64::MAX;
 
@@ -26,6 +27,7 @@ pub struct Work {
     is_refused: AtomicBool,
     /// In microseconds from the epoch.
     deadline: AtomicU64,
+    pub(crate) memo: Memo,
 }
 
 /// Shared by all work on one account.
@@ -42,8 +44,8 @@ impl Default for Work {
     fn default() -> Work {
         let open = with_current(|parent| parent.open.clone());
         let open = open.unwrap_or_else(|| Arc::new(Open(Arc::new(Account::new()))));
-        let (is_cancelled, is_refused) = Default::default();
-        Work { account: open.0.clone(), open, is_cancelled, is_refused, deadline: NO_DEADLINE.into() }
+        let (is_cancelled, is_refused, memo) = Default::default();
+        Work { account: open.0.clone(), open, is_cancelled, is_refused, deadline: NO_DEADLINE.into(), memo }
     }
 }
 
@@ -75,6 +77,11 @@ impl Work {
     pub fn proceed(&self, timeout: Option<Duration>) {
         self.is_refused.store(false, Relaxed);
         self.set_timeout(timeout);
+    }
+
+    /// Frees what was [`memoized`](crate::memoized).
+    pub fn forget_results(&self) {
+        self.memo.clear();
     }
 
     /// From now.

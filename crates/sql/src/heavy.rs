@@ -71,6 +71,7 @@ impl Venue {
 
     /// If it has ever renewed, its next statement is read at once, in case that is a renewal too.
     pub fn awaits_statement(&self) {
+        self.work().forget_results();
         self.0.goes_first.store(self.0.has_renewed.load(Relaxed), Relaxed);
     }
 

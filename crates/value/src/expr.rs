@@ -1,5 +1,6 @@
 //! Typed expressions, and their evaluation one row at a time.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use lg_types::{Error, Result, SqlState, error};
@@ -107,6 +108,11 @@ impl Comparison {
 pub trait Env {
     fn column(&self, position: usize) -> Result<Value>;
 
+    /// The column, if it is at hand as a value, so that a step need not copy it.
+    fn lend(&self, _position: usize) -> Option<&Value> {
+        None
+    }
+
     fn params(&self) -> &[Value];
 
     fn context(&self) -> &Context;
@@ -138,6 +144,10 @@ pub struct Inputs<'a> {
 impl Env for Inputs<'_> {
     fn column(&self, position: usize) -> Result<Value> {
         self.row.get(position).cloned().ok_or_else(|| Error::internal(format!("no column {position}")))
+    }
+
+    fn lend(&self, position: usize) -> Option<&Value> {
+        self.row.get(position)
     }
 
     fn params(&self) -> &[Value] {
@@ -220,25 +230,27 @@ impl Expr {
             (Kind::External(id), args) => env.external(*id, args)?,
             (Kind::Cast(how), [arg]) => arg.eval(env)?.cast(&arg.ty, &self.ty, *how, env.context())?,
             (Kind::Arithmetic(op), [left, right]) => op.apply(left.eval(env)?, right.eval(env)?, &self.ty)?,
-            (Kind::Compare(op), [left, right]) => op.test(&left.eval(env)?, &right.eval(env)?).into(),
+            (Kind::Compare(op), [left, right]) => op.test(&*left.operand(env)?, &*right.operand(env)?).into(),
             (Kind::Quantified { op, any }, [left, array]) => {
                 let left = left.eval(env)?;
                 match &array.kind {
                     Kind::List => {
                         decide(*any, array.args.iter().map(|item| Ok(op.test(&left, &item.eval(env)?))))?
                     }
-                    _ => match array.eval(env)?.as_array() {
+                    _ => match array.operand(env)?.as_array() {
                         Some(items) => decide(*any, items.iter().map(|item| Ok(op.test(&left, item))))?,
                         None => Value::Null,
                     },
                 }
             }
-            (Kind::Distinct, [left, right]) => left.eval(env)?.compare(&right.eval(env)?).is_ne().into(),
+            (Kind::Distinct, [left, right]) => {
+                left.operand(env)?.compare(&*right.operand(env)?).is_ne().into()
+            }
             (Kind::And | Kind::Or, args) => {
                 decide(self.kind == Kind::Or, args.iter().map(|arg| Ok(arg.eval(env)?.as_bool())))?
             }
             (Kind::Not, [arg]) => arg.eval(env)?.as_bool().map(|b| !b).into(),
-            (Kind::IsNull, [arg]) => arg.eval(env)?.is_null().into(),
+            (Kind::IsNull, [arg]) => arg.operand(env)?.is_null().into(),
             (Kind::Case, [branches @ .., otherwise]) => {
                 for [condition, result] in branches.as_chunks().0 {
                     if condition.is_true(env)? {
@@ -272,20 +284,47 @@ impl Expr {
             }
             (Kind::List, args) => Value::Array(args.iter().map(|arg| arg.eval(env)).collect::<Result<_>>()?),
             (Kind::Call(function), args) => {
-                let values =
-                    args.iter().map(|arg| arg.eval(env)).collect::<Result<SmallVec<[Value; 3]>>>()?;
+                let values = args.iter().map(|arg| arg.operand(env)).collect::<Result<SmallVec<[_; 3]>>>()?;
+                let values = SmallVec::<[&Value; 3]>::from_iter(values.iter().map(AsRef::as_ref));
                 let call = || function.call(self, &values, env.context());
                 if function.is_volatile() { env.volatile(&call)? } else { call()? }
             }
             (kind, args) => return Err(Error::internal(format!("{kind:?} has {} arguments", args.len()))),
         };
+        self.yields(&value, env).map(|()| value)
+    }
+
+    /// Its value if it is a constant or a parameter.
+    pub(crate) fn given<'a>(&'a self, params: &'a [Value]) -> Option<&'a Value> {
+        match &self.kind {
+            Kind::Const(value) => Some(value),
+            Kind::Param(index) => params.get(*index),
+            _ => None,
+        }
+    }
+
+    /// As [`Expr::eval`], for a step that only looks at the value.
+    #[inline]
+    fn operand<'a>(&'a self, env: &'a dyn Env) -> Result<Cow<'a, Value>> {
+        let at_hand = match self.kind {
+            Kind::Column(position) => env.lend(position),
+            _ => self.given(env.params()),
+        };
+        match at_hand {
+            Some(value) => self.yields(value, env).map(|()| Cow::Borrowed(value)),
+            None => self.eval(env).map(Cow::Owned),
+        }
+    }
+
+    #[inline]
+    fn yields(&self, value: &Value, env: &dyn Env) -> Result<()> {
         if matches!(
             value,
             Value::Text(_) | Value::Padded(_) | Value::Bytes(_) | Value::Numeric(_) | Value::Array(_)
         ) {
-            env.spend(&value, &self.ty)?;
+            env.spend(value, &self.ty)?;
         }
-        value.checked()
+        value.check()
     }
 }
 

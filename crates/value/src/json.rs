@@ -4,6 +4,8 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 use bigdecimal::BigDecimal;
 use lg_types::{Error, Result, SqlState, error};
@@ -14,6 +16,8 @@ use crate::{Context, Type, Value, numeric};
 
 /// Bounds the parser's stack.
 const MAX_DEPTH: u32 = 256;
+/// A shorter document is read again sooner than it could be remembered.
+const SHORT_BYTES: usize = 128;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Json {
@@ -189,22 +193,68 @@ pub fn from_value(value: &Value, ty: &Type, context: &Context) -> String {
     }
 }
 
-/// The text of each item of an array, or each member of an object with its name. A scalar has none.
-pub fn members(document: &str) -> Result<Vec<(Option<String>, &str)>> {
-    let mut parser = Parser { reads_numbers: false, ..Parser::new(document) };
-    let mut members = Vec::new();
-    if matches!(parser.peek(), Some(b'[' | b'{')) {
-        parser.each_member(|parser, name| {
-            parser.peek();
-            let start = parser.at;
-            parser.value()?;
-            members.push((name, &document[start..parser.at]));
-            Ok(())
-        })?;
-    } else {
-        parser.value()?;
+/// What was made of a document. A long one is read once for all the calls and rows that have it.
+pub(crate) enum Read<T> {
+    Short(T),
+    Long(Arc<(String, T)>),
+}
+
+impl<T: Send + Sync + 'static> Read<T> {
+    /// Each type must have only one way to `read` it.
+    pub fn new(document: &str, read: impl FnOnce(&str) -> Result<T>) -> Result<Read<T>> {
+        if document.len() < SHORT_BYTES {
+            return read(document).map(Read::Short);
+        }
+        let make = || Ok((document.to_owned(), read(document)?));
+        lg_memory::memoized(document.len(), |(text, _): &(String, T)| text == document, make).map(Read::Long)
     }
-    Ok(members)
+}
+
+impl<T> Deref for Read<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        match self {
+            Read::Short(made) => made,
+            Read::Long(kept) => &kept.1,
+        }
+    }
+}
+
+/// Where a document has the items of its array, or the members of its object. A scalar has neither.
+#[derive(Default)]
+pub(crate) struct Members {
+    pub items: Vec<Range<usize>>,
+    /// By name, and then in the order written.
+    named: Vec<(String, Range<usize>)>,
+}
+
+impl Members {
+    pub fn of(document: &str) -> Result<Members> {
+        let mut parser = Parser { reads_numbers: false, ..Parser::new(document) };
+        let mut members = Members::default();
+        if matches!(parser.peek(), Some(b'[' | b'{')) {
+            parser.each_member(|parser, name| {
+                parser.peek();
+                let start = parser.at;
+                parser.value()?;
+                match name {
+                    Some(name) => members.named.push((name, start..parser.at)),
+                    None => members.items.push(start..parser.at),
+                }
+                Ok(())
+            })?;
+        } else {
+            parser.value()?;
+        }
+        members.named.sort_by(|a, b| a.0.cmp(&b.0));
+        Ok(members)
+    }
+
+    pub fn named(&self, name: &str) -> impl Iterator<Item = &Range<usize>> {
+        let from = self.named.partition_point(|(own, _)| own.as_str() < name);
+        self.named[from..].iter().take_while(move |(own, _)| own == name).map(|(_, place)| place)
+    }
 }
 
 /// As `->>` gives it: a string without its quotes, and NULL for `null`.

@@ -8,7 +8,7 @@ impl Type {
     }
 
     /// A setting or a new label can change its text.
-    fn has_mutable_text(&self) -> bool {
+    pub(crate) fn has_mutable_text(&self) -> bool {
         match self {
             Type::Array(element) => element.has_mutable_text(),
             Type::Record(fields) => fields.iter().any(Type::has_mutable_text),

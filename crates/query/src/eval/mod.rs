@@ -5,14 +5,12 @@
 //! sides of a `CASE` or `OR`, so after any error the whole expression is run again row by row, and that
 //! run decides the result or the error.
 
-mod among;
 mod decimal;
 mod kernels;
 mod search;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, UInt32Array};
@@ -72,7 +70,7 @@ impl Evaluator {
         let column = |position: usize| {
             row.get(position).cloned().ok_or_else(|| Error::internal("a column is missing"))
         };
-        expr.eval(&Row { evaluator: self, column })
+        expr.eval(&Row { evaluator: self, column, lent: row })
     }
 
     /// A column for each expression, in the Arrow type of its SQL type.
@@ -148,11 +146,6 @@ impl Evaluator {
 
     /// Runs only the top operator row by row.
     fn without_kernel(&self, expr: &Expr, args: Vec<Vector>, rows: usize) -> Result<ArrayRef> {
-        if let Some(found) =
-            args.first().filter(|arg| !arg.constant).and_then(|arg| among::in_long_list(expr, &arg.array))
-        {
-            return found;
-        }
         let leaf = |(position, arg): (usize, &Expr)| match arg.kind {
             Kind::Const(_) => arg.clone(),
             _ => Expr::column(position, arg.ty.clone()),
@@ -183,19 +176,28 @@ impl Evaluator {
             .zip(columns)
             .map(|(ty, array)| ty.as_ref().map(|ty| Reader::new(ty, array)).transpose());
         let readers = readers.collect::<Result<Vec<_>>>()?;
-        let row = Cell::new(0);
-        let column = |position: usize| {
-            readers[position].as_ref().map_or(Ok(Value::Null), |reader| reader.value(row.get()))
-        };
-        let env = Row { evaluator: self, column };
+        let expr = expr.settled(rows, &[]);
+        // A join or a set repeats an array for many rows, and it is then unpacked only for the first.
+        let is_array = |position: &usize| types[*position].as_ref().is_some_and(|ty| ty.element().is_some());
+        let packed = |position: usize| Some((position, columns[position].as_binary_opt::<i32>()?));
+        let arrays = Vec::from_iter((0..types.len()).filter(is_array).filter_map(packed));
+        let mut lent = vec![Value::Null; arrays.last().map_or(0, |(last, _)| last + 1)];
         let (mut builder, mut bytes) = (Builder::new(&expr.ty, rows), 0);
         for index in 0..rows {
             lg_memory::check()?;
             if bytes > most_bytes {
                 return Err(memory::exhausted("a column of results"));
             }
-            row.set(index);
-            let value = expr.eval(&env)?;
+            let column = |position: usize| {
+                readers[position].as_ref().map_or(Ok(Value::Null), |reader| reader.value(index))
+            };
+            for &(position, packed) in &arrays {
+                let at = |row| packed.is_valid(row).then(|| packed.value(row));
+                if index == 0 || at(index) != at(index - 1) {
+                    lent[position] = column(position)?;
+                }
+            }
+            let value = expr.eval(&Row { evaluator: self, column, lent: &lent })?;
             bytes += value.bytes();
             builder.push(&value)?;
         }
@@ -227,11 +229,17 @@ pub fn conform(array: ArrayRef, ty: &Type) -> Result<ArrayRef> {
 struct Row<'a, F> {
     evaluator: &'a Evaluator,
     column: F,
+    /// Those of the columns that are at hand. NULL stands for any other.
+    lent: &'a [Value],
 }
 
 impl<F: Fn(usize) -> Result<Value>> Env for Row<'_, F> {
     fn column(&self, position: usize) -> Result<Value> {
         (self.column)(position)
+    }
+
+    fn lend(&self, position: usize) -> Option<&Value> {
+        self.lent.get(position).filter(|value| !value.is_null())
     }
 
     fn params(&self) -> &[Value] {

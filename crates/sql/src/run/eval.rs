@@ -11,6 +11,7 @@ use lg_query::plan::expr::{ONLY_ROW, only_row};
 use lg_query::{Effect, System};
 use lg_types::{Error, Result, SqlState};
 use lg_value::{Context, Env, Expr, Inputs, Kind, Value};
+use smallvec::SmallVec;
 
 use super::{Arguments, Values};
 use crate::call::{self, Call, Request};
@@ -58,6 +59,10 @@ impl<'a> Evaluation<'a> {
 impl Env for Evaluation<'_> {
     fn column(&self, position: usize) -> Result<Value> {
         self.inputs.column(position)
+    }
+
+    fn lend(&self, position: usize) -> Option<&Value> {
+        self.inputs.row.get(position)
     }
 
     fn params(&self) -> &[Value] {
@@ -156,6 +161,7 @@ impl Executor<'_> {
         rows: Vec<Values>,
         arguments: &Arguments,
     ) -> Result<Vec<Values>> {
+        let condition = &*condition.settled(rows.len(), &arguments.params);
         let kept =
             |row: Values| self.passes(Some(condition), &row, arguments).map(|passes| passes.then_some(row));
         rows.into_iter().filter_map(|row| kept(row).transpose()).collect()
@@ -184,12 +190,13 @@ impl Executor<'_> {
 
     pub async fn evaluate_all(
         &mut self,
-        exprs: &[Expr],
+        exprs: &[impl std::borrow::Borrow<Expr>],
         inputs: Inputs<'_>,
         rows_left: usize,
     ) -> Result<Values> {
         let mut values = Vec::with_capacity(exprs.len());
         for expr in exprs {
+            let expr: &Expr = expr.borrow();
             values.push(match expr.kind {
                 Kind::Column(_) => expr.eval(&inputs)?,
                 _ => self.evaluate(expr, inputs, rows_left).await?,
@@ -211,8 +218,10 @@ impl Executor<'_> {
         if rows.first().is_some_and(|row| is_whole_row(exprs, row.len())) {
             return Ok(());
         }
+        let settled =
+            SmallVec::<[_; 8]>::from_iter(exprs.iter().map(|own| own.settled(rows.len(), &arguments.params)));
         for (rows_left, row) in (1..=rows.len()).rev().zip(rows) {
-            *row = self.evaluate_all(exprs, arguments.over(row), rows_left).await?;
+            *row = self.evaluate_all(&settled, arguments.over(row), rows_left).await?;
         }
         Ok(())
     }

@@ -118,6 +118,7 @@ impl Executor<'_> {
             });
         }
         let mut rows = Vec::with_capacity(most.min(cursor.read.len()));
+        let filter = lookup.filter.as_ref().map(|filter| filter.settled(rows.capacity(), &arguments.params));
         while rows.len() < most
             && let Some((_, row)) = cursor.read.next()
         {
@@ -132,7 +133,7 @@ impl Executor<'_> {
                     values
                 }
             };
-            rows.extend(self.passes(lookup.filter.as_ref(), &row, arguments)?.then_some(row));
+            rows.extend(self.passes(filter.as_deref(), &row, arguments)?.then_some(row));
         }
         Ok(Some(rows))
     }

@@ -1,5 +1,7 @@
 //! Runs `UPDATE` and `DELETE`.
 
+use std::borrow::Borrow;
+
 use lg_query::plan::Op;
 use lg_types::{HashSet, Result};
 use lg_value::{Expr, Value};
@@ -43,6 +45,11 @@ impl Executor<'_> {
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
             let (is_last, rows) = (rows.is_none(), rows.unwrap_or_default());
+            let settled = SmallVec::<[_; 8]>::from_iter(
+                set.iter()
+                    .flatten()
+                    .map(|(column, value)| (*column, value.settled(rows.len(), &arguments.params))),
+            );
             for (rows_left, mut old) in (1..=rows.len()).rev().zip(rows) {
                 let key = writing.stored.layout.key_of(&old);
                 // A join can reach a row more than once, and it is written only the first time.
@@ -50,7 +57,7 @@ impl Executor<'_> {
                     continue;
                 }
                 let mut new = match set {
-                    Some(set) => Some(self.updated(set, &old, arguments, rows_left).await?),
+                    Some(_) => Some(self.updated(&settled, &old, arguments, rows_left).await?),
                     None => None,
                 };
                 new.iter_mut().try_for_each(|row| writing.generate(row))?;
@@ -102,7 +109,7 @@ impl Executor<'_> {
 
     pub(super) async fn updated(
         &mut self,
-        set: &[(usize, Expr)],
+        set: &[(usize, impl Borrow<Expr>)],
         old: &[Value],
         arguments: &Arguments,
         rows_left: usize,
@@ -111,7 +118,7 @@ impl Executor<'_> {
         let (mut new, mut set) = (old.to_vec(), SmallVec::<[_; 8]>::from_iter(set));
         set.sort_unstable_by_key(|(column, _)| *column);
         for (column, value) in set {
-            new[*column] = self.evaluate(value, arguments.over(old), rows_left).await?;
+            new[*column] = self.evaluate(value.borrow(), arguments.over(old), rows_left).await?;
         }
         Ok(new)
     }

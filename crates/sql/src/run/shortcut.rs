@@ -21,6 +21,8 @@ pub(super) type Tagged = (usize, Values);
 const FIRST_ROUND: usize = 200;
 const FIRST_ROUND_EACH: usize = 8;
 const ROUND_GROWTH: usize = 6;
+/// A copy of a row counts once more for each of these.
+const COPIED_ROW_BYTES: usize = 4096;
 
 /// Equal for values that are not distinct.
 fn identity<'a>(columns: impl Iterator<Item = &'a Column>, values: &[Value]) -> Key {
@@ -59,6 +61,7 @@ impl Trial<'_> {
                     _ if rows.is_empty() => break,
                     Step::Filter(condition) => self.filter(condition, rows)?,
                     Step::Compute(column, value) => {
+                        let value = &*value.settled(rows.len(), &self.execution.arguments.params);
                         for (_, row) in &mut rows {
                             row[*column] = self.value(value, row)?;
                         }
@@ -74,6 +77,7 @@ impl Trial<'_> {
     }
 
     fn filter(&self, condition: &Expr, rows: Vec<Tagged>) -> Result<Vec<Tagged>> {
+        let condition = condition.settled(rows.len(), &self.execution.arguments.params);
         let passes = |row: &Values| condition.is_true(&self.env(row));
         rows.into_iter()
             .filter_map(|row| passes(&row.1).map(|passes| passes.then_some(row)).transpose())
@@ -250,11 +254,14 @@ impl Trial<'_> {
         calls: &[(Column, SetCall)],
         ordinal: &Option<Column>,
         row: &Values,
-    ) -> Result<Vec<Values>> {
+    ) -> Tried<Vec<Values>> {
+        // Each item gets a copy of the row, which may hold the very array that they come from.
+        let most = self.too_many() / (1 + row.iter().map(Value::bytes).sum::<usize>() / COPIED_ROW_BYTES);
         let (mut made, context) =
             (Vec::<Values>::new(), self.session.by_present_settings(&self.execution.arguments.context));
         for (column, call) in calls {
-            let items = by_rows::items(call, |arg| self.value(arg, row), self.too_many() + 1, context)?;
+            let items = by_rows::items(call, |arg| self.value(arg, row), most + 1, context)?;
+            (items.len() <= most).then_some(()).ok_or(Stop::Spent)?;
             made.resize(made.len().max(items.len()), row.clone());
             made.iter_mut().zip(items).for_each(|(row, item)| row[column.id] = item);
         }

@@ -1,5 +1,7 @@
 //! Functions of arrays, and those that take any one type.
 
+use std::slice::from_ref;
+
 use lg_types::{Result, error};
 
 use super::{Call, Table, within_limit};
@@ -10,13 +12,13 @@ const MAX_ITEMS: usize = 1 << 22;
 
 pub const TABLE: Table = &[
     ("nullif(T, T) T lax", |c| {
-        Ok(if c.args[0].is_same(&c.args[1], c.ty(0)) { Value::Null } else { c.args[0].clone() })
+        Ok(if c.args[0].is_same(c.args[1], c.ty(0)) { Value::Null } else { c.args[0].clone() })
     }),
     ("greatest(T..) T lax", |c| Ok(present(c).min_by(|a, b| b.compare(a)).cloned().into())),
     ("least(T..) T lax", |c| Ok(present(c).min_by(|a, b| a.compare(b)).cloned().into())),
     ("num_nonnulls(any..) int4 lax", |c| Ok((present(c).count() as i64).into())),
     ("num_nulls(any..) int4 lax", |c| Ok(((c.args.len() - present(c).count()) as i64).into())),
-    ("null_fields(any) int4", |c| match &c.args[0] {
+    ("null_fields(any) int4", |c| match c.args[0] {
         Value::Array(fields) => Ok((fields.iter().filter(|field| field.is_null()).count() as i64).into()),
         _ => Ok(0i64.into()),
     }),
@@ -36,18 +38,23 @@ pub const TABLE: Table = &[
         [Value::Null, Value::Null] => Ok(Value::Null),
         _ => joined(items(c, 0), items(c, 1)),
     }),
-    ("||(T[], T) T[] lax; array_append(T[], T) T[] lax", |c| joined(items(c, 0), &c.args[1..])),
-    ("||(T, T[]) T[] lax; array_prepend(T, T[]) T[] lax", |c| joined(&c.args[..1], items(c, 1))),
+    ("||(T[], T) T[] lax; array_append(T[], T) T[] lax", |c| joined(items(c, 0), from_ref(c.args[1]))),
+    ("||(T, T[]) T[] lax; array_prepend(T, T[]) T[] lax", |c| joined(from_ref(c.args[0]), items(c, 1))),
     ("array_position(T[], T) int4 lax", |c| {
         Ok(items(c, 0)
             .iter()
-            .position(|item| item.is_same(&c.args[1], c.ty(1)))
+            .position(|item| item.is_same(c.args[1], c.ty(1)))
             .map(|at| at as i64 + 1)
             .into())
     }),
+    ("among_sorted(T, T[]) bool", |c| {
+        let items = c.array(1)?;
+        let is_found = items.binary_search_by(|item| item.compare(c.args[0])).is_ok();
+        Ok((is_found || !items.last().is_some_and(Value::is_null)).then_some(is_found).into())
+    }),
     ("array_remove(T[], T) T[] lax", |c| {
         let others = |items: &[Value]| {
-            items.iter().filter(|item| !item.is_same(&c.args[1], c.ty(1))).cloned().collect()
+            items.iter().filter(|item| !item.is_same(c.args[1], c.ty(1))).cloned().collect()
         };
         Ok(c.args[0].as_array().map(others).map(Value::Array).into())
     }),
@@ -58,7 +65,7 @@ pub const TABLE: Table = &[
         let (Some(items), Some(between)) = (c.args[0].as_array(), c.args[1].as_str()) else {
             return Ok(Value::Null);
         };
-        let null = c.args.get(2).and_then(Value::as_str);
+        let null = c.args.get(2).copied().and_then(Value::as_str);
         within_limit(items.len() * (between.len() + null.map_or(0, str::len)))?;
         let text = |item: &Value| match item {
             Value::Null => null.map(String::from),
@@ -81,7 +88,7 @@ pub const TABLE: Table = &[
 ];
 
 fn present<'a>(call: &Call<'a>) -> impl Iterator<Item = &'a Value> {
-    call.args.iter().filter(|arg| !arg.is_null())
+    call.args.iter().copied().filter(|arg| !arg.is_null())
 }
 
 /// A NULL array counts as empty.

@@ -11,7 +11,7 @@ pub const TABLE: Table = &[
     ("enum_range(T) T[] lax enums", |c| Ok(Value::Array(values(c).collect()))),
     ("enum_range(T, T) T[] lax enums", |c| {
         let is_ordered = |low: &Value, high: &Value| Comparison::Le.test(low, high) != Some(false);
-        let within = values(c).filter(|own| is_ordered(&c.args[0], own) && is_ordered(own, &c.args[1]));
+        let within = values(c).filter(|own| is_ordered(c.args[0], own) && is_ordered(own, c.args[1]));
         Ok(Value::Array(within.collect()))
     }),
 ];

@@ -3,35 +3,36 @@
 use lg_types::{HashSet, Result};
 
 use super::{Call, Table, affordable, failure};
-use crate::json::{Json, as_text, from_value, members, quote};
+use crate::json::{Json, Members, Read, as_text, from_value, quote};
 use crate::{Type, Value};
 
 pub const TABLE: Table = &[
     ("->(json, text) json; ->(json, int4) json; ->(jsonb, text) jsonb; ->(jsonb, int4) jsonb", |c| {
-        follow(c, &c.args[1..], false)
+        follow(c, c.args[1..].iter().copied(), false)
     }),
     ("->>(json, text) text; ->>(json, int4) text; ->>(jsonb, text) text; ->>(jsonb, int4) text", |c| {
-        follow(c, &c.args[1..], false)
+        follow(c, c.args[1..].iter().copied(), false)
     }),
     (
         "#>(json, text[]) json; #>(jsonb, text[]) jsonb; #>>(json, text[]) text; #>>(jsonb, text[]) text",
-        |c| follow(c, c.array(1)?, true),
+        |c| follow(c, c.array(1)?.iter(), true),
     ),
     (
         "json_extract_path(json, text..) json; jsonb_extract_path(jsonb, text..) jsonb; json_extract_path_text(json, text..) text; jsonb_extract_path_text(jsonb, text..) text",
-        |c| follow(c, &c.args[1..], true),
+        |c| follow(c, c.args[1..].iter().copied(), true),
     ),
-    ("subscript(jsonb, text) jsonb; subscript(jsonb, int4) jsonb", |c| follow(c, &[c.shown(1).into()], true)),
+    ("subscript(jsonb, text) jsonb; subscript(jsonb, int4) jsonb", |c| {
+        follow(c, [c.shown(1).into()].iter(), true)
+    }),
     ("comparable(T) T", |c| Ok(c.args[0].comparable(c.ty(0)).into_owned())),
     ("@>(jsonb, jsonb) bool", |c| contains(c, 0, 1)),
     ("<@(jsonb, jsonb) bool", |c| contains(c, 1, 0)),
     ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| {
-        Ok(names(&parsed(c, 0)?).contains(c.text(1)?).into())
+        Ok(has_name(&*tree(c, 0)?)(c.text(1)?).into())
     }),
     ("?|(jsonb, text[]) bool; ?&(jsonb, text[]) bool", |c| {
-        let json = parsed(c, 0)?;
-        let names = names(&json);
-        let mut found = c.array(1)?.iter().filter_map(Value::as_str).map(|name| names.contains(name));
+        let json = tree(c, 0)?;
+        let mut found = c.array(1)?.iter().filter_map(Value::as_str).map(has_name(&json));
         Ok(if c.name == "?|" { found.any(|found| found) } else { found.all(|found| found) }.into())
     }),
     ("||(jsonb, jsonb) jsonb", |c| {
@@ -47,14 +48,14 @@ pub const TABLE: Table = &[
         if !matches!(json, Json::Array(_) | Json::Object(_)) {
             return failure(b"22023", "cannot set path in scalar");
         }
-        let create = c.args.get(3) != Some(&Value::Bool(false));
+        let create = c.args.get(3) != Some(&&Value::Bool(false));
         if create || !matches!(c.text(0)?, "[]" | "{}") {
             set(&mut json, c.array(1)?, parsed(c, 2)?, create)?;
         }
         Ok(json.into())
     }),
-    ("json_typeof(json) text; jsonb_typeof(jsonb) text", |c| Ok(Json::outline(c.text(0)?)?.kind().into())),
-    ("json_array_length(json) int4; jsonb_array_length(jsonb) int4", |c| match Json::outline(c.text(0)?)? {
+    ("json_typeof(json) text; jsonb_typeof(jsonb) text", |c| Ok(outline(c)?.0.kind().into())),
+    ("json_array_length(json) int4; jsonb_array_length(jsonb) int4", |c| match &outline(c)?.0 {
         Json::Array(items) => Ok((items.len() as i64).into()),
         _ => failure(b"22023", "cannot get array length of a non-array"),
     }),
@@ -106,8 +107,18 @@ fn parsed(call: &Call, index: usize) -> Result<Json> {
     Json::parse(call.text(index)?)
 }
 
+fn tree(call: &Call, index: usize) -> Result<Read<Json>> {
+    Read::new(call.text(index)?, Json::parse)
+}
+
+struct Outline(Json);
+
+fn outline(call: &Call) -> Result<Read<Outline>> {
+    Read::new(call.text(0)?, |text| Json::outline(text).map(Outline))
+}
+
 fn argument(call: &Call, index: usize) -> String {
-    from_value(&call.args[index], call.ty(index), call.context)
+    from_value(call.args[index], call.ty(index), call.context)
 }
 
 fn built(call: &Call, text: String) -> Result<Value> {
@@ -127,27 +138,23 @@ fn position(index: i64, length: usize) -> Option<usize> {
 }
 
 /// In a path, text may also be an array's index. Where a `json` repeats a key, the last that has the whole path counts.
-fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
+fn follow<'a>(call: &Call, steps: impl ExactSizeIterator<Item = &'a Value>, is_path: bool) -> Result<Value> {
     let mut reached = vec![call.text(0)?];
-    if steps.is_empty() {
-        members(reached[0])?;
+    if steps.len() == 0 {
+        Members::of(reached[0])?;
     }
     for step in steps {
         let index =
             step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.trim_ascii_start().parse().ok());
         for document in std::mem::take(&mut reached) {
-            let members = members(document)?;
+            let members = Read::new(document, Members::of)?;
             let at = |length| index.and_then(|index| position(index, length));
-            match members.first() {
-                Some((Some(_), _)) => {
-                    let named = members.iter().filter(|(name, _)| name.as_deref() == step.as_str());
-                    reached.extend(named.map(|(_, member)| *member));
-                }
-                // PostgreSQL holds a jsonb scalar as an array of one.
-                None if !is_path && *call.ty(0) == Type::Jsonb && !document.starts_with(['[', '{']) => {
-                    reached.extend(at(1).map(|_| document))
-                }
-                _ => reached.extend(at(members.len()).map(|at| members[at].1)),
+            let item = at(members.items.len()).map(|at| &members.items[at]);
+            let named = step.as_str().into_iter().flat_map(|name| members.named(name));
+            reached.extend(named.chain(item).map(|place| &document[place.clone()]));
+            // PostgreSQL holds a jsonb scalar as an array of one.
+            if !is_path && *call.ty(0) == Type::Jsonb && !document.starts_with(['[', '{']) {
+                reached.extend(at(1).map(|_| document));
             }
         }
     }
@@ -157,31 +164,34 @@ fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
 
 /// At the top only, an array also contains a bare scalar.
 fn contains(call: &Call, outer: usize, inner: usize) -> Result<Value> {
-    let parts = |index| call.text(index).map(|text| text.matches(',').count());
-    affordable(parts(outer)? * parts(inner)?)?;
-    let (outer, inner) = (parsed(call, outer)?, parsed(call, inner)?);
-    Ok(Value::Bool(match (&outer, &inner) {
-        (Json::Array(_), Json::Object(_)) => false,
-        (Json::Array(_), _) => outer.contains(&Json::Array(items(inner))),
-        _ => outer.contains(&inner),
+    // Counting is worth it only if both are long.
+    if affordable(call.text(outer)?.len() * call.text(inner)?.len()).is_err() {
+        let parts = |index| call.text(index).map(|text| text.matches(',').count());
+        affordable(parts(outer)? * parts(inner)?)?;
+    }
+    let (outer, inner) = (tree(call, outer)?, tree(call, inner)?);
+    Ok(Value::Bool(match (&*outer, &*inner) {
+        (_, Json::Object(_) | Json::Array(_)) => outer.contains(&inner),
+        (Json::Array(items), scalar) => items.contains(scalar),
+        (outer, scalar) => outer == scalar,
     }))
 }
 
-/// An object's keys, or the strings at the top of anything else.
-fn names(json: &Json) -> HashSet<&str> {
-    let items = match json {
-        Json::Object(members) => return members.keys().map(|name| name.1.as_str()).collect(),
-        Json::Array(items) => items,
-        scalar => std::slice::from_ref(scalar),
-    };
-    items
+/// Tests for an object's keys, or for the strings at the top of anything else.
+fn has_name(json: &Json) -> impl Fn(&str) -> bool {
+    let items = if let Json::Array(items) = json { items } else { std::slice::from_ref(json) };
+    let strings: HashSet<_> = items
         .iter()
         .filter_map(|item| if let Json::String(text) = item { Some(text.as_str()) } else { None })
-        .collect()
+        .collect();
+    move |name| match json {
+        Json::Object(members) => members.contains_key(&name.to_owned().into()),
+        _ => strings.contains(name),
+    }
 }
 
 fn remove(call: &Call) -> Result<Value> {
-    let names = call.args[1].as_array().unwrap_or(&call.args[1..]);
+    let names = call.args[1].as_array().unwrap_or(std::slice::from_ref(call.args[1]));
     let names: HashSet<_> = names.iter().filter_map(Value::as_str).collect();
     let listed = |name: &str| names.contains(name);
     let mut json = parsed(call, 0)?;

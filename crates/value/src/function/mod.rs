@@ -252,15 +252,15 @@ impl Function {
     }
 
     /// Runs the call `expr`, given its arguments' values.
-    pub fn call(self, expr: &Expr, args: &[Value], context: &Context) -> Result<Value> {
-        if self.is_strict() && args.iter().any(Value::is_null) {
+    pub fn call(self, expr: &Expr, args: &[&Value], context: &Context) -> Result<Value> {
+        if self.is_strict() && args.iter().any(|arg| arg.is_null()) {
             return Ok(Value::Null);
         }
         lg_memory::check()?;
         if self.0.prints {
-            crate::reserve_text(args.iter().zip(expr.args.iter().map(|arg| &arg.ty)))?;
+            crate::reserve_text(args.iter().copied().zip(expr.args.iter().map(|arg| &arg.ty)))?;
             if matches!(expr.ty, Type::Json | Type::Jsonb) {
-                within_limit(args.iter().map(crate::json::escape_bytes).sum())?;
+                within_limit(args.iter().copied().map(crate::json::escape_bytes).sum())?;
             }
         }
         let result = (self.0.code)(&Call { expr, args, context, name: self.0.name })?;
@@ -296,14 +296,14 @@ fn failure<T>(state: &[u8; 5], message: impl Into<String>) -> Result<T> {
 struct Call<'a> {
     name: &'static str,
     expr: &'a Expr,
-    args: &'a [Value],
+    args: &'a [&'a Value],
     context: &'a Context,
 }
 
 macro_rules! accessors {
     ($($name:ident -> $output:ty: $pattern:pat => $value:expr,)*) => {
         $(fn $name(&self, index: usize) -> Result<$output> {
-            match self.args.get(index) {
+            match self.args.get(index).copied() {
                 Some($pattern) => Ok($value),
                 _ => Err(Error::internal(format!("argument {index} of {} has the wrong type", self.name))),
             }
@@ -331,11 +331,11 @@ impl<'a> Call<'a> {
 
     /// An optional last argument.
     fn text_or(&self, index: usize, default: &'a str) -> &'a str {
-        self.args.get(index).and_then(Value::as_str).unwrap_or(default)
+        self.args.get(index).copied().and_then(Value::as_str).unwrap_or(default)
     }
 
     fn int_or(&self, index: usize, default: i64) -> i64 {
-        self.args.get(index).and_then(Value::as_int).unwrap_or(default)
+        self.args.get(index).copied().and_then(Value::as_int).unwrap_or(default)
     }
 
     /// An argument of any type in its text form, in which a `char(n)` has its padding.

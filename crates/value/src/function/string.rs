@@ -177,7 +177,7 @@ pub const TABLE: Table = &[
         _ => Ok(true.into()),
     }),
     ("parse_ident(text) text[]", |c| parse_identifiers(c.text(0)?, true)),
-    ("parse_ident(text, bool) text[]", |c| parse_identifiers(c.text(0)?, c.args[1] == true.into())),
+    ("parse_ident(text, bool) text[]", |c| parse_identifiers(c.text(0)?, *c.args[1] == true.into())),
 ];
 
 /// The parts of a name such as `public."Orders"`. Unless it is `strict`, anything may follow.

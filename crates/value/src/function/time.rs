@@ -170,7 +170,7 @@ fn add_days(date: i32, days: i64) -> Result<Value> {
 }
 
 fn moved(call: &Call, index: usize, by: Interval) -> Result<Value> {
-    match call.args[index] {
+    match *call.args[index] {
         Value::Time(micros) => Ok(Value::Time((micros + by.micros % DAY).rem_euclid(DAY))),
         Value::Date(days) => by.after(midnight(days)?, Zone::default()).map(Value::Timestamp),
         _ => by.after(call.micros(index)?, zone(call, index)).map(Value::Timestamp),
@@ -265,7 +265,7 @@ fn extract(call: &Call) -> Result<Option<BigDecimal>> {
         .map_or_else(|| known_unit(call), Ok)?;
     let whole = |n: i64| BigDecimal::from(n);
     let of_date = |days| date_field(field, days).map(whole);
-    let number = match (&call.args[1], field) {
+    let number = match (call.args[1], field) {
         (Value::Date(_), _) if call.name == "extract" && time_field(field, 0).is_some() => None,
         (Value::Date(i32::MIN | i32::MAX) | Value::Timestamp(i64::MIN | i64::MAX), _) => {
             let unbounded =
