@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lg_segment::{Aim, Found, Limit, Segment, ShardRef};
-use lg_shard::coding::SHARDS;
+use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, NodeId, Result, Span, error};
+use lg_types::{Error, KeyRange, NodeId, Result, Span, error, list};
 use serde::{Deserialize, Serialize};
 
 use super::{Load, LoadId, Stack, Task, persist};
@@ -106,7 +106,7 @@ impl Load {
     pub async fn make_whole(&self, loaded: &Loaded) -> Result<Loaded> {
         let mut loaded = loaded.clone();
         for repairs in 0.. {
-            let lost = self.lost_shards(&loaded).await;
+            let lost = self.lost_shards(&loaded).await?;
             self.hold_stores(&loaded.run);
             let mend = |segment: &Arc<Segment>| Mend {
                 lost: (0..SHARDS).filter(|&nth| lost.contains(&segment.shard(nth))).collect(),
@@ -130,7 +130,8 @@ impl Load {
         Ok(loaded)
     }
 
-    async fn lost_shards(&self, loaded: &Loaded) -> BTreeSet<ShardRef> {
+    /// Those of silent stores too. Fails if so many are gone that no wait would help, since other loads wait for this one.
+    async fn lost_shards(&self, loaded: &Loaded) -> Result<BTreeSet<ShardRef>> {
         let (map, mut by_store) = (self.storage.control.map(), BTreeMap::<_, Vec<_>>::new());
         for segment in &loaded.run.0 {
             (0..SHARDS)
@@ -138,8 +139,17 @@ impl Load {
         }
         by_store.retain(|&store, _| takes_shards(&map, store));
         let ask = |(store, shards): (NodeId, Vec<ShardRef>)| async move {
-            self.storage.segments.lost(store, shards.clone()).await.unwrap_or(shards)
+            self.storage.segments.lost(store, shards.clone()).await.ok_or(shards)
         };
-        join_all(by_store.into_iter().map(ask)).await.into_iter().flatten().collect()
+        let answers = join_all(by_store.into_iter().map(ask)).await;
+        let gone = BTreeSet::from_iter(answers.iter().flatten().flatten());
+        for segment in &loaded.run.0 {
+            let missing = Vec::from_iter((0..SHARDS).filter(|&nth| gone.contains(&segment.shard(nth))));
+            if segment.count_needed(&missing) > PARITY {
+                let stores = list(missing.into_iter().map(|nth| segment.stores[nth]));
+                return Err(error!(SERIALIZATION_FAILURE, "nodes {stores} no longer have the load's rows"));
+            }
+        }
+        Ok(answers.into_iter().flat_map(|(Ok(shards) | Err(shards))| shards).collect())
     }
 }

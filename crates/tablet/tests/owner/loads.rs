@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lg_rows::{Load, LoadKind, RowNumber, Sorter};
 use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, LockGaps, Prepare, StopExpecting, Wait, Writes};
-use lg_txn::{Isolation, Locking, Reading, Session, Table};
+use lg_txn::{Isolation, Locking, Reading, Session, Table, Terms};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
 use tokio::time::{Instant, sleep};
 
@@ -235,4 +235,40 @@ async fn a_short_scan_passes_the_rows_that_its_own_load_deletes_by_the_page() {
         }
         assert!(began.elapsed() < SECOND / 2, "{:?} on the simulated clock", began.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_notices_that_another_has_taken_a_lease_that_it_lost() {
+    let c = Cluster::start().await;
+    let mut session = stage(&c, 0..10).await;
+    session.lock(Table::new(TABLE, 1), vec![at(5)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    c.kill(c.owner());
+    let mut rival = c.gateway.session("test");
+    rival.lock(Table::new(TABLE, 1), vec![at(5)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    let outcome = tokio::time::timeout(10 * SECOND, session.commit()).await;
+    assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_commits_under_a_lease_that_its_connection_took_afterwards() {
+    for span in [at(5), between(3, 7)] {
+        let c = Cluster::start().await;
+        let mut session = stage(&c, 0..10).await;
+        let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: true, name: None };
+        session.acquire(Table::new(TABLE, 1), vec![span], &terms).await.unwrap();
+        assert!(!waits(5 * SECOND, async { session.commit().await.unwrap() }).await);
+        assert_eq!(c.get(TABLE, 5).await, Some(7));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_whose_segments_are_gone_fails_at_once() {
+    let c = Cluster::start().await;
+    let mut sorter = Sorter::new(new_load(&c));
+    sorter.add((0..5000).map(|id| (key(id), Some(row(id, 7)), RowNumber::NONE)).collect()).await.unwrap();
+    let loaded = sorter.finish().await.unwrap().unwrap();
+    sorter.load.release();
+    sleep(200 * SECOND).await;
+    let outcome = tokio::time::timeout(SECOND, sorter.load.make_whole(&loaded)).await;
+    assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
 }

@@ -95,6 +95,13 @@ impl Session {
         if wanted.is_empty() {
             return Ok(false);
         }
+        // It would not ask for those again, and so would neither wait in line nor be seen in a deadlock.
+        if wanted.iter().any(|span| self.txn.footprint(table.id).holds(span, Mode::Exclusive)) {
+            return Err(error!(
+                SERIALIZATION_FAILURE,
+                "the load lost a lease, which another transaction has now"
+            ));
+        }
         self.lock(table, wanted, Locking::without_rows(Mode::Exclusive)).await.map(|_| true)
     }
 }
