@@ -111,6 +111,27 @@ def test_references_come_back_to_the_same_objects(shared, empty, tmp_path):
     empty.execute("DROP ROLE uuid")
 
 
+def test_stored_types_of_values_come_back_to_the_same_types(shared, empty, tmp_path):
+    """One enum has been renamed since, and one is called as a built-in type is."""
+    empty.execute("CREATE TYPE mood AS ENUM ('a'); CREATE TYPE public.dec AS ENUM ('a')")
+    types = "pg_typeof('a'::mood), pg_typeof('{a}'::mood[]), pg_typeof('a'::public.dec), pg_typeof(1)"
+    empty.execute(f"CREATE TABLE seen AS SELECT pg_typeof('a'::mood) AS one, ARRAY[{types}, NULL] AS many")
+    empty.execute("ALTER TYPE mood RENAME TO temper")
+
+    def contents():
+        now = empty.execute(f"SELECT ARRAY[{types.replace('mood', 'temper')}]::oid[]").fetchone()[0]
+        one, many, *shown = empty.execute("SELECT one::oid, many::oid[], one::text, many::text FROM seen").fetchone()
+        assert (one, many) == (now[0], [*now, None])
+        return shown
+
+    before = contents()
+    shared.command("backup", tmp_path)
+    empty.execute("DROP TABLE seen; DROP TYPE temper, public.dec")
+    shared.command("restore", tmp_path)
+    assert contents() == before
+    empty.execute("DROP TABLE seen; DROP TYPE temper, public.dec")
+
+
 def test_blanked_rows_do_not_keep_the_others_out(shared, empty, tmp_path):
     """No release can be made to blank a row on demand, so the table gets its key in the manifest."""
     empty.execute("CREATE TABLE hit AS SELECT nullif(g, 2) AS id FROM generate_series(1, 3) g")

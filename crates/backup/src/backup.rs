@@ -177,7 +177,7 @@ async fn choose_piece(
 async fn copy_rows(client: &mut Client, table: &TableColumns, files: &mut Files<'_>) -> Result<()> {
     let earlier = files.done.len();
     let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| match quote_identifier(name) {
-        name if ty.holds(&Type::Reference) => references::select(&name, ty),
+        name if references::are_in(ty) => references::select(&name, ty),
         name if *ty == stored => name,
         // A cast would drop its trailing spaces.
         name if *ty == Type::Padded => format!("CASE WHEN {name} IS NOT NULL THEN concat({name}) END"),

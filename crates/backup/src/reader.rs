@@ -7,7 +7,6 @@ use anyhow::Result;
 use lg_client::Client;
 use lg_reflect::TableColumns;
 use lg_types::{SqlState, error};
-use lg_value::Type;
 
 use crate::references::{self, Numbers};
 use crate::snapshot::BEGIN;
@@ -115,7 +114,7 @@ impl<'a> Reader<'a> {
         self.state = State::Ready;
         // Another transaction has a later catalog, in which a table that was emptied would seem always to have been so.
         let (then, now) = (&self.original, &self.present);
-        let has_names = table.columns.iter().any(|(_, ty)| ty.holds(&Type::Reference));
+        let has_names = table.columns.iter().any(|(_, ty)| references::are_in(ty));
         if now.storage.get(&table.name) != then.storage.get(&table.name)
             || has_names && then.numbers.iter().any(|(name, number)| now.numbers.get(name) != Some(number))
         {

@@ -35,9 +35,7 @@ fn parse(text: &str, ty: &Type) -> Option<Value> {
         // Functions nest JSON deeper than input may. It is held as its text.
         (Err(deep), _) if deep.state == lg_types::SqlState::STATEMENT_TOO_COMPLEX => Some(text.into()),
         (_, Type::Date | Type::Timestamp | Type::TimestampTz) => beyond_the_calendar(text, ty),
-        // It names a user's type, whose number only the catalog knows.
-        (_, Type::Regtype) => Some(Value::reference(0, text)),
-        (_, Type::Reference) => {
+        (_, Type::Reference | Type::Regtype) => {
             text.split_once(' ').and_then(|(oid, name)| Some(Value::reference(oid.parse().ok()?, name)))
         }
         _ => None,
