@@ -12,8 +12,11 @@
 //! Where Arrow's order or equality is not SQL's, [`comparable`] gives a column whose are.
 
 mod builder;
+mod coded;
 mod reader;
+pub mod symbols;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, StringArray};
@@ -23,7 +26,11 @@ use lg_types::{Error, Result};
 use lg_value::{Layout, Row, RowWriter, Type, Value, key};
 
 pub use builder::Builder;
+pub use coded::{Coded, CodedBuilder, concat, filter, plain};
 pub use reader::Reader;
+
+/// A string this short is copied as a whole block, which is quicker than a call to copy just its bytes.
+pub const SHORT: usize = 32;
 
 pub fn data_type(ty: &Type) -> DataType {
     match *ty {
@@ -70,9 +77,18 @@ pub fn from_offsets(
     bytes: Vec<u8>,
     nulls: Option<NullBuffer>,
 ) -> Result<ArrayRef> {
-    let is_ascii = *ty == DataType::Utf8 && bytes.is_ascii();
-    let binary = BinaryArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls);
-    let binary = binary.map_err(Error::internal)?;
+    assemble(ty, OffsetBuffer::new(offsets.into()), bytes, nulls, false)
+}
+
+fn assemble(
+    ty: &DataType,
+    offsets: OffsetBuffer<i32>,
+    bytes: Vec<u8>,
+    nulls: Option<NullBuffer>,
+    is_surely_ascii: bool,
+) -> Result<ArrayRef> {
+    let is_ascii = *ty == DataType::Utf8 && (is_surely_ascii || bytes.is_ascii());
+    let binary = BinaryArray::try_new(offsets, bytes.into(), nulls).map_err(Error::internal)?;
     Ok(if is_ascii {
         let (offsets, bytes, nulls) = binary.into_parts();
         // SAFETY: the parts made a valid binary column, and ASCII is UTF-8 wherever it is cut.
@@ -82,6 +98,18 @@ pub fn from_offsets(
     } else {
         Arc::new(binary)
     })
+}
+
+/// Appends `bytes[range]`, which is usually [`SHORT`].
+#[inline]
+pub fn append_bytes(out: &mut Vec<u8>, bytes: &[u8], range: Range<usize>) {
+    match bytes[range.start..].first_chunk::<SHORT>().filter(|_| range.len() <= SHORT) {
+        Some(block) => {
+            out.extend_from_slice(block);
+            out.truncate(out.len() - SHORT + range.len());
+        }
+        None => out.extend_from_slice(&bytes[range]),
+    }
 }
 
 pub fn to_values(ty: &Type, array: &dyn Array) -> Result<Vec<Value>> {

@@ -1,4 +1,6 @@
 //! Rows as Arrow columns. Their types are in the plan, so a batch carries no schema.
+//!
+//! Text from a scan may still be [`Coded`], but only for the operators that ask for that.
 
 use std::sync::Arc;
 
@@ -8,11 +10,11 @@ use arrow::array::{
 use arrow::compute;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::stream::BoxStream;
-use lg_columns::{Builder, Reader};
+use lg_columns::{Builder, Coded, Reader, SHORT};
 use lg_types::{Error, Result};
 use lg_value::{Type, Value};
 
-use crate::exchange::pile::{self, Pile};
+use crate::exchange::pile::{Pile, Source};
 use crate::plan::Column;
 
 /// Operators that choose their batches' size keep them this small, to stay in the processor's cache.
@@ -65,14 +67,21 @@ impl Batch {
         for field in schema.fields().iter().rev() {
             let pieces: Vec<_> = batches.iter_mut().filter_map(|batch| batch.columns.pop()).collect();
             lg_memory::check()?;
-            let pieces: Vec<&dyn Array> = pieces.iter().map(AsRef::as_ref).collect();
             columns.push(match pieces[..] {
                 [] => new_empty_array(field.data_type()),
-                _ => compute::concat(&pieces).map_err(Error::internal)?,
+                _ => lg_columns::concat(&pieces)?,
             });
         }
         columns.reverse();
         Ok(Batch { columns, rows: batches.iter().map(|batch| batch.rows).sum() })
+    }
+
+    /// With its text decoded.
+    pub fn plain(mut self) -> Result<Batch> {
+        for column in self.columns.iter_mut().filter(|column| Coded::of(column.as_ref()).is_some()) {
+            *column = lg_columns::plain(column)?;
+        }
+        Ok(self)
     }
 
     pub fn select(&self, positions: &[usize]) -> Batch {
@@ -96,14 +105,14 @@ impl Batch {
         let take = |column: &ArrayRef| {
             lg_memory::check()?;
             // Arrow makes a call to copy each string, however short.
-            if strings(column).is_some() && bytes(column) < pile::SHORT * self.rows && rows.null_count() == 0
-            {
-                let data = column.to_data();
-                let mut pile = Pile::new(&data, rows.len());
-                pile.add(&data, rows.values());
+            let is_short = strings(column).is_some() && bytes(column) < SHORT * self.rows;
+            if (is_short || Coded::of(column).is_some()) && rows.null_count() == 0 {
+                let source = Source::new(column);
+                let mut pile = Pile::new(&source, rows.len());
+                pile.add(&source, rows.values());
                 return pile.finish();
             }
-            compute::take(column, rows, None).map_err(Error::internal)
+            compute::take(&lg_columns::plain(column)?, rows, None).map_err(Error::internal)
         };
         Ok(Batch { columns: self.columns.iter().map(take).collect::<Result<_>>()?, rows: rows.len() })
     }
@@ -114,20 +123,13 @@ impl Batch {
         if held <= 2 * self.bytes() {
             return Ok(self);
         }
-        let copy =
-            |column: &ArrayRef| compute::concat(&[column, &column.slice(0, 0)]).map_err(Error::internal);
+        let copy = |column: &ArrayRef| lg_columns::concat(&[column.clone(), column.slice(0, 0)]);
         Ok(Batch { columns: self.columns.iter().map(copy).collect::<Result<_>>()?, rows: self.rows })
     }
 
     /// The rows where `mask` is true.
     pub fn filter(&self, mask: &BooleanArray) -> Result<Batch> {
-        let builder = compute::FilterBuilder::new(mask);
-        let filter = if self.columns.len() > 1 { builder.optimize() } else { builder }.build();
-        let columns = self
-            .columns
-            .iter()
-            .map(|column| lg_memory::check().and_then(|()| filter.filter(column).map_err(Error::internal)));
-        Ok(Batch { columns: columns.collect::<Result<_>>()?, rows: filter.count() })
+        lg_columns::filter(&self.columns, mask).map(|(columns, rows)| Batch { columns, rows })
     }
 
     pub fn bytes(&self) -> usize {
@@ -140,8 +142,10 @@ impl Batch {
 
     /// What to allow for each row that is taken from it, so that copies of the widest fill a few batches at most.
     pub fn copied_row_bytes(&self) -> usize {
-        let widest = |(offsets, _): (&[i32], _)| offsets.windows(2).map(|ends| ends[1] - ends[0]).max();
-        let widths = self.columns.iter().filter_map(|column| strings(column).and_then(widest));
+        let widest = |offsets: &[i32]| {
+            offsets.iter().zip(&offsets[1..]).fold(0, |most, (start, end)| most.max(end - start))
+        };
+        let widths = self.columns.iter().filter_map(|column| offsets(column).map(widest));
         self.row_bytes().max(widths.map(|width| width as usize).sum::<usize>() / 8)
     }
 }
@@ -159,10 +163,15 @@ pub fn strings(array: &dyn Array) -> Option<(&[i32], &[u8])> {
     text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| (bytes.value_offsets(), bytes.value_data())))
 }
 
-/// The size of the array's own rows, though it may be a slice of larger buffers.
+/// Those of a text or binary column, or those that it will have once it is decoded.
+pub fn offsets(array: &dyn Array) -> Option<&[i32]> {
+    strings(array).map(|(offsets, _)| offsets).or_else(|| Coded::of(array).map(Coded::text_offsets))
+}
+
+/// The decoded size of the array's own rows, though it may be a slice of larger buffers.
 pub fn bytes(array: &dyn Array) -> usize {
     match array.data_type() {
-        _ if let Some((offsets, _)) = strings(array) => {
+        DataType::Utf8 | DataType::Binary if let Some(offsets) = offsets(array) => {
             (offsets[array.len()] - offsets[0]) as usize + 4 * array.len()
         }
         DataType::FixedSizeBinary(width) => *width as usize * array.len(),

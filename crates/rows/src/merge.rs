@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use arrow::array::{Array, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder};
-use arrow::compute::{FilterBuilder, interleave};
+use arrow::compute::interleave;
 use lg_segment::{Batch, Layer};
 use lg_types::{Error, Key, Result};
 
@@ -43,10 +43,12 @@ impl<'a> Newer<'a> {
 }
 
 fn keep(batch: &Batch, rows: BooleanArray) -> Result<Batch> {
-    let filter = FilterBuilder::new(&rows).optimize().build();
-    let columns = batch.columns.iter().map(|column| filter.filter(column).map_err(Error::internal));
-    let (keys, deleted) = (batch.keys.slice(0, 0), arrow::buffer::BooleanBuffer::new_unset(filter.count()));
-    Ok(Batch { keys, deleted: deleted.into(), columns: columns.collect::<Result<_>>()? })
+    let (columns, rows) = lg_columns::filter(&batch.columns, &rows)?;
+    Ok(Batch {
+        keys: batch.keys.slice(0, 0),
+        deleted: arrow::buffer::BooleanBuffer::new_unset(rows).into(),
+        columns,
+    })
 }
 
 /// Each key's newest version, in key order. Oldest layer first.

@@ -210,9 +210,28 @@ impl Storage {
         part: ScanPart,
         options: Arc<ScanOptions>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
+        self.run_part(part, options, false)
+    }
+
+    /// The same, but text that is stored in codes may come as a [`lg_columns::Coded`] column.
+    pub fn scan_coded(
+        self: &Arc<Self>,
+        part: ScanPart,
+        options: Arc<ScanOptions>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let keeps_codes = !options.ordered;
+        self.run_part(part, options, keeps_codes)
+    }
+
+    fn run_part(
+        self: &Arc<Self>,
+        part: ScanPart,
+        options: Arc<ScanOptions>,
+        keeps_codes: bool,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
         let storage = self.clone();
         Box::pin(try_stream! {
-            let Layers { oldest, newer, overlap } = storage.read_part(&part, &options).await?;
+            let Layers { oldest, newer, overlap } = storage.read_part(&part, &options, keeps_codes).await?;
             if options.ordered && overlap {
                 let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer.into_iter().map(|(layer, _)| layer)).collect();
                 for merged in merge::ordered(&layers, false) {
@@ -246,7 +265,12 @@ impl Storage {
         })
     }
 
-    async fn read_part<'a>(&self, part: &'a ScanPart, options: &'a ScanOptions) -> Result<Layers<'a>> {
+    async fn read_part<'a>(
+        &self,
+        part: &'a ScanPart,
+        options: &'a ScanOptions,
+        keeps_codes: bool,
+    ) -> Result<Layers<'a>> {
         let ScanOptions { layout, columns, overlay, ordered, .. } = options;
         let overlay = &overlay[overlay.partition_point(|(key, _)| *key < part.range.start)..];
         let overlay = &overlay[..overlay.partition_point(|(key, _)| part.range.ends_after(key))];
@@ -272,6 +296,7 @@ impl Storage {
             self.recent(*owner, recent).await
         };
         let (recent, mut stored) = futures::future::try_join(recent, stored).await?;
+        stored.iter_mut().for_each(|scan| scan.keeps_codes = keeps_codes);
         let (oldest, mut newer) = (stored.pop_if(|_| part.loaded < part.sources.len()), Vec::new());
         for (scan, nth) in stored.into_iter().rev().zip(1..) {
             newer.push((scan.rest()?, part.shows(nth)));

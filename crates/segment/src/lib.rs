@@ -30,7 +30,7 @@ pub use cache::{Cache, Weighed, cache};
 pub use client::Segments;
 pub use descriptor::{File, Segment, SegmentId, ShardRef};
 pub use destinations::Destinations;
-pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
+pub use format::{Builder, Codebooks, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use layer::Layer;
 pub use placement::Placer;
 pub use protocol::{InUse, ScrubNow, ScrubProgress};

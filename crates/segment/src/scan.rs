@@ -33,6 +33,8 @@ pub struct Projection<'a> {
 
 /// A file's pages that have been read and checked.
 pub struct Scan<'a> {
+    /// Text that is stored in codes may come as a [`lg_columns::Coded`] column.
+    pub keeps_codes: bool,
     wanted: Projection<'a>,
     /// Unless the whole file is inside it.
     range: Option<&'a KeyRange>,
@@ -93,7 +95,17 @@ impl Segments {
             Some(std::mem::replace(end, *end + pages.iter().map(|page| page.len as usize).sum::<usize>()))
         };
         let cursors = extents.chunks(blocks.len().max(1)).scan(0, start).collect();
-        Ok(Scan { wanted, range, index, blocks, decoded_blocks: 0, columns, cursors, bytes })
+        Ok(Scan {
+            keeps_codes: false,
+            wanted,
+            range,
+            index,
+            blocks,
+            decoded_blocks: 0,
+            columns,
+            cursors,
+            bytes,
+        })
     }
 
     async fn section<T: Weighed + Clone>(
@@ -143,7 +155,10 @@ impl<'a> Scan<'a> {
             false => BooleanArray::new(BooleanBuffer::new_unset(rows), None),
         };
         let decode = |&column: &usize| {
-            (FIRST_VALUE + column < index.columns()).then(|| pages.decode(FIRST_VALUE + column)).transpose()
+            let read = if self.keeps_codes { Pages::gather } else { Pages::decode };
+            (FIRST_VALUE + column < index.columns())
+                .then(|| read(&mut pages, FIRST_VALUE + column))
+                .transpose()
         };
         let values = Values::Columns(wanted.columns.iter().map(decode).collect::<Result<_>>()?);
         Ok(Some(Layer { keys, deleted, layout: wanted.layout, columns: wanted.columns, values }))

@@ -2,6 +2,7 @@
 //! Where they rise, as keys do, the steps between them are packed instead.
 
 use bytes::BufMut;
+use lg_columns::symbols::word;
 
 /// A number of up to this many bits can be loaded in one word, wherever in a byte it starts.
 const WIDEST: u32 = 56;
@@ -146,17 +147,6 @@ fn unpack_groups<const GROUP: usize, T: Copy + Default>(
         fill(group);
     }
     fill(rest);
-}
-
-/// The first eight bytes, padded with zeros.
-#[inline]
-pub fn word(bytes: &[u8]) -> u64 {
-    bytes.first_chunk().map_or_else(|| last_word(bytes), |word| u64::from_le_bytes(*word))
-}
-
-#[cold]
-fn last_word(bytes: &[u8]) -> u64 {
-    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 #[cfg(test)]

@@ -1,36 +1,46 @@
 //! A batch as bytes: its row count, and then each column. Both ends know the types.
 //!
 //! A column is a flag and a bitmap for its NULLs, and then its values. Whatever is held as an integer is
-//! packed in [`bits`]. Text is its packed lengths, and then its bytes or their [`symbols`](super::symbols).
+//! packed in [`bits`]. Text is its packed lengths, and then its bytes, or their codes by one of the [`Tables`].
+
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Schema};
 use bytes::BufMut;
+use lg_columns::Coded;
+use lg_columns::symbols::{Coder, Symbols};
 use lg_types::{Error, Result};
 
 use super::bits;
-use super::symbols::{Decoders, Encoders};
+use super::symbols::{Coders, Tables};
 use crate::batch::{self, Batch};
 
-pub fn encode(batch: &Batch, symbols: Option<&Encoders>, out: &mut Vec<u8>) {
+/// Adds the tables that it names to `symbols`. Without those, no column may be [`Coded`].
+pub fn encode(batch: &Batch, symbols: Option<(&Coders, &mut Tables)>, out: &mut Vec<u8>) {
+    let (coders, mut tables) = symbols.unzip();
     out.put_u32_le(batch.rows as u32);
     for (position, column) in batch.columns.iter().enumerate() {
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
         out.put_u8(nulls.is_some().into());
         nulls.inspect(|nulls| put_bitmap(nulls.inner(), out));
-        if let Some((offsets, bytes)) = batch::strings(column) {
+        if let Some(offsets) = batch::offsets(column) {
             let lengths = offsets.iter().zip(&offsets[1..]).map(|(start, end)| i64::from(end - start));
             bits::pack(&Vec::from_iter(lengths), out);
-            let (bytes, header) = (&bytes[offsets[0] as usize..offsets[batch.rows] as usize], out.len());
-            // The length of the codes, or zero if the bytes follow as they are.
-            out.put_u32_le(0);
-            if symbols.is_some_and(|symbols| symbols.compress(position, bytes, out)) {
-                let codes = (out.len() - header - 4) as u32;
-                out[header..header + 4].copy_from_slice(&codes.to_le_bytes());
-            } else {
-                out.extend_from_slice(bytes);
-            }
+            // The position of their table, from one, or zero for plain bytes. Then how many there are.
+            out.put_u64_le(0);
+            let start = out.len();
+            let table =
+                put_text(column, coders.and_then(|coders| coders.get(position)), out).map_or(0, |own| {
+                    let tables = tables.as_deref_mut().expect("codes travel with their tables");
+                    1 + tables.iter().position(|known| known == own).unwrap_or_else(|| {
+                        tables.push(own.clone());
+                        tables.len() - 1
+                    })
+                });
+            let header = [table, out.len() - start].map(|number| (number as u32).to_le_bytes());
+            out[start - 8..start].copy_from_slice(header.as_flattened());
         } else if let Some(flags) = column.as_boolean_opt() {
             put_bitmap(flags.values(), out);
         } else if let Some(fixed) = column.as_fixed_size_binary_opt() {
@@ -39,6 +49,29 @@ pub fn encode(batch: &Batch, symbols: Option<&Encoders>, out: &mut Vec<u8>) {
             put_numbers(&column.to_data(), out);
         }
     }
+}
+
+/// Appends a column's codes, and returns their table. Or appends its bytes, if codes would be no shorter.
+fn put_text<'a>(
+    column: &'a dyn Array,
+    coder: Option<&'a Coder>,
+    out: &mut Vec<u8>,
+) -> Option<&'a Arc<Symbols>> {
+    if let Some(coded) = Coded::of(column) {
+        out.extend_from_slice(coded.codes());
+        return Some(coded.symbols());
+    }
+    let ((offsets, bytes), start) = (batch::strings(column)?, out.len());
+    let text = &bytes[offsets[0] as usize..offsets[column.len()] as usize];
+    if let Some(coder) = coder {
+        coder.code(text, out);
+        if out.len() - start < text.len() {
+            return Some(coder.symbols());
+        }
+        out.truncate(start);
+    }
+    out.extend_from_slice(text);
+    None
 }
 
 fn put_bitmap(bitmap: &BooleanBuffer, out: &mut Vec<u8>) {
@@ -64,26 +97,17 @@ fn put_numbers(data: &ArrayData, out: &mut Vec<u8>) {
     }
 }
 
-pub fn decode(mut input: &[u8], schema: &Schema, symbols: &Decoders) -> Result<Batch> {
+pub fn decode(mut input: &[u8], schema: &Schema, tables: &Tables) -> Result<Batch> {
     let mut batch = || {
         let rows = take_length(&mut input)?;
-        let fields = schema.fields().iter().enumerate();
-        let columns = fields.map(|(position, field)| {
-            take_column(&mut input, field.data_type(), rows, |codes, length| {
-                symbols.decompress(position, codes, length)
-            })
-        });
+        let columns =
+            schema.fields().iter().map(|field| take_column(&mut input, field.data_type(), rows, tables));
         Some(Batch { columns: columns.collect::<Option<_>>()?, rows }).filter(|_| input.is_empty())
     };
     batch().ok_or_else(|| Error::internal("a batch of query data is damaged"))
 }
 
-fn take_column(
-    input: &mut &[u8],
-    ty: &DataType,
-    rows: usize,
-    decompress: impl Fn(&[u8], usize) -> Option<Vec<u8>>,
-) -> Option<ArrayRef> {
+fn take_column(input: &mut &[u8], ty: &DataType, rows: usize, tables: &Tables) -> Option<ArrayRef> {
     let nulls = match input.split_off_first()? {
         0 => None,
         _ => Some(NullBuffer::new(BooleanBuffer::new(input.split_off(..rows.div_ceil(8))?.into(), 0, rows))),
@@ -96,11 +120,14 @@ fn take_column(
                 end = end.wrapping_add(length as i32);
                 end
             })?;
-            let bytes = match (take_length(input)?, usize::try_from(offsets[rows]).ok()?) {
-                (0, length) => input.split_off(..length)?.to_vec(),
-                (codes, length) => decompress(input.split_off(..codes)?, length)?,
+            let (table, length) = (take_length(input)?, take_length(input)?);
+            let bytes = input.split_off(..length)?;
+            return match table.checked_sub(1) {
+                None => lg_columns::from_offsets(ty, offsets, bytes.to_vec(), nulls).ok(),
+                Some(table) => {
+                    tables.get(table)?.column(ty, OffsetBuffer::new(offsets.into()), bytes, nulls).ok()
+                }
             };
-            return lg_columns::from_offsets(ty, offsets, bytes, nulls).ok();
         }
         (DataType::Boolean, _) => input.split_off(..rows.div_ceil(8))?.into(),
         (DataType::FixedSizeBinary(width), _) => input.split_off(..rows * *width as usize)?.into(),
@@ -133,8 +160,6 @@ fn take_numbers<T: Copy + Default>(
 
 #[cfg(test)]
 pub mod tests {
-    use std::sync::Arc;
-
     use arrow::array::*;
     use arrow::datatypes::{Field, SchemaRef};
 
@@ -168,20 +193,62 @@ pub mod tests {
         (Batch { columns, rows: rows + 3 }.slice(3, rows), Arc::new(Schema::new(fields)))
     }
 
-    #[test]
-    fn batches_come_back_with_any_symbols_and_cut_ones_are_refused() {
-        let encoders = Encoders::train(&[&sample(500).0], usize::MAX);
-        let decoders = Decoders::parse(&encoders.description).unwrap();
+    /// As a scan gives it, with symbols that were learnt from `like`.
+    pub fn coded(batch: &Batch, like: &str) -> Batch {
+        let coder = Coder::learn(&[like.repeat(50).as_bytes()], false);
+        let code = |column: &ArrayRef| -> ArrayRef {
+            let Some(texts) = column.as_string_opt::<i32>() else { return column.clone() };
+            let values = Vec::from_iter(texts.iter().map(|text| text.unwrap_or("").as_bytes()));
+            let (codes, counts) = coder.code_each(&values);
+            let offsets = [
+                OffsetBuffer::from_lengths(counts.iter().map(|&count| count as usize)).to_vec(),
+                OffsetBuffer::from_lengths(values.iter().map(|value| value.len())).to_vec(),
+            ];
+            Arc::new(Coded::new(coder.symbols().clone(), codes, offsets, column.nulls().cloned()).unwrap())
+        };
+        Batch { columns: batch.columns.iter().map(code).collect(), rows: batch.rows }
+    }
+
+    #[tokio::test]
+    async fn batches_come_back_with_any_symbols_and_cut_ones_are_refused() {
+        let (none, learnt) = (Coders::new(0, 0), Coders::new(9, usize::MAX));
+        learnt.learn(&[&sample(30_000).0]).await;
         for rows in [0, 1, 9, 2000] {
             let (batch, schema) = sample(rows);
-            let sizes = [None, Some(&encoders)].map(|symbols| {
-                let mut bytes = Vec::new();
-                encode(&batch, symbols, &mut bytes);
-                assert_eq!(decode(&bytes, &schema, &decoders).unwrap().columns, batch.columns);
-                assert!(decode(&bytes[..bytes.len() - 1], &schema, &decoders).is_err());
+            let stored = coded(&batch, "crate of tea жжжж");
+            let sizes = [(&batch, &none), (&batch, &learnt), (&stored, &none)].map(|(sent, coders)| {
+                let (mut bytes, mut tables) = (Vec::new(), Tables::new());
+                encode(sent, Some((coders, &mut tables)), &mut bytes);
+                assert_eq!(decode(&bytes, &schema, &tables).unwrap().columns, batch.columns);
+                assert!(decode(&bytes[..bytes.len() - 1], &schema, &tables).is_err());
                 bytes.len()
             });
-            assert!(rows < 9 || sizes[1] < sizes[0], "{sizes:?}");
+            assert!(rows < 9 || sizes[1].max(sizes[2]) < sizes[0], "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn coded_rows_are_picked_and_joined_up_as_plain_ones_are() {
+        let (whole, schema) = sample(300);
+        let [batch, one, other] =
+            [whole.clone(), coded(&whole, "of tea"), coded(&whole, "жж")].map(|all| all.slice(7, 200));
+        let mask = BooleanArray::from_iter((0..200).map(|row| (row % 11 > 0).then_some(row % 7 < 5)));
+        let picks = UInt32Array::from_iter_values((0..500).map(|nth| nth * 7 % 200));
+        let work = |first: &Batch, second: &Batch| {
+            Batch::concat(vec![first.filter(&mask).unwrap(), second.take(&picks).unwrap()], &schema).unwrap()
+        };
+        let expected = work(&batch, &batch);
+        for (second, stays_coded) in [(&one, true), (&other, false), (&batch, false)] {
+            let result = work(&one, second);
+            assert_eq!(
+                (Coded::of(&result.columns[5]).is_some(), result.bytes()),
+                (stays_coded, expected.bytes())
+            );
+            assert_eq!(
+                result.slice(9, 5).compacted().unwrap().plain().unwrap().columns,
+                expected.slice(9, 5).columns
+            );
+            assert_eq!(result.plain().unwrap().columns, expected.columns);
         }
     }
 }

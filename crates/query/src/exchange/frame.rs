@@ -8,7 +8,7 @@ const TRAILER_BYTES: usize = 1 + 4 + 8 + 4;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Rows,
-    /// The sender's tables for text. It comes once, before any rows that use them.
+    /// The tables that the rows after it name, until the next such frame.
     Symbols,
     /// Its `rows` counts all that the stream has carried.
     End,

@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::codec;
 use super::frame::{self, Frame, Kind};
-use super::symbols::Decoders;
+use super::symbols::{Remembered, Tables};
 use crate::batch::{Batch, Batches};
 use crate::plan::{Op, Plan, Route};
 use crate::site::{Roster, lost};
@@ -26,7 +26,7 @@ const PIECE_BYTES: usize = 1 << 10;
 pub(super) enum Piece {
     Local(Batch),
     /// Its consumer decodes it, and so finds the rows in its own cache.
-    Encoded(Bytes, Arc<Decoders>),
+    Encoded(Bytes, Arc<Tables>),
     /// One source has sent all its rows.
     End,
 }
@@ -85,7 +85,7 @@ impl Inbox {
             while sources > 0 {
                 let (piece, _) = queue.recv().await.ok_or_else(|| Error::internal("an exchange was closed early"))?;
                 match piece {
-                    Piece::Local(batch) => yield batch,
+                    Piece::Local(batch) => yield batch.plain()?,
                     Piece::Encoded(bytes, symbols) => yield codec::decode(&bytes, &schema, &symbols)?,
                     Piece::End => sources -= 1,
                 }
@@ -113,7 +113,7 @@ impl Inbox {
     /// Passes one node's stream on to the consumers.
     pub async fn fill(&self, from: NodeId, sorter: Option<usize>, mut stream: Receiver) -> Result<()> {
         let (mut received, broken) = (0, || lost(from, "its rows do not match their end frame"));
-        let mut symbols = Arc::default();
+        let (mut symbols, mut remembered) = (Arc::default(), Remembered::default());
         loop {
             let message = stream.recv().await.map_err(|cause| lost(from, cause))?;
             let message = message.map(|bytes| Bytes::from_owner(Charged::new(bytes)));
@@ -123,7 +123,7 @@ impl Inbox {
                         received += rows;
                         self.deliver(consumer, Piece::Encoded(body, Arc::clone(&symbols))).await;
                     }
-                    Kind::Symbols => symbols = Arc::new(Decoders::parse(&body).ok_or_else(broken)?),
+                    Kind::Symbols => symbols = Arc::new(remembered.parse(&body).ok_or_else(broken)?),
                     Kind::End if rows == received => {
                         self.end_source(sorter).await;
                         return Ok(());

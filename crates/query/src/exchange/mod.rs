@@ -16,17 +16,13 @@
 
 pub mod bits;
 pub mod codec;
-mod coder;
 mod frame;
 mod inbox;
 mod outbox;
 pub mod pile;
-mod refine;
 pub mod sieve;
 pub mod split;
 pub mod symbols;
-#[cfg(target_arch = "x86_64")]
-mod wide_coder;
 
 use lg_mux::Open;
 use serde::{Deserialize, Serialize};

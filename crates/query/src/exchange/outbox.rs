@@ -9,12 +9,12 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Lane, Sender};
 use lg_types::Result;
-use tokio::sync::{Mutex, OnceCell, SetOnce};
+use tokio::sync::{Mutex, SetOnce};
 
 use super::frame::{self, Kind};
 use super::inbox::Piece;
 use super::split::Splitter;
-use super::symbols::Encoders;
+use super::symbols::{Coders, Remembered, Tables};
 use super::{Channel, codec};
 use crate::batch::Batch;
 use crate::hash::Keys;
@@ -27,8 +27,6 @@ use crate::site::{Site, SiteId, lost};
 const MESSAGE_BYTES: usize = 128 << 10;
 /// Rows for the gateway, or for all nodes, leave in pieces of this size before encoding.
 const PIECE_BYTES: usize = 256 << 10;
-/// Learning symbols takes longer than sending this much without them.
-const COMPRESS_AFTER_BYTES: u64 = 512 << 10;
 /// A node sends this much of a join's probing side before it has sent the side that is built. A small query
 /// then waits for nothing, and a large one keeps its consumers' room for the time in which they build.
 const HEAD_START_BYTES: u64 = 2 << 20;
@@ -43,15 +41,15 @@ pub struct Outbox {
     finished: SetOnce<()>,
     /// The exchange that its consumers read first.
     earlier: Option<Arc<Outbox>>,
-    symbols: OnceCell<Encoders>,
-    /// An estimate for this node.
-    rows_to_send: usize,
+    coders: Coders,
 }
 
 struct Link {
     stream: Sender,
     rows: u64,
-    has_symbols: bool,
+    /// Those that the receiver will decode the next rows by.
+    tables: Tables,
+    remembered: Remembered,
 }
 
 impl Outbox {
@@ -69,7 +67,7 @@ impl Outbox {
             let (stream, mut receipt) = site.engine.net.open(to, Lane::Exchange, &header);
             // A few rows are sent without waiting, and a node that never hears of the stream cannot miss them.
             site.spawn(async move { receipt.recv().await.map(drop).map_err(|cause| lost(to, cause)) });
-            Mutex::new(Link { stream, rows: 0, has_symbols: false })
+            Mutex::new(Link { stream, rows: 0, tables: Tables::new(), remembered: Remembered::default() })
         };
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
@@ -80,8 +78,10 @@ impl Outbox {
             unfinished: producers.into(),
             finished: SetOnce::new(),
             earlier,
-            symbols: OnceCell::new(),
-            rows_to_send: exchange.rows as usize / site.roster.worker_sites().len().max(1),
+            coders: Coders::new(
+                exchange.output.len(),
+                exchange.rows as usize / site.roster.worker_sites().len().max(1),
+            ),
         }
     }
 }
@@ -95,7 +95,7 @@ pub fn produce(
     let (input, Op::Exchange(route)) = (&exchange.inputs[0], &exchange.op) else {
         unreachable!("the caller saw an exchange")
     };
-    let (mut batches, kept) = (worker.start(input)?, positions(&exchange.output, &input.output)?);
+    let (mut batches, kept) = (worker.start_coded(input)?, positions(&exchange.output, &input.output)?);
     let roster = &worker.site.roster;
     let mut hashed = match route {
         Route::Hash { keys, hot, grain } => Some((
@@ -144,19 +144,20 @@ struct Producer {
 struct Message<B = Bytes> {
     bytes: B,
     rows: u64,
+    tables: Tables,
 }
 
 impl Message<Vec<u8>> {
-    fn add(&mut self, consumer: usize, batch: &Batch, symbols: Option<&Encoders>) {
+    fn add(&mut self, consumer: usize, batch: &Batch, coders: &Coders) {
         self.rows += batch.rows as u64;
         frame::append(&mut self.bytes, Kind::Rows, consumer, batch.rows as u64, |body| {
-            codec::encode(batch, symbols, body)
+            codec::encode(batch, Some((coders, &mut self.tables)), body)
         });
     }
 
     fn take(&mut self) -> Message {
-        let Message { bytes, rows } = std::mem::take(self);
-        Message { bytes: bytes.into(), rows }
+        let Message { bytes, rows, tables } = std::mem::take(self);
+        Message { bytes: bytes.into(), rows, tables }
     }
 }
 
@@ -172,8 +173,7 @@ struct Load {
 impl Producer {
     /// Encodes each worker's rows at once, while they are in the processor's cache.
     async fn load(&self, shares: Vec<(usize, Batch)>, loads: &mut [Load]) -> Result<()> {
-        let symbols =
-            self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1).await;
+        self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1).await;
         for (worker, batch) in shares {
             let (site, consumer) = self.worker.site.roster.place(worker);
             let Load { open, full, plain } = &mut loads[site];
@@ -181,7 +181,7 @@ impl Producer {
                 plain.push((consumer, batch.compacted()?));
                 continue;
             }
-            open.add(consumer, &batch, symbols);
+            open.add(consumer, &batch, &self.outbox.coders);
             if open.bytes.len() >= MESSAGE_BYTES {
                 full.push(open.take());
                 open.bytes.reserve(2 * MESSAGE_BYTES);
@@ -215,11 +215,11 @@ impl Producer {
 
     /// Sends the same rows to the one consumer on every destination.
     async fn to_all(&self, batch: &Batch) -> Result<()> {
-        let symbols = self.count_and_learn(&[batch], self.outbox.destinations.len()).await;
+        self.count_and_learn(&[batch], self.outbox.destinations.len()).await;
         let (consumer, message) = (self.outbox.sorter.unwrap_or(0), OnceLock::new());
         let encode = || {
             let mut message = Message::<Vec<u8>>::default();
-            message.add(consumer, batch, symbols);
+            message.add(consumer, batch, &self.outbox.coders);
             message.take()
         };
         let send = async |to: usize| match &self.outbox.links[to] {
@@ -229,17 +229,12 @@ impl Producer {
         try_join_all(self.outbox.destinations.clone().map(send)).await.map(drop)
     }
 
-    /// Returns the node's symbols for this exchange, once it has sent enough to repay learning them.
-    /// Other producers wait for that, since they would fill the links with plain text meanwhile.
-    async fn count_and_learn(&self, batches: &[&Batch], copies: usize) -> Option<&Encoders> {
-        let Outbox { symbols, rows_to_send, links, .. } = &*self.outbox;
-        let bytes = (batches.iter().map(|batch| batch.bytes()).sum::<usize>() * copies) as u64;
-        let total = self.worker.site.counters[self.number].bytes.fetch_add(bytes, Relaxed) + bytes;
-        let is_due = bytes > 0 && total > COMPRESS_AFTER_BYTES && links.iter().any(Option::is_some);
-        if is_due {
-            symbols.get_or_init(async || Encoders::train(batches, *rows_to_send)).await;
+    async fn count_and_learn(&self, batches: &[&Batch], copies: usize) {
+        let bytes = batches.iter().map(|batch| batch.bytes()).sum::<usize>() * copies;
+        self.worker.site.counters[self.number].bytes.fetch_add(bytes as u64, Relaxed);
+        if self.outbox.links.iter().any(Option::is_some) {
+            self.outbox.coders.learn(batches).await;
         }
-        symbols.get()
     }
 
     /// For the consumers on this node.
@@ -252,11 +247,13 @@ impl Producer {
 
     async fn send(&self, to: usize, link: &Mutex<Link>, message: Message) -> Result<()> {
         let link = &mut *link.lock().await;
-        if let Some(symbols) = self.outbox.symbols.get().filter(|_| !link.has_symbols) {
+        if !link.tables.starts_with(&message.tables) {
             let mut tables = Vec::new();
-            frame::append(&mut tables, Kind::Symbols, 0, 0, |body| body.extend(&symbols.description));
+            frame::append(&mut tables, Kind::Symbols, 0, 0, |body| {
+                link.remembered.describe(&message.tables, body)
+            });
             self.transmit(to, link, tables.into()).await?;
-            link.has_symbols = true;
+            link.tables = message.tables;
         }
         link.rows += message.rows;
         self.transmit(to, link, message.bytes).await

@@ -1,16 +1,58 @@
 //! Gathers chosen rows of successive batches into one.
 
-use arrow::array::{ArrayData, ArrayRef, BooleanBufferBuilder, NullBufferBuilder, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, BooleanBufferBuilder, NullBufferBuilder, make_array};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::util::bit_util::get_bit;
+use lg_columns::{Coded, CodedBuilder, SHORT};
 use lg_types::{Result, error};
 
-/// A string this short is copied as a whole block, which is quicker than a call to copy just its bytes.
-pub const SHORT: usize = 32;
+/// A column that rows are chosen from.
+pub enum Source<'a> {
+    Plain(ArrayData),
+    Coded(&'a Coded),
+}
 
-/// One column.
-pub struct Pile {
+impl Source<'_> {
+    pub fn new(column: &dyn Array) -> Source<'_> {
+        Coded::of(column).map_or_else(|| Source::Plain(column.to_data()), Source::Coded)
+    }
+}
+
+/// One column. Its sources are all plain, or all have the same symbols.
+pub enum Pile {
+    Plain(Plain),
+    Coded(CodedBuilder),
+}
+
+impl Pile {
+    /// With room for `rows` rows like those of `source`.
+    pub fn new(source: &Source, rows: usize) -> Pile {
+        match source {
+            Source::Plain(data) => Pile::Plain(Plain::new(data, rows)),
+            Source::Coded(coded) => Pile::Coded(CodedBuilder::new(coded, rows)),
+        }
+    }
+
+    pub fn add(&mut self, source: &Source, rows: &[u32]) {
+        match (self, source) {
+            (Pile::Plain(pile), Source::Plain(data)) => pile.add(data, rows),
+            (Pile::Coded(pile), Source::Coded(coded)) => {
+                rows.iter().for_each(|&row| pile.append(coded, row as usize..row as usize + 1))
+            }
+            _ => unreachable!("a pile's sources are alike"),
+        }
+    }
+
+    pub fn finish(self) -> Result<ArrayRef> {
+        match self {
+            Pile::Plain(pile) => pile.finish(),
+            Pile::Coded(pile) => pile.finish(),
+        }
+    }
+}
+
+pub struct Plain {
     ty: DataType,
     nulls: NullBufferBuilder,
     values: Values,
@@ -26,9 +68,8 @@ enum Values {
     Strings(Vec<i32>, Vec<u8>),
 }
 
-impl Pile {
-    /// With room for `rows` rows like those of `data`.
-    pub fn new(data: &ArrayData, rows: usize) -> Pile {
+impl Plain {
+    fn new(data: &ArrayData, rows: usize) -> Plain {
         let ty = data.data_type().clone();
         let values = match (&ty, ty.primitive_width()) {
             (DataType::Boolean, _) => Values::Flags(BooleanBufferBuilder::new(rows)),
@@ -48,10 +89,10 @@ impl Pile {
                 )
             }
         };
-        Pile { ty, nulls: NullBufferBuilder::new(rows), values }
+        Plain { ty, nulls: NullBufferBuilder::new(rows), values }
     }
 
-    pub fn add(&mut self, data: &ArrayData, rows: &[u32]) {
+    fn add(&mut self, data: &ArrayData, rows: &[u32]) {
         fn gather<T: ArrowNativeType>(data: &ArrayData, rows: &[u32], out: &mut Vec<T>) {
             let values = data.buffer::<T>(0);
             out.extend(rows.iter().map(|&row| values[row as usize]));
@@ -76,21 +117,14 @@ impl Pile {
             Values::Strings(ends, out) => {
                 let (offsets, bytes) = (data.buffer::<i32>(0), data.buffers()[1].as_slice());
                 ends.extend(positions.map(|row| {
-                    let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
-                    match bytes[start..].first_chunk::<SHORT>().filter(|_| end - start <= SHORT) {
-                        Some(block) => {
-                            out.extend_from_slice(block);
-                            out.truncate(out.len() - SHORT + (end - start));
-                        }
-                        None => out.extend_from_slice(&bytes[start..end]),
-                    }
+                    lg_columns::append_bytes(out, bytes, offsets[row] as usize..offsets[row + 1] as usize);
                     out.len() as i32
                 }));
             }
         }
     }
 
-    pub fn finish(mut self) -> Result<ArrayRef> {
+    fn finish(mut self) -> Result<ArrayRef> {
         let (rows, nulls) = (self.nulls.len(), self.nulls.finish());
         let buffers: Vec<Buffer> = match self.values {
             Values::Flags(mut flags) => vec![flags.finish().into_inner()],

@@ -4,10 +4,14 @@
 //! With a grain, neighbouring keys have the same share. Rows that come in order then need no pile: each
 //! stretch of them is a frame as it stands.
 
-use arrow::array::{Array, Int64Array};
+use std::sync::Arc;
+
+use arrow::array::{Array, Int64Array, make_array};
+use lg_columns::Coded;
+use lg_columns::symbols::Symbols;
 use lg_types::Result;
 
-use super::pile::Pile;
+use super::pile::{Pile, Source};
 use crate::batch::Batch;
 use crate::hash::{self, Keys};
 use crate::plan::Hot;
@@ -17,6 +21,8 @@ const MESSAGE_BYTES: usize = 64 << 10;
 pub const MAX_BUFFERED: usize = 4 << 20;
 /// A shorter stretch costs less to copy than to send as a frame of its own.
 const LEAST_STRETCH_BYTES: usize = 8 << 10;
+/// More would make the frames too small, so text with yet other symbols is decoded.
+const MOST_LOTS: usize = 4;
 
 pub struct Splitter {
     round: u64,
@@ -26,14 +32,21 @@ pub struct Splitter {
     grain: u32,
     /// The share of the worker that does the splitting.
     own: usize,
-    shares: Vec<Share>,
+    /// Each share's rows in the batch at hand.
+    chosen: Vec<Vec<u32>>,
+    lots: Vec<Lot>,
     bytes: usize,
+}
+
+/// The piled rows whose columns have the same symbols.
+struct Lot {
+    /// `None` while it is empty.
+    symbols: Option<Vec<Option<Arc<Symbols>>>>,
+    shares: Vec<Share>,
 }
 
 #[derive(Default)]
 struct Share {
-    /// Its rows in the batch at hand.
-    chosen: Vec<u32>,
     piles: Vec<Pile>,
     rows: usize,
     /// How many rows it had when it was last drained.
@@ -42,8 +55,8 @@ struct Share {
 
 impl Splitter {
     pub fn new(shares: usize, round: u64) -> Splitter {
-        let shares = (0..shares).map(|_| Share::default()).collect();
-        Splitter { round, hot: Hot::None, scatters_nulls: false, grain: 0, own: 0, shares, bytes: 0 }
+        let (chosen, lots) = (vec![Vec::new(); shares], Vec::new());
+        Splitter { round, hot: Hot::None, scatters_nulls: false, grain: 0, own: 0, chosen, lots, bytes: 0 }
     }
 
     /// For a shuffle, in which each share is a worker.
@@ -58,7 +71,9 @@ impl Splitter {
             Some(keys) => stretches = self.choose_by_stretch(keys, batch),
             None => self.choose_by_hash(keys),
         }
-        self.pile_up(batch);
+        if self.chosen.iter().any(|chosen| !chosen.is_empty()) {
+            self.pile_up(batch);
+        }
         stretches
     }
 
@@ -72,11 +87,11 @@ impl Splitter {
         let (grain, least_rows) = (self.grain, LEAST_STRETCH_BYTES.div_ceil(batch.row_bytes()));
         let (mut stretches, mut start) = (Vec::new(), 0);
         for stretch in keys.chunk_by(|a, b| a >> grain == b >> grain) {
-            let share = hash::share_in_turn(stretch[0] >> grain, self.shares.len());
+            let share = hash::share_in_turn(stretch[0] >> grain, self.chosen.len());
             if stretch.len() >= least_rows {
                 stretches.push((share, batch.slice(start, stretch.len())));
             } else {
-                self.shares[share].chosen.extend(start as u32..(start + stretch.len()) as u32);
+                self.chosen[share].extend(start as u32..(start + stretch.len()) as u32);
             }
             start += stretch.len();
         }
@@ -84,28 +99,38 @@ impl Splitter {
     }
 
     fn choose_by_hash(&mut self, keys: &Keys) {
-        let (count, nulls) = (self.shares.len(), self.scatters_nulls.then(|| keys.nulls()).flatten());
+        let (count, nulls) = (self.chosen.len(), self.scatters_nulls.then(|| keys.nulls()).flatten());
         for (hash, row) in keys.hashes().into_iter().zip(0..) {
             match &self.hot {
                 _ if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row as usize)) => {
-                    self.shares[hash::share(row.into(), self.round, count)].chosen.push(row)
+                    self.chosen[hash::share(row.into(), self.round, count)].push(row)
                 }
-                Hot::Stay(hot) if hot.contains(&hash) => self.shares[self.own].chosen.push(row),
+                Hot::Stay(hot) if hot.contains(&hash) => self.chosen[self.own].push(row),
                 Hot::Copy(hot) if hot.contains(&hash) => {
-                    self.shares.iter_mut().for_each(|share| share.chosen.push(row))
+                    self.chosen.iter_mut().for_each(|chosen| chosen.push(row))
                 }
-                _ => self.shares[hash::share(hash, self.round, count)].chosen.push(row),
+                _ => self.chosen[hash::share(hash, self.round, count)].push(row),
             }
         }
     }
 
     fn pile_up(&mut self, batch: &Batch) {
-        let count = self.shares.len();
-        let (columns, row_bytes): (Vec<_>, _) =
-            (batch.columns.iter().map(|column| column.to_data()).collect(), batch.row_bytes());
-        for Share { chosen, piles, rows, usual } in
-            self.shares.iter_mut().filter(|share| !share.chosen.is_empty())
-        {
+        let symbols =
+            Vec::from_iter(batch.columns.iter().map(|column| Some(Coded::of(column)?.symbols().clone())));
+        let suits = |lot: &Lot| lot.symbols.as_ref().is_none_or(|own| *own == symbols);
+        let (count, place) = (self.chosen.len(), self.lots.iter().position(suits).unwrap_or(self.lots.len()));
+        if place >= MOST_LOTS && symbols.iter().any(Option::is_some) {
+            let columns = batch.columns.iter().map(|column| make_array(column.to_data())).collect();
+            return self.pile_up(&Batch { columns, rows: batch.rows });
+        }
+        if place == self.lots.len() {
+            self.lots.push(Lot { symbols: None, shares: (0..count).map(|_| Share::default()).collect() });
+        }
+        self.lots[place].symbols = Some(symbols);
+        let (columns, row_bytes) =
+            (Vec::from_iter(batch.columns.iter().map(|column| Source::new(column))), batch.row_bytes());
+        let shares = self.lots[place].shares.iter_mut().zip(&mut self.chosen);
+        for (Share { piles, rows, usual }, chosen) in shares.filter(|(_, chosen)| !chosen.is_empty()) {
             if *rows == 0 {
                 let room = chosen.len().max((*usual + *usual / 8).min(MAX_BUFFERED / row_bytes / count * 2));
                 *piles = columns.iter().map(|column| Pile::new(column, room)).collect();
@@ -117,10 +142,10 @@ impl Splitter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= (self.shares.len() * MESSAGE_BYTES).min(MAX_BUFFERED)
+        self.bytes >= (self.chosen.len() * MESSAGE_BYTES).min(MAX_BUFFERED)
     }
 
-    /// The shares that have rows.
+    /// The shares that have rows. One with coded text may come more than once.
     pub fn drain(&mut self) -> Result<Vec<(usize, Batch)>> {
         self.bytes = 0;
         let finish = |(number, share): (usize, &mut Share)| {
@@ -128,14 +153,16 @@ impl Splitter {
             let columns = share.piles.drain(..).map(Pile::finish).collect::<Result<_>>()?;
             Ok((number, Batch { columns, rows: share.usual }))
         };
-        self.shares.iter_mut().enumerate().filter(|(_, share)| share.rows > 0).map(finish).collect()
+        self.lots.iter_mut().for_each(|lot| lot.symbols = None);
+        let shares = self.lots.iter_mut().flat_map(|lot| lot.shares.iter_mut().enumerate());
+        shares.filter(|(_, share)| share.rows > 0).map(finish).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::exchange::codec::tests::sample;
+    use crate::exchange::codec::tests::{coded, sample};
 
     #[test]
     fn each_share_gets_its_rows_in_order() {
@@ -154,11 +181,36 @@ mod tests {
     }
 
     #[test]
+    fn text_keeps_its_own_symbols_however_many_tables_meet() {
+        let (mut batch, mut splitter) = (sample(3000).0.select(&[5, 6]), Splitter::new(3, 1));
+        batch.columns.push(Arc::new(Int64Array::from_iter_values(0..3000)));
+        let (mut rng, mut dealt) = (fastrand::Rng::with_seed(1), Vec::new());
+        for part in batch.clone().chunks(50, usize::MAX) {
+            let like = ["tea", "crate", "жж", " of ", "1", "ea"].get(rng.usize(..7));
+            let part = like.map_or(part.clone(), |like| coded(&part, like));
+            splitter.push(&Keys(part.select(&[2])), &part);
+            dealt.extend((rng.u8(..12) == 0).then(|| splitter.drain().unwrap()));
+        }
+        dealt.push(splitter.drain().unwrap());
+        let (mut seen, mut still_coded) = (Vec::new(), 0);
+        for (_, share) in dealt.concat() {
+            still_coded += Coded::of(&share.columns[0]).map_or(0, Coded::len);
+            let rows = Vec::from_iter(
+                Keys(share.select(&[2])).integers().unwrap().values().iter().map(|&row| row as u32),
+            );
+            assert_eq!(share.plain().unwrap().columns, batch.take(&rows.clone().into()).unwrap().columns);
+            seen.extend(rows);
+        }
+        seen.sort_unstable();
+        assert!(seen.into_iter().eq(0..3000) && still_coded > 1000, "{still_coded}");
+    }
+
+    #[test]
     fn a_key_has_one_share_whether_it_comes_in_a_stretch_or_alone() {
         let in_order = (-5000..5000).map(Some);
         let scattered = (0..3000).map(|row| (row % 50 > 0).then_some(row * 7919 % 10_000 - 5000));
         let keys: Int64Array = in_order.chain(scattered).collect();
-        let batch = Batch { rows: keys.len(), columns: vec![std::sync::Arc::new(keys)] };
+        let batch = Batch { rows: keys.len(), columns: vec![Arc::new(keys)] };
         let mut splitter = Splitter::among_workers(5, 0, Hot::None, 10);
         let (stretches, piles) = (splitter.push(&Keys(batch.clone()), &batch), splitter.drain().unwrap());
         assert_eq!((stretches.len(), piles.len()), (8, 5));

@@ -1,93 +1,118 @@
-//! Compresses text with FSST: a table gives one-byte codes to a column's 255 most useful short strings.
+//! The tables of symbols by which text travels.
 //!
-//! On names, addresses and the like it saves about as much as zstd does, for a quarter of the time.
-//! That is less than the transport would spend on the saved bytes, so it pays on any link.
+//! Stored text comes with its codes and its table. For other text the sender learns a table, since coding takes less
+//! time than the transport would spend on the saved bytes. Both ends of a stream remember the same recent tables.
 
-use fsst::{Decompressor, Symbol};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lg_columns::symbols::{Coder, Symbols};
 use lg_types::shrunk;
+use tokio::sync::OnceCell;
 
-use super::coder::Coder;
-use super::refine;
 use crate::batch::{self, Batch};
 
-const SYMBOLS: usize = 255;
+/// Learning symbols takes longer than sending this much without them.
+const LEARN_AFTER_BYTES: usize = 256 << 10;
 /// Refining takes about 4 ms, which the shorter codes of a column of this size repay.
 const REFINE_FOR_BYTES: usize = 16 << 20;
+/// How many tables a stream remembers. In place of a position among them, it announces a new one.
+const REMEMBERED: u8 = 64;
 
-/// A sender's table for each column of text or bytes.
-pub struct Encoders {
-    coders: Vec<Option<Box<Coder>>>,
-    /// For each column the number of symbols, and then each one's length and bytes.
-    pub description: Vec<u8>,
+/// The tables that some encoded rows name, by their positions here.
+pub type Tables = Vec<Arc<Symbols>>;
+
+/// A sender's own table for each column of text or bytes.
+pub struct Coders {
+    /// Each with the bytes that have come without codes.
+    columns: Vec<(OnceCell<Box<Coder>>, AtomicUsize)>,
+    /// An estimate.
+    rows_to_send: usize,
 }
 
-impl Encoders {
-    /// Takes about 2 ms a column. Text that the tables do not suit is sent as it is.
-    pub fn train(samples: &[&Batch], rows_to_send: usize) -> Encoders {
-        let rows: usize = samples.iter().map(|batch| batch.rows).sum();
-        let mut encoders = Encoders { coders: Vec::new(), description: Vec::new() };
-        for column in 0..samples.first().map_or(0, |batch| batch.columns.len()) {
-            let stretches = samples.iter().map(|batch| {
-                let (offsets, bytes) = batch::strings(&batch.columns[column])?;
-                Some(&bytes[offsets[0] as usize..offsets[batch.rows] as usize])
-            });
-            let trained = stretches.collect::<Option<Vec<_>>>().map(|texts| {
-                let (symbols, bytes) =
-                    (refine::train(&texts), texts.iter().map(|text| text.len()).sum::<usize>());
-                let is_large = rows_to_send.saturating_mul(bytes) / rows.max(1) > shrunk(REFINE_FOR_BYTES, 1);
-                if is_large { refine::refine(&symbols, &texts) } else { symbols }
-            });
-            encoders.description.push(trained.as_ref().map_or(0, Vec::len) as u8);
-            for symbol in trained.iter().flatten() {
-                encoders.description.push(symbol.length);
-                encoders.description.extend_from_slice(&symbol.bytes.to_le_bytes()[..symbol.length.into()]);
+impl Coders {
+    pub fn new(columns: usize, rows_to_send: usize) -> Coders {
+        Coders { columns: (0..columns).map(|_| Default::default()).collect(), rows_to_send }
+    }
+
+    /// Takes about 2 ms for a column, once it has sent enough to repay that.
+    /// Other producers wait, since they would fill the links with plain text meanwhile.
+    pub async fn learn(&self, batches: &[&Batch]) {
+        for (column, (coder, sent)) in self.columns.iter().enumerate().filter(|(_, own)| !own.0.initialized())
+        {
+            let (mut texts, mut rows) = (Vec::new(), 0);
+            for (offsets, bytes) in batches.iter().filter_map(|batch| batch::strings(&batch.columns[column]))
+            {
+                texts.push(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
+                rows += offsets.len() - 1;
             }
-            encoders.coders.push(trained.as_deref().map(Coder::new));
+            let bytes = texts.iter().map(|text| text.len()).sum::<usize>();
+            if bytes > 0 && sent.fetch_add(bytes, Relaxed) + bytes > LEARN_AFTER_BYTES {
+                let is_large = self.rows_to_send.saturating_mul(bytes) / rows > shrunk(REFINE_FOR_BYTES, 1);
+                coder.get_or_init(async || Coder::learn(&texts, is_large)).await;
+            }
         }
-        encoders
     }
 
-    /// Appends the codes for `bytes`, unless they would be no shorter.
-    pub fn compress(&self, column: usize, bytes: &[u8], out: &mut Vec<u8>) -> bool {
-        let (Some(coder), start) = (&self.coders[column], out.len()) else { return false };
-        coder.code(bytes, out);
-        let is_shorter = out.len() - start < bytes.len();
-        if !is_shorter {
-            out.truncate(start);
-        }
-        is_shorter
+    pub fn get(&self, column: usize) -> Option<&Coder> {
+        self.columns.get(column)?.0.get().map(Box::as_ref)
     }
 }
 
-/// A receiver's copy of one sender's tables.
+/// One end's memory of the tables that a stream has carried.
 #[derive(Default)]
-pub struct Decoders(Vec<([Symbol; SYMBOLS], [u8; SYMBOLS])>);
+pub struct Remembered(VecDeque<Arc<Symbols>>);
 
-impl Decoders {
-    /// Reads [`Encoders::description`].
-    pub fn parse(mut input: &[u8]) -> Option<Decoders> {
-        let mut tables = Vec::new();
-        while let Some(&count) = input.split_off_first() {
-            let (mut symbols, mut lengths) = ([Symbol::ZERO; SYMBOLS], [0; SYMBOLS]);
-            for (symbol, length) in symbols.iter_mut().zip(&mut lengths).take(count.into()) {
-                let mut bytes = [0; 8];
-                *length = *input.split_off_first()?;
-                bytes
-                    .get_mut(..usize::from(*length))?
-                    .copy_from_slice(input.split_off(..usize::from(*length))?);
-                *symbol = Symbol::from_slice(&bytes);
+impl Remembered {
+    pub fn describe(&mut self, tables: &Tables, out: &mut Vec<u8>) {
+        for table in tables {
+            let known = self.0.iter().position(|known| known == table);
+            out.push(known.map_or(REMEMBERED, |position| position as u8));
+            if known.is_none() {
+                out.extend(self.remember(table.clone()).describe());
             }
-            tables.push((symbols, lengths));
         }
-        Some(Decoders(tables))
     }
 
-    pub fn decompress(&self, column: usize, codes: &[u8], length: usize) -> Option<Vec<u8>> {
-        let (symbols, lengths) = self.0.get(column)?;
-        let mut bytes = Vec::with_capacity(length + size_of::<Symbol>());
-        let written = Decompressor::new(symbols, lengths).decompress_into(codes, bytes.spare_capacity_mut());
-        // SAFETY: the decompressor has written that many bytes.
-        unsafe { bytes.set_len(written) };
-        (written == length).then_some(bytes)
+    /// Reads what the other end's [`Remembered::describe`] wrote.
+    pub fn parse(&mut self, mut input: &[u8]) -> Option<Tables> {
+        let mut tables = Tables::new();
+        while let Some(&position) = input.split_off_first() {
+            tables.push(match position {
+                REMEMBERED => self.remember(Symbols::parse(&mut input)?.into()),
+                _ => self.0.get(position.into())?.clone(),
+            });
+        }
+        Some(tables)
+    }
+
+    fn remember(&mut self, table: Arc<Symbols>) -> Arc<Symbols> {
+        self.0.push_front(table.clone());
+        self.0.truncate(REMEMBERED.into());
+        table
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_describes_a_table_again_only_once_both_ends_have_forgotten_it() {
+        let table = |nth: u8| Arc::new(Symbols::parse(&mut &[1, nth, 0][..]).unwrap());
+        let (mut rng, mut sender, mut receiver) =
+            (fastrand::Rng::with_seed(1), Remembered::default(), Remembered::default());
+        let mut send = |tables: Tables| {
+            let mut bytes = Vec::new();
+            sender.describe(&tables, &mut bytes);
+            assert_eq!(receiver.parse(&bytes), Some(tables));
+            bytes.len()
+        };
+        assert_eq!([send(vec![table(1)]), send(vec![table(1)])], [4, 1]);
+        for count in 0..200 {
+            send((0..count).map(|_| table(rng.u8(..150))).collect());
+        }
     }
 }

@@ -16,7 +16,7 @@ use lg_value::{Expr, Kind, Type};
 use super::ranges::{self, Limits, Tree, Walk};
 use super::spill::{self, Gathered, Shape, Spill};
 use super::table::{self, Probe, Table};
-use super::{Worker, positions};
+use super::{Worker, map, positions};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::exchange::sieve::{Promise, Summary};
 use crate::plan::{Column, Join, JoinKind, Plan, expr};
@@ -58,7 +58,7 @@ struct Joiner {
 
 pub fn join(worker: &Worker, join: &Join, plan: &Plan) -> Result<Batches> {
     let joiner = Arc::new(Joiner::new(worker, join, plan)?);
-    let (left, number) = (worker.start(&plan.inputs[0])?, plan.number);
+    let (left, number) = (worker.start_coded(&plan.inputs[0])?, plan.number);
     let building = (!join.broadcast).then(|| build(worker, join, plan)).transpose()?;
     Ok(Box::pin(try_stream! {
         let built = match building {
@@ -168,7 +168,7 @@ impl Joiner {
                     }
                 }
                 Built::Disk(right) => {
-                    let left = Spill::write(&self.worker.site, left, &self.sides[0], round).await?;
+                    let left = Spill::write(&self.worker.site, map(left, Batch::plain), &self.sides[0], round).await?;
                     for share in 0..spill::SHARES {
                         let built = self.build(right.read(share), round + 1).await?;
                         for await batch in self.clone().run(built, left.read(share), round + 1) {

@@ -47,6 +47,11 @@ pub struct Worker {
 impl Worker {
     /// The columns of `plan.output`. Nothing happens until the stream is polled.
     pub fn start(&self, plan: &Plan) -> Result<Batches> {
+        Ok(map(self.start_coded(plan)?, Batch::plain))
+    }
+
+    /// Leaves stored text [coded](lg_columns::Coded), for a caller that only picks rows, and computes expressions.
+    pub fn start_coded(&self, plan: &Plan) -> Result<Batches> {
         let eval = self.site.eval.clone();
         let input = || self.start(&plan.inputs[0]);
         let positioned = |exprs: Vec<&Expr>| expr::all_positioned(exprs, &plan.inputs[0].output);
@@ -61,9 +66,10 @@ impl Worker {
             Op::Filter(_) => {
                 let (conditions, kept) =
                     (positioned(plan.op.exprs())?, positions(&plan.output, &plan.inputs[0].output)?);
-                let passing = paced(input()?, conditions, move |conditions, batch| {
-                    eval.filter(conditions, &batch, &kept)
-                });
+                let passing =
+                    paced(self.start_coded(&plan.inputs[0])?, conditions, move |conditions, batch| {
+                        eval.filter(conditions, &batch, &kept)
+                    });
                 return Ok(self.finish(plan, passing));
             }
             Op::Held(held) => {
@@ -84,10 +90,14 @@ impl Worker {
                 let shares = if plan.spread { self.site.roster.workers } else { 1 };
                 expand::series(column, [*start, *step], *count, [self.index, shares])
             }
-            Op::Compute(_) => paced(input()?, positioned(plan.op.exprs())?, move |exprs, mut batch| {
-                batch.columns.extend(eval.project(exprs, &batch)?.columns);
-                Ok(batch)
-            }),
+            Op::Compute(_) => paced(
+                self.start_coded(&plan.inputs[0])?,
+                positioned(plan.op.exprs())?,
+                move |exprs, mut batch| {
+                    batch.columns.extend(eval.project(exprs, &batch)?.columns);
+                    Ok(batch)
+                },
+            ),
             Op::Union { sources, .. } => {
                 let side =
                     |(input, source): (&Plan, &Vec<Expr>)| Ok((input.number, self.project(source, input)?));

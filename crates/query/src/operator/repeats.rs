@@ -5,9 +5,9 @@
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::datatypes::ArrowNativeType;
+use lg_columns::symbols;
 
 use crate::batch;
-use crate::exchange::bits;
 
 const SLOT_BITS: u32 = 9;
 
@@ -55,7 +55,7 @@ fn pack(key: &ArrayRef, words: &mut [u64], free: &mut u32) -> Option<()> {
             // A bit above the text marks where it ends.
             let marked = |ends: &[i32]| {
                 let mark = 1 << (8 * (ends[1] - ends[0]));
-                bits::word(&bytes[ends[0] as usize..]) & (mark - 1) | mark
+                symbols::word(&bytes[ends[0] as usize..]) & (mark - 1) | mark
             };
             shift_in(words, take(8 * longest as u32 + 1)?, offsets.windows(2).map(marked));
         }

@@ -6,12 +6,13 @@ use arrow::array::{Array, BinaryArray};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use lg_shard::coding::{self, DATA, SHARDS};
-use lg_types::Key;
+use lg_types::{Key, TableId};
 use lg_value::Layout;
 
+use super::codebook::{Codebooks, TextWriter};
 use super::footer::{self, Chunk, Group};
 use super::index::{Bounds, Index, stored_types};
-use super::page::{Kind, Source, Summary};
+use super::page::{Kind, Packing, Source, Summary};
 use super::{Filter, KEY, Label, band, to_section};
 use crate::batch::partition_point;
 use crate::descriptor::Extent;
@@ -34,6 +35,7 @@ pub struct Builder {
 
 struct Column {
     ty: DataType,
+    text: Option<TextWriter>,
     bytes: Vec<u8>,
     pages: Vec<(Range<usize>, Summary)>,
 }
@@ -62,7 +64,8 @@ impl Builder {
     /// With `ends_at_gaps` it also ends before a wide gap in the keys. Loaders that each add keys in
     /// order then make segments that do not overlap, and need no merging.
     pub fn new(layout: &Layout, target_bytes: usize, ends_at_gaps: bool) -> Builder {
-        let columns = stored_types(layout).map(|ty| Column { ty, bytes: Vec::new(), pages: Vec::new() });
+        let columns =
+            stored_types(layout).map(|ty| Column { ty, text: None, bytes: Vec::new(), pages: Vec::new() });
         let (layout, columns) = (layout.clone(), columns.collect());
         Builder {
             layout,
@@ -74,6 +77,14 @@ impl Builder {
             ends_at_gaps,
             met_gap: false,
         }
+    }
+
+    /// Stores text in codes where that pays.
+    pub fn with_codebooks(mut self, codebooks: &Codebooks, table: TableId) -> Builder {
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            column.text = (column.ty == DataType::Utf8).then(|| codebooks.writer(table, position));
+        }
+        self
     }
 
     pub fn is_empty(&self) -> bool {
@@ -115,8 +126,12 @@ impl Builder {
             });
             for (position, (column, source)) in self.columns.iter_mut().zip(&sources).enumerate() {
                 let offset = column.bytes.len();
-                // Every merge and lookup decodes the keys, so they are kept quick rather than small.
-                let summary = source.encode(start..end, position != KEY, &mut column.bytes);
+                let summary = match &mut column.text {
+                    Some(text) => text.encode(source, start..end, &mut column.bytes),
+                    // Every merge and lookup decodes the keys, so they are kept quick rather than small.
+                    None if position == KEY => source.encode(start..end, Packing::None, &mut column.bytes),
+                    None => source.encode(start..end, Packing::Lz4, &mut column.bytes),
+                };
                 column.pages.push((offset..column.bytes.len(), summary));
             }
             self.hashes.extend((start..end).map(|row| Filter::hash(batch.keys.value(row))));
@@ -176,6 +191,7 @@ impl Builder {
             offsets: Vec::new(),
             crcs: Vec::new(),
             bands: band::choose(&stored, rows.len()),
+            symbols: self.columns.iter().map(|column| column.text.as_ref()?.symbols()).collect(),
         };
         let group =
             |block: &Block| Group { rows: block.rows.len(), chunks: vec![Chunk::default(); stored.len()] };
@@ -212,7 +228,9 @@ impl Builder {
             filter: append(&mut body, &to_section(&filter)),
             bounds: append(&mut body, &to_section(&bounds)),
         };
-        footer::write(&Vec::from_iter(stored_types(&self.layout)), &groups, &mut body);
+        let types = stored_types(&self.layout).zip(&index.symbols);
+        let types = types.map(|(ty, symbols)| if symbols.is_some() { DataType::Binary } else { ty });
+        footer::write(&Vec::from_iter(types), &groups, &mut body);
         encoded.bodies[encoded.files.len()] = body.into();
         encoded.files.push(file);
         encoded.filters.push(filter);

@@ -6,18 +6,21 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryArray};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use lg_columns::symbols::Symbols;
 use lg_types::release::formats;
 use lg_types::{Key, KeyRange, Result};
 use lg_value::Layout;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::band::{self, Band};
-use super::page::{Decoder, Scratch};
+use super::band::Band;
+use super::page::{Decoder, Page, Scratch};
 use super::{FIRST_VALUE, KEY, decode_section, from_section};
 use crate::descriptor::Extent;
 use crate::{Batch, Weighed};
 
-const BANDED_VERSION: u8 = formats::SEGMENT_INDEX.fixed();
+const BANDED_VERSION: u8 = 2;
+const CODED_VERSION: u8 = formats::SEGMENT_INDEX.fixed();
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Index {
@@ -32,6 +35,9 @@ pub(crate) struct Index {
     /// Stored after the rest, since version 1 has none.
     #[serde(skip)]
     pub(super) bands: Vec<Band>,
+    /// For each column, those of its coded pages. Stored last, since version 2 has none.
+    #[serde(skip)]
+    pub(super) symbols: Vec<Option<Arc<Symbols>>>,
 }
 
 /// For each integer column, each block's least and greatest value.
@@ -53,20 +59,31 @@ pub(super) fn stored_types(layout: &Layout) -> impl Iterator<Item = DataType> + 
 
 impl Index {
     pub(super) fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&(self, &self.bands), vec![BANDED_VERSION]).expect("a vector takes any section")
+        let symbols = Vec::from_iter(
+            self.symbols.iter().map(|own| own.as_deref().map_or(Vec::new(), Symbols::describe)),
+        );
+        postcard::to_extend(&(self, &self.bands, symbols), vec![CODED_VERSION])
+            .expect("a vector takes any section")
     }
 
     /// In version 1, each column is a band.
     pub fn decode(bytes: &[u8]) -> Result<Arc<Index>> {
-        let (index, bands): (Index, Vec<Band>) = match bytes {
-            [BANDED_VERSION, rest @ ..] => decode_section(rest)?,
+        let ((index, bands), symbols): ((Index, Vec<Band>), Vec<&[u8]>) = match bytes {
+            [CODED_VERSION, rest @ ..] => decode_section(rest)?,
+            [BANDED_VERSION, rest @ ..] => (decode_section(rest)?, Vec::new()),
             _ => {
                 let index: Index = from_section(bytes)?;
                 let bands = (0..index.columns()).map(|column| vec![column]).collect();
-                (index, bands)
+                ((index, bands), Vec::new())
             }
         };
-        Ok(Arc::new(Index { bands, ..index }))
+        let symbols = symbols.into_iter().map(|mut own| Symbols::parse(&mut own).map(Arc::new)).collect();
+        Ok(Arc::new(Index { bands, symbols, ..index }))
+    }
+
+    /// The page of this column that `bytes` start with.
+    pub(super) fn take_page<'a>(&'a self, column: usize, bytes: &mut &'a [u8]) -> Page<'a> {
+        Page::take(bytes, self.symbols.get(column).and_then(Option::as_ref))
     }
 
     pub fn columns(&self) -> usize {
@@ -121,7 +138,8 @@ impl Index {
 impl Weighed for Arc<Index> {
     fn bytes(&self) -> usize {
         let keys: usize = self.first_keys.iter().map(|key| size_of::<Key>() + key.len()).sum();
-        keys + 8 * self.crcs.len() + 128 * self.columns()
+        let symbols = self.symbols.iter().flatten().count() * size_of::<Symbols>();
+        keys + symbols + 8 * self.crcs.len() + 128 * self.columns()
     }
 }
 
@@ -145,9 +163,10 @@ pub(crate) struct Pages<'a> {
     index: &'a Index,
     blocks: &'a [usize],
     columns: &'a [usize],
-    pages: Vec<&'a [u8]>,
+    /// For each column, block by block.
+    pages: Vec<Vec<Page<'a>>>,
     /// Ascending ranges. At first, every row.
-    pub(super) wanted: Vec<Vec<Range<usize>>>,
+    pub(super) wanted: Vec<SmallVec<[Range<usize>; 1]>>,
     scratch: Scratch,
 }
 
@@ -165,16 +184,15 @@ impl<'a> Pages<'a> {
         columns: &'a [usize],
         mut next_piece: impl FnMut(usize, usize) -> &'a [u8],
     ) -> Pages<'a> {
-        let mut pages = vec![&[][..]; blocks.len() * columns.len()];
+        let mut pages = Vec::from_iter(columns.iter().map(|_| Vec::with_capacity(blocks.len())));
         for (nth_band, (number, band)) in index.bands_with(columns).enumerate() {
             let places: Vec<_> = band.iter().map(|column| columns.binary_search(column).ok()).collect();
             let needed = places.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-            for (nth_block, &block) in blocks.iter().enumerate() {
-                let piece = next_piece(nth_band, index.piece_bytes(number, block));
-                for (place, (_, page)) in places[..needed].iter().zip(band::split(band, piece)) {
-                    if let Some(place) = place {
-                        pages[place * blocks.len() + nth_block] = page;
-                    }
+            for &block in blocks {
+                let mut piece = next_piece(nth_band, index.piece_bytes(number, block));
+                for (place, &column) in places[..needed].iter().zip(band) {
+                    let page = index.take_page(column, &mut piece);
+                    place.inspect(|&place| pages[place].push(page));
                 }
             }
         }
@@ -190,7 +208,7 @@ impl<'a> Pages<'a> {
     /// Drops the rows outside `range`, which only the outer blocks can have. Needs the key column.
     pub fn clip(&mut self, range: &KeyRange) -> Result<()> {
         for nth in [0, self.blocks.len() - 1] {
-            self.wanted[nth] = vec![rows_in(&self.keys(nth)?, range)];
+            self.wanted[nth] = [rows_in(&self.keys(nth)?, range)].into();
         }
         Ok(())
     }
@@ -200,23 +218,32 @@ impl<'a> Pages<'a> {
         assert_eq!(self.columns[0], KEY);
         let rows = 0..self.index.rows[self.blocks[nth]].into();
         let mut decoder = Decoder::new(DataType::Binary, rows.len());
-        decoder.append(self.pages[nth], &[rows], &mut self.scratch)?;
+        decoder.append(&self.pages[0][nth], &[rows], &mut self.scratch)?;
         Ok(decoder.finish()?.as_binary().clone())
     }
 
     /// The wanted rows of one of the columns that were read.
     pub fn decode(&mut self, column: usize) -> Result<ArrayRef> {
+        lg_columns::plain(&self.gather(column)?)
+    }
+
+    /// The same, but text stays [`lg_columns::Coded`] if all its pages are.
+    pub fn gather(&mut self, column: usize) -> Result<ArrayRef> {
         let ty = stored_types(&self.index.layout).nth(column).expect("the file has this column");
-        let nth = self.columns.binary_search(&column).expect("the column was read");
-        let pages = &self.pages[nth * self.blocks.len()..][..self.blocks.len()];
-        let mut decoder = Decoder::new(ty, self.rows());
-        if pages.len() > 2 {
-            decoder.reserve(pages.iter().copied());
+        let pages = &self.pages[self.columns.binary_search(&column).expect("the column was read")];
+        let (mut rest, mut parts) = (&self.wanted[..], Vec::new());
+        for pages in pages.chunk_by(|one, next| one.is_coded() == next.is_coded()) {
+            let wanted = rest.split_off(..pages.len()).unwrap_or_default();
+            let mut decoder = Decoder::new(ty.clone(), wanted.iter().flatten().map(Range::len).sum());
+            if pages.len() > 2 {
+                decoder.reserve(pages);
+            }
+            for (page, wanted) in pages.iter().zip(wanted).filter(|(_, wanted)| !wanted.is_empty()) {
+                decoder.append(page, wanted, &mut self.scratch)?;
+            }
+            parts.push(decoder.finish()?);
         }
-        for (page, wanted) in pages.iter().zip(&self.wanted).filter(|(_, wanted)| !wanted.is_empty()) {
-            decoder.append(page, wanted, &mut self.scratch)?;
-        }
-        decoder.finish()
+        if parts.len() == 1 { Ok(parts.remove(0)) } else { lg_columns::concat(&parts) }
     }
 }
 

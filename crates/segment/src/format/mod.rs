@@ -6,6 +6,7 @@
 
 mod band;
 mod builder;
+mod codebook;
 mod delta;
 mod filter;
 mod footer;
@@ -20,6 +21,7 @@ mod tests;
 mod thrift;
 
 pub use builder::{Builder, Encoded};
+pub use codebook::Codebooks;
 pub use filter::Filter;
 pub use index::ColumnBounds;
 pub(crate) use index::{Bounds, Index, Pages};
@@ -30,8 +32,8 @@ pub(crate) use point::Block;
 
 use lg_types::release::formats;
 use lg_types::{Result, error};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// A file's columns are the key, the deletion flag, and then the table's.
 pub(crate) const KEY: usize = 0;
@@ -56,7 +58,7 @@ pub(crate) fn from_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     }
 }
 
-fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+fn decode_section<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes)
         .map_err(|cause| error!(DATA_CORRUPTED, "a segment cannot be decoded: {cause}"))
 }

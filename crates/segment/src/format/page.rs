@@ -4,16 +4,22 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::datatypes::*;
+use lg_columns::Coded;
+use lg_columns::symbols::{Coder, LONGEST_SYMBOL, Symbols};
 use lg_types::{Error, Result, error};
 
 use super::prefix::Prefix;
 use super::{QUICK_BYTES, delta, thrift};
 
 const DATA_PAGE_V2: usize = 3;
+/// Our own field of a coded page's header, which other readers pass over. It gives the size of the texts' lengths,
+/// which follow the codes.
+const TEXT_LENGTHS_FIELD: u8 = 22;
 
 /// Shorter values take longer to decompress than to read.
 const LEAST_COMPRESSED_BYTES: usize = 128;
@@ -50,6 +56,15 @@ impl Kind {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Packing<'a> {
+    None,
+    /// If that saves a quarter.
+    Lz4,
+    /// Only for text.
+    Codes(&'a Coder),
+}
+
 /// A column that is being written.
 pub struct Source(ArrayData);
 
@@ -74,7 +89,17 @@ impl Source {
         }
     }
 
-    pub fn encode(&self, rows: Range<usize>, compress: bool, out: &mut Vec<u8>) -> Summary {
+    pub fn rows(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Of a column of [`Kind::Bytes`].
+    pub fn values(&self, rows: impl Iterator<Item = usize>) -> Vec<&[u8]> {
+        let (offsets, bytes) = (self.0.buffer::<i32>(0), &self.0.buffers()[1]);
+        rows.map(|row| &bytes[offsets[row] as usize..offsets[row + 1] as usize]).collect()
+    }
+
+    pub fn encode(&self, rows: Range<usize>, packing: Packing, out: &mut Vec<u8>) -> Summary {
         let kind = Kind::of(self.0.data_type());
         let present: Vec<usize> = rows.clone().filter(|&row| self.0.is_valid(row)).collect();
         let mut levels = Vec::new();
@@ -88,7 +113,7 @@ impl Source {
         }
 
         let mut values = Vec::with_capacity(self.bytes_before(rows.end) - self.bytes_before(rows.start) + 64);
-        let mut bounds = (i64::MAX, i64::MIN);
+        let (mut bounds, mut text_lengths_start) = ((i64::MAX, i64::MIN), None);
         match kind {
             Kind::Integer => {
                 let numbers = self.integers(&present);
@@ -100,15 +125,24 @@ impl Source {
                 present.iter().for_each(|row| values.extend_from_slice(&bytes[row * width..][..width]));
             }
             Kind::Bytes => {
-                let (offsets, bytes) = (self.0.buffer::<i32>(0), &self.0.buffers()[1]);
-                let span = |&row: &usize| offsets[row] as usize..offsets[row + 1] as usize;
-                let lengths: Vec<i64> = present.iter().map(|row| span(row).len() as i64).collect();
-                delta::encode(&lengths, &mut values);
-                present.iter().for_each(|row| values.extend_from_slice(&bytes[span(row)]));
+                let texts = self.values(present.iter().copied());
+                let lengths: Vec<i64> = texts.iter().map(|text| text.len() as i64).collect();
+                if let Packing::Codes(coder) = packing {
+                    let (codes, counts) = coder.code_each(&texts);
+                    delta::encode(&counts, &mut values);
+                    values.extend_from_slice(&codes);
+                    text_lengths_start = Some(values.len());
+                    delta::encode(&lengths, &mut values);
+                } else {
+                    delta::encode(&lengths, &mut values);
+                    texts.iter().for_each(|text| values.extend_from_slice(text));
+                }
             }
         }
 
-        let worth_trying = compress && kind != Kind::Integer && values.len() >= LEAST_COMPRESSED_BYTES;
+        let worth_trying = matches!(packing, Packing::Lz4)
+            && kind != Kind::Integer
+            && values.len() >= LEAST_COMPRESSED_BYTES;
         let compressed = worth_trying.then(|| lz4_flex::block::compress(&values));
         let compressed = compressed.filter(|compressed| compressed.len() <= values.len() * 3 / 4);
         let stored = compressed.as_ref().unwrap_or(&values);
@@ -122,6 +156,7 @@ impl Source {
                 let numbers = [rows.len(), nulls, rows.len(), kind.encoding(), levels.len(), 0];
                 (1..).zip(numbers).for_each(|(id, number)| data.i32(id, number));
                 data.flag(7, compressed.is_some());
+                text_lengths_start.inspect(|start| data.i32(TEXT_LENGTHS_FIELD, values.len() - start));
             });
         });
         out.extend_from_slice(&levels);
@@ -166,14 +201,14 @@ impl Scratch {
         thread_local!(static SPARE: Cell<Scratch> = Cell::default());
         let mut scratch = SPARE.take();
         let result = work(&mut scratch);
-        if scratch.decompressed.len() <= QUICK_BYTES {
+        if scratch.decompressed.capacity() <= 2 * QUICK_BYTES {
             SPARE.set(scratch);
         }
         result
     }
 }
 
-/// Gathers chosen rows of successive pages into one array.
+/// Gathers chosen rows of successive pages into one array. Either all are coded, or none is.
 pub struct Decoder {
     ty: DataType,
     kind: Kind,
@@ -181,6 +216,8 @@ pub struct Decoder {
     integers: Integers,
     offsets: Vec<i32>,
     bytes: Vec<u8>,
+    /// If the bytes are codes. The integers are then the lengths of their texts.
+    symbols: Option<Arc<Symbols>>,
 }
 
 /// Flags and small integers are narrowed further at the end.
@@ -221,22 +258,21 @@ impl Decoder {
                 offsets.push(0);
             }
         }
-        Decoder { ty, kind, nulls: NullBufferBuilder::new(rows), integers, offsets, bytes }
+        Decoder { ty, kind, nulls: NullBufferBuilder::new(rows), integers, offsets, bytes, symbols: None }
     }
 
     /// Makes room for all the values of these pages, which saves growing step by step.
-    pub fn reserve<'a>(&mut self, pages: impl Iterator<Item = &'a [u8]>) {
+    pub fn reserve(&mut self, pages: &[Page]) {
         if self.kind == Kind::Bytes {
-            self.bytes.reserve_exact(pages.map(|page| Header::split(page).0.values_bytes).sum());
+            self.bytes.reserve_exact(pages.iter().map(|page| page.values_bytes).sum());
         }
     }
 
     /// Appends these rows of `page`. The ranges ascend, and there is at least one.
-    pub fn append(&mut self, page: &[u8], ranges: &[Range<usize>], scratch: &mut Scratch) -> Result<()> {
-        let (header, mut levels, mut values) = Header::split(page);
-        values = header.decompress(values, &mut scratch.decompressed)?;
-        let wanted = ranges.last().map_or(0, |last| last.end).min(header.present);
-        if self.kind == Kind::Integer && header.present == header.rows && ranges[0] == (0..header.rows) {
+    pub fn append(&mut self, page: &Page, ranges: &[Range<usize>], scratch: &mut Scratch) -> Result<()> {
+        let (mut levels, mut values) = (page.levels, page.decompress(&mut scratch.decompressed)?);
+        let wanted = ranges.last().map_or(0, |last| last.end).min(page.present);
+        if self.kind == Kind::Integer && page.present == page.rows && ranges[0] == (0..page.rows) {
             of_any_width!(&mut self.integers, |own| {
                 let end = own.len() + wanted;
                 delta::decode(values, wanted, own);
@@ -245,13 +281,22 @@ impl Decoder {
             self.nulls.append_n_non_nulls(wanted);
             return Ok(());
         }
+        scratch.numbers.clear();
         if !matches!(self.kind, Kind::Fixed(_)) {
-            scratch.numbers.clear();
             values = delta::decode(values, wanted, &mut scratch.numbers);
         }
-        let mut cursor = Cursor { numbers: &scratch.numbers, bytes: values, next: 0 };
+        let counted = scratch.numbers.len();
+        if let Some((symbols, text_lengths)) = page.coded {
+            self.symbols.get_or_insert_with(|| {
+                self.integers = Integers::Four(Vec::with_capacity(self.offsets.capacity()));
+                symbols.clone()
+            });
+            delta::decode(text_lengths, wanted, &mut scratch.numbers);
+        }
+        let (numbers, text_lengths) = scratch.numbers.split_at(counted);
+        let mut cursor = Cursor { numbers, text_lengths, bytes: values, next: 0 };
 
-        if header.present == header.rows {
+        if page.present == page.rows {
             for range in ranges {
                 cursor.take(self.kind, range.start - cursor.next);
                 self.append_values(&mut cursor, range.len());
@@ -291,6 +336,10 @@ impl Decoder {
                     end = end.wrapping_add(length as i32);
                     end
                 }));
+                if self.symbols.is_some() {
+                    let lengths = &cursor.text_lengths[cursor.next - count..cursor.next];
+                    of_any_width!(&mut self.integers, |own| extend(own, lengths));
+                }
             }
         }
         self.bytes.extend_from_slice(bytes);
@@ -298,20 +347,30 @@ impl Decoder {
 
     fn append_nulls(&mut self, count: usize) {
         self.nulls.append_n_nulls(count);
+        if self.kind == Kind::Integer || self.symbols.is_some() {
+            of_any_width!(&mut self.integers, |own| own.resize(own.len() + count, 0));
+        }
         match self.kind {
-            Kind::Integer => of_any_width!(&mut self.integers, |own| own.resize(own.len() + count, 0)),
+            Kind::Integer => {}
             Kind::Fixed(width) => self.bytes.resize(self.bytes.len() + count * width, 0),
             Kind::Bytes => self.offsets.resize(self.offsets.len() + count, self.bytes.len() as i32),
         }
     }
 
     pub fn finish(self) -> Result<ArrayRef> {
-        let Decoder { ty, kind, mut nulls, integers, offsets, bytes } = self;
+        let Decoder { ty, kind, mut nulls, integers, offsets, bytes, symbols } = self;
         if i32::try_from(bytes.len()).is_err() {
             return Err(error!(LIMIT_EXCEEDED, "neighbouring rows hold over 2 GiB in one column"));
         }
         let (rows, nulls) = (nulls.len(), nulls.finish());
         let values = match (kind, integers, ty.primitive_width()) {
+            (Kind::Bytes, Integers::Four(mut lengths), _) if let Some(symbols) = symbols => {
+                let end = lengths
+                    .iter_mut()
+                    .fold(0, |start: i32, own| start.wrapping_add(std::mem::replace(own, start)));
+                lengths.push(end);
+                return Ok(Arc::new(Coded::new(symbols, bytes, [offsets, lengths], nulls)?));
+            }
             (Kind::Bytes, ..) => return lg_columns::from_offsets(&ty, offsets, bytes, nulls),
             (Kind::Fixed(_), ..) => Buffer::from(bytes),
             (_, Integers::Four(flags), None) => {
@@ -327,87 +386,113 @@ impl Decoder {
 
 /// The length of the page that `bytes` start with.
 pub fn len(bytes: &[u8]) -> usize {
-    let (header, _, rest) = Header::split(bytes);
-    bytes.len() - rest.len() + header.stored_bytes
+    let mut rest = bytes;
+    Page::take(&mut rest, None);
+    bytes.len() - rest.len()
 }
 
 /// The values of a page of keys, which has no nulls and is never compressed.
-pub fn keys<'a>(page: &'a [u8], Scratch { numbers, .. }: &'a mut Scratch) -> impl Iterator<Item = &'a [u8]> {
-    let (header, _, values) = Header::split(page);
+pub fn keys<'a>(
+    mut page: &'a [u8],
+    Scratch { numbers, .. }: &'a mut Scratch,
+) -> impl Iterator<Item = &'a [u8]> {
+    let Page { rows, values, .. } = Page::take(&mut page, None);
     numbers.clear();
-    let mut keys = delta::decode(values, header.rows, numbers);
-    numbers[..header.rows].iter().map(move |&len| keys.split_off(..len as usize).unwrap_or_default())
+    let mut keys = delta::decode(values, rows, numbers);
+    numbers[..rows].iter().map(move |&len| keys.split_off(..len as usize).unwrap_or_default())
 }
 
-/// One row's integer, or its length and bytes. `None` if it is null.
-pub fn cell<'a>(
-    page: &'a [u8],
-    kind: Kind,
-    row: usize,
-    scratch: &'a mut Scratch,
-) -> Result<Option<(i64, &'a [u8])>> {
-    let (header, mut levels, values) = Header::split(page);
-    let mut nth = row;
-    if header.present < header.rows {
-        thrift::take_varint(&mut levels);
-        if !bit(levels, row) {
-            return Ok(None);
-        }
-        nth = (0..row).filter(|&row| bit(levels, row)).count();
-    }
-    let Scratch { numbers, decompressed } = scratch;
-    numbers.clear();
-    if header.compressed {
-        let mut values = Prefix::new(values, header.values_bytes, decompressed);
-        let first = values.first(delta::most_bytes_of_lengths(header.present));
-        let lengths_end = first.len() - delta::decode(first, nth + 1, numbers).len();
-        let start = lengths_end + numbers[..nth].iter().sum::<i64>() as usize;
-        let end = start + numbers[nth] as usize;
-        values.first(end);
-        return Ok(Some((numbers[nth], &decompressed[start..end])));
-    }
-    let bytes = delta::decode(values, nth + 1, numbers);
-    let mut cursor = Cursor { numbers, bytes, next: 0 };
-    cursor.take(kind, nth);
-    let (number, bytes) = cursor.take(kind, 1);
-    Ok(Some((number[0], bytes)))
-}
-
-struct Header {
+pub struct Page<'a> {
     rows: usize,
     /// The rows that are not null.
     present: usize,
-    /// Uncompressed.
+    levels: &'a [u8],
+    values: &'a [u8],
+    /// Before LZ4.
     values_bytes: usize,
-    stored_bytes: usize,
     compressed: bool,
+    /// If the values are codes: their symbols, and the encoded lengths of their texts.
+    coded: Option<(&'a Arc<Symbols>, &'a [u8])>,
 }
 
-impl Header {
-    #[inline]
-    fn decompress<'a>(&self, values: &'a [u8], buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
-        if !self.compressed {
-            return Ok(values);
+impl<'a> Page<'a> {
+    /// Takes what [`Source::encode`] wrote. `symbols` are its column's.
+    #[inline(always)]
+    pub fn take(input: &mut &'a [u8], symbols: Option<&'a Arc<Symbols>>) -> Page<'a> {
+        // The first field, the page's type, takes two bytes.
+        let mut rest = &input[2..];
+        let [uncompressed, stored] = [(); 2].map(|()| thrift::take_number(&mut rest));
+        rest = &rest[1..];
+        let mut next = || thrift::take_number(&mut rest);
+        let [rows, nulls, _, _, levels, _] = [next(), next(), next(), next(), next(), next()];
+        let compressed = thrift::take_flag(&mut rest);
+        let text_lengths = (rest[0] != 0).then(|| thrift::take_number(&mut rest));
+        // Two structs end here.
+        let body;
+        (body, *input) = rest[2..].split_at(stored);
+        let coded = symbols.zip(text_lengths.map(|bytes| &body[stored - bytes..]));
+        let (levels, values) = body.split_at(levels);
+        Page {
+            rows,
+            present: rows - nulls,
+            levels,
+            values,
+            values_bytes: uncompressed - levels.len(),
+            compressed,
+            coded,
         }
-        buffer.resize(buffer.len().max(self.values_bytes), 0);
-        let len = lz4_flex::block::decompress_into(values, buffer).map_err(Error::internal)?;
-        Ok(&buffer[..len])
     }
 
-    /// A page's header, definition levels and values, as [`Source::encode`] wrote them.
+    pub fn is_coded(&self) -> bool {
+        self.coded.is_some()
+    }
+
+    /// One row's integer, or its bytes. `None` if it is null.
+    pub fn cell<'s>(
+        &'s self,
+        kind: Kind,
+        row: usize,
+        scratch: &'s mut Scratch,
+    ) -> Result<Option<(i64, &'s [u8])>> {
+        let (mut levels, mut nth) = (self.levels, row);
+        if self.present < self.rows {
+            thrift::take_varint(&mut levels);
+            if !bit(levels, row) {
+                return Ok(None);
+            }
+            nth = (0..row).filter(|&row| bit(levels, row)).count();
+        }
+        let Scratch { numbers, decompressed } = scratch;
+        numbers.clear();
+        if self.compressed {
+            let mut values = Prefix::new(self.values, self.values_bytes, decompressed);
+            let first = values.first(delta::most_bytes_of_lengths(self.present));
+            let lengths_end = first.len() - delta::decode(first, nth + 1, numbers).len();
+            let start = lengths_end + numbers[..nth].iter().sum::<i64>() as usize;
+            let end = start + numbers[nth] as usize;
+            values.first(end);
+            return Ok(Some((numbers[nth], &decompressed[start..end])));
+        }
+        let bytes = delta::decode(self.values, nth + 1, numbers);
+        let mut cursor = Cursor { numbers, text_lengths: &[], bytes, next: 0 };
+        cursor.take(kind, nth);
+        let (number, mut bytes) = cursor.take(kind, 1);
+        if let Some((symbols, _)) = self.coded {
+            decompressed.clear();
+            symbols.decode(bytes, LONGEST_SYMBOL * bytes.len(), decompressed)?;
+            bytes = decompressed;
+        }
+        Ok(Some((number[0], bytes)))
+    }
+
     #[inline]
-    fn split(mut page: &[u8]) -> (Header, &[u8], &[u8]) {
-        let mut next = || thrift::take_number(&mut page);
-        let [_, uncompressed, stored] = [next(), next(), next()];
-        page = &page[1..];
-        let mut next = || thrift::take_number(&mut page);
-        let [rows, nulls, _, _, levels, _] = [next(), next(), next(), next(), next(), next()];
-        let compressed = thrift::take_flag(&mut page);
-        let (values_bytes, stored_bytes) = (uncompressed - levels, stored - levels);
-        let header = Header { rows, present: rows - nulls, values_bytes, stored_bytes, compressed };
-        // Two structs end here.
-        let (levels, values) = page[2..].split_at(levels);
-        (header, levels, values)
+    fn decompress<'s>(&'s self, buffer: &'s mut Vec<u8>) -> Result<&'s [u8]> {
+        if !self.compressed {
+            return Ok(self.values);
+        }
+        buffer.resize(buffer.len().max(self.values_bytes), 0);
+        let len = lz4_flex::block::decompress_into(self.values, buffer).map_err(Error::internal)?;
+        Ok(&buffer[..len])
     }
 }
 
@@ -415,6 +500,8 @@ impl Header {
 struct Cursor<'a> {
     /// Integers, or the lengths of byte strings.
     numbers: &'a [i64],
+    /// If the strings are codes.
+    text_lengths: &'a [i64],
     bytes: &'a [u8],
     next: usize,
 }

@@ -4,9 +4,9 @@ use lg_types::{Error, Key, KeyRange, Result};
 use lg_value::{Row, RowWriter, Type, Value, ValueRef};
 use smallvec::{SmallVec, smallvec};
 
-use super::band;
 use super::index::Index;
-use super::page::{self, Decoder, Kind, Scratch};
+use super::page::{self, Decoder, Kind, Page, Scratch};
+use super::{DELETED, band};
 use crate::Entry;
 
 /// Each row decodes its pages anew, so for more than this, arrays are cheaper.
@@ -62,28 +62,29 @@ impl Index {
     /// `pages` are those after the keys'. `None` is a deletion.
     fn row<'a>(
         &self,
-        mut pages: impl Iterator<Item = &'a [u8]>,
+        pages: impl Iterator<Item = &'a [u8]>,
         row: usize,
         scratch: &mut Scratch,
     ) -> Result<Option<Row>> {
+        let mut pages = pages.zip(DELETED..).map(|(page, column)| self.take_page(column, &mut &*page));
         let mut next = || pages.next().expect("a page for each column");
-        if page::cell(next(), Kind::Integer, row, scratch)?.is_some_and(|(deleted, _)| deleted != 0) {
+        if next().cell(Kind::Integer, row, scratch)?.is_some_and(|(deleted, _)| deleted != 0) {
             return Ok(None);
         }
         let mut writer = RowWriter::with_capacity(512);
         for column in &self.layout.columns {
-            write_value(&column.ty, next(), row, scratch, &mut writer)?;
+            write_value(&column.ty, &next(), row, scratch, &mut writer)?;
         }
         Ok(Some(writer.finish()))
     }
 }
 
-fn write_value(ty: &Type, page: &[u8], row: usize, scratch: &mut Scratch, out: &mut RowWriter) -> Result<()> {
+fn write_value(ty: &Type, page: &Page, row: usize, scratch: &mut Scratch, out: &mut RowWriter) -> Result<()> {
     let from_integer = match ty {
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int,
         Type::Timestamp | Type::TimestampTz => Value::Timestamp,
         Type::Text | Type::Varchar(_) | Type::Bytea | Type::Enum(_) | Type::Inet => {
-            match page::cell(page, Kind::Bytes, row, scratch)? {
+            match page.cell(Kind::Bytes, row, scratch)? {
                 Some((_, bytes)) if ty.is_bytes() => out.push_ref(&ValueRef::Bytes(bytes)),
                 Some((_, text)) => {
                     out.push_ref(&ValueRef::Text(str::from_utf8(text).map_err(Error::internal)?))
@@ -99,6 +100,6 @@ fn write_value(ty: &Type, page: &[u8], row: usize, scratch: &mut Scratch, out: &
             return Ok(());
         }
     };
-    out.push(&page::cell(page, Kind::Integer, row, scratch)?.map_or(Value::Null, |(n, _)| from_integer(n)));
+    out.push(&page.cell(Kind::Integer, row, scratch)?.map_or(Value::Null, |(n, _)| from_integer(n)));
     Ok(())
 }

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Decimal128Type};
 use bytes::Bytes;
@@ -17,8 +17,20 @@ fn layout() -> Layout {
     use Type::*;
     let numerics = [Numeric(Some((12, 2))), Numeric(Some((30, 2))), Numeric(None)];
     let types = [Bool, Int2, Int4, Int8, Float4, Float8, Text, Text, Bytea, Uuid, Date, Time, TimestampTz];
-    let columns = types.into_iter().chain(numerics).map(|ty| Column { ty, missing: Value::Null }).collect();
+    let columns = types
+        .into_iter()
+        .chain(numerics)
+        .chain([Text])
+        .map(|ty| Column { ty, missing: Value::Null })
+        .collect();
     Layout { version: 1, columns, key: vec![3], require_lease: false }
+}
+
+/// Symbols suit it.
+fn address(rng: &mut fastrand::Rng) -> String {
+    let [street, town] = [(); 2].map(|()| ["Harbour", "Mühlen", "Station", "Foundry"][rng.usize(..4)]);
+    let address = format!("{} {street} Road, {town}ville {}", rng.u16(..), rng.u32(..));
+    if rng.u8(..20) == 0 { String::new() } else { address }
 }
 
 fn random_row(rng: &mut fastrand::Rng, null_percent: u8, bits: u32) -> Row {
@@ -40,6 +52,7 @@ fn random_row(rng: &mut fastrand::Rng, null_percent: u8, bits: u32) -> Row {
         numeric(rng.i32(..).into()),
         numeric(rng.i128(..) >> 32),
         numeric(rng.i128(..)),
+        Value::Text(address(rng)),
     ];
     Row::encode(&values.map(|value| if rng.u8(..100) < null_percent { Value::Null } else { value }))
 }
@@ -65,7 +78,8 @@ fn to_batch(entries: &[Entry]) -> Batch {
 
 /// Each data file as it is on disk.
 fn files(entries: &[Entry]) -> (Encoded, Vec<Bytes>) {
-    let mut builder = Builder::new(&layout(), 32 << 20, false);
+    let mut builder =
+        Builder::new(&layout(), 32 << 20, false).with_codebooks(&Codebooks::new(4 << 20), TableId(2));
     assert_eq!(builder.push(&to_batch(entries), 0), entries.len());
     let encoded = builder.finish();
     let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
@@ -89,14 +103,26 @@ fn an_independent_parquet_reader_finds_the_same_values() {
     for seed in 0..64 {
         let entries = random_entries(seed);
         let read = |file| ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
-        let batches: Vec<_> = files(&entries).1.into_iter().flat_map(read).map(Result::unwrap).collect();
+        let (encoded, files) = files(&entries);
+        let index = Index::decode(&self::read(&files[0], &[encoded.files[0].index])).unwrap();
+        assert_eq!(index.symbols[18].is_some(), entries.len() >= 700 && seed % 4 < 3, "seed {seed}");
+        let batches: Vec<_> = files.into_iter().flat_map(read).map(Result::unwrap).collect();
         let theirs = concat_batches(&batches[0].schema(), &batches).unwrap();
         let Batch { keys, deleted, columns } = to_batch(&entries);
         let ours =
             [std::sync::Arc::new(keys) as ArrayRef, std::sync::Arc::new(deleted)].into_iter().chain(columns);
-        assert_eq!(theirs.num_columns(), 18);
-        for (ours, theirs) in ours.zip(theirs.columns()) {
-            if let DataType::Decimal128(19.., _) = ours.data_type() {
+        assert_eq!(theirs.num_columns(), 19);
+        for ((ours, theirs), symbols) in ours.zip(theirs.columns()).zip(&index.symbols) {
+            if let Some(symbols) = symbols {
+                let decode = |codes| {
+                    let mut text = Vec::new();
+                    symbols.decode(codes, 1000, &mut text).unwrap();
+                    String::from_utf8(text).unwrap()
+                };
+                let theirs =
+                    StringArray::from_iter(theirs.as_binary::<i32>().iter().map(|codes| codes.map(decode)));
+                assert_eq!(&theirs, ours.as_string::<i32>(), "seed {seed}");
+            } else if let DataType::Decimal128(19.., _) = ours.data_type() {
                 let number = |bytes: &[u8]| i128::from_le_bytes(bytes.try_into().unwrap());
                 let theirs = theirs.as_fixed_size_binary().iter().map(|bytes| bytes.map(number));
                 assert!(theirs.eq(ours.as_primitive::<Decimal128Type>()), "seed {seed}");
@@ -238,12 +264,61 @@ fn each_value_of_a_compressed_page_is_found_alone() {
         let mut texts: Vec<_> = (0..rows).map(text).collect();
         texts[0] = Some("wire ".repeat(longest));
         let mut bytes = Vec::new();
-        let source = page::Source::new(&arrow::array::StringArray::from(texts.clone()));
-        assert!(source.encode(0..rows, true, &mut bytes).uncompressed_bytes > bytes.len());
-        let scratch = &mut page::Scratch::default();
+        let source = page::Source::new(&StringArray::from(texts.clone()));
+        assert!(source.encode(0..rows, page::Packing::Lz4, &mut bytes).uncompressed_bytes > bytes.len());
+        let (page, scratch) = (page::Page::take(&mut &bytes[..], None), &mut page::Scratch::default());
         for (row, text) in texts.iter().enumerate().rev() {
-            let found = page::cell(&bytes, page::Kind::Bytes, row, scratch).unwrap().map(|(_, bytes)| bytes);
+            let found = page.cell(page::Kind::Bytes, row, scratch).unwrap().map(|(_, bytes)| bytes);
             assert_eq!(found, text.as_ref().map(String::as_bytes), "row {row} of {rows}");
         }
     }
+}
+
+/// Writes a segment with one text column, a batch for each of `parts`. Returns the size of its first file, and which
+/// of its files come back coded.
+fn store_texts(codebooks: &Codebooks, parts: &[fn(&mut fastrand::Rng) -> String]) -> (usize, Vec<bool>) {
+    let layout = Layout { columns: vec![Column { ty: Type::Text, missing: Value::Null }], ..layout() };
+    let mut builder = Builder::new(&layout, 32 << 20, false).with_codebooks(codebooks, TableId(2));
+    let (mut rng, mut texts) = (fastrand::Rng::with_seed(1), Vec::new());
+    for part in parts {
+        let entry = |_| {
+            texts.push(part(&mut rng));
+            (key(texts.len() as u32), Some(Row::encode([&Value::Text(texts[texts.len() - 1].clone())])))
+        };
+        builder.push(&Batch::from_entries(&layout, &[0], &Vec::from_iter((0..4000).map(entry))).unwrap(), 0);
+    }
+    let (encoded, mut rest) = (builder.finish(), texts.iter());
+    let is_coded = |(file, body): (&crate::File, &Bytes)| {
+        let bytes = [&[0; Label::BYTES], &body[..]].concat().into();
+        let index = Index::decode(&read(&bytes, &[file.index])).unwrap();
+        let blocks = Vec::from_iter(0..index.blocks());
+        let bytes = read(&bytes, &index.extents(&blocks, &[FIRST_VALUE]));
+        let column = Pages::new(&index, &blocks, &[FIRST_VALUE], &bytes).gather(FIRST_VALUE).unwrap();
+        let plain = lg_columns::plain(&column).unwrap();
+        assert!(plain.as_string::<i32>().iter().flatten().eq(rest.by_ref().take(file.rows as usize)));
+        lg_columns::Coded::of(&column).is_some()
+    };
+    (encoded.bodies[0].len(), encoded.files.iter().zip(&encoded.bodies).map(is_coded).collect())
+}
+
+fn form_letter(rng: &mut fastrand::Rng) -> String {
+    format!("{}{}", &include_str!("tests.rs")[..300], rng.u8(..))
+}
+
+#[test]
+fn text_is_coded_only_where_lz4_is_not_clearly_smaller() {
+    let (fresh, never) = (|| Codebooks::new(32 << 20), Codebooks::new(1 << 40));
+    let ((coded, are_coded), (compressed, _)) =
+        (store_texts(&fresh(), &[address]), store_texts(&never, &[address]));
+    assert!(coded < compressed && are_coded == [true; 4], "{coded} against {compressed}");
+    assert_eq!(store_texts(&fresh(), &[form_letter]), store_texts(&never, &[form_letter]));
+}
+
+#[test]
+fn text_that_the_symbols_do_not_suit_goes_without_them_until_new_ones_are_learnt() {
+    let russian = |rng: &mut fastrand::Rng| (0..40).map(|_| rng.char('а'..='я')).collect();
+    let codebooks = Codebooks::new(1 << 20);
+    let (_, are_coded) = store_texts(&codebooks, &[address, address, address, russian]);
+    assert!(are_coded[0] && !are_coded[3], "{are_coded:?}");
+    assert_eq!(store_texts(&codebooks, &[russian]).1, [true; 4]);
 }

@@ -1,4 +1,4 @@
-//! Learns a table of symbols, and improves it for an exchange that is large enough to repay the time.
+//! Learns a table of symbols, and improves it for text that is long enough to repay the time.
 //!
 //! FSST's own training ranks a symbol by the bytes that it covers. But what counts, on the wire and in the coder's steps,
 //! is the codes that it saves over the other symbols. So each round codes a sample, and swaps the symbols that save
@@ -8,14 +8,14 @@ use std::cmp::Reverse;
 
 use fsst::{Compressor, ESCAPE_CODE};
 
-use super::bits::word;
+use super::{SEPARATOR, SEPARATOR_CODE, word};
 
 /// Symbols of this many bytes or more must differ in their first so many, by which a coder finds them.
 const KEY_BYTES: u8 = 3;
 const SLOT_BITS: u32 = 14;
 /// More rounds, or a larger sample, gain about 1%.
 const ROUNDS: usize = 9;
-const PIECES: usize = 64;
+const SAMPLE_BYTES: usize = 32 << 10;
 const PIECE_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,10 +37,23 @@ impl Symbol {
         }
     }
 
+    fn separates(self) -> bool {
+        self.bytes.to_le_bytes().contains(&SEPARATOR)
+    }
+
     fn slot(self) -> usize {
         let Symbol { bytes, length } = Symbol::first(self.length.min(KEY_BYTES), self.bytes);
         ((bytes << 2 | u64::from(length)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOT_BITS)) as usize
     }
+}
+
+/// Every symbol of a table, with its code.
+pub fn with_codes(learnt: &[Symbol]) -> impl Iterator<Item = (Symbol, u8)> {
+    learnt
+        .iter()
+        .copied()
+        .zip(0..SEPARATOR_CODE)
+        .chain([(Symbol::first(1, SEPARATOR.into()), SEPARATOR_CODE)])
 }
 
 /// A symbol's code, or 256 plus a byte that has none.
@@ -59,7 +72,7 @@ impl Table {
         let escaped = |token: usize| Some(Symbol::first(1, token.checked_sub(256)? as u64));
         let mut table =
             Table { symbols: (0..TOKENS).map(escaped).collect(), codes: vec![ESCAPE_CODE; 1 << SLOT_BITS] };
-        trained.iter().enumerate().for_each(|(code, &symbol)| table.put(code, symbol));
+        with_codes(trained).for_each(|(symbol, code)| table.put(code.into(), symbol));
         table
     }
 
@@ -114,26 +127,27 @@ impl Table {
         });
         let escaped =
             (256..TOKENS).filter_map(|token| Some((uses[token] * (cost(token) - 1), self.symbols[token]?)));
-        let mut candidates = Vec::from_iter(joined.chain(escaped).filter(|(gain, ..)| *gain > 0));
+        let mut candidates =
+            Vec::from_iter(joined.chain(escaped).filter(|(gain, symbol)| *gain > 0 && !symbol.separates()));
         candidates.sort_unstable_by_key(|(gain, ..)| Reverse(*gain));
 
         let worth = |code: usize| uses[code] * savings[code];
-        let mut weakest = Vec::from_iter(0..usize::from(ESCAPE_CODE));
+        let mut weakest = Vec::from_iter(0..usize::from(SEPARATOR_CODE));
         weakest.sort_by_key(|&code| worth(code));
-        let mut is_replaced = [false; 256];
+        let mut is_settled: [_; 256] = std::array::from_fn(|code| code == usize::from(SEPARATOR_CODE));
         for (gain, symbol) in candidates.into_iter().take(weakest.len()) {
             let code = match self.codes[symbol.slot()] {
                 // A slight lead in a sample is chance.
                 ESCAPE_CODE => weakest
                     .iter()
                     .copied()
-                    .find(|&code| !is_replaced[code])
+                    .find(|&code| !is_settled[code])
                     .filter(|&code| gain > worth(code) * 3 / 2),
-                rival => Some(usize::from(rival)).filter(|&rival| !is_replaced[rival]),
+                rival => Some(usize::from(rival)).filter(|&rival| !is_settled[rival]),
             };
             if let Some(code) = code {
                 self.put(code, symbol);
-                is_replaced[code] = true;
+                is_settled[code] = true;
             }
         }
     }
@@ -148,20 +162,21 @@ fn cost(token: Token) -> i64 {
 pub fn train(texts: &[&[u8]]) -> Vec<Symbol> {
     let trained = Compressor::train(&texts.to_vec());
     let symbols = trained.symbol_table().iter().zip(trained.symbol_lengths());
-    symbols
-        .map(|(symbol, &length)| Symbol { bytes: symbol.to_u64(), length })
-        .filter(|symbol| symbol.length > 0)
-        .collect()
+    let symbols = symbols.map(|(symbol, &length)| Symbol { bytes: symbol.to_u64(), length });
+    let mut symbols = Vec::from_iter(symbols.filter(|symbol| symbol.length > 0 && !symbol.separates()));
+    // The single bytes come last, and can least be spared.
+    symbols.split_off(symbols.len().saturating_sub(SEPARATOR_CODE.into()))
 }
 
 /// On its sample of `texts`, the result is never worse than `trained`.
 pub fn refine(trained: &[Symbol], texts: &[&[u8]]) -> Vec<Symbol> {
     let pieces = texts.iter().flat_map(|text| text.chunks(PIECE_BYTES));
-    let sample = Vec::from_iter(pieces.clone().step_by(pieces.count().div_ceil(PIECES).max(1))).concat();
+    let step = texts.iter().map(|text| text.len() + 1).sum::<usize>().div_ceil(SAMPLE_BYTES);
+    let sample = Vec::from_iter(pieces.step_by(step.max(1))).join(&SEPARATOR);
     let mut table = Table::new(trained);
     let round = |_| {
         let tokens = Vec::from_iter(table.tokens(&sample, 8));
-        let symbols = table.symbols[..256].iter().flatten().copied().collect();
+        let symbols = table.symbols[..SEPARATOR_CODE.into()].iter().flatten().copied().collect();
         table.improve(&tokens);
         (tokens.into_iter().map(cost).sum::<i64>(), symbols)
     };

@@ -144,8 +144,7 @@ fn bytes(vector: __m512i) -> [u8; BLOCK] {
 impl WideCoder {
     /// `None` if the processor lacks the instructions.
     pub fn new(trained: &[refine::Symbol]) -> Option<WideCoder> {
-        let symbols = trained.iter().zip(0..ESCAPE_CODE);
-        let symbols: Vec<_> = symbols
+        let symbols: Vec<_> = refine::with_codes(trained)
             .map(|(own, code)| Symbol { bytes: own.bytes.to_le_bytes(), length: own.length, code })
             .collect();
         let mut singles = Table([ESCAPE_CODE; _]);

@@ -1,15 +1,17 @@
-//! FSST's inner loop, which is the largest single cost of a shuffle of text.
+//! Turns text into codes.
 //!
 //! Each step must wait for the one before to learn where it starts. So this works on six stretches at
 //! once, branches only for a byte that has no symbol, and keeps its tables small enough for the first cache.
 
 use std::hint::{cold_path, select_unpredictable};
+use std::sync::Arc;
 
 use fsst::ESCAPE_CODE;
 
-use super::refine::Symbol;
+use super::refine::{self, Symbol};
 #[cfg(target_arch = "x86_64")]
 use super::wide_coder::WideCoder;
+use super::{SEPARATOR, SEPARATOR_CODE, Symbols};
 
 /// With more, their positions no longer fit the registers.
 const LANES: usize = 6;
@@ -22,6 +24,7 @@ type Match = u16;
 const ESCAPE: Match = 1 << 8 | ESCAPE_CODE as Match;
 
 pub struct Coder {
+    table: Arc<Symbols>,
     /// These three are by a hash of a text's first three bytes. A symbol that loses its slot goes unused.
     symbols: [u64; 1 << SLOT_BITS],
     masks: [u64; 1 << SLOT_BITS],
@@ -48,11 +51,22 @@ fn best_factor(symbols: &[u64]) -> u32 {
 }
 
 impl Coder {
-    pub fn new(trained: &[Symbol]) -> Box<Coder> {
-        let mut symbols: Vec<_> = trained.iter().zip(0..ESCAPE_CODE).collect();
+    /// Takes about 2 ms, and 4 more if it `refines` the table, which shortens the codes by up to a fifth.
+    pub fn learn(texts: &[&[u8]], refines: bool) -> Box<Coder> {
+        let trained = refine::train(texts);
+        Coder::new(&if refines { refine::refine(&trained, texts) } else { trained })
+    }
+
+    pub fn symbols(&self) -> &Arc<Symbols> {
+        &self.table
+    }
+
+    pub(super) fn new(trained: &[Symbol]) -> Box<Coder> {
+        let mut symbols: Vec<_> = refine::with_codes(trained).collect();
         symbols.sort_by_key(|(symbol, _)| symbol.length);
         let long = trained.iter().filter(|symbol| symbol.length > 2).map(|symbol| symbol.bytes);
         let mut coder = Box::new(Coder {
+            table: Symbols::new(trained).into(),
             // An empty slot matches nothing.
             symbols: [1; _],
             masks: [0; _],
@@ -62,7 +76,7 @@ impl Coder {
             #[cfg(target_arch = "x86_64")]
             wide: WideCoder::new(trained),
         });
-        for (&Symbol { bytes: symbol, length }, code) in symbols {
+        for (Symbol { bytes: symbol, length }, code) in symbols {
             let found = Match::from_le_bytes([code, length]);
             match length {
                 1 => coder.short[symbol as usize..].iter_mut().step_by(256).for_each(|pair| *pair = found),
@@ -93,6 +107,22 @@ impl Coder {
             return self.code_slowly(wide.code(text, out), out);
         }
         self.code_in_lanes(text, out);
+    }
+
+    /// The codes of `values`, which are UTF-8, end to end, and how many each has.
+    pub fn code_each(&self, values: &[&[u8]]) -> (Vec<u8>, Vec<i64>) {
+        let text = values.join(&SEPARATOR);
+        let mut joined = Vec::with_capacity(text.len());
+        self.code(&text, &mut joined);
+        joined.extend(values.first().map(|_| SEPARATOR_CODE));
+        let (mut codes, mut counts, mut start) =
+            (Vec::with_capacity(joined.len() + crate::SHORT), Vec::with_capacity(values.len()), 0);
+        for end in memchr::memchr_iter(SEPARATOR_CODE, &joined) {
+            crate::append_bytes(&mut codes, &joined, start..end);
+            counts.push((end - std::mem::replace(&mut start, end + 1)) as i64);
+        }
+        assert_eq!(counts.len(), values.len(), "text is UTF-8");
+        (codes, counts)
     }
 
     fn code_in_lanes(&self, text: &[u8], out: &mut Vec<u8>) {
@@ -137,7 +167,7 @@ impl Coder {
 
     fn code_slowly(&self, mut text: &[u8], out: &mut Vec<u8>) {
         while let Some(&first) = text.first() {
-            let found = Some(self.step(super::bits::word(text))).filter(|(_, length)| *length <= text.len());
+            let found = Some(self.step(super::word(text))).filter(|(_, length)| *length <= text.len());
             let (code, length) = found.unwrap_or((ESCAPE_CODE, 1));
             out.push(code);
             out.extend((code == ESCAPE_CODE).then_some(first));
@@ -155,7 +185,7 @@ mod tests {
 
     fn decoded(table: &[Symbol], codes: &[u8]) -> Vec<u8> {
         let (mut symbols, mut lengths) = ([fsst::Symbol::ZERO; 255], [0; 255]);
-        for (code, own) in table.iter().enumerate() {
+        for (own, code) in refine::with_codes(table).map(|(own, code)| (own, usize::from(code))) {
             (symbols[code], lengths[code]) = (fsst::Symbol::from_slice(&own.bytes.to_le_bytes()), own.length);
         }
         fsst::Decompressor::new(&symbols, &lengths).decompress(codes)
@@ -189,7 +219,7 @@ mod tests {
         let hex: String = (0..3000).map(|_| format!("PK{:012X}", rng.u64(..1 << 48))).collect();
         let russian: String = (0..20_000).map(|_| rng.char('а'..='я')).collect();
         let noise: Vec<u8> = (0..20_000).map(|_| rng.u8(..)).collect();
-        let texts = [hex.as_bytes(), russian.as_bytes(), include_bytes!("outbox.rs"), &noise];
+        let texts = [hex.as_bytes(), russian.as_bytes(), include_bytes!("wide_coder.rs"), &noise];
         for (sample, is_refined) in texts.into_iter().flat_map(|text| [(text, false), (text, true)]) {
             let (library, trained) = (Compressor::train(&vec![sample]), train(&[sample]));
             let trained = if is_refined { refine(&trained, &[sample]) } else { trained };
