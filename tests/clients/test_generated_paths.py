@@ -6,7 +6,7 @@ import random
 import pytest
 from generated.paths import Case, Comparison, simpler
 from generated.search import Search, seeds
-from generated.topics import TOPICS, foreign_keys, scenario, user_types
+from generated.topics import TOPICS, foreign_keys, indexes, scenario, user_types
 
 
 def test_paths(cluster, shrunk_cluster, postgres_url):
@@ -21,7 +21,9 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
     assert counts["writes", "with locks"] >= counts["writes", "statements"] / 2, "too few writes lock a row"
 
 
-@pytest.mark.parametrize(("topic", "name"), [(foreign_keys, "foreign keys"), (user_types, "user types")])
+@pytest.mark.parametrize(
+    ("topic", "name"), [(foreign_keys, "foreign keys"), (user_types, "user types"), (indexes, "indexes")]
+)
 def test_one_topic(topic, name, cluster, shrunk_cluster, postgres_url):
     clusters = {"usual": cluster.urls, "shrunk": shrunk_cluster.urls}
     search = Search(

@@ -220,7 +220,9 @@ impl Entry {
         match self {
             Entry::Table(table) => {
                 let parents = table.foreign_keys.iter().map(|key| key.parent);
-                needs_of(&table.columns, &table.checks).chain(parents).collect()
+                let indexed =
+                    table.indexes.iter().flat_map(|index| index.definitions()).flat_map(Definition::objects);
+                needs_of(&table.columns, &table.checks).chain(parents).chain(indexed).collect()
             }
             Entry::View(view) => {
                 let enums = view.columns.iter().filter_map(|(_, ty)| ty.enumeration());

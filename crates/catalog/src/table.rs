@@ -1,13 +1,13 @@
 //! A table with its columns, constraints and indexes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lg_types::{Error, Result, TableId, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Comments, Definition, ForeignKey, Oid, ROW_ID, is_default};
+use crate::{Access, Catalog, Comments, Definition, ForeignKey, Index, Oid, ROW_ID, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -91,36 +91,6 @@ pub enum Collation {
 pub struct PrimaryKey {
     pub oid: Oid,
     pub name: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Index {
-    pub oid: Oid,
-    pub name: String,
-    /// Where its entries are.
-    pub id: TableId,
-    pub columns: Vec<usize>,
-    pub kind: IndexKind,
-    /// By the column's place in the index.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub classes: BTreeMap<usize, PatternClass>,
-}
-
-/// An operator class that orders text by its bytes, as every index here does. Clients read it back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PatternClass {
-    Text,
-    Varchar,
-    Bpchar,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IndexKind {
-    Plain,
-    Unique,
-    /// Unique, and declared as a constraint of the same name.
-    Constraint,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -286,41 +256,9 @@ impl Collation {
     }
 }
 
-impl PatternClass {
-    pub const ALL: [PatternClass; 3] = [PatternClass::Text, PatternClass::Varchar, PatternClass::Bpchar];
-
-    pub fn name(self) -> &'static str {
-        ["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"][self as usize]
-    }
-
-    pub fn check_accepts(self, ty: &Type) -> Result<()> {
-        match (self, ty) {
-            (_, Type::Text | Type::Varchar(_)) | (PatternClass::Bpchar, Type::Char(_) | Type::Padded) => {
-                Ok(())
-            }
-            _ => Err(error!(
-                DATATYPE_MISMATCH,
-                "operator class \"{}\" does not accept data type {}",
-                self.name(),
-                ty.base()
-            )),
-        }
-    }
-}
-
 impl Check {
     /// As [`Definition::sql`].
     pub fn sql(&self, catalog: &Catalog, table: &Table) -> String {
         self.condition.sql_in(catalog, Some(table))
-    }
-}
-
-impl Index {
-    pub fn new(oid: Oid, name: String, id: TableId, columns: Vec<usize>, kind: IndexKind) -> Index {
-        Index { oid, name, id, columns, kind, classes: BTreeMap::new() }
-    }
-
-    pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain
     }
 }

@@ -80,12 +80,16 @@ pub fn rows(catalog: &Catalog) -> Rows {
         add(relation(sequence.oid), kind, vec![column(table, position)]);
     }
     for index in indexes(catalog) {
+        let shape = index.shape();
+        let mut read: Vec<_> = columns(index.table, &Vec::from_iter(shape.columns_read()));
+        read.extend(index.key_columns().is_empty().then(|| relation(index.table.oid)));
+        add(relation(index.oid), NORMAL, shape.definitions().flat_map(|own| needs(catalog, own)).collect());
         if index.kind == IndexKind::Constraint {
             let constraint = (PG_CONSTRAINT_OID, index.oid, 0);
             add(relation(index.oid), INTERNAL, vec![constraint]);
-            add(constraint, AUTOMATIC, columns(index.table, index.columns));
+            add(constraint, AUTOMATIC, read);
         } else {
-            add(relation(index.oid), AUTOMATIC, columns(index.table, index.columns));
+            add(relation(index.oid), AUTOMATIC, read);
         }
     }
     for (table, check) in catalog.tables().flat_map(|own| own.checks.iter().map(move |c| (own, c))) {
@@ -96,7 +100,7 @@ pub fn rows(catalog: &Catalog) -> Rows {
     for own in catalog.tables().flat_map(|table| foreign_keys(catalog, table)) {
         let Some(Reference { key, parent, .. }) = own.foreign else { continue };
         let constraint = (PG_CONSTRAINT_OID, own.oid, 0);
-        add(constraint, AUTOMATIC, columns(own.table, own.columns));
+        add(constraint, AUTOMATIC, columns(own.table, &own.columns));
         add(
             constraint,
             NORMAL,

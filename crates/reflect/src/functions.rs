@@ -29,11 +29,8 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     }),
     ("pg_get_indexdef", "oid | int4 bool", Type::Text, |c| {
         let describe = |index: Index| match c.args.get(1).and_then(Value::as_int).unwrap_or(0) {
-            0 => index.definition(),
-            n => index
-                .columns
-                .get((n - 1) as usize)
-                .map_or(String::new(), |&at| quote_identifier(&index.table.columns[at].name)),
+            0 => index.definition(c.catalog),
+            n => index.column_sql(c.catalog, (n - 1) as usize),
         };
         Ok(c.table()
             .and_then(|table| indexes_of(table).find(|index| index.oid == c.oid()))

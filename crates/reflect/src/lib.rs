@@ -8,6 +8,7 @@ mod comments;
 mod defaults;
 mod depend;
 mod functions;
+mod index;
 mod objects;
 mod opclass;
 mod pg_catalog;

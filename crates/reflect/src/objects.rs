@@ -1,14 +1,15 @@
 //! The catalog's definitions, regrouped as PostgreSQL lists them: relations, indexes and constraints.
 
-use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use lg_catalog::{
-    Catalog, Collation, Column, Definition, Entry, ForeignKey, Identity, IndexKind, Oid, PatternClass,
-    SCHEMA, Sequence, Table, View,
+    Catalog, Collation, Column, Definition, Entry, ForeignKey, Identity, IndexKind, Oid, SCHEMA, Sequence,
+    Table, View,
 };
 use lg_value::{Type, Value, quote_identifier};
 
+pub use crate::index::{Index, indexes, indexes_of};
+use crate::index::{include_clause, nulls_clause};
 use crate::{INFORMATION_SCHEMA, PG_CATALOG};
 
 pub const PG_CATALOG_OID: Oid = 11;
@@ -81,27 +82,16 @@ pub enum Kind<'a> {
     System(&'a [(String, Type)]),
 }
 
-/// A secondary index, or the order of the table itself, which stands for its primary key's index.
-#[derive(Clone, Copy)]
-pub struct Index<'a> {
-    pub oid: Oid,
-    pub name: &'a str,
-    pub table: &'a Table,
-    pub columns: &'a [usize],
-    pub primary: bool,
-    pub kind: IndexKind,
-    classes: Option<&'a BTreeMap<usize, PatternClass>>,
-}
-
 pub struct Constraint<'a> {
     pub oid: Oid,
     pub name: &'a str,
     pub table: &'a Table,
-    pub columns: &'a [usize],
+    pub columns: Vec<usize>,
     /// `PRIMARY KEY`, `UNIQUE`, `FOREIGN KEY` or `CHECK`.
     pub kind: &'static str,
     pub condition: Option<String>,
     pub foreign: Option<Reference<'a>>,
+    pub unique: Option<&'a lg_catalog::Index>,
 }
 
 #[derive(Clone, Copy)]
@@ -146,38 +136,17 @@ pub fn rule_oid(view: &View) -> Oid {
     FIRST_RULE.wrapping_add(view.oid)
 }
 
-pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
-    catalog.tables().flat_map(|table| indexes_of(table))
-}
-
-pub fn indexes_of(table: &Table) -> impl Iterator<Item = Index<'_>> {
-    let primary = table.primary_key.iter().map(move |key| {
-        let (columns, kind) = (&table.key, IndexKind::Constraint);
-        Index { oid: key.oid, name: &key.name, table, columns, primary: true, kind, classes: None }
-    });
-    primary.chain(table.indexes.iter().map(
-        move |lg_catalog::Index { oid, name, columns, kind, classes, .. }| Index {
-            oid: *oid,
-            name,
-            table,
-            columns,
-            primary: false,
-            kind: *kind,
-            classes: Some(classes),
-        },
-    ))
-}
-
 /// A table's primary key and unique constraints.
 pub fn keys(table: &Table) -> impl Iterator<Item = Constraint<'_>> {
     indexes_of(table).filter(|index| index.kind == IndexKind::Constraint).map(|index| {
-        let Index { oid, name, table, columns, primary, .. } = index;
+        let Index { oid, name, table, secondary, .. } = index;
         Constraint {
             oid,
             name,
             table,
-            columns,
-            kind: if primary { "PRIMARY KEY" } else { "UNIQUE" },
+            columns: index.key_columns(),
+            unique: secondary,
+            kind: if secondary.is_none() { "PRIMARY KEY" } else { "UNIQUE" },
             condition: None,
             foreign: None,
         }
@@ -190,8 +159,18 @@ pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
 
 pub fn constraints_of<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = Constraint<'a>> {
     let checks = table.checks.iter().map(move |check| {
-        let (name, columns, condition) = (&*check.name, &*check.columns, Some(check.sql(catalog, table)));
-        Constraint { oid: check.oid, name, table, columns, kind: "CHECK", condition, foreign: None }
+        let (name, columns, condition) =
+            (&*check.name, check.columns.clone(), Some(check.sql(catalog, table)));
+        Constraint {
+            oid: check.oid,
+            name,
+            table,
+            columns,
+            kind: "CHECK",
+            condition,
+            foreign: None,
+            unique: None,
+        }
     });
     keys(table).chain(checks).chain(foreign_keys(catalog, table))
 }
@@ -200,7 +179,16 @@ pub fn foreign_keys<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator
     table.foreign_keys.iter().filter_map(move |key @ ForeignKey { oid, name, columns, .. }| {
         let foreign =
             Some(Reference { key, parent: key.parent_in(catalog)?, spells_schema: catalog.spells_schemas });
-        Some(Constraint { oid: *oid, name, table, columns, kind: "FOREIGN KEY", condition: None, foreign })
+        Some(Constraint {
+            oid: *oid,
+            name,
+            table,
+            columns: columns.clone(),
+            kind: "FOREIGN KEY",
+            condition: None,
+            foreign,
+            unique: None,
+        })
     })
 }
 
@@ -247,7 +235,7 @@ pub fn numbers(table: &Table, positions: &[usize]) -> Vec<Value> {
     positions.iter().map(|&position| Value::Int(table.column_number(position))).collect()
 }
 
-fn column_list(table: &Table, positions: &[usize]) -> String {
+pub fn column_list(table: &Table, positions: &[usize]) -> String {
     lg_catalog::name_list(positions.iter().map(|&position| &table.columns[position].name))
 }
 
@@ -281,11 +269,7 @@ impl<'a> Relation<'a> {
                 all
             }
             Kind::System(columns) => computed(columns),
-            Kind::Index(index) => {
-                let attribute =
-                    |(number, &at)| Attribute { stored: None, ..of_table(index.table, at, number) };
-                (1..).zip(index.columns).map(attribute).collect()
-            }
+            Kind::Index(index) => index.attributes(),
             Kind::Sequence => Vec::new(),
         }
     }
@@ -311,31 +295,6 @@ impl<'a> Attribute<'a> {
 
     pub fn expression(&self) -> Option<&'a Definition> {
         expression(self.stored?)
-    }
-}
-
-impl Index<'_> {
-    pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain
-    }
-
-    /// That of the column in this place.
-    pub fn class(&self, place: usize) -> Option<PatternClass> {
-        self.classes?.get(&place).copied()
-    }
-
-    /// Clients parse this, and expect `btree` of an ordered index.
-    pub fn definition(&self) -> String {
-        let (name, table) = (quote_identifier(self.name), quote_identifier(&self.table.name));
-        let unique = if self.is_unique() { "UNIQUE " } else { "" };
-        let columns = self.columns.iter().enumerate().map(|(place, &at)| {
-            let class = self.class(place).map_or(String::new(), |class| format!(" {}", class.name()));
-            quote_identifier(&self.table.columns[at].name) + &class
-        });
-        format!(
-            "CREATE {unique}INDEX {name} ON {SCHEMA}.{table} USING btree ({})",
-            Vec::from_iter(columns).join(", ")
-        )
     }
 }
 
@@ -366,6 +325,7 @@ impl Constraint<'_> {
     pub fn definition(&self) -> String {
         let set_columns = self.foreign.map(|own| &own.key.set_columns).filter(|own| !own.is_empty());
         let clauses = [
+            self.unique.map(|index| include_clause(self.table, index)),
             self.foreign.map(Reference::definition),
             set_columns.map(|own| format!(" ({})", column_list(self.table, own))),
             self.rules().timing.is_deferrable().then(|| " DEFERRABLE".into()),
@@ -373,9 +333,10 @@ impl Constraint<'_> {
             self.rules().is_not_valid.then(|| " NOT VALID".into()),
         ];
         format!(
-            "{} ({}){}",
+            "{}{} ({}){}",
             self.kind,
-            self.condition.clone().unwrap_or_else(|| column_list(self.table, self.columns)),
+            self.unique.map_or("", nulls_clause),
+            self.condition.clone().unwrap_or_else(|| column_list(self.table, &self.columns)),
             String::from_iter(clauses.into_iter().flatten())
         )
     }

@@ -6,7 +6,7 @@ use lg_value::{Coercion, Type, Value, missing};
 
 use crate::defaults::respelt;
 use crate::objects::*;
-use crate::opclass::{CLASSES, class_of, pattern_class};
+use crate::opclass::{CLASSES, pattern_class};
 use crate::{PG_CATALOG, Rows, Table, comments, row, user_types};
 
 const HEAP: Oid = 2;
@@ -100,33 +100,10 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_index",
         "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, \
-         indkey int2vector, indoption int2vector, indclass int2vector, indcollation int2vector, indnullsnotdistinct bool=f, \
-         indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t, \
-         indislive bool=t, indisreplident bool=f, indexprs text, indpred text",
-        |catalog| {
-            let describe = |i: Index| {
-                let count = i.columns.len() as i64;
-                let each = |number: &dyn Fn(usize, &lg_catalog::Column) -> Oid| {
-                    let columns = i.columns.iter().map(|&at| &i.table.columns[at]);
-                    Vec::from_iter(columns.enumerate().map(|(place, own)| Value::from(number(place, own))))
-                };
-                row![
-                    i.oid,
-                    i.table.oid,
-                    count,
-                    count,
-                    i.is_unique(),
-                    i.primary,
-                    numbers(i.table, i.columns),
-                    each(&|_, _| 0),
-                    each(&|place, own| i
-                        .class(place)
-                        .map_or(class_of(&own.ty), |class| pattern_class(class).0)),
-                    each(&|_, own| collation(&own.ty, own.collation))
-                ]
-            };
-            indexes(catalog).map(describe).collect()
-        },
+         indkey int2vector, indoption int2vector, indclass int2vector, indcollation int2vector, indnullsnotdistinct bool, \
+         indexprs text, indpred text, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t, \
+         indislive bool=t, indisreplident bool=f",
+        |catalog| indexes(catalog).map(|index| index.describe(catalog)).collect(),
     ),
     table(
         "pg_constraint",
@@ -155,7 +132,7 @@ pub static TABLES: &[Table] = &[
                     c.kind[..1].to_lowercase(),
                     c.table.oid,
                     index,
-                    numbers(c.table, c.columns),
+                    numbers(c.table, &c.columns),
                     c.condition,
                     0
                 ];
@@ -258,7 +235,7 @@ pub static TABLES: &[Table] = &[
         "schemaname name, tablename name, indexname name, indexdef text, tablespace name",
         |catalog| {
             indexes(catalog)
-                .map(|index| row![SCHEMA, &*index.table.name, index.name, index.definition()])
+                .map(|index| row![SCHEMA, &*index.table.name, index.name, index.definition(catalog)])
                 .collect()
         },
     ),

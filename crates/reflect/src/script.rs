@@ -46,7 +46,7 @@ impl Script {
         }
         catalog.tables().for_each(|table| script.table(catalog, table));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
-        script.before_rows.extend(plain.map(|index| index.definition()));
+        script.before_rows.extend(plain.map(|index| index.definition(catalog)));
         let mut done = BTreeSet::new();
         catalog.views().for_each(|view| script.view(catalog, view, &mut done));
         script.before_rows.extend(catalog.views().filter_map(|view| view_again(catalog, view)));

@@ -90,7 +90,7 @@ pub static TABLES: &[Table] = &[
     }),
     table("constraint_column_usage", COLUMN_USAGE, |catalog| {
         column_usage(constraints(catalog).map(|c| match c.foreign {
-            Some(own) => Constraint { table: own.parent, columns: &own.key.parent_columns, ..c },
+            Some(own) => Constraint { table: own.parent, columns: own.key.parent_columns.clone(), ..c },
             None => c,
         }))
     }),
@@ -135,10 +135,10 @@ fn parent_index(reference: Reference<'_>) -> Option<Index<'_>> {
 
 fn column_usage<'a>(constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
     let columns = |c: Constraint<'a>| {
-        (1..).zip(c.columns).map(move |(place, &at)| {
+        (1..).zip(c.columns).map(move |(place, at)| {
             let in_parent = c.foreign.and_then(|own| {
                 let wanted = own.key.parent_columns[place as usize - 1];
-                Some(parent_index(own)?.columns.iter().position(|&column| column == wanted)? as i64 + 1)
+                Some(parent_index(own)?.key_columns().iter().position(|&column| column == wanted)? as i64 + 1)
             });
             named(c.name, named(&c.table.name, row![&*c.table.columns[at].name, place, in_parent]))
         })

@@ -82,7 +82,7 @@ fn what_we_lack_is_refused_by_name() {
         ("UPDATE t SET stops[2] = 'c'", "assigning to an item of an array or of jsonb"),
         ("DELETE FROM t WHERE CURRENT OF c", "WHERE CURRENT OF"),
         ("CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)", "MATCH PARTIAL"),
-        ("CREATE INDEX ON t (a) WHERE a > 0", "a partial index"),
+        ("CREATE INDEX ON t (a) INCLUDE (b DESC)", "an expression, an operator class or an order in INCLUDE"),
         ("ALTER TABLE t ALTER a SET STATISTICS 5", "ALTER COLUMN SET STATISTICS"),
         ("CREATE OR REPLACE FUNCTION f() BEGIN ATOMIC SELECT 1; END", "CREATE OR REPLACE FUNCTION"),
         ("GRANT SELECT ON t TO a WITH GRANT OPTION", "WITH GRANT OPTION or WITH ADMIN OPTION"),

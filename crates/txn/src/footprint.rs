@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lg_tablet::protocol::{Hold, Writes};
+pub(crate) use lg_types::normalize;
 use lg_types::{HashMap, Key, KeyRange, Mode, Span, Timestamp, Token};
 use lg_value::{Layout, Row};
 use parking_lot::Mutex;
@@ -173,23 +174,6 @@ impl Footprint {
 
 pub(crate) fn clip(hold: &Hold, range: &KeyRange) -> Option<Hold> {
     Some(Hold { span: hold.span.clip(range)?, token: hold.token, user: hold.user })
-}
-
-/// Sorts spans, drops empty ones, and joins those that overlap.
-pub(crate) fn normalize(mut spans: Vec<Span>) -> Vec<Span> {
-    if let [Span::Key(_)] = spans[..] {
-        return spans;
-    }
-    spans.retain(|span| !matches!(span, Span::Range(range) if range.is_empty()));
-    spans.sort_by(|a, b| a.start().cmp(b.start()));
-    spans.dedup_by(|next, kept| {
-        let overlaps = kept.overlaps(next);
-        if overlaps && !kept.covers(next) {
-            *kept = Span::Range(KeyRange { start: kept.start().clone(), end: next.to_range().end });
-        }
-        overlaps
-    });
-    spans
 }
 
 #[cfg(test)]

@@ -295,6 +295,23 @@ impl Mode {
     }
 }
 
+/// Sorts spans, drops empty ones, and joins those that overlap.
+pub fn normalize(mut spans: Vec<Span>) -> Vec<Span> {
+    if let [Span::Key(_)] = spans[..] {
+        return spans;
+    }
+    spans.retain(|span| !matches!(span, Span::Range(range) if range.is_empty()));
+    spans.sort_by(|a, b| a.start().cmp(b.start()));
+    spans.dedup_by(|next, kept| {
+        let overlaps = kept.overlaps(next);
+        if overlaps && !kept.covers(next) {
+            *kept = Span::Range(KeyRange { start: kept.start().clone(), end: next.to_range().end });
+        }
+        overlaps
+    });
+    spans
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -19,7 +19,7 @@ pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Broken, Error, Result, SqlState};
 pub use host::Host;
 pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
-pub use key::{Key, KeyRange, Mode, Span};
+pub use key::{Key, KeyRange, Mode, Span, normalize};
 pub use meters::{Latencies, Meters, Unchecked};
 pub use pacer::Pacer;
 pub use patience::Patience;

@@ -7,12 +7,14 @@
 use bigdecimal::num_bigint::{BigInt, Sign};
 use bigdecimal::{BigDecimal, Zero};
 use lg_types::{Key, Result, error};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{Interval, Type, Value};
 
 /// Ends an array, and sorts below any further item.
 const END: u8 = 0x00;
+const EARLY_NULL: u8 = 0x01;
 const FALSE: u8 = 0x02;
 const TRUE: u8 = 0x03;
 /// Zero. A number of n bytes is tagged n above this, or n below if negative.
@@ -33,10 +35,34 @@ const NULL: u8 = 0xf0;
 
 type Buffer = SmallVec<[u8; 64]>;
 
+/// How one column of a key sorts. A table's own key always has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
 /// The key, or key prefix, of these values. Each must already have its column's type.
 pub fn encode<'a>(values: impl IntoIterator<Item = &'a Value>) -> Key {
     let mut out = Buffer::new();
     values.into_iter().for_each(|value| write(value, &mut out));
+    out[..].into()
+}
+
+/// As [`encode`], with an order for each value.
+pub fn encode_ordered<'a>(values: impl IntoIterator<Item = (&'a Value, Order)>) -> Key {
+    let mut out = Buffer::new();
+    for (value, Order { descending, nulls_first }) in values {
+        let start = out.len();
+        match value {
+            Value::Null if nulls_first != descending => out.push(EARLY_NULL),
+            _ => write(value, &mut out),
+        }
+        if descending {
+            out[start..].iter_mut().for_each(|byte| *byte = !*byte);
+        }
+    }
     out[..].into()
 }
 
@@ -112,7 +138,7 @@ pub fn decode(key: &[u8]) -> Result<Vec<Value>> {
     let mut reader = Reader { rest: key, mask: 0 };
     let mut values = Vec::new();
     while !reader.rest.is_empty() {
-        values.push(reader.value(false).ok_or_else(|| error!(DATA_CORRUPTED, "a key is damaged"))?);
+        values.push(reader.column().ok_or_else(|| error!(DATA_CORRUPTED, "a key is damaged"))?);
     }
     Ok(values)
 }
@@ -140,7 +166,7 @@ pub fn display_as(key: &[u8], types: &[&Type]) -> String {
 
 struct Reader<'a> {
     rest: &'a [u8],
-    /// All ones inside a negative numeric.
+    /// All ones where bytes are inverted: in a descending column, or in a negative numeric, but not in both.
     mask: u8,
 }
 
@@ -150,7 +176,7 @@ impl Reader<'_> {
     }
 
     fn chunk<const N: usize>(&mut self) -> Option<[u8; N]> {
-        self.rest.split_off(..N)?.try_into().ok()
+        Some(<[u8; N]>::try_from(self.rest.split_off(..N)?).ok()?.map(|byte| byte ^ self.mask))
     }
 
     fn int(&mut self, tag: u8) -> Option<i64> {
@@ -170,22 +196,29 @@ impl Reader<'_> {
     }
 
     fn numeric(&mut self, sign: Sign) -> Option<Value> {
-        self.mask = if sign == Sign::Minus { u8::MAX } else { 0 };
+        let flip = if sign == Sign::Minus { u8::MAX } else { 0 };
+        self.mask ^= flip;
         let tag = self.byte()?;
         let place = self.int(tag).filter(|place| place.unsigned_abs() < 1 << 18)?;
         let mut pairs = Vec::new();
         while let Some(pair) = self.byte()?.checked_sub(1) {
             pairs.push(pair);
         }
-        self.mask = 0;
+        self.mask ^= flip;
         let scale = 2 * pairs.len() as i64 - place;
         let number = BigDecimal::new(BigInt::from_radix_be(sign, &pairs, 100)?, scale).normalized();
         Some(number.with_scale(number.fractional_digit_count().max(0)).into())
     }
 
+    fn column(&mut self) -> Option<Value> {
+        let tag = *self.rest.first()?;
+        self.mask = if tag == !NULL || tag > ARRAY && tag != NULL { u8::MAX } else { 0 };
+        self.value(false)
+    }
+
     fn value(&mut self, in_array: bool) -> Option<Value> {
         Some(match self.byte()? {
-            NULL => Value::Null,
+            NULL | EARLY_NULL => Value::Null,
             tag @ (FALSE | TRUE) => Value::Bool(tag == TRUE),
             FLOAT => {
                 let bits = u64::from_be_bytes(self.chunk()?);
@@ -208,7 +241,7 @@ impl Reader<'_> {
             UUID => Value::Uuid(self.chunk()?),
             ARRAY if !in_array => {
                 let mut items = Vec::new();
-                while *self.rest.first()? != END {
+                while self.rest.first()? ^ self.mask != END {
                     items.push(self.value(true)?);
                 }
                 self.byte()?;

@@ -86,6 +86,17 @@ proptest! {
     }
 
     #[test]
+    fn keys_sort_in_any_order((_, values) in typed_values(4), descending: bool, nulls_first: bool) {
+        let ((a, b), order) = (values.split_at(2), key::Order { descending, nulls_first });
+        let encode = |values: &[Value]| key::encode_ordered(values.iter().zip([order, key::Order::default()]));
+        let is_reversed = if a[0].is_null() || b[0].is_null() { nulls_first } else { descending };
+        let first = if is_reversed { b[0].compare(&a[0]) } else { a[0].compare(&b[0]) };
+        prop_assert_eq!(encode(a).cmp(&encode(b)), first.then(a[1].compare(&b[1])));
+        prop_assert_eq!(KeyRange::with_prefix(encode(&a[..1])).contains(&encode(b)), first.is_eq());
+        prop_assert_eq!(key::decode(&encode(a)).unwrap(), key::decode(&key::encode(a)).unwrap());
+    }
+
+    #[test]
     fn damaged_bytes_never_panic((ty, values) in typed_values(2), place: prop::sample::Index, byte: u8, cut: bool) {
         let mut binary = vec![];
         values[0].write_binary(&ty, &mut binary);

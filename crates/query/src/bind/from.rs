@@ -332,6 +332,8 @@ impl Binder<'_> {
             table: index,
             columns,
             filter: Vec::new(),
+            // Reads can do without an index that no longer binds. Writes report it.
+            indexes: table.indexes.iter().flat_map(|index| self.namespace().index(table, index)).collect(),
             lookup: None,
             contested: None,
             ranges,

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Identity, IndexKind, Privilege, Table};
+use lg_catalog::{Identity, Index, IndexKind, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::{Expr, Update};
 
 use super::{Binder, Clause, Namespace, Relation};
 use crate::Columns;
-use crate::plan::{Action, OnConflict, Op, Plan, Write};
+use crate::plan::{Action, BoundIndex, OnConflict, Op, Plan, Write};
 
 /// What an insert's rows must fit.
 struct Shape {
@@ -48,8 +48,12 @@ impl Binder<'_> {
             Some(query) => self.proposed_rows(&shape, query)?,
         };
         let alias = insert.table.alias.as_ref().unwrap_or(&table.name);
-        let on_conflict =
-            insert.on_conflict.as_ref().map(|on| self.on_conflict(&table, alias, on)).transpose()?;
+        let indexes = self.namespace().indexes(&table)?;
+        let on_conflict = insert
+            .on_conflict
+            .as_ref()
+            .map(|on| self.on_conflict(&table, &indexes, alias, on))
+            .transpose()?;
         let constraints = self.constraints(&table, |_| true)?;
         self.in_level(|binder| {
             let columns = binder.written_row(&table, alias);
@@ -59,6 +63,7 @@ impl Binder<'_> {
                 action: Action::Insert { rows, on_conflict, columns },
                 constraints,
                 generated: binder.generated(&table, |_| true)?,
+                indexes,
             };
             binder.returning(plan.then(Op::Write(Box::new(write))), &insert.returning, &table, &own)
         })
@@ -133,8 +138,52 @@ impl Binder<'_> {
         bound
     }
 
-    fn on_conflict(&mut self, table: &Table, alias: &str, on: &ast::OnConflict) -> Result<OnConflict> {
-        let arbiters = arbiters(table, on.arbiter.as_ref())?;
+    /// The unique indexes that `target` means, by their positions. `None` is the primary key.
+    fn arbiters(
+        &mut self,
+        table: &Table,
+        indexes: &[Arc<BoundIndex>],
+        alias: &str,
+        target: Option<&ast::Arbiter>,
+    ) -> Result<Vec<Option<usize>>> {
+        let unique = (0..indexes.len()).filter(|&at| indexes[at].is_unique).map(Some);
+        let mut all = Vec::from_iter(table.primary_key.iter().map(|_| None).chain(unique));
+        let missing = match target {
+            None => return Ok(all),
+            Some(ast::Arbiter::Constraint(name)) => {
+                let is_named = |own: &Index| own.kind == IndexKind::Constraint && own.name == *name;
+                all.retain(|own| own.map_or(table.key_name() == name, |at| is_named(&table.indexes[at])));
+                table.no_such_constraint(name)
+            }
+            Some(ast::Arbiter::Inferred(keys, condition)) => {
+                let column = |at: usize| Expr::column(at, table.columns[at].ty.clone());
+                let (values, condition) = self.over_rows(table, &[alias], "index expressions", |binder| {
+                    let values = keys.iter().map(|key| binder.typed(key)).collect::<Result<Vec<_>>>()?;
+                    Ok((values, condition.as_ref().map(|own| binder.test(own, "WHERE")).transpose()?))
+                })?;
+                let key = Vec::from_iter(table.key.iter().copied().map(column));
+                let is_key =
+                    key.iter().all(|own| values.contains(own)) && values.iter().all(|own| key.contains(own));
+                all.retain(|own| {
+                    own.map_or(is_key, |at| indexes[at].is_inferred_from(&values, condition.as_ref()))
+                });
+                error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "there is no unique constraint matching the ON CONFLICT specification"
+                )
+            }
+        };
+        if all.is_empty() { Err(missing) } else { Ok(all) }
+    }
+
+    fn on_conflict(
+        &mut self,
+        table: &Table,
+        indexes: &[Arc<BoundIndex>],
+        alias: &str,
+        on: &ast::OnConflict,
+    ) -> Result<OnConflict> {
+        let arbiters = self.arbiters(table, indexes, alias, on.arbiter.as_ref())?;
         if on.arbiter.is_some() {
             self.privileges.extend([(table.name.clone(), Privilege::Select)]);
         }
@@ -162,36 +211,5 @@ impl Binder<'_> {
         };
         update.set.retain(|assignment| arbiters != [None] || !same_key(assignment));
         Ok(OnConflict { arbiters, update: Some(update) })
-    }
-}
-
-fn arbiters(table: &Table, target: Option<&ast::Arbiter>) -> Result<Vec<Option<usize>>> {
-    let primary = table.primary_key.iter().map(|key| (None, Some(&key.name), &table.key));
-    let unique = table.indexes.iter().enumerate().filter(|(_, index)| index.is_unique());
-    let unique = unique.map(|(at, index)| {
-        (Some(at), (index.kind == IndexKind::Constraint).then_some(&index.name), &index.columns)
-    });
-    let all = primary.chain(unique);
-    match target {
-        None => Ok(all.map(|(arbiter, ..)| arbiter).collect()),
-        Some(ast::Arbiter::Constraint(name)) => {
-            let found =
-                all.into_iter().find(|(_, own, _)| *own == Some(name)).map(|(arbiter, ..)| vec![arbiter]);
-            found.ok_or_else(|| table.no_such_constraint(name))
-        }
-        Some(ast::Arbiter::Columns(names)) => {
-            let given = names.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
-            let same = |own: &[usize]| {
-                own.iter().all(|at| given.contains(at)) && given.iter().all(|at| own.contains(at))
-            };
-            let found: Vec<_> = all.filter(|(.., own)| same(own)).map(|(arbiter, ..)| arbiter).collect();
-            if found.is_empty() {
-                return Err(error!(
-                    INVALID_COLUMN_REFERENCE,
-                    "there is no unique constraint matching the ON CONFLICT specification"
-                ));
-            }
-            Ok(found)
-        }
     }
 }

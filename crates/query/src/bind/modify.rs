@@ -82,6 +82,7 @@ impl Binder<'_> {
                 action: set.map_or(Action::Delete, Action::Update),
                 constraints,
                 generated,
+                indexes: binder.namespace().indexes(&table)?,
             };
             let plan = plan.then(Op::Lock(vec![Locked { scan, lock }]));
             binder.returning(plan.then(Op::Write(Box::new(write))), &modify.returning, &table, &own)

@@ -1,13 +1,15 @@
 //! Expressions over a single row, whose columns they name by position: defaults, checks and the like.
 
-use lg_catalog::{Check, Table};
+use std::sync::Arc;
+
+use lg_catalog::{Check, Definition, Index, Indexed, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Constraint, Expr};
 
 use super::{Binder, Clause, Level, Namespace, Reach};
-use crate::plan::expr;
+use crate::plan::{BoundIndex, expr};
 use crate::{Effect, misplaced_call};
 
 impl Namespace<'_> {
@@ -36,6 +38,29 @@ impl Namespace<'_> {
     /// The value of each generated column, over the positions of the new row.
     pub fn generated(self, table: &Table) -> Result<Vec<(usize, Expr)>> {
         Binder::new(self).generated(table, |_| true)
+    }
+
+    /// `index` need not be among the table's yet.
+    pub fn index(self, table: &Table, index: &Index) -> Result<Arc<BoundIndex>> {
+        let bind = |definition: &Definition, finish: fn(&mut Typer, Expr) -> Result<Expr>| {
+            let (written, typer) = (
+                lg_syntax::expression(&definition.sql_in(self.catalog, Some(table)))?,
+                &mut Typer::default(),
+            );
+            self.scalar(typer, Some(table), &written, "index expressions")
+                .and_then(|bound| finish(typer, bound))
+        };
+        let values = index.keys.iter().map(|key| match &key.value {
+            Indexed::Column(position) => Ok(Expr::column(*position, key.ty(table).clone())),
+            Indexed::Computed { definition, .. } => bind(definition, Typer::settle),
+        });
+        let predicate =
+            index.predicate.as_ref().map(|own| bind(own, |typer, bound| typer.condition(bound, "WHERE")));
+        Ok(Arc::new(BoundIndex::new(table, index, values.collect::<Result<_>>()?, predicate.transpose()?)))
+    }
+
+    pub fn indexes(self, table: &Table) -> Result<Vec<Arc<BoundIndex>>> {
+        table.indexes.iter().map(|index| self.index(table, index)).collect()
     }
 
     /// All of a table's `NOT NULL` and `CHECK` constraints.

@@ -1,12 +1,18 @@
 //! The ways to look a scan's rows up that are worth considering, and the order that each gives.
 
+use std::sync::Arc;
+
 use lg_catalog::Table;
 use lg_types::TableId;
-use lg_value::Expr;
+use lg_value::{Expr, Kind};
 
-use super::access::alternatives;
-use super::test::{Form, Test};
-use super::{Access, Ids, Reach, Scan, SortKey, expr};
+use super::implication::Facts;
+use super::paths::{Keys, Paths};
+use super::test::{bare, is_same};
+use super::{Access, BoundIndex, Id, Ids, Scan, SortKey, expr};
+
+/// The most lookups that one `OR` is split into.
+const MAX_SPLIT: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Candidate {
@@ -23,106 +29,189 @@ pub struct Candidate {
 struct Known<'a> {
     scan: &'a Scan,
     table: &'a Table,
-    own: Ids,
+    facts: Facts<'a>,
 }
 
-fn key_columns(table: &Table, index: Option<usize>) -> &[usize] {
-    index.map_or(&table.key, |position| &table.indexes[position].columns)
+fn alternatives(expr: &Expr) -> Vec<&Expr> {
+    if expr.kind == Kind::Or { expr.args.iter().flat_map(alternatives).collect() } else { vec![expr] }
 }
 
 impl Known<'_> {
-    fn any_test(&self, position: usize, wanted: impl Fn(&Test) -> bool) -> bool {
-        let conditions = self.scan.filter.iter().flat_map(Expr::conjuncts);
-        conditions.filter_map(|own| self.scan.test_of(position, own, &self.own)).any(|test| wanted(&test))
+    /// `None` if the index may lack some of the rows.
+    fn access(&self, index: Option<&Arc<BoundIndex>>, multiplies: bool) -> Option<Access> {
+        let Facts { conditions, own } = self.facts;
+        let predicate = index.and_then(|own| own.predicate.as_ref()).map(|own| self.scan.numbered(own));
+        let provisos = predicate.as_ref().map_or(Some(Vec::new()), |own| self.facts.prove(own))?;
+        let (parts, is_unique) = (&self.scan.parts(self.table, index), index.is_none_or(|own| own.is_unique));
+        let Paths { all: paths, unserved } = Keys { parts, own, is_unique, multiplies }.paths(conditions);
+        let listed = predicate.as_ref().map(Expr::conjuncts);
+        let is_implied = |place: usize| {
+            let proof =
+                listed.as_ref().and_then(|listed| Facts { conditions: listed, own }.prove(conditions[place]));
+            proof.is_some_and(|provisos| provisos.is_empty())
+        };
+        Some(Access {
+            index: index.cloned(),
+            paths,
+            provisos,
+            multiplies,
+            exact: unserved.into_iter().all(is_implied),
+            covers: index.is_some_and(|index| self.scan.columns.iter().all(|(_, at)| index.covers(*at))),
+            reverse: false,
+        })
     }
 
-    /// How many of `order` the rows follow if they come sorted by `columns`, and whether downwards.
-    fn follows(&self, columns: &[usize], order: &[SortKey]) -> (usize, Option<bool>) {
-        let is_fixed = |position: &usize| self.any_test(*position, Test::fixes);
-        let (mut given, mut direction) = (columns.iter().filter(|own| !is_fixed(own)).peekable(), None);
+    fn is_never_null(&self, part: &Expr) -> bool {
+        let column = self.scan.columns.iter().find(|(own, _)| Some(own.id) == expr::as_column(part));
+        column.is_some_and(|(_, at)| self.table.columns[*at].not_null) || self.facts.reject_null(part)
+    }
+
+    /// How many of `order` the rows follow if they come sorted by `parts`, and whether they must be read backwards.
+    fn follows(&self, parts: &[SortKey], order: &[SortKey]) -> (usize, Option<bool>) {
+        let is_fixed = |key: &SortKey| self.facts.fixing(&key.expr).is_some();
+        let are_alike = |a: &SortKey, b: &SortKey| is_same(bare(&a.expr), bare(&b.expr));
+        let (mut given, mut reverse) = (parts.iter().filter(|own| !is_fixed(own)).peekable(), None);
         for (place, key) in order.iter().enumerate() {
-            let column = self.scan.columns.iter().find(|(own, _)| Some(own.id) == expr::as_column(&key.expr));
-            let keeps_nulls = |position: usize| {
-                key.nulls_first == key.descending
-                    || self.table.columns[position].not_null
-                    || self.any_test(position, |test| test.form != Form::Null)
-            };
-            match (given.peek(), column) {
-                // No two rows agree in all of `columns`.
-                (None, _) => break,
-                (_, Some((_, position))) if is_fixed(position) => {}
-                (Some(&next), Some((_, position)))
-                    if next == position
-                        && keeps_nulls(*position)
-                        && direction.is_none_or(|descending| descending == key.descending) =>
-                {
-                    direction = Some(key.descending);
-                    given.next();
-                }
-                _ => return (place, direction),
+            // No two rows agree in all of `parts`.
+            let Some(next) = given.peek() else { break };
+            let backwards = key.descending != next.descending;
+            if are_alike(next, key)
+                && ((key.nulls_first != next.nulls_first) == backwards || self.is_never_null(&next.expr))
+                && reverse.is_none_or(|reverse| reverse == backwards)
+            {
+                reverse = Some(backwards);
+                given.next();
+            } else if !is_fixed(key) && !order[..place].iter().any(|earlier| are_alike(earlier, key)) {
+                return (place, reverse);
             }
         }
-        (order.len(), direction)
+        (order.len(), reverse)
     }
 
-    fn candidate(&self, index: Option<usize>, order: &[SortKey]) -> Candidate {
-        let mut access = self.scan.through(self.table, index);
+    fn candidate(&self, mut access: Access, order: &[SortKey]) -> Candidate {
+        if order.is_empty() || access.is_one_key() {
+            return Candidate { access, sorted: order.len(), directed: false, apart: false };
+        }
         // An index's equal entries are sorted by their rows' keys.
-        let mut columns = key_columns(self.table, index).to_vec();
-        let ties: Vec<_> = self.table.key.iter().filter(|own| !columns.contains(own)).collect();
-        columns.extend(ties);
-        let whole = if access.is_one_key() { (order.len(), None) } else { self.follows(&columns, order) };
-        let in_span = self.follows(&columns[access.fixed_in_span()..], order);
-        let apart = in_span.0 > whole.0 && in_span.1.is_some();
-        let (sorted, direction) = if apart { in_span } else { whole };
-        access.reverse = direction == Some(true);
-        Candidate { access, sorted, directed: direction.is_some(), apart }
+        let (mut parts, mut ties) =
+            (self.scan.parts(self.table, access.index.as_ref()), self.scan.parts(self.table, None));
+        ties.retain(|tie| parts.iter().all(|own| own.expr != tie.expr));
+        parts.extend(ties);
+        let ((mut sorted, mut reverse), mut apart) = (self.follows(&parts, order), false);
+        for fixed in 1..=access.fixed_in_span() {
+            let in_span = self.follows(&parts[fixed..], order);
+            if in_span.0 > sorted && in_span.1.is_some() {
+                ((sorted, reverse), apart) = (in_span, true);
+            }
+        }
+        access.reverse = reverse == Some(true);
+        Candidate { access, sorted, directed: reverse.is_some(), apart }
     }
 }
 
 impl Candidate {
     /// Whether `other` can never read fewer rows.
-    fn beats(&self, other: &Candidate, table: &Table) -> bool {
-        let [own, others] =
-            [self, other].map(|each| each.access.tests(key_columns(table, each.access.index)));
-        let narrows_as_much = other.access.reach() == Reach::Everything
-            || own.zip(others).is_some_and(|(own, others)| others.iter().all(|test| own.contains(test)));
-        let sorts_as_well = !other.directed || self.sorted >= other.sorted;
-        self.access.is_one_key() || narrows_as_much && sorts_as_well
+    fn beats(&self, other: &Candidate) -> bool {
+        let sorts_as_well = !other.directed || (self.sorted, !self.apart) >= (other.sorted, !other.apart);
+        self.access.is_sure()
+            && (self.access.is_one_key() || self.access.narrows_as_much_as(&other.access) && sorts_as_well)
     }
 }
 
 impl Scan {
+    pub fn ids(&self) -> Ids {
+        self.columns.iter().map(|(column, _)| column.id).collect()
+    }
+
+    /// With its own columns in place of the table's positions. One that it does not read gets an unused number.
+    fn numbered(&self, positioned: &Expr) -> Expr {
+        let mut numbered = positioned.clone();
+        numbered.rewrite(&mut |part| {
+            if let Kind::Column(place) = &mut part.kind {
+                let own = self.columns.iter().find(|(_, position)| position == place);
+                *place = own.map_or(Id::MAX / 2 + *place, |(column, _)| column.id);
+            }
+        });
+        numbered
+    }
+
+    /// What the index is sorted by, or else the table.
+    pub fn parts(&self, table: &Table, index: Option<&Arc<BoundIndex>>) -> Vec<SortKey> {
+        let of_index = |key: &SortKey| SortKey { expr: self.numbered(&key.expr), ..*key };
+        let of_table =
+            |&at: &usize| of_index(&SortKey::ascending(Expr::column(at, table.columns[at].ty.clone())));
+        index.map_or_else(
+            || table.key.iter().map(of_table).collect(),
+            |own| own.keys.iter().map(of_index).collect(),
+        )
+    }
+
+    fn with_known<T>(&self, table: &Table, work: impl FnOnce(Known) -> T) -> T {
+        let (conditions, mut own) =
+            (Vec::from_iter(self.filter.iter().flat_map(Expr::conjuncts)), self.ids());
+        for predicate in self.indexes.iter().filter_map(|index| index.predicate.as_ref()) {
+            own.extend(expr::ids([&self.numbered(predicate)]));
+        }
+        work(Known { scan: self, table, facts: Facts { conditions: &conditions, own: &own } })
+    }
+
+    /// The way along the table's own key, which is the only one that workers can take.
+    pub fn by_key(&self, table: &Table) -> Access {
+        self.with_known(table, |known| known.access(None, false)).expect("a table has all its rows")
+    }
+
     /// The likeliest first. Which is really best depends on the data and the parameters.
     pub fn candidates(&self, table: &Table, order: &[SortKey], unreadable: &[TableId]) -> Vec<Candidate> {
-        let known = Known { scan: self, table, own: self.ids() };
-        let indexes = (0..table.indexes.len()).filter(|&at| !unreadable.contains(&table.indexes[at].id));
-        let mut all: Vec<_> =
-            [None].into_iter().chain(indexes.map(Some)).map(|index| known.candidate(index, order)).collect();
-        all.sort_by(|a, b| a.access.likely_rows().total_cmp(&b.access.likely_rows()));
+        let indexes = self.indexes.iter().filter(|index| !unreadable.contains(&index.id));
+        let mut all = Vec::new();
+        self.with_known(table, |known| {
+            for access in
+                [None].into_iter().chain(indexes.map(Some)).filter_map(|index| known.access(index, false))
+            {
+                let is_coarse = access.paths.iter().any(|path| path.is_coarse);
+                let finer = is_coarse.then(|| known.access(access.index.as_ref(), true)).flatten();
+                all.extend(finer.into_iter().chain([access]).map(|access| known.candidate(access, order)));
+            }
+        });
+        let reads_twice = |own: &Candidate| own.access.index.is_some() && !own.access.covers;
+        all.sort_by(|a, b| {
+            a.access
+                .likely_rows()
+                .total_cmp(&b.access.likely_rows())
+                .then(reads_twice(a).cmp(&reads_twice(b)))
+        });
         let mut kept: Vec<Candidate> = Vec::new();
         for next in all {
-            if !kept.iter().any(|earlier| earlier.beats(&next, table)) {
-                kept.retain(|earlier| !next.beats(earlier, table));
+            if !kept.iter().any(|earlier| earlier.beats(&next)) {
+                kept.retain(|earlier| !next.beats(earlier));
                 kept.push(next);
             }
         }
         kept
     }
 
-    /// For each of its conditions that is an `OR`, scans that between them give each of its rows once.
+    /// For each of its conditions that is an `OR`, scans that between them give each of its rows once. Sides that
+    /// read the same columns share a scan.
     pub fn splits(&self) -> impl Iterator<Item = Vec<Scan>> {
         let split = |(at, condition): (usize, &Expr)| {
-            let (mut others, mut scans) = ([&self.filter[..at], &self.filter[at + 1..]].concat(), Vec::new());
+            let (own, mut groups) = (self.ids(), Vec::<(Ids, Vec<Expr>)>::new());
             for side in alternatives(condition) {
+                let read = &expr::ids([side]) & &own;
+                match groups.iter().position(|(columns, _)| *columns == read) {
+                    Some(group) => groups[group].1.push(side.clone()),
+                    None if groups.len() == MAX_SPLIT => return None,
+                    None => groups.push((read, vec![side.clone()])),
+                }
+            }
+            let (mut others, mut scans) = ([&self.filter[..at], &self.filter[at + 1..]].concat(), Vec::new());
+            for side in groups.into_iter().map(|(_, sides)| expr::any(sides)) {
                 let filter = side.conjuncts().into_iter().chain(&others).cloned().collect();
                 scans.push(Scan { filter, ..self.clone() });
-                let holds = vec![side.clone(), Expr::constant(false, side.ty.clone())];
-                others.push(expr::not(expr::test(lg_value::Kind::Coalesce, holds)));
+                let otherwise = Expr::constant(false, side.ty.clone());
+                others.push(expr::not(expr::test(Kind::Coalesce, vec![side, otherwise])));
             }
-            scans
+            (scans.len() > 1).then_some(scans)
         };
-        let is_short = |(_, condition): &(usize, &Expr)| (2..=8).contains(&alternatives(condition).len());
-        self.filter.iter().enumerate().filter(is_short).map(split)
+        self.filter.iter().enumerate().filter(|(_, condition)| condition.kind == Kind::Or).filter_map(split)
     }
 }

@@ -7,8 +7,12 @@ mod access;
 mod candidate;
 mod display;
 pub mod expr;
+mod implication;
+mod index;
 mod op;
+mod paths;
 mod test;
+mod values;
 mod write;
 
 use lg_types::{HashMap, HashSet};
@@ -18,8 +22,9 @@ use serde::{Deserialize, Serialize};
 pub use access::{Access, Reach};
 pub use candidate::Candidate;
 pub use display::describe;
+pub use index::{BoundIndex, row_key};
 pub use op::*;
-pub use test::passing;
+pub use values::passing;
 pub use write::*;
 
 pub type Id = usize;

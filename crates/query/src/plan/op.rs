@@ -79,6 +79,9 @@ pub struct Scan {
     /// With their positions in the table.
     pub columns: Vec<(Column, usize)>,
     pub filter: Vec<Expr>,
+    /// The table's, which only the session reads.
+    #[serde(skip)]
+    pub indexes: Vec<std::sync::Arc<super::BoundIndex>>,
     /// How the session looks its rows up. Without one, workers read `ranges` of the table.
     #[serde(skip)]
     pub lookup: Option<Access>,

@@ -1,85 +1,265 @@
-//! What a condition asks of one column, and which keys that allows.
+//! What one condition asks of a column or an expression, and which values that allows.
 
-use lg_types::{Key, KeyRange};
-use lg_value::{Coercion, Comparison, Context, Expr, Kind, Type, Value, key};
+use std::cmp::Ordering;
 
-use super::{Ids, Scan, expr};
+use lg_types::Result;
+use lg_value::key::Order;
+use lg_value::{Coercion, Comparison, Context, Env, Expr, Kind, Type, Value};
 
-const WILDCARDS: [char; 3] = ['%', '_', '\\'];
+use super::values::ValueSet;
+use super::{Ids, expr};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Test {
+    pub subject: Expr,
     pub form: Form,
     /// It reads nothing of the scanned row.
     pub value: Expr,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Form {
     Compare(Comparison),
     /// `= ANY (value)`.
     Listed,
-    Null,
-    NotNull,
+    /// `<> ALL (value)`.
+    Unlisted,
+    /// `IS NOT DISTINCT FROM`, and so `IS NULL`.
+    Same,
+    Distinct,
+    Matches(Pattern),
+    /// A comparison, once the subject has been cast to a finer kind of time.
+    Widened(Comparison),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Pattern {
+    Start,
     Like,
-    /// A comparison, once the column has been cast from this type to a finer kind of time.
-    Widened(Comparison, Type),
+    LikeInAnyCase,
+    Regex,
+}
+
+/// Without the casts that change neither a value's bytes in a key nor its order.
+pub(super) fn bare(expr: &Expr) -> &Expr {
+    use Type::*;
+    let (Kind::Cast(_), [inner]) = (&expr.kind, &expr.args[..]) else { return expr };
+    match (&inner.ty, &expr.ty) {
+        (Padded, Text | Char(None))
+        | (Text | Varchar(_), Text | Varchar(None))
+        | (Int2, Int4)
+        | (Int2 | Int4, Int8)
+        | (Float4, Float8)
+        | (Numeric(_), Numeric(None)) => bare(inner),
+        _ => expr,
+    }
+}
+
+/// Whether the two compute the same. Clients put `::text` after a `varchar` or leave it out as they please.
+pub(super) fn is_same(a: &Expr, b: &Expr) -> bool {
+    let is_text = |expr: &Expr| matches!(expr.ty, Type::Text | Type::Varchar(_));
+    let [a, b] = [a, b].map(|own| Some(bare(own)).filter(|inner| is_text(inner)).unwrap_or(own));
+    let is_same_step = match (&a.kind, &b.kind) {
+        (Kind::Cast(one), Kind::Cast(other)) => {
+            // Only a length, or a time beyond the other type's, makes it matter why the cast was made.
+            let is_plain = a.ty.modifier() < 0 && ![one, other].contains(&&Coercion::Comparison);
+            a.ty == b.ty && (one == other || is_plain)
+        }
+        (one, other) => one == other && (a.ty == b.ty || is_text(a) && is_text(b)),
+    };
+    is_same_step && a.args.len() == b.args.len() && a.args.iter().zip(&b.args).all(|(a, b)| is_same(a, b))
+}
+
+fn negated(op: Comparison) -> Comparison {
+    use Comparison::*;
+    match op {
+        Eq => Ne,
+        Ne => Eq,
+        Lt => Ge,
+        Le => Gt,
+        Gt => Le,
+        Ge => Lt,
+    }
 }
 
 impl Test {
-    /// It allows one value.
-    pub fn fixes(&self) -> bool {
-        matches!(self.form, Form::Compare(Comparison::Eq) | Form::Null)
+    /// What `condition` asks of `subject` in order to have this `truth`. `own` has the scanned row's columns.
+    pub fn of(condition: &Expr, truth: bool, subject: &Expr, own: &Ids) -> Option<Test> {
+        let is_tested = |tested: &Expr| is_same(bare(tested), bare(subject));
+        let is_widened = |tested: &Expr| {
+            matches!(
+                (&subject.ty, &tested.ty),
+                (Type::Date | Type::Timestamp, Type::Timestamp | Type::TimestampTz)
+            ) && matches!(tested.kind, Kind::Cast(_))
+                && is_tested(&tested.args[0])
+        };
+        let test = |form, value: &Expr| {
+            let is_given = !expr::reads(value, own) && !expr::is_volatile(value);
+            is_given.then(|| Test { subject: subject.clone(), form, value: value.clone() })
+        };
+        let compared = |tested, op, value| match if truth { op } else { negated(op) } {
+            op if is_tested(tested) => test(Form::Compare(op), value),
+            op if is_widened(tested) => test(Form::Widened(op), value),
+            _ => None,
+        };
+        let told_apart = |tested, is_distinct, value| match expr::as_constant(value) {
+            _ if !is_tested(tested) => None,
+            _ if is_distinct => test(Form::Distinct, value),
+            None | Some(Value::Null) => test(Form::Same, value),
+            Some(_) => test(Form::Compare(Comparison::Eq), value),
+        };
+        match (&condition.kind, &condition.args[..]) {
+            _ if is_tested(condition) => {
+                test(Form::Compare(Comparison::Eq), &Expr::constant(truth, Type::Bool))
+            }
+            (&Kind::Compare(op), [left, right]) => {
+                compared(left, op, right).or_else(|| compared(right, op.flip(), left))
+            }
+            (Kind::Distinct, [left, right]) => {
+                told_apart(left, truth, right).or_else(|| told_apart(right, truth, left))
+            }
+            (Kind::IsNull, [tested]) => told_apart(tested, !truth, &expr::null(subject.ty.clone())),
+            (&Kind::Quantified { op, any }, [left, list]) if is_tested(left) => match (op, any) {
+                (Comparison::Eq, true) | (Comparison::Ne, false) => {
+                    test(if any == truth { Form::Listed } else { Form::Unlisted }, list)
+                }
+                _ => None,
+            },
+            (Kind::Call(call), [left, right]) if truth && is_tested(left) => {
+                let (pattern, text) =
+                    (Pattern::of(call.name())?, expr::as_constant(right).and_then(Value::as_str));
+                test(Form::Matches(pattern), right)
+                    .filter(|_| text.is_none_or(|text| !pattern.prefix(text).is_empty()))
+            }
+            _ => None,
+        }
     }
 
-    /// Its range has no key that fails it.
+    /// It allows one value.
+    pub fn fixes(&self) -> bool {
+        matches!(self.form, Form::Compare(Comparison::Eq) | Form::Same)
+    }
+
+    /// It names each value that it allows.
+    pub fn lists(&self) -> bool {
+        self.fixes() || self.form == Form::Listed
+    }
+
+    pub fn rejects_null(&self) -> bool {
+        match self.form {
+            Form::Same => false,
+            Form::Distinct => expr::as_constant(&self.value) == Some(&Value::Null),
+            Form::Unlisted => self.count().is_some_and(|count| count > 0),
+            _ => true,
+        }
+    }
+
+    /// All of [`Test::values`] pass it.
     pub fn is_exact(&self) -> bool {
-        !matches!(self.form, Form::Like | Form::Widened(..))
+        !matches!(self.form, Form::Matches(_) | Form::Widened(_))
     }
 
     /// Whether it sets an upper limit, or else a lower one.
     pub fn bounds(&self, upper: bool) -> bool {
         match self.form {
-            Form::Compare(op) | Form::Widened(op, _) => {
-                !op.holds(if upper { std::cmp::Ordering::Greater } else { std::cmp::Ordering::Less })
+            Form::Compare(op) | Form::Widened(op) => {
+                !op.holds(if upper { Ordering::Greater } else { Ordering::Less })
             }
-            _ => self.form == Form::Like,
+            form => matches!(form, Form::Matches(_)),
         }
     }
 
-    /// How many values an equality allows, if that is known.
+    /// How many values it names, to allow them or to leave them out, if that is known.
     pub fn count(&self) -> Option<usize> {
-        match &self.value.kind {
-            _ if self.fixes() => Some(1),
-            Kind::List => Some(self.value.args.len()),
-            _ => Some(expr::as_constant(&self.value)?.as_array()?.len()),
+        match (self.form, &self.value.kind) {
+            (Form::Listed | Form::Unlisted, Kind::List) => Some(self.value.args.len()),
+            (Form::Listed | Form::Unlisted, _) => Some(expr::as_constant(&self.value)?.as_array()?.len()),
+            (Form::Compare(Comparison::Eq | Comparison::Ne) | Form::Same | Form::Distinct, _) => Some(1),
+            _ => Some(0),
         }
     }
 
-    /// The keys after `prefix` that a limit allows, given its value.
-    pub fn range(&self, prefix: &[&Value], value: &Value, context: &Context) -> Option<KeyRange> {
-        let with = |last| key::encode(prefix.iter().copied().chain([last]));
-        let known = || KeyRange { start: Key::default(), end: Some(with(&Value::Null)) };
-        match &self.form {
-            Form::Compare(op) => passing(prefix, *op, value),
-            Form::Like => {
+    /// All that can pass it.
+    pub fn values(&self, order: Order, env: &dyn Env) -> Result<ValueSet> {
+        let value = &self.value.eval(env)?;
+        Ok(match (self.form, value.as_array(), value) {
+            (Form::Compare(op), ..) => ValueSet::compared(op, value, order),
+            (Form::Same, ..) => ValueSet::of([value], order),
+            (Form::Distinct, ..) => ValueSet::of([value], order).complement(),
+            (.., Value::Null) => ValueSet::default(),
+            (Form::Listed, Some(items), _) => {
+                ValueSet::of(items.iter().filter(|item| !item.is_null()), order)
+            }
+            (Form::Unlisted, Some([]), _) => ValueSet::all(),
+            (Form::Unlisted, Some(items), _) if items.iter().any(Value::is_null) => ValueSet::default(),
+            (Form::Unlisted, Some(items), _) => {
+                ValueSet::of(items.iter().chain([&Value::Null]), order).complement()
+            }
+            (Form::Matches(pattern), ..) => {
+                let prefix = pattern.prefix(value.as_str().unwrap_or_default());
                 // Spaces may match the padding of a `char(n)`, which its key lacks.
-                let start =
-                    Value::Text(value.as_str()?.split(WILDCARDS).next()?.trim_end_matches(' ').into());
-                // Without the byte that ends a text.
-                Some(KeyRange::with_prefix(with(&start).split_last()?.1.into()))
+                ValueSet::texts_with_prefix(prefix.trim_end_matches(' '), order)
             }
-            Form::Widened(_, stored) => {
-                let &Value::Timestamp(time) = value else { return None };
-                let Some([least, most]) = narrowed(time, &self.value.ty, stored, context) else {
-                    return Some(known());
+            (Form::Widened(_), _, &Value::Timestamp(time))
+                if let Some([least, most]) =
+                    narrowed(time, &self.value.ty, &self.subject.ty, env.context()) =>
+            {
+                let limit = |upper, op, value| match self.bounds(upper) {
+                    true => ValueSet::compared(op, value, order),
+                    false => ValueSet::not_null(order),
                 };
-                let limit = |upper, op, value| {
-                    if self.bounds(upper) { passing(prefix, op, value) } else { Some(known()) }
-                };
-                limit(false, Comparison::Ge, &least)?.intersect(&limit(true, Comparison::Le, &most)?)
+                limit(false, Comparison::Ge, &least).intersect(&limit(true, Comparison::Le, &most))
             }
-            _ => Some(known()),
+            _ => ValueSet::not_null(order),
+        })
+    }
+}
+
+impl Pattern {
+    fn of(function: &str) -> Option<Pattern> {
+        match function {
+            "starts_with" | "^@" => Some(Pattern::Start),
+            "~~" => Some(Pattern::Like),
+            "~~*" => Some(Pattern::LikeInAnyCase),
+            "~" => Some(Pattern::Regex),
+            _ => None,
+        }
+    }
+
+    /// What every text that matches begins with.
+    fn prefix(self, pattern: &str) -> String {
+        match self {
+            Pattern::Start => pattern.into(),
+            Pattern::Like => literal_start(pattern, "%_", |_| true).0,
+            Pattern::LikeInAnyCase => {
+                let has_no_case = |c: &char| c.is_ascii() && !c.is_ascii_alphabetic();
+                Pattern::Like.prefix(pattern).chars().take_while(has_no_case).collect()
+            }
+            Pattern::Regex => {
+                let anchored =
+                    pattern.strip_prefix('^').filter(|rest| !rest.contains('|')).unwrap_or_default();
+                // As `SIMILAR TO` wraps it.
+                let group = anchored.strip_prefix("(?:").and_then(|rest| rest.strip_suffix(")$"));
+                let body = group.filter(|body| !body.contains(['(', ')'])).unwrap_or(anchored);
+                let (mut prefix, next) = literal_start(body, ".[]()^$*+?{}", |c| c.is_ascii_punctuation());
+                // These may make the last character optional. A bracket may begin a comment before one that does.
+                if matches!(next, Some('*' | '?' | '{' | '(')) {
+                    prefix.pop();
+                }
+                prefix
+            }
+        }
+    }
+}
+
+/// The characters at the start of `pattern` that stand for themselves, and the `special` one that ends them.
+fn literal_start(pattern: &str, special: &str, may_be_escaped: fn(&char) -> bool) -> (String, Option<char>) {
+    let (mut literal, mut rest) = (String::new(), pattern.chars());
+    loop {
+        match rest.next() {
+            Some('\\') if let Some(escaped) = rest.next().filter(may_be_escaped) => literal.push(escaped),
+            Some(plain) if plain != '\\' && !special.contains(plain) => literal.push(plain),
+            end => return (literal, end),
         }
     }
 }
@@ -97,83 +277,4 @@ fn narrowed(time: i64, ty: &Type, stored: &Type, context: &Context) -> Option<[V
     let [before, then, after] = [local(-LEAP)?, local(0)?, local(LEAP)?];
     let stored = |local| cast(local, &Type::Timestamp, stored);
     Some([stored(before.min(then).min(after))?, stored(before.max(then).max(after))?])
-}
-
-/// Of the keys that start with `prefix`, this range has just those whose next column passes a test other than `<>`.
-pub fn passing(prefix: &[&Value], op: Comparison, value: &Value) -> Option<KeyRange> {
-    let with = |last| key::encode(prefix.iter().copied().chain([last]));
-    let equal = KeyRange::with_prefix(with(value));
-    // NULL sorts last, and passes no comparison.
-    let upwards = |start| KeyRange { start, end: Some(with(&Value::Null)) };
-    Some(match op {
-        _ if value.is_null() => return None,
-        Comparison::Eq => equal,
-        Comparison::Ne => KeyRange::default(),
-        Comparison::Lt => KeyRange { end: Some(equal.start), ..KeyRange::default() },
-        Comparison::Le => KeyRange { end: equal.end, ..KeyRange::default() },
-        Comparison::Gt => upwards(equal.end?),
-        Comparison::Ge => upwards(equal.start),
-    })
-}
-
-impl Scan {
-    /// What `condition` asks of the column at `position`. `own` has all of the scan's columns.
-    pub(super) fn test_of(&self, position: usize, condition: &Expr, own: &Ids) -> Option<Test> {
-        let (column, _) = self.columns.iter().find(|(_, own)| *own == position)?;
-        let is_column = |tested: &Expr| expr::as_column(tested) == Some(column.id);
-        let is_cast = |tested: &Expr| matches!(tested.kind, Kind::Cast(_)) && is_column(&tested.args[0]);
-        let is_tested = |tested: &Expr| {
-            is_column(tested)
-                || is_cast(tested)
-                    && matches!(
-                        (&column.ty, &tested.ty),
-                        (Type::Varchar(_) | Type::Padded, Type::Text) | (Type::Padded, Type::Char(None))
-                    )
-        };
-        let is_widened = |tested: &Expr| {
-            let types = (&column.ty, &tested.ty);
-            is_cast(tested)
-                && matches!(types, (Type::Date | Type::Timestamp, Type::Timestamp | Type::TimestampTz))
-        };
-        let is_given = |value| !expr::reads(value, own) && !expr::is_volatile(value);
-        let compared = |tested, op, value: &Expr| match op {
-            _ if op == Comparison::Ne || expr::reads(value, own) || expr::is_volatile(value) => None,
-            _ if is_tested(tested) => Some((Form::Compare(op), value.clone())),
-            _ => is_widened(tested).then(|| (Form::Widened(op, column.ty.clone()), value.clone())),
-        };
-        let is_null = |test: &Expr| test.kind == Kind::IsNull && is_tested(&test.args[0]);
-        let is_anchored = |pattern| {
-            !expr::as_constant(pattern)
-                .and_then(Value::as_str)
-                .is_some_and(|text| text.starts_with(WILDCARDS))
-        };
-        let is_true = |truth| (Form::Compare(Comparison::Eq), Expr::constant(truth, Type::Bool));
-        let (form, value) = match (&condition.kind, &condition.args[..]) {
-            (&Kind::Compare(op), [left, right]) => {
-                compared(left, op, right).or_else(|| compared(right, op.flip(), left))?
-            }
-            (Kind::Quantified { op: Comparison::Eq, any: true }, [left, right])
-                if is_tested(left) && is_given(right) =>
-            {
-                (Form::Listed, right.clone())
-            }
-            (Kind::Call(call), [left, right])
-                if call.name() == "~~" && is_tested(left) && is_given(right) =>
-            {
-                is_anchored(right).then(|| (Form::Like, right.clone()))?
-            }
-            _ if is_tested(condition) => is_true(true),
-            _ if is_null(condition) => (Form::Null, expr::null(column.ty.clone())),
-            (Kind::Not, [test]) if is_tested(test) => is_true(false),
-            (Kind::Not, [test]) if is_null(test) => (Form::NotNull, expr::null(column.ty.clone())),
-            // `IS TRUE` and the like.
-            (Kind::Not, [Expr { kind: Kind::Distinct, args, .. }])
-                if !expr::as_constant(&args[1])?.is_null() =>
-            {
-                compared(&args[0], Comparison::Eq, &args[1])?
-            }
-            _ => return None,
-        };
-        Some(Test { form, value })
-    }
 }

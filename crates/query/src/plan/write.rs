@@ -7,7 +7,7 @@ use lg_syntax::ast::IfTaken;
 use lg_types::Mode;
 use lg_value::{Constraint, Expr, Update};
 
-use super::Column;
+use super::{BoundIndex, Column};
 
 #[derive(Clone, Copy, Debug)]
 pub struct RowLock {
@@ -51,6 +51,8 @@ pub struct Write {
     pub constraints: Vec<Constraint>,
     /// The generated columns that it writes, likewise. `action` gives each NULL.
     pub generated: Vec<(usize, Expr)>,
+    /// All of the table's.
+    pub indexes: Vec<Arc<BoundIndex>>,
 }
 
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@ use crate::plan::{Access, Op};
 
 impl Access {
     pub fn describe(&self, table: &Table) -> String {
-        let through = self.index.map_or(table.key_name(), |index| &table.indexes[index].name);
+        let through = self.index.as_ref().map_or(table.key_name(), |index| &index.name);
         let filtered = if self.exact { "" } else { ", then filter" };
         format!("Lookup on {} using {through}: {}{filtered}", table.name, self.reach().name())
     }
@@ -30,7 +30,8 @@ fn describe(steps: &[Step]) -> Vec<String> {
             Step::Choice { best, .. } => inner = vec![inner[best.load(Relaxed)]],
             Step::Walk(walk) => {
                 let stops = if walk.enough.is_some() { ", until it has enough" } else { "" };
-                lines.push(walk.access.describe(&walk.table) + stops)
+                let alone = if walk.access.covers { ", index only" } else { "" };
+                lines.push(walk.access.describe(&walk.table) + alone + stops)
             }
             _ => {}
         }

@@ -164,13 +164,13 @@ impl Shortcut {
         let steps = planner.plan(plan, &told.iter().map(|(id, _)| *id).collect(), &Demand::default())?.steps;
         let walks = walks(&steps);
         walks.iter().find(|walk| walk.too_large.is_none() || has_empty_scan)?;
-        let index = |walk: &Walk| walk.access.index.map(|position| walk.table.indexes[position].id);
+        let index = |walk: &Walk| walk.access.index.as_ref().map(|index| index.id);
         let mut storage: Vec<_> =
             walks.iter().flat_map(|walk| index(walk).into_iter().chain([walk.table.id])).collect();
         storage.sort();
         storage.dedup();
         let only_saves_the_start = matches!(walks[..], [Walk { access, enough: None, .. }]
-            if access.index.is_none() && access.reach() != Reach::Rows);
+            if access.index.is_none() && access.reach() != Reach::Rows && !access.multiplies);
         let (width, result) = (planner.names.count(), columns.iter().map(Column::expr).collect());
         Some(Shortcut { told, steps, width, result, storage, only_saves_the_start, may_be_slow })
     }

@@ -183,6 +183,16 @@ impl<'a> Planner<'a> {
         let ways = match item.part {
             Part::Relation(plan) => {
                 let conditions = rest.take_conditions(&known);
+                // An index may be sorted by what is yet to be computed.
+                let computed = rest.items.iter().rev().filter(|_| matches!(plan.op, Op::Scan(_)));
+                let demand = &computed.fold(demand.clone(), |demand, item| match &item.part {
+                    Part::Compute(column, value)
+                        if demand.order.iter().any(|key| expr::reads(&key.expr, &item.gives)) =>
+                    {
+                        demand.through(&[(column.clone(), value.clone())])
+                    }
+                    _ => demand,
+                });
                 self.relation(plan, conditions, before, demand, rest.keeps_every_row())?
             }
             Part::Join(kind, inner) => {

@@ -114,15 +114,11 @@ impl Planner<'_> {
         // Each side of an `OR` may have an index of its own.
         for sides in scan.splits().filter(|_| !all[0].access.is_one_key()) {
             let best = |side: &Scan| {
-                let best = candidates(side).swap_remove(0);
-                let is_new = |other: &Candidate| other.access.index != best.access.index;
-                let is_new = all.iter().filter(|own| own.access.reach() < Reach::Everything).all(is_new);
-                (best.access.reach() < Reach::Everything).then(|| (is_new, self.walk(side, best, demand)))
+                let is_new =
+                    |own: &Candidate| all.iter().all(|other| !other.access.narrows_as_much_as(&own.access));
+                Some(self.walk(side, candidates(side).into_iter().find(is_new)?, demand))
             };
-            let sides = sides.iter().map(best).collect::<Option<Vec<_>>>().unwrap_or_default();
-            if sides.iter().all(|(is_new, _)| *is_new) && !sides.is_empty() {
-                ways.push(Way::union(sides.into_iter().map(|(_, way)| way).collect()));
-            }
+            ways.extend(sides.iter().map(best).collect::<Option<_>>().map(Way::union));
         }
         ways.extend(all.into_iter().map(|candidate| self.walk(&scan, candidate, demand)));
         ways
@@ -153,7 +149,7 @@ impl Planner<'_> {
             table,
             columns: scan.columns.clone(),
             then: Way::unless(if access.exact { Vec::new() } else { scan.filter.clone() }).steps,
-            too_large: (access.reach() == Reach::Everything && !stops_soon).then(Arc::default),
+            too_large: (!access.narrows() && !stops_soon).then(Arc::default),
             access,
             enough,
         };

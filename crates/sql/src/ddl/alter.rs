@@ -1,6 +1,6 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key, and most new column types, copy the rows.
 
-use lg_catalog::{Catalog, ROW_ID, Table};
+use lg_catalog::{Catalog, Index, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
@@ -207,7 +207,9 @@ impl Editor<'_> {
     }
 
     async fn drop_rules_of(&mut self, table: &mut Table, position: usize) -> Result<()> {
-        while let Some(index) = table.indexes.iter().position(|index| index.columns.contains(&position)) {
+        while let Some(index) =
+            table.indexes.iter().position(|index| index.columns_read().contains(&position))
+        {
             self.drop_index(table, index).await?;
         }
         table.checks.retain(|check| !check.columns.contains(&position));
@@ -277,18 +279,23 @@ impl Editor<'_> {
                 computed.push((position, self.change_type(&old, table, position, ty, using.as_ref()).await?));
             }
         }
+        self.retype_indexes(table)?;
         let is_kept = |(at, value): &(usize, Expr)| {
             keeps_values(value, *at) && takes_all_of(&table.columns[*at].ty, &old.columns[*at].ty)
         };
-        if computed.iter().all(is_kept) {
+        // Beside a `char(n)`, text and varchar compare differently.
+        let is_retyped = |table: &Table, at: usize| {
+            (table.columns[at].ty == Type::Text) != (old.columns[at].ty == Type::Text)
+        };
+        let changes_entries = |index: &Index| index.columns_computed_from().any(|at| is_retyped(table, at));
+        if computed.iter().all(is_kept) && !table.indexes.iter().any(changes_entries) {
             computed
                 .iter()
                 .for_each(|&(at, _)| table.columns[at].missing.clone_from(&old.columns[at].missing));
-            // Beside a `char(n)`, text and varchar compare differently.
-            let is_retyped =
-                |&at: &usize| (table.columns[at].ty == Type::Text) != (old.columns[at].ty == Type::Text);
             let has_domain = computed.iter().any(|(at, _)| table.columns[*at].domain.is_some());
-            if has_domain || table.checks.iter().any(|check| check.columns.iter().any(is_retyped)) {
+            if has_domain
+                || table.checks.iter().any(|check| check.columns.iter().any(|&at| is_retyped(table, at)))
+            {
                 self.validate(table).await?;
             }
         } else {
@@ -315,12 +322,7 @@ impl Editor<'_> {
             let sequence = self.catalog.name_of(sequence).unwrap_or_default().to_owned();
             self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())]).await?;
         }
-        let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);
-        refuse([(!ty.is_ordered() && keyed.any(|&keyed| keyed == position), "a key or index on this type")])?;
-        for index in &table.indexes {
-            let mut classes = index.classes.iter().filter(|(place, _)| index.columns[**place] == position);
-            classes.try_for_each(|(_, class)| class.check_accepts(&ty))?;
-        }
+        refuse([(!ty.is_ordered() && table.key.contains(&position), "a key or index on this type")])?;
         let column = &mut table.columns[position];
         let value = match using {
             Some(using) => Vocabulary::beside(&self.catalog).scalar(

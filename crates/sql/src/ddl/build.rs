@@ -4,11 +4,13 @@
 //! new snapshot, finds the rows that have changed, and mends their entries, until little is left to mend. It does so a
 //! last time once it has leased the table, and only then do writers wait.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_catalog::{Index, Table};
+use lg_query::plan::BoundIndex;
 use lg_rows::{Crew, persist};
 use lg_txn::{Gateway, Reading, Snapshot};
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, error};
@@ -18,7 +20,8 @@ use tokio::time::Instant;
 use super::Editor;
 use super::entries::Shares;
 use super::fill::Fill;
-use crate::run::{Loads, check_key_size, index};
+use crate::run::{Loads, check_key_size};
+use crate::system::Vocabulary;
 
 /// A round of mending that is this short leaves little for the last.
 const SHORT_ROUND: Duration = Duration::from_millis(100);
@@ -32,7 +35,7 @@ const FEW_ROWS: usize = 20_000;
 pub(super) struct Build {
     table: Arc<Table>,
     layout: Arc<Layout>,
-    fills: Vec<(Index, Fill)>,
+    fills: Vec<(Index, Arc<BoundIndex>, Fill)>,
     /// It reads apart from the statement's transaction, which may start again.
     gateway: Arc<Gateway>,
     crew: Arc<Crew>,
@@ -55,10 +58,11 @@ impl Build {
         let mut all = vec![Vec::with_capacity(rows.len()); self.fills.len()];
         for (key, row) in rows {
             let values = self.layout.decode(row)?;
-            for ((index, _), entries) in self.fills.iter().zip(&mut all) {
-                let entry = index::entry(index, &values, key);
-                check_key_size(&entry.0)?;
-                entries.push(entry);
+            for ((_, index, _), entries) in self.fills.iter().zip(&mut all) {
+                if let Some(entry) = index.entry(&values, key)? {
+                    check_key_size(&entry.0)?;
+                    entries.push(entry);
+                }
             }
         }
         all.iter_mut().for_each(|entries| entries.sort_by(|a, b| a.0.cmp(&b.0)));
@@ -69,7 +73,7 @@ impl Build {
         let shares = Shares::of(&self.gateway, self.table.id, &self.snapshot, &self.crew).await?;
         self.is_small = shares.rows < FEW_ROWS as u64;
         if !self.is_small {
-            for (index, fill) in &mut self.fills {
+            for (_, index, fill) in &mut self.fills {
                 shares.sort_entries(&self.layout, index, fill.sorter().await?).await?;
             }
             return self.save().await;
@@ -78,7 +82,7 @@ impl Build {
         let mut reader = self.gateway.session("");
         let mut scan = reader.scan(self.storage(), vec![Span::Range(KeyRange::default())], reading).await?;
         while let Some(page) = scan.next(usize::MAX).await? {
-            for (entries, (_, fill)) in self.entries(&page)?.into_iter().zip(&mut self.fills) {
+            for (entries, (.., fill)) in self.entries(&page)?.into_iter().zip(&mut self.fills) {
                 fill.add(entries).await?;
             }
         }
@@ -86,7 +90,7 @@ impl Build {
     }
 
     async fn save(&mut self) -> Result<()> {
-        for (_, fill) in &mut self.fills {
+        for (.., fill) in &mut self.fills {
             fill.finish().await?;
         }
         Ok(())
@@ -103,7 +107,7 @@ impl Build {
             let (old, new) =
                 tokio::try_join!(persist(|| rows_at(since.clone())), persist(|| rows_at(next.clone())))?;
             let pairs = self.entries(&old)?.into_iter().zip(self.entries(&new)?);
-            for ((old, new), (_, fill)) in pairs.zip(&mut self.fills) {
+            for ((old, new), (.., fill)) in pairs.zip(&mut self.fills) {
                 fill.remove(lacking_from(&old, &new).map(|(key, _)| key.clone()).collect()).await?;
                 fill.add(lacking_from(&new, &old).cloned().collect()).await?;
             }
@@ -116,7 +120,8 @@ impl Build {
         let (gateway, crew, layout) = (&self.gateway.clone(), &self.crew.clone(), &self.layout.clone());
         let (storage, since) = (self.storage(), &self.snapshot.clone());
         let next = &persist(|| gateway.kept_snapshot(storage.id)).await?;
-        let columns = &index::columns_read(self.fills.iter().map(|(index, _)| index))[..];
+        let read = BTreeSet::from_iter(self.fills.iter().flat_map(|(index, ..)| index.columns_read()));
+        let columns = &Vec::from_iter(read)[..];
         let changed_in = |range: KeyRange| async move {
             match persist(|| gateway.written(storage, &range, [since.at(), next.at()])).await? {
                 Some(keys) if keys.len() <= KEYS_AT_ONCE => Ok(keys),
@@ -170,9 +175,12 @@ impl Build {
 
     /// Its finished fill for an index like `wanted`, if it has one.
     pub fn take(&mut self, table: &Table, wanted: &Index) -> Option<Fill> {
-        let is_alike = |(own, _): &(Index, Fill)| own.columns == wanted.columns && own.kind == wanted.kind;
-        let position = self.fills.iter().position(is_alike).filter(|_| table.id == self.table.id)?;
-        Some(self.fills.remove(position).1)
+        let position = self
+            .fills
+            .iter()
+            .position(|(own, ..)| own.is_like(wanted))
+            .filter(|_| table.id == self.table.id)?;
+        Some(self.fills.remove(position).2)
     }
 }
 
@@ -228,7 +236,8 @@ impl Editor<'_> {
     async fn start_build(&mut self, table: &Arc<Table>, indexes: &[Index]) -> Result<Build> {
         let mut fills = Vec::new();
         for index in indexes {
-            fills.push((index.clone(), self.start_fill(table, Some(index)).await?));
+            let bound = Vocabulary::beside(&self.catalog).index(table, index)?;
+            fills.push((index.clone(), bound, self.start_fill(table, Some(index)).await?));
         }
         let node = &self.session.node;
         let (gateway, crew) = (node.gateway.clone(), Arc::new(Crew::new(node.engine.storage.clone())));

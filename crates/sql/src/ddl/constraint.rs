@@ -1,22 +1,17 @@
 //! Primary keys, unique constraints, checks and indexes.
 
-use std::collections::BTreeMap;
-
-use lg_catalog::{Check, Index, IndexKind, PatternClass, PrimaryKey, Privilege, Table};
-use lg_syntax::ast::{self, Define, TableChange};
-use lg_types::{Error, Result, TableId, error};
+use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Privilege, Table};
+use lg_syntax::ast::{self, Define, IndexShape, TableChange};
+use lg_types::{Result, error};
 
 use super::column::{hide_column, row_id_column};
 use super::{Editor, check_name, free_name};
 use crate::syntax::refuse;
 
-const MAX_KEY_COLUMNS: usize = 32;
-
 /// A constraint or index, as a statement asks for it.
 pub(super) struct Declared {
     name: Option<String>,
-    columns: Vec<String>,
-    classes: BTreeMap<usize, PatternClass>,
+    shape: IndexShape,
     rule: Rule,
 }
 
@@ -29,46 +24,23 @@ enum Rule {
 
 impl Declared {
     pub fn of(constraint: &ast::Constraint) -> Declared {
-        let (columns, rule) = match constraint.rule.clone() {
-            ast::Rule::PrimaryKey(columns) => (columns, Rule::PrimaryKey),
-            ast::Rule::Unique(columns) => (columns, Rule::Index(IndexKind::Constraint)),
-            ast::Rule::Check(condition) => (Vec::new(), Rule::Check(condition)),
-            ast::Rule::ForeignKey(_) => (Vec::new(), Rule::ForeignKey),
+        let (shape, rule) = match constraint.rule.clone() {
+            ast::Rule::PrimaryKey(columns) => (IndexShape::of(columns), Rule::PrimaryKey),
+            ast::Rule::Unique(shape) => (shape, Rule::Index(IndexKind::Constraint)),
+            ast::Rule::Check(condition) => (IndexShape::default(), Rule::Check(condition)),
+            ast::Rule::ForeignKey(_) => (IndexShape::default(), Rule::ForeignKey),
         };
-        Declared { name: constraint.name.clone(), columns, classes: BTreeMap::new(), rule }
+        Declared { name: constraint.name.clone(), shape, rule }
     }
 
     fn by(create: &ast::CreateIndex) -> Result<Declared> {
         refuse([(create.options.iter().any(|(name, _)| name != "fillfactor"), "this index option")])?;
         let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });
-        let columns = create.columns.iter().map(|(name, _)| name.clone()).collect();
-        let classes =
-            create.columns.iter().enumerate().filter_map(|(place, (_, class))| Some((place, (*class)?)));
-        Ok(Declared { name: create.name.clone(), columns, classes: classes.collect(), rule })
+        Ok(Declared { name: create.name.clone(), shape: create.shape.clone(), rule })
     }
 
     pub fn is_primary_key(&self) -> bool {
         matches!(self.rule, Rule::PrimaryKey)
-    }
-
-    fn positions(&self, table: &Table) -> Result<Vec<usize>> {
-        let positions = self.columns.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
-        for (place, column) in positions.iter().map(|&position| &table.columns[position]).enumerate() {
-            self.classes.get(&place).map_or(Ok(()), |class| class.check_accepts(&column.ty))?;
-            if positions[..place].contains(&positions[place]) {
-                let is_index = matches!(self.rule, Rule::Index(IndexKind::Plain | IndexKind::Unique));
-                refuse([(is_index, "an index that lists a column twice")])?;
-                return Err(error!(DUPLICATE_COLUMN, "column \"{}\" appears twice in a key", column.name));
-            } else if !column.ty.is_ordered() {
-                return Err(Error::unsupported(format_args!("a key or index on the type {}", column.ty)));
-            } else if place == MAX_KEY_COLUMNS {
-                return Err(error!(
-                    TOO_MANY_COLUMNS,
-                    "a key or index can have at most {MAX_KEY_COLUMNS} columns"
-                ));
-            }
-        }
-        Ok(positions)
     }
 }
 
@@ -108,7 +80,10 @@ impl Editor<'_> {
                 "multiple primary keys for table \"{}\" are not allowed", table.name
             ));
         }
-        let key = declared.positions(table)?;
+        let key = self
+            .shaped_index(table, &declared.shape, IndexKind::Constraint)?
+            .plain_columns()
+            .unwrap_or_default();
         key.iter().for_each(|&column| table.columns[column].not_null = true);
         std::mem::replace(&mut table.key, key).into_iter().for_each(|row_id| hide_column(table, row_id));
         let name = self.index_name(table, declared.name, &[], "pkey", true)?;
@@ -164,10 +139,17 @@ impl Editor<'_> {
     }
 
     fn define_index(&mut self, table: &Table, declared: Declared, kind: IndexKind) -> Result<Index> {
-        let (columns, is_key) = (declared.positions(table)?, kind == IndexKind::Constraint);
+        let (index, is_key) =
+            (self.shaped_index(table, &declared.shape, kind)?, kind == IndexKind::Constraint);
         let suffix = if is_key { "key" } else { "idx" };
-        let name = self.index_name(table, declared.name, &declared.columns, suffix, is_key)?;
-        Ok(Index { classes: declared.classes, ..Index::new(self.new_oid(), name, TableId(0), columns, kind) })
+        let (included, mut columns) = (index.included.iter().map(|&at| &*table.columns[at].name), Vec::new());
+        for name in index.keys.iter().map(|key| key.name(table)).chain(included) {
+            let mut names =
+                [name.to_owned()].into_iter().chain((1..).map(|number| format!("{name}{number}")));
+            columns.extend(names.find(|name| !columns.contains(name)));
+        }
+        let name = self.index_name(table, declared.name, &columns, suffix, is_key)?;
+        Ok(Index { oid: self.new_oid(), name, ..index })
     }
 
     /// For a statement that does nothing but build indexes. Its mistakes are left for it to find under its leases.

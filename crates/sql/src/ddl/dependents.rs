@@ -1,4 +1,4 @@
-//! What happens to views, domains, columns, defaults, checks and foreign keys when something that they name is dropped or changed.
+//! What happens to views, domains, columns, defaults, checks, indexes and foreign keys when something that they name is dropped or changed.
 
 use std::collections::BTreeSet;
 
@@ -60,6 +60,8 @@ impl Editor<'_> {
             let keys = table.foreign_keys.iter().filter(|key| key.parent_in(&self.catalog).is_none());
             let names = checks.map(|check| &check.name).chain(keys.map(|key| &key.name));
             dropped.extend(names.map(|name| format!("constraint {name} on table {}", table.name)));
+            let indexes = table.indexes.iter().filter(|index| !self.can_compute(index));
+            dropped.extend(indexes.map(|index| format!("index {}", index.name)));
             tables.extend((dropped.len() > count).then(|| table.name.clone()));
         }
         if let Some(first) = dropped.first().filter(|_| !cascade) {
@@ -70,6 +72,9 @@ impl Editor<'_> {
             self.session.txn.bar_readers(table.id).await?;
             for column in &mut table.columns {
                 column.default.take_if(|default| !default.is_whole(&self.catalog));
+            }
+            while let Some(position) = table.indexes.iter().position(|index| !self.can_compute(index)) {
+                self.drop_index(&mut table, position).await?;
             }
             table.checks.retain(|check| check.condition.is_whole(&self.catalog));
             table.foreign_keys.retain(|key| key.parent_in(&self.catalog).is_some());

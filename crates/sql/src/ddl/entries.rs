@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use lg_catalog::Index;
+use lg_query::plan::BoundIndex;
 use lg_rows::{Crew, RowNumber, Sorted, Sorter, Stack, Storage, Target, Task, Unsorted, persist};
 use lg_txn::{Gateway, Snapshot};
-use lg_types::{Error, Key, KeyRange, Result, TableId};
+use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Layout, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::run::{check_key_size, index};
+use crate::run::check_key_size;
 
 /// A task takes more rows in a larger table, since few runs are cheaper to merge.
 const ROWS_A_TASK: [u64; 2] = [100_000, 600_000];
@@ -19,8 +19,7 @@ const LEAST_TASKS: u64 = 64;
 pub struct SortEntries {
     stacks: Vec<Stack>,
     layout: Arc<Layout>,
-    /// As JSON, the only form that a definition has.
-    index: String,
+    index: Arc<BoundIndex>,
     target: Target,
 }
 
@@ -31,11 +30,10 @@ impl Task for SortEntries {
 
     async fn run(self, storage: &Arc<Storage>) -> Result<Self::Output> {
         let SortEntries { stacks, layout, index, target } = self;
-        let index: Index = serde_json::from_str(&index).map_err(Error::internal)?;
-        let (columns, mut values) = (index::columns_read([&index]), vec![Value::Null; layout.columns.len()]);
+        let (columns, mut values) = (&index.columns_read, vec![Value::Null; layout.columns.len()]);
         let (mut unsorted, mut runs, mut rows) = (Unsorted::default(), Vec::new(), 0);
         for stack in stacks {
-            for batch in stack.batches(storage, &layout, &columns).await? {
+            for batch in stack.batches(storage, &layout, columns).await? {
                 let reader = |(&at, array): (&usize, _)| {
                     lg_columns::Reader::new(&layout.columns[at].ty, Arc::as_ref(array))
                 };
@@ -44,9 +42,10 @@ impl Task for SortEntries {
                     for (&at, reader) in columns.iter().zip(&readers) {
                         values[at] = reader.value(row)?;
                     }
-                    let (key, entry) = index::entry(&index, &values, &Key::from(batch.keys.value(row)));
-                    check_key_size(&key)?;
-                    unsorted.push(key, Some(&entry), RowNumber::NONE);
+                    if let Some((key, entry)) = index.entry(&values, &Key::from(batch.keys.value(row)))? {
+                        check_key_size(&key)?;
+                        unsorted.push(key, Some(&entry), RowNumber::NONE);
+                    }
                 }
                 rows += batch.len() as u64;
             }
@@ -102,14 +101,19 @@ impl<'a> Shares<'a> {
         })
     }
 
-    pub async fn sort_entries(&self, layout: &Arc<Layout>, index: &Index, sorter: &mut Sorter) -> Result<()> {
+    pub async fn sort_entries(
+        &self,
+        layout: &Arc<Layout>,
+        index: &Arc<BoundIndex>,
+        sorter: &mut Sorter,
+    ) -> Result<()> {
         let load = &sorter.load.clone();
         // Each try plans anew, since a plan names the memtables of one owner.
         let attempt = |range: KeyRange| async move {
             let parts = self.gateway.plan_scan(self.table, &range, self.snapshot).await?;
             let stacks = parts.into_iter().map(|part| part.into_stack()).collect();
-            let index = serde_json::to_string(index).map_err(Error::internal)?;
-            let task = SortEntries { stacks, layout: layout.clone(), index, target: load.target() };
+            let task =
+                SortEntries { stacks, layout: layout.clone(), index: index.clone(), target: load.target() };
             let (runs, rows) = load.crew.assign(task).await?;
             load.advance(rows);
             Ok(runs)

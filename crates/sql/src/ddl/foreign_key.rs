@@ -24,17 +24,21 @@ fn positions(table: &Table, names: &[String]) -> Result<Vec<usize>> {
 
 /// The primary key or unique index that has just these columns, and their positions.
 fn referenced_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
-    let (primary, name) = (parent.primary_key.as_ref().map(|key| (key.oid, &parent.key)), &parent.name);
-    let columns = match primary {
+    let (primary, name) =
+        (parent.primary_key.as_ref().map(|key| (key.oid, parent.key.clone())), &parent.name);
+    let columns = match &primary {
         _ if !names.is_empty() => positions(parent, names)?,
         Some((_, columns)) => columns.clone(),
         None => {
             return Err(error!(UNDEFINED_OBJECT, "there is no primary key for referenced table \"{name}\""));
         }
     };
-    let unique =
-        parent.indexes.iter().filter(|index| index.is_unique()).map(|index| (index.oid, &index.columns));
-    let fits = |(_, own): &(Oid, &Vec<usize>)| {
+    let unique = parent
+        .indexes
+        .iter()
+        .filter(|index| index.is_unique())
+        .filter_map(|index| Some((index.oid, index.plain_columns()?)));
+    let fits = |(_, own): &(Oid, Vec<usize>)| {
         own.len() == columns.len() && own.iter().all(|at| columns.contains(at))
     };
     match primary.into_iter().chain(unique).find(fits) {

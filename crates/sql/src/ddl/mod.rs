@@ -23,6 +23,7 @@ mod extension;
 mod fill;
 mod foreign_key;
 mod generated;
+mod index;
 mod rebase;
 mod rename;
 mod role;

@@ -120,6 +120,7 @@ impl Editor<'_> {
                         .columns
                         .iter_mut()
                         .for_each(|column| column.ty = self.catalog.refreshed(&column.ty));
+                    self.retype_indexes(&mut table)?;
                     self.put_table(&table);
                     tables.push(table);
                 }

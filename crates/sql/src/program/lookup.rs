@@ -73,10 +73,12 @@ impl Layer<'_> {
             let is_guided = access.exact || *directed || access.reach() <= Reach::ClosedRange;
             asked.leased && asked.limited && is_guided && access.reach() != Reach::Rows
         };
-        let sorted = || all.iter().filter(is_sorted);
+        let sorted = || all.iter().filter(is_sorted).filter(|own| own.access.is_sure());
         let sure =
             sorted().find(wastes_nothing).or_else(|| sorted().filter(claims).find(|own| own.access.exact));
-        let chosen = sure.or_else(|| sorted().find(claims));
+        // Only a shortcut can take an index that lists the rows for some parameters and not for others.
+        let has_better = all.iter().filter(is_sorted).any(|own| !own.access.is_sure());
+        let chosen = sure.or_else(|| sorted().find(claims).filter(|_| !has_better));
         let is_contested = sure.is_none() && chosen.is_some() && all.len() > 1;
         scan.contested = is_contested.then(|| asked.order.to_vec());
         scan.lookup = chosen.map(|own| own.access.clone());

@@ -20,7 +20,7 @@ mod write;
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::plan::{Access, JoinKind, OnConflict, Reach, RowLock};
+use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
@@ -163,6 +163,8 @@ pub struct Writing {
     pub constraints: Vec<Constraint>,
     /// See [`Writing::generate`].
     pub generated: Vec<(usize, Expr)>,
+    /// In the order of the table's.
+    pub indexes: Vec<Arc<BoundIndex>>,
     /// Over the new row or the deleted one, and then whatever else its source's row had.
     pub returning: Option<Vec<Expr>>,
     /// The whole statement, in a form that one row's owner can run, if it has one.

@@ -22,8 +22,9 @@ pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
 /// Whether setting these columns moves the row or one of its index entries, or gives it another parent.
 fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
     let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
-    let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key).chain(referring);
-    keyed.any(|keyed| set.iter().any(|(column, _)| column == keyed))
+    let indexed = table.indexes.iter().flat_map(|index| index.columns_read());
+    let mut keyed = table.key.iter().chain(referring).copied().chain(indexed);
+    keyed.any(|keyed| set.iter().any(|(column, _)| *column == keyed))
 }
 
 fn makes_keys(table: &Table, rows: &[Vec<Expr>]) -> bool {
@@ -44,13 +45,14 @@ impl Program {
 
 impl Layer<'_> {
     pub(super) fn write(&self, write: Write, input: Plan, returning: Option<Vec<Expr>>) -> Result<Body> {
-        let Write { table, action, constraints, generated } = write;
+        let Write { table, action, constraints, generated, indexes } = write;
         let writing = |row: &[_]| -> Result<Writing> {
             let returning = returning.as_ref().map(|exprs| expr::all_positioned(exprs, row)).transpose()?;
             Ok(Writing {
                 stored: Stored::new(&table),
                 constraints,
                 generated,
+                indexes,
                 returning,
                 at_owner: None,
                 makes_keys: false,
@@ -140,6 +142,7 @@ impl Writing {
             stored: Stored::new(table),
             constraints: namespace.constraints(table)?,
             generated: namespace.generated(table)?,
+            indexes: namespace.indexes(table)?,
             returning: None,
             at_owner: None,
             makes_keys: false,
@@ -157,6 +160,7 @@ impl Writing {
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.checks()
             .chain(self.generated.iter().map(|(_, value)| value))
+            .chain(self.indexes.iter().flat_map(|index| index.exprs()))
             .chain(self.returning.iter().flatten())
     }
 
@@ -175,7 +179,8 @@ impl Writing {
     /// `None` if it generates a column, or if one of its expressions needs the session or could hold up the owner's thread.
     pub(super) fn plan_at_owner(&self, action: Action, returning: Vec<Expr>) -> Option<ChangePlan> {
         // Every field is named, so that whoever gives writes a new duty must say whether a one-row plan can do it.
-        let Writing { stored, constraints, generated, returning: _, at_owner: _, makes_keys: _ } = self;
+        let Writing { stored, constraints, generated, indexes: _, returning: _, at_owner: _, makes_keys: _ } =
+            self;
         let own: Vec<_> = match &action {
             Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
             Action::Delete { filter } => filter.iter().collect(),

@@ -13,7 +13,7 @@ use lg_catalog::{Catalog, Column, Definition, Part, Table};
 use lg_syntax::ast::{self, Span};
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
-use lg_value::{Context, Expr, Kind};
+use lg_value::{Context, Expr, Kind, Type};
 
 pub use upgrade::upgrade;
 
@@ -76,6 +76,17 @@ impl Resolver<'_> {
         }
     }
 
+    /// An index's computed key, or else its predicate. Either comes with its type.
+    pub fn indexed(self, written: &str, table: &Table, is_predicate: bool) -> Result<(Definition, Type)> {
+        let mut ty = Type::Bool;
+        let (definition, _) = self.scalar(written, Some(table), |typer, value| {
+            let value = if is_predicate { typer.condition(value, "WHERE") } else { typer.settle(value) }?;
+            ty.clone_from(&value.ty);
+            check_indexable(&value).map(|()| value)
+        })?;
+        Ok((definition, ty))
+    }
+
     /// `finish` gives the bound expression the type that its place calls for.
     fn scalar(
         self,
@@ -117,6 +128,11 @@ impl Resolver<'_> {
         let message = lg_value::quote_literal(&format!("{}, in: {written}", cause.message));
         Ok(format!("leasegrid_unusable({message}::text)"))
     }
+}
+
+pub fn check_indexable(value: &Expr) -> Result<()> {
+    let message = "functions in an index's expression or predicate must be immutable";
+    if value.is_immutable() { Ok(()) } else { Err(Error::new(SqlState(*b"42P17"), message)) }
 }
 
 fn refuse_parameters(tree: &impl ast::Walk) -> Result<()> {

@@ -1,9 +1,12 @@
 //! Finds the candidates for a lock under a limit, as a queue's worker asks: in order, and a few at a time.
 
+use std::sync::Arc;
+
+use lg_query::plan::BoundIndex;
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, Reading, Scan, Snapshot};
 use lg_types::{HashSet, Key, KeyRange, Result, Span};
-use lg_value::{Row, Value, key};
+use lg_value::Row;
 
 use super::lookup::{Cursor, Pages, find};
 use super::{ALL, BATCH_ROWS, Execution, index};
@@ -26,7 +29,7 @@ pub(super) struct Claim {
 pub(super) struct Candidates {
     claim: Claim,
     stored: Stored,
-    index: Option<usize>,
+    index: Option<Arc<BoundIndex>>,
     spans: Vec<Span>,
     reading: Reading,
     scan: Option<Scan>,
@@ -43,15 +46,14 @@ impl Claim {
         wanted: usize,
         execution: &Execution,
     ) -> Option<Claim> {
-        let (table, target) = (&lookup.stored.table, &pipeline.lock()?.targets[0]);
+        let target = &pipeline.lock()?.targets[0];
         let skips =
             target.lock.if_taken == IfTaken::Skip && execution.arguments.wanted.is_none() && wanted < ALL;
-        let index = lookup.access.index.map(|position| &table.indexes[position]);
-        let is_listed =
-            |column| table.key.contains(column) || index.is_some_and(|own| own.columns.contains(column));
-        let entries_suffice = pipeline.locked_lookup().is_some()
-            && lookup.filter.is_none()
-            && target.watched.iter().all(is_listed);
+        let index = lookup.access.index.as_ref();
+        let tells_all =
+            |own: &Arc<BoundIndex>| target.watched.iter().chain(&own.columns_read).all(|&at| own.tells(at));
+        let entries_suffice =
+            pipeline.locked_lookup().is_some() && lookup.filter.is_none() && index.is_some_and(tells_all);
         let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
         let is_checked = index.is_some()
             && entries_suffice
@@ -62,8 +64,7 @@ impl Claim {
 
 impl Candidates {
     fn storage(&self) -> lg_txn::Table {
-        self.index
-            .map_or(self.stored.storage(), |position| index::storage(&self.stored.table.indexes[position]))
+        self.index.as_ref().map_or(self.stored.storage(), |own| index::storage(own.id))
     }
 }
 
@@ -83,7 +84,7 @@ impl Executor<'_> {
         let mut candidates = Box::new(Candidates {
             claim,
             stored: stored.clone(),
-            index: access.index,
+            index: access.index.clone(),
             spans: access.spans(&execution.arguments.over(&[]))?,
             reading: Reading { reverse: access.reverse, limit: None, snapshot },
             scan: None,
@@ -135,11 +136,11 @@ impl Executor<'_> {
         let mut is_new =
             |(key, _): &(Key, Row)| if is_glance { given.insert(key.clone()) } else { !given.contains(key) };
         page.retain(|entry| !claim.is_checked || is_new(entry));
-        match *index {
-            Some(position) if claim.entries_suffice => {
-                page = page.iter().map(|(_, entry)| sketch(stored, position, entry)).collect::<Result<_>>()?
+        match index {
+            Some(index) if claim.entries_suffice => {
+                page = page.iter().map(|(_, entry)| index.sketch(entry)).collect::<Result<_>>()?
             }
-            Some(position) => page = self.rows_of(stored, position, page, reading.snapshot.clone()).await?,
+            Some(index) => page = self.rows_of(stored, index, page, reading.snapshot.clone()).await?,
             None => {}
         }
         page.retain(|row| claim.is_checked || is_new(row));
@@ -150,32 +151,20 @@ impl Executor<'_> {
     async fn rows_of(
         &mut self,
         stored: &Stored,
-        position: usize,
+        index: &BoundIndex,
         entries: Vec<(Key, Row)>,
         snapshot: Option<Snapshot>,
     ) -> Result<Vec<(Key, Row)>> {
-        let keys = entries.iter().map(|(_, entry)| index::row_key(entry)).collect::<Result<Vec<_>>>()?;
+        let keys = entries.iter().map(|(_, entry)| index.row_key(entry)).collect::<Result<Vec<_>>>()?;
         let (rows, mut found) =
             (self.session.txn.get_all(stored.storage(), keys.clone(), snapshot).await?, Vec::new());
         for (key, (entry, _)) in keys.into_iter().zip(entries) {
             if let Some(row) = find(&rows, &key)
-                && index::entry(&stored.table.indexes[position], &stored.layout.decode(row)?, &key).0 == entry
+                && index.entry(&stored.layout.decode(row)?, &key)?.is_some_and(|own| own.0 == entry)
             {
                 found.push((key, row.clone()));
             }
         }
         Ok(found)
     }
-}
-
-/// An entry's row, with only its key and its indexed values.
-fn sketch(Stored { table, .. }: &Stored, position: usize, entry: &Row) -> Result<(Key, Row)> {
-    let (key, mut values) = (index::row_key(entry)?, vec![Value::Null; table.columns.len()]);
-    let known = table
-        .key
-        .iter()
-        .zip(key::decode(&key)?)
-        .chain(table.indexes[position].columns.iter().zip(entry.decode()?));
-    known.for_each(|(&column, value)| values[column] = value);
-    Ok((key, Row::encode(&values)))
 }

@@ -4,7 +4,7 @@
 
 use std::hash::BuildHasher;
 
-use lg_catalog::Index;
+use lg_query::plan::BoundIndex;
 use lg_types::Key;
 use quick_cache::sync::Cache;
 
@@ -21,16 +21,16 @@ impl Default for Hints {
     }
 }
 
-fn hash(index: &Index, entry: &Key) -> u64 {
+fn hash(index: &BoundIndex, entry: &Key) -> u64 {
     foldhash::quality::FixedState::default().hash_one((index.id, entry))
 }
 
 impl Hints {
-    pub(super) fn get(&self, index: &Index, entry: &Key) -> Option<Key> {
+    pub(super) fn get(&self, index: &BoundIndex, entry: &Key) -> Option<Key> {
         self.0.get(&hash(index, entry))
     }
 
-    pub(super) fn set(&self, index: &Index, entry: &Key, row: Option<&Key>) {
+    pub(super) fn set(&self, index: &BoundIndex, entry: &Key, row: Option<&Key>) {
         lg_memory::uncharged(|| match row.filter(|key| key.len() <= MAX_KEY_BYTES) {
             Some(row) => self.0.insert(hash(index, entry), row[..].into()),
             None => drop(self.0.remove(&hash(index, entry))),

@@ -14,10 +14,10 @@ use crate::driver::{Executor, Later};
 use crate::program::{Insert, Lookup, Source, Stored, Writing};
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
-fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_txn::Table, Key)> {
-    match arbiter.map(|position| &stored.table.indexes[position]) {
-        Some(index) => Some((index::storage(index), index::unique_key(index, row)?)),
-        None => Some((stored.storage(), stored.layout.key_of(row))),
+fn claim(writing: &Writing, arbiter: Option<usize>, row: &[Value]) -> Result<Option<Key>> {
+    match arbiter {
+        Some(position) => writing.indexes[position].unique_key(row),
+        None => Ok(Some(writing.stored.layout.key_of(row))),
     }
 }
 
@@ -254,50 +254,48 @@ impl Executor<'_> {
         let (stored, locking) =
             (&writing.stored, Locking { to_fill: true, ..self.locking(RowLock::TO_WRITE) });
         rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
-        self.lease_likely_rows(stored, on_conflict, &rows, locking).await?;
+        self.lease_likely_rows(writing, on_conflict, &rows, locking).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
-            let (storage, keys): (Vec<_>, Vec<_>) =
-                rows.iter().filter_map(|row| claim(stored, arbiter, row)).unzip();
-            if let Some(&storage) = storage.first() {
-                self.lease_keys(storage, keys.iter(), locking).await?;
-            }
+            let keys = rows.iter().map(|row| claim(writing, arbiter, row)).collect::<Result<Vec<_>>>()?;
+            self.lease_keys(writing.storage(arbiter), keys.iter().flatten(), locking).await?;
         }
         self.attempt.later = self.attempt.later.max(Later::Entries);
         for proposed in rows {
-            let (old, new) =
-                match (self.conflict(stored, &on_conflict.arbiters, &proposed).await?, &on_conflict.update) {
-                    (None, _) => (None, proposed),
-                    (Some(_), None) => continue,
-                    (Some(key), Some(update)) => {
-                        if touched.contains(&key) {
-                            // An earlier row may have a duplicate, which comes first.
-                            self.session.txn.take_owed(self.session.patience()).await?;
-                            return Err(error!(
-                                CARDINALITY_VIOLATION,
-                                "ON CONFLICT DO UPDATE command cannot affect row a second time"
-                            ));
-                        }
-                        let missing = || lg_types::Error::internal("an index entry has no row");
-                        let old = stored.layout.decode(
-                            &self.lease_key(stored.storage(), &key, false).await?.ok_or_else(missing)?,
-                        )?;
-                        // Only a lost lease lets the two disagree, and that is then reported in place of this error.
-                        let key_in = |arbiter, row| claim(stored, arbiter, row).map(|(_, key)| key);
-                        if on_conflict.arbiters.iter().all(|&own| key_in(own, &old) != key_in(own, &proposed))
-                        {
-                            return Err(missing());
-                        }
-                        let both = [&old[..], &proposed].concat();
-                        if !self.passes(update.filter.as_ref(), &both, arguments)? {
-                            continue;
-                        }
-                        let mut new = self.updated(&update.set, &both, arguments, 1).await?;
-                        new.truncate(old.len());
-                        writing.generate(&mut new)?;
-                        (Some((key, old)), new)
+            let (old, new) = match (
+                self.conflict(writing, &on_conflict.arbiters, &proposed).await?,
+                &on_conflict.update,
+            ) {
+                (None, _) => (None, proposed),
+                (Some(_), None) => continue,
+                (Some(key), Some(update)) => {
+                    if touched.contains(&key) {
+                        // An earlier row may have a duplicate, which comes first.
+                        self.session.txn.take_owed(self.session.patience()).await?;
+                        return Err(error!(
+                            CARDINALITY_VIOLATION,
+                            "ON CONFLICT DO UPDATE command cannot affect row a second time"
+                        ));
                     }
-                };
+                    let missing = || lg_types::Error::internal("an index entry has no row");
+                    let old = stored
+                        .layout
+                        .decode(&self.lease_key(stored.storage(), &key, false).await?.ok_or_else(missing)?)?;
+                    // Only a lost lease lets the two disagree, and that is then reported in place of this error.
+                    let key_in = |arbiter, row| claim(writing, arbiter, row).ok();
+                    if on_conflict.arbiters.iter().all(|&own| key_in(own, &old) != key_in(own, &proposed)) {
+                        return Err(missing());
+                    }
+                    let both = [&old[..], &proposed].concat();
+                    if !self.passes(update.filter.as_ref(), &both, arguments)? {
+                        continue;
+                    }
+                    let mut new = self.updated(&update.set, &both, arguments, 1).await?;
+                    new.truncate(old.len());
+                    writing.generate(&mut new)?;
+                    (Some((key, old)), new)
+                }
+            };
             touched.insert(stored.layout.key_of(&new));
             self.returning(writing, &new, arguments, written).await?;
             self.write(writing, &[Edit { old, new: Some(new) }], arguments).await?;
@@ -313,7 +311,7 @@ impl Executor<'_> {
     /// with them. It first looks which rows it is going to write.
     async fn lease_likely_rows(
         &mut self,
-        stored: &Stored,
+        Writing { stored, indexes, .. }: &Writing,
         on_conflict: &OnConflict,
         rows: &[Values],
         locking: Locking,
@@ -323,15 +321,15 @@ impl Executor<'_> {
         if self.session.transaction.isolation() == Isolation::Serializable {
             return Ok(());
         }
-        let index = &stored.table.indexes[arbiter];
-        let wanted: Vec<_> = rows.iter().map(|row| index::unique_key(index, row)).collect();
+        let index = &indexes[arbiter];
+        let wanted = rows.iter().map(|row| index.unique_key(row)).collect::<Result<Vec<_>>>()?;
         let keys = wanted.iter().flatten().cloned().collect();
         let found: HashMap<_, _> =
-            self.session.txn.get_all(index::storage(index), keys, None).await?.into_iter().collect();
+            self.session.txn.get_all(index::storage(index.id), keys, None).await?.into_iter().collect();
         let mut likely = Vec::new();
         for (row, wanted) in rows.iter().zip(&wanted) {
             match wanted.as_ref().and_then(|key| found.get(key)) {
-                Some(entry) if on_conflict.update.is_some() => likely.push(index::row_key(entry)?),
+                Some(entry) if on_conflict.update.is_some() => likely.push(index.row_key(entry)?),
                 Some(_) => {}
                 None => likely.push(stored.layout.key_of(row)),
             }
@@ -342,17 +340,20 @@ impl Executor<'_> {
     /// The key of a row that `proposed` clashes with.
     async fn conflict(
         &mut self,
-        stored: &Stored,
+        writing: &Writing,
         arbiters: &[Option<usize>],
         proposed: &[Value],
     ) -> Result<Option<Key>> {
         for &arbiter in arbiters {
-            if let Some((storage, key)) = claim(stored, arbiter, proposed)
+            let storage = writing.storage(arbiter);
+            if let Some(key) = claim(writing, arbiter, proposed)?
                 && self.lease_key(storage, &key, true).await?.is_some()
                 // At REPEATABLE READ, a clash with a row that is newer than the snapshot is a conflict.
                 && let Some(found) = self.lease_key(storage, &key, false).await?
             {
-                return Ok(Some(if arbiter.is_some() { index::row_key(&found)? } else { key }));
+                return arbiter
+                    .map_or(Ok(key), |position| writing.indexes[position].row_key(&found))
+                    .map(Some);
             }
         }
         Ok(None)

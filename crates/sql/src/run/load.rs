@@ -51,11 +51,12 @@ impl Executor<'_> {
     /// For `table`, or else one of its indexes.
     pub fn load_kind(&mut self, table: &Table, of: Option<&Index>) -> LoadKind {
         let (id, name) = of.map_or((table.id, &table.name), |index| (index.id, &index.name));
-        let (is_shown, context) = (self.may_show_rows(table), self.session.context());
+        let (is_shown, context, catalog) =
+            (self.may_show_rows(table), self.session.context(), self.session.catalog());
         let (layout, table, of) = (index::layout_of(table, of), table.clone(), of.cloned());
         let duplicate = move |row: &Row| {
             let mut error: Error =
-                duplicate(&table, of.as_ref(), row, &context).unwrap_or_else(|error| error);
+                duplicate(&catalog, &table, of.as_ref(), row, &context).unwrap_or_else(|error| error);
             error.detail.take_if(|_| !is_shown);
             error
         };

@@ -219,7 +219,7 @@ impl Executor<'_> {
                     if self.session.transaction.isolation() != Isolation::Serializable =>
                 {
                     let ranges = access.ranges(&execution.arguments.over(&[]));
-                    let index = access.index.map(|position| index::storage(&stored.table.indexes[position]));
+                    let index = access.index.as_ref().map(|own| index::storage(own.id));
                     reads.extend(ranges.into_iter().map(|range| (index.unwrap_or(stored.storage()), range)));
                     reads.extend(index.map(|_| (stored.storage(), KeyRange::default())));
                 }

@@ -38,8 +38,7 @@ impl Executor<'_> {
         let mut columns = watched.clone();
         if let Source::Lookup(lookup) = &pipeline.source {
             // Its entry may be one that an acknowledged write has removed.
-            columns
-                .extend(lookup.access.index.iter().flat_map(|&index| &stored.table.indexes[index].columns));
+            columns.extend(lookup.access.index.iter().flat_map(|index| &index.columns_read));
         }
         columns.sort_unstable();
         columns.dedup();

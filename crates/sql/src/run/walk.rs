@@ -2,11 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use lg_catalog::{Index, Table};
+use lg_catalog::Table;
+use lg_query::plan::BoundIndex;
 use lg_query::shortcut::{Enough, Walk};
 use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
-use lg_value::{Row, Value, key};
+use lg_value::{Row, key};
 
 use super::lookup::find;
 use super::shortcut::Tagged;
@@ -39,20 +40,19 @@ impl Trial<'_> {
         }
         let (mut each, mut count) = (Vec::with_capacity(rows.len()), 0);
         for (_, row) in &rows {
-            let mut spans = walk.access.spans(&self.env(row))?;
-            spans.sort_by(|a, b| a.start().cmp(b.start()));
-            spans.dedup();
+            walk.access.applies(&self.env(row))?.then_some(()).ok_or(Stop::Hopeless)?;
+            let spans =
+                walk.access.spans_up_to(self.too_many() - 1 - count, &self.env(row))?.ok_or(Stop::Spent)?;
             count += spans.len();
-            (count < self.too_many()).then_some(()).ok_or(Stop::Spent)?;
             each.push(spans);
         }
         if let Some(enough) = &walk.enough {
             return self.search(walk, enough, each, rows).await;
-        } else if let (Some(position), [spans], [(tag, row)]) = (walk.access.index, &each[..], &rows[..])
+        } else if let (Some(index), [spans], [(tag, row)]) = (&walk.access.index, &each[..], &rows[..])
             && let [Span::Key(entry)] = &spans[..]
+            && self.reads_twice(walk)
         {
-            let (page, mut joined) =
-                (self.by_unique(walk, &walk.table.indexes[position], entry).await?, Vec::new());
+            let (page, mut joined) = (self.by_unique(walk, index, entry).await?, Vec::new());
             self.join_page(walk, &page, (*tag, row), &mut joined)?;
             return self.run(&walk.then, joined).await;
         }
@@ -81,18 +81,27 @@ impl Trial<'_> {
         self.run(&walk.then, joined).await
     }
 
+    /// Whether it needs the row of each entry. Leases are on rows, so where they count an entry cannot stand in.
+    fn reads_twice(&self, Walk { access, table, .. }: &Walk) -> bool {
+        let leases = &self.session.txn.leases;
+        let minds_leases = || {
+            self.session.transaction.isolation() == Isolation::Serializable
+                || !leases.are_plain()
+                || leases.has_any_in(table.id)
+        };
+        access.index.is_some() && (!access.covers || minds_leases())
+    }
+
     /// The row of one entry of a unique index.
-    async fn by_unique(&mut self, walk: &Walk, index: &Index, entry: &Key) -> Tried<Page> {
+    async fn by_unique(&mut self, walk: &Walk, index: &BoundIndex, entry: &Key) -> Tried<Page> {
         // Reading the wrong row would lease it.
         let may_guess = self.session.transaction.isolation() != Isolation::Serializable;
         if may_guess && let Some(hint) = self.session.node.hints.get(index, entry) {
             let page = self.get(rows_of(&walk.table), vec![hint]).await?;
-            if let [(_, row)] = &page[..] {
-                let values = index.columns.iter().map(|&column| walk.layout.get(row, column));
-                let values = values.chain([Ok(Value::Null)]).collect::<Result<Vec<_>>>()?;
-                if key::encode(&values) == *entry {
-                    return Ok(page);
-                }
+            if let [(_, row)] = &page[..]
+                && index.unique_key(&walk.layout.decode(row)?)?.as_ref() == Some(entry)
+            {
+                return Ok(page);
             }
         }
         let (entries, _) = self.read_whole(walk, vec![vec![Span::Key(entry.clone())]]).await?;
@@ -216,20 +225,27 @@ impl Trial<'_> {
         length: usize,
         open: usize,
     ) -> Tried<Vec<Page>> {
-        // An entry will cost its row as well.
-        let share = self.too_many().div_ceil(open * (1 + usize::from(walk.access.index.is_some())));
+        // An entry may cost its row as well.
+        let cost = 1 + usize::from(self.reads_twice(walk));
+        let share = self.too_many().div_ceil(open * cost);
         let pages = self.session.txn.next_pages(storage(walk), scans, length.min(share)).await?;
         let read: usize = pages.iter().map(Vec::len).sum();
-        self.spend(read + walk.access.index.map_or(0, |_| read) + bulk(pages.iter().flatten())).await?;
+        self.spend(read * cost + bulk(pages.iter().flatten())).await?;
         Ok(pages)
     }
 
     /// Puts each row in the place of its index entry.
     async fn stored_rows(&mut self, walk: &Walk, mut pages: Vec<Page>) -> Tried<Vec<Page>> {
-        if walk.access.index.is_some() {
+        if let Some(index) = &walk.access.index {
             self.session.txn.vouch_for_entries(rows_of(&walk.table)).await?;
+            if !self.reads_twice(walk) {
+                for entry in pages.iter_mut().flatten() {
+                    *entry = index.sketch(&entry.1)?;
+                }
+                return Ok(pages);
+            }
             for (key, entry) in pages.iter_mut().flatten() {
-                *key = index::row_key(entry)?;
+                *key = index.row_key(entry)?;
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
             let rows = self.get(rows_of(&walk.table), keys).await?;
@@ -276,5 +292,5 @@ fn rows_of(table: &Table) -> lg_txn::Table {
 
 /// What its spans lie in.
 fn storage(Walk { table, access, .. }: &Walk) -> lg_txn::Table {
-    access.index.map_or(rows_of(table), |at| index::storage(&table.indexes[at]))
+    access.index.as_ref().map_or(rows_of(table), |own| index::storage(own.id))
 }

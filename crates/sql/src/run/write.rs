@@ -1,9 +1,9 @@
 //! Buffers changes to rows together with their index entries, and keeps keys unique.
 
-use lg_catalog::{Index, Privilege, Table};
+use lg_catalog::{Catalog, Index, Privilege, Table};
 use lg_txn::{Claims, Rivals};
 use lg_types::{Error, HashSet, Key, Result, SqlState, error};
-use lg_value::{Context, Row, Value};
+use lg_value::{Context, Row, Type, Value};
 
 use super::{Arguments, Values, index};
 use crate::driver::{Attempt, Executor, Later};
@@ -82,36 +82,38 @@ pub fn check_key_size(key: &Key) -> Result<()> {
     }
 }
 
-fn show(table: &Table, columns: &[usize], row: &[Value], context: &Context) -> String {
-    let text = |&at: &usize| {
-        if row[at].is_null() { "null".into() } else { row[at].to_text(&table.columns[at].ty, context) }
-    };
-    columns.iter().map(text).collect::<Vec<_>>().join(", ")
+fn show<'a>(values: impl Iterator<Item = (&'a Value, &'a Type)>, context: &Context) -> String {
+    let text =
+        |(value, ty): (&Value, _)| if value.is_null() { "null".into() } else { value.to_text(ty, context) };
+    values.map(text).collect::<Vec<_>>().join(", ")
+}
+
+fn show_key(table: &Table, row: &[Value], context: &Context) -> String {
+    show(table.key.iter().map(|&at| (&row[at], &table.columns[at].ty)), context)
 }
 
 /// `stored` is a row of the table, or an entry of that index.
 pub(super) fn duplicate(
+    catalog: &Catalog,
     table: &Table,
     index: Option<&Index>,
     stored: &Row,
     context: &Context,
 ) -> Result<Error> {
-    let mut row = stored.decode()?;
-    let (constraint, columns) = match index {
-        Some(index) => {
-            let entry = std::mem::replace(&mut row, vec![Value::Null; table.columns.len()]);
-            index.columns.iter().zip(entry).for_each(|(&column, value)| row[column] = value);
-            (&*index.name, &index.columns)
+    let row = stored.decode()?;
+    let (constraint, names, values) = match index {
+        Some(Index { name, keys, .. }) => {
+            let names = Vec::from_iter(keys.iter().map(|key| key.sql(catalog, table))).join(", ");
+            (&**name, names, show(row.iter().zip(keys.iter().map(|key| key.ty(table))), context))
         }
-        None => (table.key_name(), &table.key),
+        None => (table.key_name(), table.names(&table.key), show_key(table, &row, context)),
     };
-    let values = show(table, columns, &row, context);
-    Ok(lg_value::duplicate_key(constraint, &table.names(columns), &values).breaking(&table.name, constraint))
+    Ok(lg_value::duplicate_key(constraint, &names, &values).breaking(&table.name, constraint))
 }
 
 impl Writing {
     pub(super) fn storage(&self, index: Option<usize>) -> lg_txn::Table {
-        index.map_or(self.stored.storage(), |position| index::storage(&self.stored.table.indexes[position]))
+        index.map_or(self.stored.storage(), |position| index::storage(self.indexes[position].id))
     }
 }
 
@@ -125,7 +127,7 @@ impl Executor<'_> {
             Some(_) if self.may_show_rows(table) => error.with_detail(format!(
                 "The failing row has the key ({})=({}).",
                 table.names(&table.key),
-                show(table, &table.key, row, &arguments.context)
+                show_key(table, row, &arguments.context)
             )),
             _ => error,
         })
@@ -213,18 +215,20 @@ impl Executor<'_> {
     }
 
     fn index_moves(&mut self, writing: &Writing, position: usize, edits: &[Edit]) -> Result<Moves> {
-        let index = &writing.stored.table.indexes[position];
+        let index = &writing.indexes[position];
         let mut moves = Moves { index: Some(position), ..Moves::default() };
         for (at, Edit { old, new }) in edits.iter().enumerate() {
-            let mut keyed = index.columns.iter().chain(&writing.stored.table.key);
+            let mut keyed = index.columns_read.iter().chain(&writing.stored.table.key);
             if let (Some((_, old)), Some(new)) = (old, new)
                 && keyed.all(|&column| is_identical(&old[column], &new[column]))
             {
                 continue;
             }
-            let old = old.as_ref().map(|(key, values)| index::entry(index, values, key));
-            let entry =
-                new.as_ref().map(|values| index::entry(index, values, &writing.stored.layout.key_of(values)));
+            let old = old.as_ref().map_or(Ok(None), |(key, values)| index.entry(values, key))?;
+            let entry = new
+                .as_ref()
+                .map_or(Ok(None), |values| index.entry(values, &writing.stored.layout.key_of(values)));
+            let entry = entry.inspect_err(|_| self.blame(at))?;
             if old != entry {
                 moves.freed.extend(old.map(|(key, _)| key));
                 if let Some((key, row)) = entry {
@@ -289,8 +293,9 @@ impl Executor<'_> {
             .map(|(place, position)| (to_buffer[place].1.index, &to_buffer[place].1.filled[position]));
         if let Some((index, (_, row, edit))) = clashes.min_by_key(|&(index, (.., edit))| (*edit, index)) {
             self.blame(*edit);
-            let table = &writing.stored.table;
-            let mut error = duplicate(table, index.map(|at| &table.indexes[at]), row, &arguments.context)?;
+            let (table, catalog) = (&writing.stored.table, self.session.catalog());
+            let mut error =
+                duplicate(&catalog, table, index.map(|at| &table.indexes[at]), row, &arguments.context)?;
             error.detail.take_if(|_| !self.may_show_rows(&writing.stored.table));
             return Err(error);
         }

@@ -28,14 +28,14 @@ impl Viewer {
         for table in self.catalog.tables() {
             let readable =
                 self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
-            let types = |columns: &[usize]| Vec::from_iter(columns.iter().map(|&at| &table.columns[at].ty));
-            all.insert(table.id, (&table.name, readable, types(&table.key)));
-            all.extend(
-                table
-                    .indexes
-                    .iter()
-                    .map(|index| (index.id, (index.name.as_str(), readable, types(&index.columns)))),
-            );
+            let types = Vec::from_iter(table.key.iter().map(|&at| &table.columns[at].ty));
+            all.insert(table.id, (&table.name, readable, types));
+            for index in &table.indexes {
+                all.insert(
+                    index.id,
+                    (&index.name, readable, index.keys.iter().map(|key| key.ty(table)).collect()),
+                );
+            }
         }
         all
     }

@@ -4,6 +4,7 @@
 
 use lg_catalog::{KeyRules, PatternClass, Timing};
 use lg_types::{Error, error};
+use lg_value::key::Order;
 
 use super::{CreateDomain, CreateExtension, Expr, Name, ObjectKind, Query, TypeChange, TypeName};
 
@@ -174,7 +175,7 @@ pub struct Constraint {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Rule {
     PrimaryKey(Vec<String>),
-    Unique(Vec<String>),
+    Unique(IndexShape),
     /// Without its parentheses.
     Check(Written),
     ForeignKey(ForeignKey),
@@ -191,17 +192,46 @@ pub struct ForeignKey {
     pub rules: KeyRules,
 }
 
-/// An index can be read in either direction, so `ASC`, `DESC` and `NULLS FIRST` leave no trace.
-/// Nor does `USING btree` or `hash`.
+/// `USING btree` or `hash` leaves no trace.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CreateIndex {
     pub name: Option<String>,
     pub if_not_exists: bool,
     pub unique: bool,
     pub table: Name,
-    /// Each with its operator class, if it names one.
-    pub columns: Vec<(String, Option<PatternClass>)>,
+    pub shape: IndexShape,
     pub options: Vec<StorageOption>,
+}
+
+/// What an index or a unique constraint holds.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct IndexShape {
+    pub keys: Vec<IndexKey>,
+    pub included: Vec<String>,
+    pub predicate: Option<Written>,
+    /// `NULLS NOT DISTINCT`.
+    pub nulls_clash: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct IndexKey {
+    pub value: Indexed,
+    pub class: Option<PatternClass>,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Indexed {
+    Column(String),
+    /// In one pair of parentheses, unless it is a name or a call.
+    Computed(Written),
+}
+
+impl IndexShape {
+    pub fn of(columns: Vec<String>) -> IndexShape {
+        let key = |name| IndexKey { value: Indexed::Column(name), class: None, order: Order::default() };
+        IndexShape { keys: columns.into_iter().map(key).collect(), ..IndexShape::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

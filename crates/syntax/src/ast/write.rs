@@ -35,7 +35,8 @@ pub struct OnConflict {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Arbiter {
-    Columns(Vec<String>),
+    /// Any unique index on these, if its predicate follows from this one.
+    Inferred(Vec<Expr>, Option<Expr>),
     Constraint(String),
 }
 

@@ -2,9 +2,13 @@
 
 use lg_catalog::PatternClass;
 use lg_types::Result;
+use lg_value::key::Order;
 
 use super::{Parser, unsupported};
-use crate::ast::{CreateIndex, CreateTable, CreateView, Define, Query, StorageOption};
+use crate::ast::{
+    CreateIndex, CreateTable, CreateView, Define, Expr, IndexKey, IndexShape, Indexed, Query, StorageOption,
+    Written,
+};
 use crate::keyword::{Class, class};
 use crate::lexer::Kind;
 
@@ -113,21 +117,61 @@ impl Parser<'_> {
         {
             return unsupported(format_args!("an index USING {method}"));
         }
-        let columns =
-            self.bracketed_list(|parser| parser.indexed_column().inspect(|_| _ = parser.direction()))?;
-        self.refuse_any("", &["include"])?;
-        self.nulls_distinct()?;
-        let options = self.with_options()?;
+        let keys = self.bracketed_list(|parser| {
+            let ((value, class), (descending, nulls_first)) = (parser.indexed()?, parser.direction());
+            let order = Order { descending, nulls_first: nulls_first.unwrap_or(descending) };
+            Ok(IndexKey { value, class, order })
+        })?;
+        let (included, nulls_clash, options) = (self.included()?, self.nulls_clash(), self.with_options()?);
         self.refuse_any("", &["tablespace"])?;
-        self.refuse("where", "a partial index")?;
-        Ok(CreateIndex { name, if_not_exists, unique, table, columns, options })
+        let predicate = self.after("where", |parser| parser.enclosed(Self::expr))?;
+        let shape = IndexShape { keys, included, predicate, nulls_clash };
+        Ok(CreateIndex { name, if_not_exists, unique, table, shape, options })
     }
 
-    pub(super) fn indexed_column(&mut self) -> Result<(String, Option<PatternClass>)> {
-        if self.sees("(") || matches!(self.ahead(1).text, "(" | ".") || self.special_call()?.is_some() {
-            return unsupported("an index on an expression");
+    /// The text of an expression, with the outer parentheses that PostgreSQL prints, however many it had.
+    fn enclosed(&mut self, rule: fn(&mut Self) -> Result<Expr>) -> Result<Written> {
+        let (mut first, expr, mut past) = (self.at, rule(self)?, self.at);
+        let closes_at =
+            |open: usize, past| self.tokens[open].text == "(" && self.tokens[open].past as usize == past;
+        while closes_at(first, past) {
+            (first, past) = (first + 1, past - 1);
         }
-        let column = self.name()?;
+        let last = &self.tokens[past - 1];
+        let text = &self.text[self.tokens[first].start..last.start + last.text.len()];
+        Ok(match expr {
+            Expr::Column(_) => text.into(),
+            Expr::Call(_) if closes_at(first + 1, past) => text.into(),
+            _ => format!("({text})"),
+        })
+    }
+
+    fn sees_indexed_column(&self) -> bool {
+        self.sees_name() && !matches!(self.ahead(1).text, "(" | ".")
+    }
+
+    /// A column, a call, or any expression in parentheses.
+    pub(super) fn indexed_expr(&mut self) -> Result<Expr> {
+        if self.sees("(") {
+            return self.bracketed(Self::expr);
+        } else if self.sees_indexed_column() {
+            return self.dotted(Self::name).map(Expr::Column);
+        } else if let Some(call) = self.special_call()? {
+            return Ok(call);
+        }
+        let name = self.dotted(if self.ahead(1).text == "." { Self::name } else { Self::function_name })?;
+        self.call(name).map(Expr::Call)
+    }
+
+    fn indexed(&mut self) -> Result<(Indexed, Option<PatternClass>)> {
+        let value = match self.sees_indexed_column() {
+            true => Indexed::Column(self.name()?),
+            false => Indexed::Computed(self.enclosed(Self::indexed_expr)?),
+        };
+        Ok((value, self.operator_class()?))
+    }
+
+    pub(super) fn operator_class(&mut self) -> Result<Option<PatternClass>> {
         self.refuse("collate", "an index with a collation")?;
         let class = PatternClass::ALL.into_iter().find(|class| self.eat(class.name()));
         if class.is_some() && matches!(self.peek(), "(" | ".")
@@ -135,13 +179,22 @@ impl Parser<'_> {
         {
             return unsupported("an index with this operator class");
         }
-        Ok((column, class))
+        Ok(class)
     }
 
-    pub(super) fn nulls_distinct(&mut self) -> Result<()> {
-        self.refuse_any("", &["nulls not distinct"])?;
-        self.eat("nulls distinct");
-        Ok(())
+    pub(super) fn included(&mut self) -> Result<Vec<String>> {
+        let column = |parser: &mut Self| match (
+            parser.indexed()?,
+            parser.eat_any(&["asc", "desc", "nulls first", "nulls last"]),
+        ) {
+            ((Indexed::Column(name), None), None) => Ok(name),
+            _ => unsupported("an expression, an operator class or an order in INCLUDE"),
+        };
+        self.after("include", |parser| parser.bracketed_list(column)).map(Option::unwrap_or_default)
+    }
+
+    pub(super) fn nulls_clash(&mut self) -> bool {
+        self.eat_any(&["nulls distinct", "nulls not distinct"]) == Some("nulls not distinct")
     }
 
     fn create_view(&mut self, or_replace: bool) -> Result<CreateView> {

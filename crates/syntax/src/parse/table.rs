@@ -3,7 +3,7 @@
 use lg_types::Result;
 
 use super::{Parser, unsupported};
-use crate::ast::{ColumnDefinition, ColumnOption, Constraint, Rule};
+use crate::ast::{ColumnDefinition, ColumnOption, Constraint, IndexShape, Rule};
 
 /// What may follow only some constraints.
 const ATTRIBUTES: &[&str] = &[
@@ -86,9 +86,17 @@ impl Parser<'_> {
         let rule = match self.eat_any(&["check", "primary", "unique"]) {
             Some("check") => Rule::Check(self.bracketed(|parser| parser.written(Self::expr))?),
             Some("primary") => Rule::PrimaryKey(self.expect("key").and_then(|()| self.key(column))?),
-            Some(_) => Rule::Unique(self.nulls_distinct().and_then(|()| self.key(column))?),
+            Some(_) => {
+                let (nulls_clash, columns) = (self.nulls_clash(), self.key(column)?);
+                let included = if column.is_none() { self.included()? } else { Vec::new() };
+                Rule::Unique(IndexShape { included, nulls_clash, ..IndexShape::of(columns) })
+            }
             None => return Ok(None),
         };
+        if !matches!(rule, Rule::Check(_)) {
+            self.refuse_any("a key with", &["include", "using index tablespace"])?;
+            self.refuse("with (", "a key with options")?;
+        }
         loop {
             self.refuse("deferrable", "a deferrable constraint")?;
             self.refuse("initially deferred", "a deferrable constraint")?;
@@ -106,8 +114,6 @@ impl Parser<'_> {
             let name = parser.name()?;
             parser.refuse_any("", &["without overlaps"]).map(|()| name)
         };
-        let columns = column.map_or_else(|| self.bracketed_list(listed), |column| Ok(vec![column.into()]))?;
-        self.refuse_any("a key with", &["include", "using index tablespace"])?;
-        self.refuse("with (", "a key with options").map(|()| columns)
+        column.map_or_else(|| self.bracketed_list(listed), |column| Ok(vec![column.into()]))
     }
 }

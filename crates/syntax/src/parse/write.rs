@@ -41,7 +41,7 @@ impl Parser<'_> {
         self.expect("conflict")?;
         let arbiter = if self.sees("(") {
             let columns = self.bracketed_list(|parser| {
-                let (column, None) = parser.indexed_column()? else {
+                let (column, None) = (parser.indexed_expr()?, parser.operator_class()?) else {
                     return unsupported("ON CONFLICT with an operator class");
                 };
                 match parser.direction() {
@@ -49,8 +49,7 @@ impl Parser<'_> {
                     _ => Err(error!(INVALID_COLUMN_REFERENCE, "an order is not allowed in ON CONFLICT")),
                 }
             })?;
-            self.refuse("where", "ON CONFLICT with an index's predicate")?;
-            Some(Arbiter::Columns(columns))
+            Some(Arbiter::Inferred(columns, self.after("where", Self::expr)?))
         } else {
             self.after("on constraint", Self::name)?.map(Arbiter::Constraint)
         };

@@ -2,6 +2,7 @@
 
 use lg_catalog::{KeyAction, KeyRules, PatternClass, Timing};
 use lg_syntax::ast::*;
+use lg_value::key::Order;
 
 use crate::command::{option, role, values};
 use crate::expr::{expr, name, type_name};
@@ -30,6 +31,11 @@ pub fn print_written(define: &mut Define) {
     };
     match define {
         Define::CreateView(view) => view.query = format!("{:?}", lg_syntax::query(&view.query).unwrap()),
+        Define::Concurrently(inner) => print_written(inner),
+        Define::CreateIndex(CreateIndex { shape, .. }) => {
+            shape.keys.iter_mut().for_each(|key| print_indexed(&mut key.value));
+            shape.predicate.iter_mut().for_each(print);
+        }
         Define::CreateDomain(domain) => {
             in_column(&mut domain.value);
             domain.constraints.iter_mut().for_each(in_constraint);
@@ -106,21 +112,28 @@ pub fn define(node: &mut Node) -> Read<Define> {
         "IndexStmt" => {
             let _ordered = node.is("accessMethod", "btree") || node.is("accessMethod", "hash");
             let column = |node: &mut Node| {
-                node.skip(&["ordering", "nulls_ordering"]);
+                let (descending, nulls) =
+                    (node.text("ordering") == "SORTBY_DESC", node.text("nulls_ordering"));
+                let nulls_first = nulls.ends_with("FIRST") || descending && nulls.ends_with("DEFAULT");
                 let class = match &node.texts("opclass")?[..] {
                     [] => None,
                     named => Some(
                         PatternClass::ALL.into_iter().find(|own| named == [own.name()]).ok_or("a class")?,
                     ),
                 };
-                Ok((node.text("name"), class))
+                Ok(IndexKey { value: indexed(node)?, class, order: Order { descending, nulls_first } })
             };
             Define::CreateIndex(CreateIndex {
                 name: node.optional_text("idxname"),
                 if_not_exists,
                 unique: node.flag("unique"),
                 table: node.one("relation", relation)?,
-                columns: node.all("indexParams", column)?,
+                shape: IndexShape {
+                    keys: node.all("indexParams", column)?,
+                    included: node.all("indexIncludingParams", |node| Ok(unordered(node).text("name")))?,
+                    predicate: node.optional("whereClause", written)?,
+                    nulls_clash: node.flag("nulls_not_distinct"),
+                },
                 options: node.all("options", storage_option)?,
             })
             .concurrently_if(node.flag("concurrent"))
@@ -262,7 +275,11 @@ pub fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {
     let keys = column.map_or_else(|| node.texts("keys"), |column| Ok(vec![column.into()]))?;
     let rule = match node.text("contype").as_str() {
         "CONSTR_PRIMARY" => Rule::PrimaryKey(keys),
-        "CONSTR_UNIQUE" => Rule::Unique(keys),
+        "CONSTR_UNIQUE" => Rule::Unique(IndexShape {
+            included: node.texts("including")?,
+            nulls_clash: node.flag("nulls_not_distinct"),
+            ..IndexShape::of(keys)
+        }),
         "CONSTR_FOREIGN" if node.flag("is_enforced") => Rule::ForeignKey(foreign_key(node, keys)?),
         "CONSTR_CHECK" if node.flag("is_enforced") && node.flag("initially_valid") => {
             Rule::Check(node.one("raw_expr", written)?)
@@ -374,4 +391,20 @@ fn change(node: &mut Node) -> Read<TableChange> {
         other => return Err(other.into()),
     };
     Ok(TableChange::AlterColumn { name, change })
+}
+
+fn print_indexed(indexed: &mut Indexed) {
+    if let Indexed::Computed(text) = indexed {
+        *text = format!("{:?}", lg_syntax::expression(text).unwrap());
+    }
+}
+
+fn indexed(node: &mut Node) -> Read<Indexed> {
+    Ok(node.optional("expr", written)?.map_or_else(|| Indexed::Column(node.text("name")), Indexed::Computed))
+}
+
+pub fn unordered(node: &mut Node) -> &mut Node {
+    node.is("ordering", "SORTBY_DEFAULT");
+    node.is("nulls_ordering", "SORTBY_NULLS_DEFAULT");
+    node
 }

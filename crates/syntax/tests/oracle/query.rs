@@ -2,6 +2,7 @@
 
 use lg_syntax::ast::*;
 
+use crate::define::unordered;
 use crate::expr::{expr, items, name, sort_by, window};
 use crate::postgres::{Node, Read};
 
@@ -67,13 +68,13 @@ fn assignments(node: &mut Node) -> Read<Option<Vec<Assignment>>> {
 fn on_conflict(node: &mut Node) -> Read<OnConflict> {
     node.skip(&["action"]);
     let column = |node: &mut Node| {
-        node.is("ordering", "SORTBY_DEFAULT");
-        node.is("nulls_ordering", "SORTBY_NULLS_DEFAULT");
-        Ok(node.text("name"))
+        Ok(unordered(node)
+            .optional("expr", expr)?
+            .unwrap_or_else(|| Expr::Column(Name::new(node.text("name")))))
     };
     let arbiter = node.optional("infer", |infer| match infer.optional_text("conname") {
         Some(name) => Ok(Arbiter::Constraint(name)),
-        None => infer.all("indexElems", column).map(Arbiter::Columns),
+        None => Ok(Arbiter::Inferred(infer.all("indexElems", column)?, infer.optional("whereClause", expr)?)),
     })?;
     Ok(OnConflict { arbiter, set: assignments(node)?, filter: node.optional("whereClause", expr)? })
 }

@@ -79,7 +79,7 @@ impl Link {
 
     /// Where parents are found by their values: the table, or its unique index.
     pub(super) fn directory(&self) -> lg_txn::Table {
-        self.parent_index().map_or(self.parent_storage(), index::storage)
+        self.parent_index().map_or(self.parent_storage(), |own| index::storage(own.id))
     }
 
     /// The key that a parent with these values has in [`Link::directory`].
@@ -87,7 +87,7 @@ impl Link {
         let mut row = vec![Value::Null; self.parent.columns.len()];
         self.key.parent_columns.iter().zip(values).for_each(|(&at, value)| row[at].clone_from(value));
         match self.parent_index() {
-            Some(index) => index::unique_key(index, &row),
+            Some(index) => index::referenced_key(index, &row),
             None => (!values.iter().any(Value::is_null)).then(|| super::key_in(&row, &self.parent.key)),
         }
     }

@@ -135,14 +135,14 @@ impl Executor<'_> {
             for (address, entry) in
                 txn.get_all(link.directory(), std::mem::take(&mut addresses), None).await?
             {
-                let key = index::row_key(&entry)?;
+                let key = lg_query::plan::row_key(unique.keys.len(), &entry)?;
                 if tried.insert((address.clone(), key.clone())) {
                     addresses.push(address);
                     keys.push(key);
                 }
             }
             for (_, row) in txn.share_keys(storage, keys, wait).await? {
-                found.extend(index::unique_key(unique, &layout.decode(&row)?));
+                found.extend(index::referenced_key(unique, &layout.decode(&row)?));
             }
             addresses.retain(|address| !found.contains(address));
         }
