@@ -7,7 +7,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Comments, Definition, ForeignKey, Index, Oid, ROW_ID, is_default};
+use crate::{Access, Catalog, Comments, Definition, Feed, ForeignKey, Index, Oid, ROW_ID, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +31,8 @@ pub struct Table {
     #[serde(default, skip_serializing_if = "is_default")]
     pub disabled_keys: BTreeSet<Oid>,
     pub require_lease: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub feed: Option<Feed>,
     pub access: Access,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comments: Comments,
@@ -121,6 +123,7 @@ impl Table {
             foreign_keys: Vec::new(),
             disabled_keys: BTreeSet::new(),
             require_lease,
+            feed: None,
             access,
             comments,
         }

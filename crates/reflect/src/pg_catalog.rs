@@ -406,7 +406,12 @@ fn classes(catalog: &Catalog) -> Rows {
             Kind::System(_) => ("r", HEAP, 0, false),
         };
         let schema = if matches!(relation.kind, Kind::System(_)) { PG_CATALOG_OID } else { PUBLIC_OID };
-        let requires_lease = matches!(relation.kind, Kind::Table(table) if table.require_lease);
+        let options = match relation.kind {
+            Kind::Table(table) => {
+                table.options().map(|(name, value)| Value::Text(format!("{name}={value}"))).collect()
+            }
+            _ => Vec::new(),
+        };
         let owner = role_oid(catalog, relation.owner);
         let columns = match relation.kind {
             // Dropped ones count.
@@ -425,7 +430,7 @@ fn classes(catalog: &Catalog) -> Rows {
             grants(catalog, &relation),
             schema,
             kind == "v",
-            requires_lease.then(|| row!["require_lease=true"]),
+            (!options.is_empty()).then_some(options),
             // psql looks for foreign keys only then.
             matches!(relation.kind, Kind::Table(own) if !own.foreign_keys.is_empty() || catalog.is_referenced(own))
         ]

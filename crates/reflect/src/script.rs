@@ -135,8 +135,8 @@ impl Script {
         self.relation("TABLE", &table.name, format!("({})", parts.join(", ")), &table.access);
         self.after_rows.extend(
             table
-                .require_lease
-                .then(|| format!("ALTER TABLE {} SET (require_lease = true)", quoted(&table.name))),
+                .options()
+                .map(|(name, value)| format!("ALTER TABLE {} SET ({name} = '{value}')", quoted(&table.name))),
         );
         self.after_rows.extend(crate::objects::foreign_keys(catalog, table).map(|own| {
             format!(

@@ -93,11 +93,19 @@ impl Gateway {
     /// Destroys storage that no committed catalog row names.
     pub async fn drop_table(&self, table: TableId) -> Result<()> {
         // A transaction that prepared here must be decided while its votes can still be asked for.
+        if self.retire_table(table).await? {
+            self.propose(Command::DropTable { table }).await
+        } else {
+            Ok(())
+        }
+    }
+
+    /// See [`Retire`]. Returns whether the storage still exists.
+    pub async fn retire_table(&self, table: TableId) -> Result<bool> {
         match self.ask_each(Table::system(table), &KeyRange::default(), |_| Retire).await {
-            Err(dropped) if dropped.state == SqlState::STALE_PLAN => return Ok(()),
-            retired => retired?,
-        };
-        self.propose(Command::DropTable { table }).await
+            Err(dropped) if dropped.state == SqlState::STALE_PLAN => Ok(false),
+            retired => retired.map(|_| true),
+        }
     }
 
     async fn propose(&self, command: Command) -> Result<()> {

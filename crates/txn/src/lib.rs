@@ -52,6 +52,7 @@ mod watch;
 
 pub use acquire::Terms;
 pub use advisory::{LockScope, lost_advisory_lock};
+pub use changes::reader::ChangeReader;
 pub use claim::{Claims, Rivals};
 pub use deadline::went_unanswered;
 pub use explicit::LeaseName;

@@ -20,6 +20,7 @@ mod drop;
 mod entries;
 mod enums;
 mod extension;
+mod feed;
 mod fill;
 mod foreign_key;
 mod generated;
@@ -197,7 +198,7 @@ pub async fn save_password(session: &mut Session, changed: &Role) -> Result<()> 
 }
 
 pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()> {
-    let unused = unused_storage(session, &draft).await;
+    let mut unused = unused_storage(session, &draft).await;
     let result = match save_draft(session, &mut draft).await {
         Ok(()) => session.txn.commit().await,
         Err(error) => {
@@ -208,6 +209,7 @@ pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()>
     match &result {
         Ok(()) => {
             session.node.announce(&draft.base, &draft.current).await;
+            feed::after_commit(&session.node, &draft, &mut unused).await;
             destroy(&session.node, unused);
         }
         Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
@@ -242,6 +244,7 @@ async fn unused_storage(
 async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> {
     let wait = session.patience();
     draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
+    feed::before_commit(session, draft).await?;
     if !matches!(session.is_restoring(), Ok(true)) {
         store::check_size(&draft.base, &draft.current)?;
     }

@@ -154,6 +154,7 @@ impl Editor<'_> {
             self.retire_index(old, position).await?;
         }
         table.id = self.storage_to_fill(table, None).await?;
+        self.keep_changes_from_start(table).await?;
         for position in 0..table.indexes.len() {
             table.indexes[position].id = self.storage_to_fill(table, Some(&table.indexes[position])).await?;
         }

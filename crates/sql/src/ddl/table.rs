@@ -31,6 +31,7 @@ pub(super) fn set_options(table: &mut Table, options: &[ast::StorageOption]) -> 
             "require_lease" => {
                 table.require_lease = value.as_ref().map_or(Ok(false), |value| boolean(name, value))?
             }
+            "keep_changes" => super::feed::set_retention(table, value.as_deref())?,
             hint if hint == "fillfactor" || hint.starts_with("autovacuum_") => {}
             known if known.starts_with("toast.") || OTHER_OPTIONS.contains(&known) => {
                 return Err(Error::unsupported(format_args!("the table option {known}")));

@@ -7,6 +7,7 @@ use lg_types::cluster::{Loss, LossKind, NodeState, Wish};
 use lg_types::{KeyRange, Mode, NodeId, Span, SqlState};
 use tokio::time::sleep;
 
+use crate::changes::DAY;
 use crate::cluster::*;
 
 #[tokio::test(start_paused = true)]
@@ -138,4 +139,17 @@ async fn a_prepared_layout_does_not_hide_that_rows_were_given_up() {
     }
     assert_eq!(c.get(OTHER, 1).await, Some(5), "it has committed");
     assert_eq!(reported_loss(&c).map(|loss| loss.kind), Some(LossKind::Forfeited));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_fails_once_rows_were_given_up() {
+    let (c, loss) = with_lost_segments().await;
+    let start = c.start_feed(DAY).await;
+    // Nobody can tell whether this key had a row, and the flush must go on all the same.
+    c.load(5..6, 2).await;
+    sleep(20 * SECOND).await;
+    assert_eq!(c.feed(&start).await, Ok(vec![2]));
+    c.control.wish(c.owner(), Wish::Forfeit(loss, c.now()));
+    sleep(3 * SECOND).await;
+    assert_eq!(c.feed(&start).await, Err(lg_rows::Cutoff::Loss.detail().into()));
 }

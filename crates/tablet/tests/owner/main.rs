@@ -1,6 +1,7 @@
 //! Eight owners with real logs and rows, on an in-memory network and disks and a paused clock.
 
 mod batches;
+mod changes;
 mod cluster;
 mod counters;
 mod crowds;

@@ -1,0 +1,64 @@
+//! What a table that keeps its changes remembers, so that each can be shown as the table was then.
+
+use std::time::Duration;
+
+use lg_types::{TableId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, SCHEMA, Table};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Feed {
+    /// The option `keep_changes`.
+    pub retention: Duration,
+    /// The layout version since which the table has had its present shape.
+    pub since: u32,
+    /// Oldest first, each with about the time at which it ended.
+    pub past: Vec<(Shape, Timestamp)>,
+}
+
+/// All that a feed's reader can notice of a table's definition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shape {
+    /// As [`Feed::since`].
+    pub since: u32,
+    pub storage: TableId,
+    pub schema: String,
+    pub name: String,
+    /// Only their names, types and missing values. A row id is not hidden while it is the key.
+    pub columns: Vec<Column>,
+    pub key: Vec<usize>,
+}
+
+impl Table {
+    pub fn shape(&self) -> Shape {
+        let shown = |(position, column): (usize, &Column)| Column {
+            missing: column.missing.clone(),
+            hidden: column.hidden && !self.key.contains(&position),
+            ..Column::new(column.name.clone(), column.ty.clone())
+        };
+        Shape {
+            since: self.feed.as_ref().map_or(0, |feed| feed.since),
+            storage: self.id,
+            schema: SCHEMA.into(),
+            name: self.name.to_string(),
+            columns: self.columns.iter().enumerate().map(shown).collect(),
+            key: self.key.clone(),
+        }
+    }
+
+    /// Those whose changes may still be kept, oldest first.
+    pub fn shapes(&self) -> impl Iterator<Item = Shape> {
+        self.feed
+            .iter()
+            .flat_map(|feed| feed.past.iter().map(|(shape, _)| shape.clone()).chain([self.shape()]))
+    }
+
+    /// Those of `WITH (..)` that are set, with their values.
+    pub fn options(&self) -> impl Iterator<Item = (&str, String)> {
+        let kept = self.feed.as_ref().map(|feed| ("keep_changes", format!("{}s", feed.retention.as_secs())));
+        self.require_lease.then(|| ("require_lease", "true".into())).into_iter().chain(kept)
+    }
+}
