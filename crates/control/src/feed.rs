@@ -21,6 +21,7 @@ use crate::delta::{Delta, Edit};
 use crate::history::{History, Mark};
 use crate::identity::Identity;
 use crate::lateness::Lateness;
+use crate::pace::PaceMeter;
 use crate::protocol::{Fetch, Reign, Spread, Update};
 use crate::time::Timekeeper;
 
@@ -58,6 +59,7 @@ pub struct Feed {
     /// When a neighbour or a voter last answered. `None` until the first neighbour has.
     heard: Mutex<Option<Instant>>,
     lateness: Mutex<Lateness>,
+    pub pace: Arc<PaceMeter>,
     recent: Mutex<Recent>,
     /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
     fetching: Mutex<Vec<NodeId>>,
@@ -92,6 +94,7 @@ impl Feed {
             barred: Notify::new(),
             heard: Mutex::default(),
             lateness: Mutex::default(),
+            pace: Arc::default(),
             recent: Mutex::default(),
             fetching: Mutex::default(),
             encoded: tokio::sync::Mutex::default(),
@@ -180,6 +183,7 @@ impl Feed {
 
     pub fn woke_late(&self, by: Duration) {
         self.lateness.lock().woke(by, Instant::now());
+        self.pace.woke(by, Instant::now(), || self.host.thread_time());
     }
 
     /// How much longer to wait for others. A node that waits for a core itself expects that they do too.

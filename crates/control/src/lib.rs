@@ -14,11 +14,12 @@
 //! | `copy` | every node | Its saved copy of the map, and finding the latest of all |
 //! | `history` | every node | Whether a map descends from the last one that it saw |
 //! | `witness`, `lateness` | every node | Watching three neighbours |
+//! | `pace` | every node | Timing its own processor and disk |
 //! | `report` | every node | Telling the leader of its tablets |
 //! | `time` | every node | The pace of the hybrid clock |
 //! | `vitals` | every node | What `status` says of clocks and journals |
 //! | `raft` | voters | The log, elections, and distrust of one's own disk |
-//! | `leader` | the leader | Commits, verdicts on suspects, balancing, health, removal |
+//! | `leader` | the leader | Commits, verdicts on dead and slow nodes, balancing, health, removal |
 //! | `planner`, `placement` | the leader | The rules of the map |
 //! | `sets`, `ledger` | the leader | Which stores share segments, and which shards may move between them |
 
@@ -33,6 +34,7 @@ mod lateness;
 mod leader;
 mod ledger;
 mod local;
+mod pace;
 mod placement;
 mod plane;
 mod planner;

@@ -78,8 +78,8 @@ impl Ring {
         self.seats.len()
     }
 
-    /// `owner` and up to eight nodes that are up. Others are taken only to make six. Full disks are passed over
-    /// only where that is what lets the group save.
+    /// `owner` and up to eight nodes that are up, or failing those, set aside. Others are taken only to make six.
+    /// Full disks are passed over only where that is what lets the group save.
     pub fn group(&self, owner: NodeId) -> Vec<NodeId> {
         let usual = self.across_zones(owner, |_| true).unwrap_or_else(|| self.filled(vec![owner]));
         if self.full.is_empty() || self.has_room(&usual) {
@@ -100,10 +100,10 @@ impl Ring {
         if self.has_room(&roomy) { self.filled(roomy) } else { usual }
     }
 
-    /// Whether six of `group` are live, and not known to be full.
+    /// Whether six of `group` can save, and are not known to be full.
     pub fn has_room(&self, group: &[NodeId]) -> bool {
         let seats = group.iter().filter_map(|node| Some(self.seats[*self.seat_of.get(node)?]));
-        seats.filter(|seat| seat.state.is_live() && !self.full.contains(&seat.node)).count() >= MIN_NODES
+        seats.filter(|seat| seat.state.can_save() && !self.full.contains(&seat.node)).count() >= MIN_NODES
     }
 
     /// A group of nodes that are up, if those can hold six shards two to a zone.
@@ -117,15 +117,20 @@ impl Ring {
         if group.len() < MIN_NODES {
             return None;
         }
-        self.extend_within(&mut group, GROUP_SIZE, TRIO, eligible);
+        let add_spares = |group: &mut Vec<NodeId>, size| {
+            self.extend_within(group, size, TRIO, eligible);
+            self.extend_within(group, size, TRIO, |node, state| state.is_set_aside() && is_fit(node));
+        };
+        add_spares(&mut group, GROUP_SIZE);
         if self.zone_crowding(&group) == TRIO {
-            self.extend_within(&mut group, LARGEST_GROUP, TRIO, eligible);
+            add_spares(&mut group, LARGEST_GROUP);
         }
         Some(group)
     }
 
     fn filled(&self, mut group: Vec<NodeId>) -> Vec<NodeId> {
         self.extend(&mut group, GROUP_SIZE, |_, state| state == NodeState::Up);
+        self.extend(&mut group, GROUP_SIZE, |_, state| state.is_set_aside());
         self.extend(&mut group, MIN_NODES, |_, state| state.is_live());
         self.extend(&mut group, MIN_NODES, |_, _| true);
         group

@@ -109,7 +109,13 @@ impl Plane {
         plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone()));
         plane.spawn(voter.clone().run());
         plane.spawn(plane.clone().watch_misfits());
-        plane.spawn(room.probe_forever(host.node, disk, feed.clone()));
+        plane.spawn(room.probe_forever(host.node, disk.clone(), feed.clone()));
+        let (mut maps, pace) = (feed.watch(), feed.pace.clone());
+        plane.spawn(async move {
+            // Until then the disk may be another cluster's.
+            drop(maps.wait_for(|map| map.version > 0).await);
+            pace.probe_forever(disk).await;
+        });
         plane.spawn(time.run(feed.clone()));
         plane.spawn(leader::run(host.clone(), net.clone(), feed.clone(), voter.clone(), config.clone()));
         Ok(plane)

@@ -187,6 +187,7 @@ impl Planner {
             node.plan = plan;
             match node.state {
                 NodeState::Up | NodeState::Draining => node.state = serving_state(plan),
+                state if state.is_set_aside() && plan != NodePlan::Stay => node.state = NodeState::Draining,
                 NodeState::Lost if plan != NodePlan::Leave => node.state = NodeState::Down,
                 _ => {}
             }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::delta::Delta;
 use crate::history::Mark;
 use crate::identity::Marks;
+use crate::pace::Pace;
 use crate::raft::Floor;
 use crate::vitals::Vitals;
 
@@ -41,6 +42,7 @@ calls! {
     0x20d ReportOf => Option<TabletReport>,
     0x20e PingFor => Pong,
     0x20f Wished => (),
+    0x260 SeemsSlow => (),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -196,7 +198,12 @@ pub struct Pong {
     pub horizon: Timestamp,
     /// How much longer to wait for it, since it has been stalling.
     pub allowance: Duration,
+    pub pace: Pace,
 }
+
+/// Tells the leader that a node is far slower than this witness. It is repeated for as long as that is so.
+#[derive(Serialize, Deserialize)]
+pub struct SeemsSlow(pub NodeId);
 
 /// Asks a node to ping another for the leader. The call fails unless that one answers.
 #[derive(Serialize, Deserialize)]

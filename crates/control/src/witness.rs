@@ -26,7 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use crate::Plane;
 use crate::feed::Feed;
 use crate::placement::{MIN_NODES, Ring};
-use crate::protocol::{Accuse, Alarm, Ping, PingFor, Pong};
+use crate::protocol::{Accuse, Alarm, Ping, PingFor, Pong, SeemsSlow};
 use crate::raft::VOTERS;
 
 pub const WITNESSES: usize = 3;
@@ -60,6 +60,7 @@ pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
         reign: feed.reign(),
         horizon: feed.time.horizon(),
         allowance: feed.stall_allowance(),
+        pace: feed.pace.read(),
     };
     let waiting = Arc::new(Mutex::new(Vec::<(u8, Responder<Pong>)>::new()));
     let (held, pong_now) = (waiting.clone(), pong.clone());
@@ -208,6 +209,9 @@ impl Witness {
                 pong.reign.into_iter().for_each(|reign| feed.learn(reign));
                 feed.time.hear_horizon(pong.horizon);
                 feed.notice(member.node, pong.version);
+                if let Some(reign) = feed.reign().filter(|_| pong.pace.is_far_behind(&feed.pace.read())) {
+                    net.notify(reign.leader, Lane::Lease, &SeemsSlow(member.node));
+                }
             } else if let Err(NetError::Barred) = result {
                 feed.barred.notify_one();
             }

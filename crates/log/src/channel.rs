@@ -111,8 +111,8 @@ pub(crate) struct Part {
     pub sent: Sent,
 }
 
-/// Lower is better: prompt stores first, and among them those in trouble longest ago.
-pub(crate) type Rank = (bool, Option<Instant>);
+/// Lower is better: prompt stores first, then those that are not set aside, then those in trouble longest ago.
+pub(crate) type Rank = (bool, bool, Option<Instant>);
 
 impl Channel {
     pub fn new(kind: Kind) -> Channel {
@@ -130,8 +130,8 @@ impl Channel {
         self.condition == Condition::Prompt
     }
 
-    pub fn rank(&self) -> Rank {
-        (!self.is_prompt(), self.troubled_at)
+    pub fn troubled_at(&self) -> Option<Instant> {
+        self.troubled_at
     }
 
     pub fn trouble(&self) -> Option<&Trouble> {

@@ -56,7 +56,7 @@ pub(crate) struct Writer {
     /// Numbers logs and requests, so that a reply is never taken for a later one's.
     serial: u64,
     touched: Vec<u64>,
-    /// Rises when any store turns late or prompt.
+    /// Rises when any store turns late or prompt, or changes its state in the map.
     ranking: u64,
     ranking_applied: u64,
     patience: [Patience; 2],
@@ -73,6 +73,7 @@ pub(crate) struct Writer {
 struct Link {
     member: Member,
     is_local: bool,
+    is_set_aside: bool,
     logs: usize,
     channels: [Channel; 2],
 }
@@ -109,7 +110,7 @@ impl Writer {
         let mut packed = Vec::new();
         pack(&origin, &mut packed);
         let remains = Remains::new(self.remains_bytes.clone());
-        let links = reference.members.iter().map(|&member| self.join(member));
+        let links = reference.members.iter().map(|&member| self.join(member, map));
         let tail = Tail::new(id, packed, remains, reference.trios, links);
         let (monitor, reported) = (Monitor::new(reference, map), Progress::default());
         let mut log = OwnedLog {
@@ -134,10 +135,11 @@ impl Writer {
         self.saves_packets = map.nodes.len() > LARGEST_GROUP;
     }
 
-    fn join(&mut self, member: Member) -> usize {
+    fn join(&mut self, member: Member, map: &ClusterMap) -> usize {
         let known = self.links.iter().find(|(_, link)| link.member == member).map(|(key, _)| key);
         let is_local = member.node == self.node;
-        let new = || Link { member, is_local, logs: 0, channels: Kind::ALL.map(Channel::new) };
+        let is_set_aside = map.state(member.node).is_set_aside();
+        let new = || Link { member, is_local, is_set_aside, logs: 0, channels: Kind::ALL.map(Channel::new) };
         let key = known.unwrap_or_else(|| self.links.insert(new()));
         self.links[key].logs += 1;
         key
@@ -195,6 +197,10 @@ impl Writer {
     /// Once a log is open, only changes to the nodes concern it.
     pub fn on_map(&mut self, map: &ClusterMap, nodes_changed: bool) {
         self.note_size(map);
+        for (_, link) in self.links.iter_mut().filter(|_| nodes_changed) {
+            link.is_set_aside = map.state(link.member.node).is_set_aside();
+        }
+        self.ranking += u64::from(nodes_changed);
         self.remains.retain(|(id, origin, _)| !origin.is_superseded(*id, map));
         for (&key, log) in self.logs.iter_mut().filter(|(_, log)| nodes_changed || !log.is_open) {
             log.consult(map);
@@ -374,9 +380,10 @@ impl Link {
     }
 
     fn rank(&self, kind: Kind) -> Rank {
-        let (is_late, troubled_at) = self.channels[kind as usize].rank();
+        let channel = &self.channels[kind as usize];
         // This node's own store confirms without a message, so its past is not held against it.
-        (is_late, troubled_at.filter(|_| !(self.is_local && kind == Kind::Confirm)))
+        let troubled_at = channel.troubled_at().filter(|_| !(self.is_local && kind == Kind::Confirm));
+        (!channel.is_prompt(), self.is_set_aside, troubled_at)
     }
 }
 

@@ -62,7 +62,7 @@ pub fn roster(
         nodes.extend(
             map.nodes
                 .values()
-                .filter(|node| node.state == NodeState::Up || node.id == own)
+                .filter(|node| node.state == NodeState::Up || node.id == own && !node.state.is_set_aside())
                 .map(|node| node.id)
                 .filter(|node| !avoided.contains(node)),
         );

@@ -15,6 +15,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 pub(crate) use self::absence::Absences;
+use self::absence::is_absent;
 use crate::job::Work;
 use crate::{Manifest, Rows, Storage};
 
@@ -104,9 +105,10 @@ impl Redundancy {
         self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
         positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
         (self.spread_at, self.balance_at) = (None, None);
-        // With no room elsewhere, a shard goes back to a draining node.
-        self.has_failed_repair &=
-            positions.iter().all(|&position| map.state(segment.stores[position]) == NodeState::Draining);
+        // With no room elsewhere, a shard goes back to a draining or stalled node.
+        self.has_failed_repair &= positions.iter().all(|&position| {
+            matches!(map.state(segment.stores[position]), NodeState::Draining | NodeState::Stalled)
+        });
     }
 
     pub fn audited(&mut self, Findings { audit, answers }: Findings) {
@@ -202,7 +204,7 @@ impl Redundancy {
     }
 }
 
-/// The missing shards that are due to be rebuilt, or if there are none, those on draining nodes.
+/// The missing shards that are due to be rebuilt, or if there are none, those on draining nodes and on disks that stay stalled.
 fn to_replace(storage: &Storage, segment: &Segment, missing: &[usize], map: &ClusterMap) -> Vec<usize> {
     let state = |position: usize| map.state(segment.stores[position]);
     let spares = |state| {
@@ -213,8 +215,7 @@ fn to_replace(storage: &Storage, segment: &Segment, missing: &[usize], map: &Clu
     let in_danger = missing.len() >= PARITY;
     let wait = storage.config.rebuild_after / if in_danger { 4 } else { 1 };
     let has_waited = |&position: &usize| {
-        state(position) != NodeState::Down
-            || storage.absences.down_for(map, segment.stores[position]) >= Some(wait)
+        !is_absent(state(position)) || storage.absences.down_for(map, segment.stores[position]) >= Some(wait)
     };
     let is_due = |&position: &usize| match state(position) {
         NodeState::Down if storage.absences.is_with_its_zone(map, segment.stores[position]) => false,
@@ -223,8 +224,8 @@ fn to_replace(storage: &Storage, segment: &Segment, missing: &[usize], map: &Clu
     };
     let mut due = Vec::from_iter(missing.iter().copied().filter(is_due));
     due.sort_by_key(|&position| is_expected(position));
-    // A drained node is better than none. A live store that has lost a shard can take it again itself.
-    let mut takers = spares(NodeState::Up).chain(spares(NodeState::Draining));
+    // A slow or drained node is better than none. A live store that has lost a shard can take it again itself.
+    let mut takers = [NodeState::Up, NodeState::Slow, NodeState::Draining].into_iter().flat_map(spares);
     due.retain(|&position| state(position).is_live() || takers.next().is_some());
     // One ends the danger. A zone takes so long to rebuild that all segments get their fifth before any gets its sixth.
     let zone = |position: usize| map.zone(segment.stores[position]);
@@ -236,8 +237,11 @@ fn to_replace(storage: &Storage, segment: &Segment, missing: &[usize], map: &Clu
     if !due.is_empty() {
         return due;
     }
-    let draining = (0..SHARDS).filter(|&position| state(position) == NodeState::Draining);
-    draining.zip(spares(NodeState::Up)).map(|(position, _)| position).collect()
+    let is_leaving = |&position: &usize| match state(position) {
+        NodeState::Stalled => !is_expected(position) && has_waited(&position),
+        state => state == NodeState::Draining,
+    };
+    (0..SHARDS).filter(is_leaving).zip(spares(NodeState::Up)).map(|(position, _)| position).collect()
 }
 
 impl Audit {

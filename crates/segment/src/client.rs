@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwapOption;
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
-use lg_types::cluster::{Control, Member};
+use lg_types::cluster::{Control, Member, NodeState};
 use lg_types::{HashMap, Host, NodeId, Result, Span, TableId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -109,7 +109,11 @@ impl Segments {
     }
 
     pub(crate) fn is_live(&self, store: NodeId) -> bool {
-        self.control.map().nodes.get(&store).is_some_and(|node| node.state.is_live())
+        self.state(store).is_live()
+    }
+
+    pub(crate) fn state(&self, store: NodeId) -> NodeState {
+        self.control.map().state(store)
     }
 
     /// The run of `store` that is a member.

@@ -76,6 +76,7 @@ impl Placer {
             let is_in_set = set.contains(&node.id);
             (
                 shunned.iter().filter(|&&failed| failed == node.id).count(),
+                node.state == NodeState::Stalled,
                 node.plan == NodePlan::Leave,
                 node.state != NodeState::Up,
                 self.sites.company(node.id, holders.iter().copied(), PARITY),

@@ -2,6 +2,7 @@
 
 mod patience;
 
+use std::future::ready;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
@@ -25,6 +26,8 @@ use crate::{Segment, Segments, ShardRef};
 /// How often a bulk read asks whether its stores are down or late.
 const BULK_POLL: Duration = Duration::from_millis(50);
 const STALL_PAUSE: Duration = Duration::from_millis(500);
+/// A store that is set aside is asked only if the way round it takes longer than this.
+const HEAD_START: Duration = Duration::from_millis(250);
 pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 /// A store that answers other lookups is only busy, and a rebuild moves a hundred times a row's bytes. So it
 /// gets this many times as long.
@@ -84,8 +87,11 @@ impl Segments {
         // Boxed, so that the common case does not carry its size.
         let rebuild = || Box::pin(rebuild());
         // A disk that has stalled is only late, since there may be no way round it.
-        let stalled = Notify::new();
+        let (stalled, state) = (Notify::new(), self.state(segment.stores[position]));
         let direct = async {
+            if state.is_set_aside() {
+                sleep(HEAD_START).await;
+            }
             loop {
                 match direct().await {
                     Err(error) if error == stalled_disk() => stalled.notify_one(),
@@ -95,12 +101,13 @@ impl Segments {
             }
         };
         let attempts = async {
-            if !self.is_live(segment.stores[position]) {
+            if !state.is_live() {
                 return or_else(rebuild().await, direct).await;
             }
             let (mut direct, asked) = (pin!(direct), Instant::now());
             let late = async {
                 tokio::select! { biased;
+                    () = ready(()), if state.is_set_aside() => {}
                     () = self.until_late(&segment.stores[position..=position], lane) => {}
                     () = stalled.notified() => {}
                 }
@@ -189,7 +196,10 @@ impl Segments {
     ) -> Result<Bytes> {
         let ranges = Extent::ranges(extents);
         let mut others: Vec<usize> = (0..SHARDS).filter(|&other| other != position).collect();
-        others.sort_by_key(|&other| !self.is_live(segment.stores[other]));
+        others.sort_by_key(|&other| {
+            let state = self.state(segment.stores[other]);
+            (!state.can_save(), state.is_set_aside())
+        });
         let ranges = &ranges;
         let ask = |other, is_again| async move {
             if is_again {

@@ -79,7 +79,7 @@ impl Segments {
     /// Whether the shard's store answers, and has a file for it, sound or not.
     pub(crate) async fn has_file(&self, segment: &Segment, position: usize) -> bool {
         let (store, question) = (segment.stores[position], HasFile(segment.shard(position)));
-        self.is_live(store)
+        self.state(store).can_save()
             && matches!(
                 timeout(SOURCE_PATIENCE, self.ask(store, Lane::Commit, &question)).await,
                 Ok(Ok(true))

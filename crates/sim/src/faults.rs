@@ -13,7 +13,7 @@ use lg_types::{Host, KeyRange, NodeId, YEAR};
 use crate::clocks::{DateError, Expected, any_time};
 use crate::trace::NOW;
 use crate::world::{Link, World};
-use crate::{membership, table, zones};
+use crate::{membership, slow_node, table, zones};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -34,6 +34,8 @@ pub enum Fault {
     ResetConnections,
     SlowNetwork,
     StallDisk,
+    /// A node runs a tenth of the time, or its disk is slow or hangs, mostly for long enough to be set aside.
+    SlowNode,
     FillDisk,
     FailSync,
     Corrupt,
@@ -79,12 +81,12 @@ pub enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 36] = [
+const ALL: [Fault; 37] = [
     Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
     ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
     Remove, Drain, FalseAlarm, Merge, Cut, WrongDate, LiftTime, JumpMonotonicClock,
     RaceMonotonicClock, LeapMonotonicClock, RotJournals, LongOutage, ForeignDisk, ForgetIds, RemoveBesideLoad,
-    Maintenance, PauseBalancing,
+    Maintenance, PauseBalancing, SlowNode,
 ];
 
 pub type Repair = Box<dyn FnOnce(&mut World)>;
@@ -274,6 +276,10 @@ impl Faults {
             StallDisk => {
                 disk.set_stalled(true);
                 Box::new(move |_| disk.set_stalled(false))
+            }
+            SlowNode => {
+                let lasts = slow_node::LASTS.mul_f64(world.rng.f64());
+                return self.repairs.extend(slow_node::strike(world, node, lasts));
             }
             FillDisk => {
                 disk.set_full(true);

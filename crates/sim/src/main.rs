@@ -26,6 +26,7 @@ mod node;
 mod ordeal;
 mod placement;
 mod run;
+mod slow_node;
 mod table;
 mod trace;
 mod upgrade;

@@ -33,6 +33,8 @@ pub enum Ordeal {
     PartialPartition,
     /// Some nodes, or all, get a core ever more seldom, until they stall for over a second at a time
     Starvation,
+    /// One node runs a tenth of the time, or its disk is slow or hangs. It is set aside once, and taken back
+    SlowNode,
     /// A node is away for longer than its maintenance, and returns with an empty disk
     Placement,
     /// Under the mixed faults, nodes go to the next release, back and forward again, and the cluster is finalized
@@ -49,6 +51,10 @@ impl Ordeal {
                 let any = NodeId(world.rng.u16(1..=world.sizes.nodes));
                 world.zone_of(any).0
             }
+            Ordeal::SlowNode => {
+                let nodes = world.nodes();
+                world.rng.choose_multiple(nodes, usize::from(world.sizes.nodes) - 1)
+            }
             _ => world.nodes(),
         };
         for &node in &served {
@@ -61,6 +67,7 @@ impl Ordeal {
             Ordeal::Starvation => starvation(world, workload),
             Ordeal::ZoneLoss => zone_loss(world, workload, served[0]),
             Ordeal::Placement => crate::placement::ordeal(world, workload),
+            Ordeal::SlowNode => crate::slow_node::ordeal(world, workload, &served),
             Ordeal::Upgrade => unreachable!("it runs among the mixed faults"),
         }
     }
@@ -206,7 +213,7 @@ where
 
 /// Ends the workload. No client may have waited long after `settled`, or been failed by the cluster since.
 /// Each of the `strikes` on a zone may hold up writes for a while, and fail the scans that it catches.
-fn was_prompt(
+pub fn was_prompt(
     world: &mut World,
     workload: &Workload,
     settled: Duration,

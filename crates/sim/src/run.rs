@@ -123,8 +123,9 @@ impl Run {
                 self.world.rng.choice([1500, 2500, 2500, 4000, 9000]).unwrap_or_default(),
             );
         let slack = if self.faults.enabled.contains(&Fault::Merge) { SLACK } else { Duration::ZERO };
-        let mut end =
-            end + if self.faults.enabled.contains(&Fault::LongOutage) { OUTAGE } else { Duration::ZERO };
+        let is_long =
+            [Fault::LongOutage, Fault::SlowNode].iter().any(|fault| self.faults.enabled.contains(fault));
+        let mut end = end + if is_long { OUTAGE } else { Duration::ZERO };
         while NOW.get() < self.faults.quiet_until.max(end + slack) && ALARMS.with_borrow(Vec::is_empty) {
             workload.set_slack(NOW.get() > end);
             self.faults.step(&mut self.world);

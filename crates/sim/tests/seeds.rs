@@ -64,6 +64,11 @@ fn starved_nodes_are_not_taken_for_dead() {
 }
 
 #[test]
+fn a_slow_node_is_set_aside_once_and_taken_back() {
+    simulate(&["run", "--count", "6", "--ordeal", "slow-node"]);
+}
+
+#[test]
 fn maintenance_holds_a_rebuild_back_and_moves_come_to_rest() {
     simulate(&["run", "--count", "6", "--ordeal", "placement"]);
 }

@@ -90,6 +90,10 @@ pub enum NodeState {
     Removed,
     /// Down, and declared lost for good. Nobody waits for it, and its shards are rebuilt elsewhere.
     Lost,
+    /// Serving, but far slower than its peers. It keeps its shards, and is given only work that no other can take.
+    Slow,
+    /// The same, and its disk does not answer. If that lasts, its shards are rebuilt elsewhere.
+    Stalled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -300,7 +304,17 @@ pub trait Control: Send + Sync + 'static {
 impl NodeState {
     /// Whether the node is believed to be running and answering.
     pub fn is_live(self) -> bool {
-        matches!(self, NodeState::Up | NodeState::Draining | NodeState::Stopping)
+        matches!(self, NodeState::Up | NodeState::Draining | NodeState::Stopping) || self.is_set_aside()
+    }
+
+    /// Whether it is live, but nobody should wait for it who can go round it.
+    pub fn is_set_aside(self) -> bool {
+        matches!(self, NodeState::Slow | NodeState::Stalled)
+    }
+
+    /// Whether it is live, and its disk is believed to answer too.
+    pub fn can_save(self) -> bool {
+        self.is_live() && self != NodeState::Stalled
     }
 
     /// Whether nobody counts on its return.
@@ -321,6 +335,8 @@ impl NodeState {
             NodeState::Stopping => "stopping",
             NodeState::Removed => "removed",
             NodeState::Lost => "lost",
+            NodeState::Slow => "slow",
+            NodeState::Stalled => "stalled",
         }
     }
 }

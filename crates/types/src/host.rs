@@ -79,6 +79,11 @@ impl Host {
         self.rng.lock().u64(..)
     }
 
+    /// How long the calling thread has run. A simulated one takes no time.
+    pub fn thread_time(&self) -> Duration {
+        if self.simulated { Duration::ZERO } else { pools::thread_time() }
+    }
+
     /// Short work that a client is waiting for, such as a disk read or a page's decoding.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if self.simulated { work() } else { join(tokio::task::spawn_blocking(work)).await }

@@ -128,7 +128,9 @@ impl Balancer {
                 continue;
             }
             let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
-            if is_full(tablet, accounts) && !ring.has_room(&tablet.group) && ring.has_room(fresh) {
+            let has_hung_disk = || tablet.group.iter().any(|node| map.state(*node) == NodeState::Stalled);
+            let lacks_disks = is_full(tablet, accounts) || memory.stalled_since.is_some() && has_hung_disk();
+            if lacks_disks && !ring.has_room(&tablet.group) && ring.has_room(fresh) {
                 moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Reopen });
                 continue;
             }
@@ -153,7 +155,7 @@ impl Balancer {
             }
         }
         // With too few left, a new owner could not open its log.
-        if shares.is_empty() || map.nodes.values().filter(|node| node.state.is_live()).count() < MIN_NODES {
+        if shares.is_empty() || map.nodes.values().filter(|node| node.state.can_save()).count() < MIN_NODES {
             return moves;
         }
 
@@ -169,7 +171,7 @@ impl Balancer {
             let by = if weight[LOAD] >= QUIET_TABLET { LOAD } else { SIZE };
             if let Some((to, share)) = shares.iter_mut().min_by_key(|(_, share)| share.weight[by]) {
                 share.add(weight);
-                moves.push(hand_over(tablet, *to, "its owner is leaving"));
+                moves.push(hand_over(tablet, *to, "its owner is leaving or slow"));
             }
         }
         // The rest of the load is out of balance only by what it adds to that.
@@ -268,8 +270,9 @@ fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], unchan
     let settled = unchanged >= if awaits && is_spread { AWAIT_RETURN } else { SETTLE };
     // A wish for a node that is no longer up is replaced, so that the owner does not wait on it.
     let stale_wish = tablet.move_to.is_some();
-    available >= MIN_NODES
-        && (urgent || stale_wish || (settled && (tablet.group != fresh || usable < available)))
+    let differs =
+        || tablet.group.len() != fresh.len() || fresh.iter().any(|node| !tablet.group.contains(node));
+    available >= MIN_NODES && (urgent || stale_wish || (settled && (differs() || usable < available)))
 }
 
 fn mean(shares: &BTreeMap<NodeId, Share>, by: usize) -> u64 {

@@ -56,7 +56,7 @@ fn by_zone<'a>(map: &'a ClusterMap, nodes: impl Iterator<Item = &'a NodeId>) -> 
 
 /// The zone with most of those `nodes` that are live, and how many live ones the others have.
 fn largest<'a>(map: &'a ClusterMap, nodes: impl Iterator<Item = &'a NodeId>) -> (&'a str, usize) {
-    let counts = by_zone(map, nodes.filter(|node| map.state(**node).is_live()));
+    let counts = by_zone(map, nodes.filter(|node| map.state(**node).can_save()));
     let all: usize = counts.values().sum();
     counts
         .into_iter()
@@ -69,7 +69,7 @@ fn largest<'a>(map: &'a ClusterMap, nodes: impl Iterator<Item = &'a NodeId>) -> 
 fn worst<'a>(map: &'a ClusterMap, log: &LogRef) -> (Harm, &'a str) {
     let harm = |zone| {
         let is_gone =
-            |member: Member| map.zone(member.node) == Some(zone) || !map.state(member.node).is_live();
+            |member: Member| map.zone(member.node) == Some(zone) || !map.state(member.node).can_save();
         match log.members.len() - log.seats(is_gone).count() {
             _ if !log.can_do_without(is_gone) => (Harm::Loss, zone),
             ..MIN_NODES => (Harm::Takeover, zone),

@@ -54,7 +54,7 @@ impl Leader {
         responder.reply(&Outcome { reign: self.reign(), version, answer });
     }
 
-    /// A note on each node that is away or on its way out.
+    /// A note on each node that is away, set aside or on its way out.
     fn absences(&self, census: &Census) -> impl Iterator<Item = String> {
         let map = &census.map;
         map.nodes.values().filter_map(move |node| {
@@ -81,6 +81,10 @@ impl Leader {
                 }
                 (_, NodePlan::Drain) if finding == Finding::Free && !is_used() => Health::drained(id),
                 (NodeState::Down, _) => format!("node {id} is down{left}"),
+                (NodeState::Slow, _) => {
+                    format!("node {id} is far slower than the others, and is set aside until it has kept up for a while")
+                }
+                (NodeState::Stalled, _) => format!("node {id} is set aside, since its disk does not answer"),
                 (NodeState::Draining, _) => format!("node {id} is draining{left}"),
                 _ => return None,
             })
@@ -120,7 +124,9 @@ fn assess(leader: NodeId, census: &Census) -> Health {
             format!("log shards on node {}, which is away or has restarted", member.node)
         } else if let Some(store) = stores.clone().find(|store| !answered.contains_key(store)) {
             format!("segment shards on node {store}, which is away")
-        } else if let Some(store) = stores.find(|store| answered[store].condition.has_stalled_reads) {
+        } else if let Some(store) =
+            stores.find(|store| answered[store].condition.has_stalled_reads || !map.state(**store).can_save())
+        {
             format!("segment shards on node {store}, whose disk answers no reads")
         } else {
             continue;

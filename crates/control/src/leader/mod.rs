@@ -14,6 +14,7 @@ mod health;
 mod scale;
 mod seating;
 mod shape;
+mod slowness;
 mod term;
 mod voters;
 
@@ -21,7 +22,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_mux::{Lane, Net, Responder};
-use lg_types::cluster::{ClusterMap, Member, NodeInfo, Sets};
+use lg_types::cluster::{ClusterMap, Member, NodeInfo, NodeState, Sets};
 use lg_types::{ClusterId, Host, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -31,7 +32,8 @@ use crate::Config;
 use crate::delta::{Delta, Edit};
 use crate::feed::Feed;
 use crate::ledger::Ledger;
-use crate::protocol::{Accuse, Answer, Ask, Outcome, Reign};
+use crate::pace::Pace;
+use crate::protocol::{Accuse, Answer, Ask, Outcome, Reign, SeemsSlow};
 use crate::raft::{Raft, Vote, Voter};
 
 /// Enough for every tablet of a large cluster to open at once. Past it, askers fail and try again.
@@ -41,6 +43,9 @@ enum Event {
     Ask(Ask, Responder<Outcome>),
     Accused(NodeId, Accuse),
     Probed(Member, court::Probe),
+    Suspected(NodeId, SeemsSlow),
+    /// The state that its pace calls for.
+    Paced(Member, NodeState, Pace),
     Moves(Vec<balance::Move>),
     FullDisks(BTreeSet<NodeId>),
     /// It is due to go, and no segment depends on it.
@@ -61,6 +66,7 @@ struct Leader {
     accounts: Mutex<balance::Accounts>,
     departures: Mutex<departure::Departures>,
     ledger: Mutex<Ledger>,
+    slowness: Mutex<slowness::Slowness>,
     asking_time: Mutex<Vec<Responder<Outcome>>>,
     time_is_asked: Notify,
 }
@@ -82,11 +88,14 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
         }
     });
     let leading = inbox.clone();
-    net.serve::<Accuse>(move |by, accusation, _| {
+    let hear = move |event| {
         if let Some(events) = &*leading.lock() {
-            let _ = events.try_send(Event::Accused(by, accusation));
+            let _ = events.try_send(event);
         }
-    });
+    };
+    let hear_too = hear.clone();
+    net.serve::<Accuse>(move |by, accusation, _| hear(Event::Accused(by, accusation)));
+    net.serve::<SeemsSlow>(move |by, suspicion, _| hear_too(Event::Suspected(by, suspicion)));
 
     let raft = voter.started().await;
     while let Some(vote) = leadership(&raft, |vote| vote.is_some()).await.flatten() {
@@ -108,6 +117,7 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
             accounts,
             departures,
             ledger: Mutex::default(),
+            slowness: Mutex::default(),
             asking_time: Mutex::default(),
             time_is_asked: Notify::new(),
         });
@@ -156,6 +166,7 @@ impl Leader {
             () = term::Term::new(self.clone(), map).await.run(queue) => {}
             () = self.keep_balance() => {}
             () = self.keep_voters() => {}
+            () = self.set_slow_nodes_aside() => {}
             () = self.keep_sets() => {}
             () = self.see_nodes_off() => {}
             () = self.tell_time() => {}

@@ -16,11 +16,13 @@ use tokio::time::{Instant, sleep, timeout};
 use super::balance::{Action, Move};
 use super::court::{Court, Probe};
 use super::departure::Finding;
+use super::slowness::can_spare_one;
 use super::{Event, Leader};
 use crate::admin::enough_stay_up;
 use crate::history::History;
+use crate::pace::Pace;
 use crate::planner::Planner;
-use crate::protocol::{Answer, Ask, Joiner, Outcome, Ping, PingFor, Request};
+use crate::protocol::{Answer, Ask, Joiner, Outcome, Ping, PingFor, Request, SeemsSlow};
 use crate::raft::{Floor, voters_of};
 use crate::witness::WITNESSES;
 use crate::{MIN_NODES, releases};
@@ -140,6 +142,10 @@ impl Term {
                 }
             }
             Event::Probed(member, probe) => self.court.probed(member, probe),
+            Event::Suspected(by, SeemsSlow(node)) => {
+                self.leader.slowness.lock().suspect(node, by, Instant::now())
+            }
+            Event::Paced(member, state, pace) => self.set_pace(member, state, pace),
             Event::Moves(moves) => moves.into_iter().for_each(|step| self.start_move(step)),
             Event::FullDisks(nodes) => self.planner.set_full_disks(nodes),
             Event::Free(node) => self.remove(&node),
@@ -430,6 +436,16 @@ impl Term {
         }
     }
 
+    fn set_pace(&mut self, member @ Member { node, .. }: Member, state: NodeState, pace: Pace) {
+        let map = self.planner.map();
+        let may_change =
+            map.state(node).is_set_aside() || map.state(node) == NodeState::Up && can_spare_one(map);
+        if map.is_live(member) && may_change {
+            tracing::warn!("node {node} is now {}: {pace}", state.as_str());
+            self.planner.set_state(node, state);
+        }
+    }
+
     fn start_move(&mut self, Move { tablet, epoch, action }: Move) {
         let Some(current) = self.planner.tablet(tablet).filter(|current| current.epoch == epoch) else {
             return;
@@ -441,7 +457,7 @@ impl Term {
                 self.planner.request_move(tablet, Some(to));
             }
             Action::Reopen => {
-                tracing::warn!("tablet {tablet} leaves a group in which too many disks are full");
+                tracing::warn!("tablet {tablet} leaves a group in which too many disks are full or stalled");
                 let table = current.table;
                 self.planner.command(Command::Reassign { table, tablet, epoch, to: Some(from) });
             }

@@ -68,7 +68,7 @@ fn choose(
         ring.extend(&mut voters, VOTERS, is_fit);
         ring.extend(&mut voters, VOTERS, |node, state| {
             with_drained
-                && state == NodeState::Draining
+                && matches!(state, NodeState::Draining | NodeState::Slow)
                 && map.takes_shards(&map.nodes[&node])
                 && !shunned.contains(&node)
         });
@@ -111,11 +111,15 @@ impl Leader {
             let keep = voters.iter().copied().filter(|node| match state(node) {
                 NodeState::Up | NodeState::Stopping => true,
                 NodeState::Down => now - *down_since.entry(*node).or_insert(now) < REPLACE_AFTER,
-                NodeState::Draining | NodeState::Lost | NodeState::Removed => false,
+                NodeState::Draining
+                | NodeState::Slow
+                | NodeState::Stalled
+                | NodeState::Lost
+                | NodeState::Removed => false,
             });
             let keep: Vec<_> = keep.collect();
             // With nobody better, one that is stuck goes on being sent the log, and may recover.
-            // Drained nodes are the last resort.
+            // Drained and slow nodes are the last resort.
             let choices = [(&unfit, false), (&stuck, false), (&BTreeSet::new(), false), (&unfit, true)]
                 .map(|(shunned, with_drained)| choose(&map, me, keep.iter().copied(), shunned, with_drained));
             let Some(wanted) = choices.into_iter().flatten().next() else { continue };

@@ -5,6 +5,7 @@ mod history;
 mod identity;
 mod releases;
 mod removal;
+mod slowness;
 mod time;
 mod urgency;
 mod voters;

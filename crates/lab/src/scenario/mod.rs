@@ -11,6 +11,7 @@ mod paused_holder;
 mod placement;
 mod shuffle_flood;
 mod slow_coordinator;
+mod slow_node;
 mod upheaval;
 mod writers;
 
@@ -40,6 +41,8 @@ enum Scenario {
     Failover,
     /// The same while whole zones fail. It has three zones and nine machines, or more if asked
     ZoneLoss,
+    /// The main job while one node runs a tenth of the time, and until that has its tablets back
+    SlowNode,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,
     /// The main job on capped links
@@ -107,6 +110,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
         Scenario::Partitions
             | Scenario::Failover
             | Scenario::ZoneLoss
+            | Scenario::SlowNode
             | Scenario::Rebuild
             | Scenario::MainJob
             | Scenario::Overload
@@ -138,6 +142,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::Failover | Scenario::ZoneLoss => {
                     failover::failover(options, &cluster, &mut report).await
                 }
+                Scenario::SlowNode => slow_node::run(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
                 Scenario::Placement => placement::run(options, &cluster, &mut report).await,

@@ -88,6 +88,7 @@ struct Scrape {
     counters: Vec<(&'static str, &'static str, u64)>,
     /// Whether the leader has just confirmed the map. In an outage it stays as it was before.
     is_current: bool,
+    is_set_aside: bool,
     states: Vec<NodeState>,
     tablets_owned: u64,
     tablets_opening: u64,
@@ -132,6 +133,7 @@ pub async fn scrape(node: &Node) -> String {
         reading,
         counters: counters(&node.host.meters),
         is_current,
+        is_set_aside: node.plane.map().state(me).is_set_aside(),
         states,
         tablets_owned,
         tablets_opening,
@@ -205,6 +207,7 @@ impl Collector for Scrape {
                 "1 while that time is past the scrub's period.",
                 unchecked.is_some_and(Unchecked::is_overdue).into(),
             ),
+            ("set_aside", "1 while this node is set aside as slow or stalled.", self.is_set_aside.into()),
             ("control_leader", "1 on the node that leads the control plane.", self.leads.into()),
             (
                 "active_version",
@@ -235,6 +238,8 @@ impl Collector for Scrape {
             NodeState::Down,
             NodeState::Draining,
             NodeState::Stopping,
+            NodeState::Slow,
+            NodeState::Stalled,
             NodeState::Lost,
             NodeState::Removed,
         ];

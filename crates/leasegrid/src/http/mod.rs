@@ -81,8 +81,8 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
         format!("not joined: {}", site.node.plane.obstacle())
     } else if !map.is_live(me) {
         "the cluster takes this node for dead".into()
-    } else if map.nodes[&me.node].state == NodeState::Stopping {
-        "stopping".into()
+    } else if let state @ (NodeState::Stopping | NodeState::Slow | NodeState::Stalled) = map.state(me.node) {
+        state.as_str().into()
     } else if site.node.plane.lacks_log() {
         "this voter has yet to save the cluster's map".into()
     } else if !map.tables.contains_key(&TableId::CATALOG) {

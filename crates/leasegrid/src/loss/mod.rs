@@ -147,7 +147,12 @@ pub async fn write_off(site: &Site, code: &str) -> Result<(), AdminError> {
         plane.resume_without_lost_voters().await;
         return Ok(());
     }
-    let up = plane.map().nodes.values().filter(|node| node.state == NodeState::Up).count();
+    let up = plane
+        .map()
+        .nodes
+        .values()
+        .filter(|node| matches!(node.state, NodeState::Up | NodeState::Slow))
+        .count();
     if up < MIN_NODES {
         return Err(AdminError::Refused(format!(
             "only {up} nodes are up, and a tablet needs {MIN_NODES} to reopen; add nodes first"

@@ -60,6 +60,10 @@ impl Absence {
     }
 }
 
+pub(super) fn is_absent(state: NodeState) -> bool {
+    matches!(state, NodeState::Down | NodeState::Stalled)
+}
+
 impl Absences {
     pub fn new(config: &Config) -> Absences {
         Absences {
@@ -70,11 +74,11 @@ impl Absences {
     }
 
     fn of(&self, map: &ClusterMap, node: NodeId) -> Option<Ages> {
-        let node = map.nodes.get(&node).filter(|node| node.state == NodeState::Down)?;
+        let node = map.nodes.get(&node).filter(|node| is_absent(node.state))?;
         self.known.lock().get(&node.member()).map(Absence::ages)
     }
 
-    /// `None` unless the node is down.
+    /// `None` unless the node is down, or its disk has stalled.
     pub fn down_for(&self, map: &ClusterMap, node: NodeId) -> Option<Duration> {
         self.of(map, node).map(|ages| ages.down_for)
     }
@@ -126,7 +130,7 @@ impl Absences {
             is_zoned && down.count() > 1 && !states.iter().any(|state| state.is_live())
         });
         let mut known = self.known.lock();
-        let down = map.nodes.values().filter(|node| node.state == NodeState::Down).map(|node| {
+        let down = map.nodes.values().filter(|node| is_absent(node.state)).map(|node| {
             let new = Ages { down_for: Duration::ZERO, since_outage: Duration::MAX };
             let mut ages = known.get(&node.member()).map_or(new, Absence::ages);
             if zones.contains_key(&map.zone(node.id)) {
