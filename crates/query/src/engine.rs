@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use lg_mux::Net;
 use lg_rows::Storage;
 use lg_types::cluster::Control;
@@ -48,8 +47,6 @@ pub struct Engine {
     pub(crate) samples: Samples,
     pub(crate) scheduler: Arc<Scheduler>,
     pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
-    /// Where DataFusion's sort spills.
-    pub(crate) sorting: Result<RuntimeEnv, String>,
     pub(crate) is_stopping: AtomicBool,
     running: Mutex<BTreeMap<u64, Entry>>,
 }
@@ -90,10 +87,6 @@ impl Engine {
             storage,
             memory: Pool::new(config.memory_bytes),
             queue: Semaphore::new(run::MAX_QUEUED),
-            sorting: RuntimeEnvBuilder::new()
-                .with_temp_file_path(&config.spill_dir)
-                .build()
-                .map_err(|cause| cause.to_string()),
             samples: Samples::new(),
             sites: Mutex::default(),
             is_stopping: false.into(),

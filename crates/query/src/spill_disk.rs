@@ -1,7 +1,11 @@
 //! The disk that queries spill to. Its work has threads of its own, so that a disk that hangs holds none of the
 //! queries', and it is timed, so that they can go round the node.
 
+mod runs;
+
+use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +14,10 @@ use std::time::{Duration, Instant};
 use lg_types::{Error, Host, Result, error};
 use parking_lot::Mutex;
 
+pub use self::runs::Runs;
+
+/// Spills leave this much of the disk to the logs and segments that share it.
+const DISK_RESERVE: u64 = 2 << 30;
 /// A disk that finishes anything in this time is only busy.
 const HUNG: Duration = Duration::from_secs(5);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -21,14 +29,27 @@ pub struct SpillDisk {
     waiting: Mutex<(usize, Instant)>,
 }
 
+/// A file with no name, so it is gone once dropped, or if the process dies.
+#[derive(Clone)]
+pub struct Spilled {
+    disk: Arc<SpillDisk>,
+    file: Arc<File>,
+    len: u64,
+}
+
 impl SpillDisk {
     pub fn new(host: Arc<Host>, dir: PathBuf) -> Arc<SpillDisk> {
         Arc::new(SpillDisk { host, dir, waiting: Mutex::new((0, Instant::now())) })
     }
 
+    pub async fn create(self: &Arc<Self>) -> Result<Spilled> {
+        let file = self.clone().run(|dir| tempfile::tempfile_in(dir)).await?.into();
+        Ok(Spilled { disk: self.clone(), file, len: 0 })
+    }
+
     /// Gives `work` the directory for its files.
-    pub async fn run<T: Send + 'static>(
-        self: &Arc<Self>,
+    async fn run<T: Send + 'static>(
+        self: Arc<Self>,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let disk = self.clone();
@@ -47,27 +68,38 @@ impl SpillDisk {
     }
 
     /// Returns once it has hung while it `is_needed`.
-    pub async fn until_hung(self: &Arc<Self>, is_needed: impl Fn() -> bool) {
+    pub async fn until_hung(&self, is_needed: impl Fn() -> bool) {
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
-            let waiting = *self.waiting.lock();
-            match waiting {
-                _ if !is_needed() => {}
-                (0, _) => self.probe(),
-                (_, since) if since.elapsed() > HUNG => return,
-                _ => {}
+            if matches!(*self.waiting.lock(), (1.., since) if since.elapsed() > HUNG) && is_needed() {
+                return;
             }
         }
     }
+}
 
-    /// DataFusion's sort reads and writes its own files, so this does the same where it can be timed.
-    fn probe(self: &Arc<Self>) {
-        let spill = |dir: &Path| {
-            let file = tempfile::tempfile_in(dir)?;
-            file.write_all_at(&[0], 0).and_then(|()| file.read_exact_at(&mut [0], 0))
-        };
-        let disk = self.clone();
-        self.host.spawn_blocking(move || drop(disk.timed(spill)));
+impl Spilled {
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub async fn append(&mut self, bytes: Vec<u8>) -> Result<()> {
+        let (file, offset) = (self.file.clone(), self.len);
+        self.len += bytes.len() as u64;
+        let write = self.disk.clone().run(move |_| {
+            let disk = rustix::fs::fstatvfs(&file)?;
+            let has_room =
+                disk.f_bavail * disk.f_frsize >= DISK_RESERVE.min(disk.f_blocks * disk.f_frsize / 10);
+            has_room.then(|| file.write_all_at(&bytes, offset)).transpose()
+        });
+        write
+            .await?
+            .ok_or_else(|| error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"))
+    }
+
+    pub fn read(&self, Range { start, end }: Range<u64>) -> impl Future<Output = Result<Vec<u8>>> + use<> {
+        let (file, mut bytes) = (self.file.clone(), vec![0; (end - start) as usize]);
+        self.disk.clone().run(move |_| file.read_exact_at(&mut bytes, start).map(|()| bytes))
     }
 }
 

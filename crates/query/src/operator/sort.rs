@@ -8,6 +8,7 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::SchemaRef;
 use datafusion_common::DataFusionError;
 use datafusion_execution::config::SessionConfig;
+use datafusion_execution::disk_manager::DiskManagerBuilder;
 use datafusion_execution::memory_pool::MemoryConsumer;
 use datafusion_execution::runtime_env::RuntimeEnvBuilder;
 use datafusion_execution::{SendableRecordBatchStream, TaskContext};
@@ -20,7 +21,7 @@ use datafusion_physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion_physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion_physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result};
 use lg_value::Type;
 use parking_lot::Mutex;
 
@@ -28,6 +29,7 @@ use super::{Worker, map};
 use crate::batch::{self, Batch, Batches};
 use crate::memory;
 use crate::plan::{Column, SortKey, expr};
+use crate::spill_disk::Runs;
 
 /// Set aside for merging, so that a sort can always spill.
 const MERGE_BYTES: usize = 1 << 20;
@@ -103,13 +105,9 @@ fn order(
     };
     let runs = inputs.len();
     let sources = inputs.into_iter().map(source).collect();
-    let disk = worker
-        .site
-        .engine
-        .sorting
-        .as_ref()
-        .map_err(|cause| error!(IO_ERROR, "sorts have nowhere to spill: {cause}"))?;
-    let runtime = RuntimeEnvBuilder::from_runtime_env(disk)
+    let files = Arc::new(Runs(worker.site.engine.spill_disk.clone()));
+    let runtime = RuntimeEnvBuilder::new()
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_temp_file_factory(files))
         .with_memory_pool(worker.site.budget.assuring(ASSURED_BYTES + runs * MERGE_BYTES));
     let config = SessionConfig::new()
         .with_sort_spill_reservation_bytes(MERGE_BYTES)
@@ -138,7 +136,6 @@ fn translate(error: DataFusionError) -> Error {
             cause.downcast_ref().cloned().expect("it is our error")
         }
         DataFusionError::ResourcesExhausted(_) => memory::exhausted("a sort"),
-        DataFusionError::IoError(cause) => error!(IO_ERROR, "could not spill a sort to disk: {cause}"),
         other => Error::internal(other),
     }
 }

@@ -1,8 +1,6 @@
 //! Holds an operator's input: in memory if it fits, and otherwise on disk, split into shares by key.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use async_stream::try_stream;
 use datafusion_execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_types::{Result, error};
+use lg_types::Result;
 use lg_value::{Expr, Type};
 
 use super::Turn;
@@ -21,7 +19,7 @@ use crate::exchange::split::Splitter;
 use crate::hash::Keys;
 use crate::memory;
 use crate::site::Site;
-use crate::spill_disk::SpillDisk;
+use crate::spill_disk::Spilled;
 
 pub const SHARES: usize = 32;
 /// A share that is still too large after this many splits is made of one key.
@@ -30,8 +28,6 @@ pub const MAX_ROUNDS: u64 = 4;
 const ALWAYS_FITS: usize = 2 << 20;
 /// Arrow counts a text column's bytes in 31 bits, and a table numbers its rows in 32.
 const MAX_IN_MEMORY: usize = 3 << 30;
-/// Spills leave this much of the disk to the logs and segments that share it.
-const DISK_RESERVE: u64 = 2 << 30;
 
 /// The columns of some rows, and the keys that they are split by.
 #[derive(Clone)]
@@ -86,22 +82,17 @@ pub async fn gather(
     Ok(Gathered::Memory(batches, memory))
 }
 
-/// A file with no name, so it is gone once dropped, or if the process dies.
 pub struct Spill {
-    disk: Arc<SpillDisk>,
-    file: Arc<File>,
+    file: Spilled,
     schema: SchemaRef,
     /// Where each share's batches are.
     shares: Vec<Vec<Range<u64>>>,
-    length: u64,
 }
 
 impl Spill {
     pub async fn write(site: &Site, mut input: Batches, shape: &Shape, round: u64) -> Result<Arc<Spill>> {
-        let disk = site.engine.spill_disk.clone();
-        let file = disk.run(|dir| tempfile::tempfile_in(dir)).await?.into();
-        let mut spill =
-            Spill { disk, file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES], length: 0 };
+        let file = site.engine.spill_disk.create().await?;
+        let mut spill = Spill { file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES] };
         let (mut splitter, mut turn) = (Splitter::new(SHARES, round), Turn::new());
         splitter.scatters_nulls = shape.nulls_differ;
         while let Some(batch) = input.try_next().await? {
@@ -112,34 +103,25 @@ impl Spill {
             }
         }
         spill.append(&mut splitter).await?;
-        site.spilled.fetch_add(spill.length, Relaxed);
+        site.spilled.fetch_add(spill.file.len(), Relaxed);
         Ok(Arc::new(spill))
     }
 
     async fn append(&mut self, splitter: &mut Splitter) -> Result<()> {
-        let (file, offset, mut bytes) = (self.file.clone(), self.length, Vec::new());
+        let (offset, mut bytes) = (self.file.len(), Vec::new());
         for (share, batch) in splitter.drain()? {
+            let start = offset + bytes.len() as u64;
             codec::encode(&batch, None, &mut bytes);
-            let start = std::mem::replace(&mut self.length, offset + bytes.len() as u64);
-            self.shares[share].push(start..self.length);
+            self.shares[share].push(start..offset + bytes.len() as u64);
         }
-        let write = self.disk.run(move |_| {
-            let disk = rustix::fs::fstatvfs(&file)?;
-            let has_room =
-                disk.f_bavail * disk.f_frsize >= DISK_RESERVE.min(disk.f_blocks * disk.f_frsize / 10);
-            has_room.then(|| file.write_all_at(&bytes, offset)).transpose()
-        });
-        write
-            .await?
-            .ok_or_else(|| error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"))
+        self.file.append(bytes).await
     }
 
     pub fn read(self: &Arc<Self>, share: usize) -> Batches {
         let spill = self.clone();
         Box::pin(try_stream! {
-            for Range { start, end } in spill.shares[share].clone() {
-                let (file, mut bytes) = (spill.file.clone(), vec![0; (end - start) as usize]);
-                let bytes = spill.disk.run(move |_| file.read_exact_at(&mut bytes, start).map(|()| bytes)).await?;
+            for range in spill.shares[share].clone() {
+                let bytes = spill.file.read(range).await?;
                 yield codec::decode(&bytes, &spill.schema, &Default::default())?;
             }
         })
