@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// A node is slow only if this many samples in a row are, so one pause or long sync says nothing.
 const SAMPLES: usize = 5;
-const SAMPLE_EVERY: Duration = Duration::from_millis(700);
+const BEATS_SAMPLE: Duration = Duration::from_millis(900);
+const PROBE_SLOW_DISK_EVERY: Duration = Duration::from_millis(700);
 /// Its best sample must be this many times a peer's worst.
 const RATIO: u32 = 5;
 /// Delays under these do no harm, however quick the others are.
@@ -117,7 +118,7 @@ impl PaceMeter {
         let beats = &mut *self.beats.lock();
         let (began, had_run) = *beats.began.get_or_insert_with(|| (now, run_time()));
         (beats.count, beats.total_lateness) = (beats.count + 1, beats.total_lateness + late);
-        if now - began >= SAMPLE_EVERY {
+        if now - began >= BEATS_SAMPLE {
             let (mean, has_run) = (beats.total_lateness / beats.count, run_time());
             let is_busy = has_run.saturating_sub(had_run) > (now - began) / BUSY_PART;
             beats.late.add(mean);
@@ -129,11 +130,11 @@ impl PaceMeter {
     pub async fn probe_forever(self: Arc<Self>, disk: Arc<dyn Disk>) {
         loop {
             let is_sound = self.read().disk.worst <= HARMLESS_PROBE;
-            sleep(if is_sound { PROBE_SOUND_DISK_EVERY } else { SAMPLE_EVERY }).await;
+            sleep(if is_sound { PROBE_SOUND_DISK_EVERY } else { PROBE_SLOW_DISK_EVERY }).await;
             // On a thread of its own, or a busy core thread would pass for a slow disk.
             let (asked, mut probe) =
                 (Instant::now(), pin!(disk.host(Box::pin(self.clone().probe(disk.clone())))));
-            while timeout(SAMPLE_EVERY, &mut probe).await.is_err() {
+            while timeout(PROBE_SLOW_DISK_EVERY, &mut probe).await.is_err() {
                 self.probes.lock().add(asked.elapsed());
             }
         }
