@@ -1,7 +1,6 @@
-# One hung disk fails `CREATE INDEX` (open)
+# One hung disk failed an index build
 
-- **Found by** a model that tested the fix in [short_disk_stall_fails_reads](short_disk_stall_fails_reads.md). Earlier builds have it too.
-- **Shows:** `53000` after about 13 s, on 300,000 rows with 256 MiB nodes and 1 MiB segments. With that node dead instead, it succeeds.
-- **Cause,** by reading: each segment that picks the hung store waits 2 s before a spare takes its shard, and nothing remembers that. So flushes do not keep up.
-- **No fix was tried.** Placement could pass over a store that was late lately.
-- **Test:** `tests/faults/open/one_hung_disk_fails_create_index.py`.
+- **Showed:** with one disk of eight hung, `CREATE INDEX` on 300,000 rows failed with `53000`.
+- **Cause:** the map had that node as up, so segments kept choosing it, and each waited for it before taking a spare.
+- **Fix:** the node is [set aside](../slow-nodes.md), and is then the last choice for shards and gets no part of a build.
+- **Test:** `tests/faults/long/one_hung_disk_fails_create_index.py`. `lg-sim run --ordeal slow-node` is the quicker one.

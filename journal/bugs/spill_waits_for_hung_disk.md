@@ -5,6 +5,5 @@
 - **Cause:** a worker wrote and read its spill on its own thread, with no time limit. Its node still answered, so the query was not started again without it.
 - **Fix:** spills have threads of their own. Once the disk has finished nothing for 5 s, each query that spills there runs again without that node.
 - **Cost:** two hand-offs between threads for each write of up to 2 MiB, and for each read. Not measured.
-- **Left:** DataFusion's sort does its own reads and writes, so a small probe is timed in their place. The page cache can answer that while a sort waits for the device.
-  `status` does not count spills.
+- **Later:** [sorts and gateways](sort_waits_for_hung_disk.md).
 - **Test:** `tests/faults/long/spill_waits_for_hung_disk.py`.
