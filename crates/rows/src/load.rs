@@ -7,6 +7,7 @@ mod adopt;
 mod combine;
 mod crew;
 mod culprit;
+mod files;
 mod loaded;
 mod progress;
 mod sort;
@@ -23,12 +24,12 @@ use lg_value::{Layout, Row};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
 pub use self::crew::{Crew, Task, persist};
 pub use self::culprit::RowNumber;
+pub use self::files::{Layers, Unflushed};
 pub use self::loaded::Loaded;
-pub use self::progress::{LoadProgress, Phase};
+pub use self::progress::{LoadProgress, Meter, Phase};
 pub use self::sort::{Sorted, Sorter, Unsorted};
 pub use self::stack::{Clashes, Differences, Stack};
 use crate::Storage;
@@ -54,7 +55,7 @@ impl LoadId {
 pub(crate) struct Loads {
     net: Net,
     turns: Arc<Semaphore>,
-    running: Mutex<Vec<Weak<Load>>>,
+    running: Mutex<Vec<Weak<Meter>>>,
 }
 
 impl Loads {
@@ -105,8 +106,7 @@ pub struct Load {
     written: Mutex<Vec<Arc<Segment>>>,
     /// Keeps those stores in the cluster.
     sent: Arc<Destinations>,
-    progress: Mutex<LoadProgress>,
-    began: Instant,
+    meter: Arc<Meter>,
 }
 
 /// Where one task writes.
@@ -137,7 +137,7 @@ impl Load {
         LoadKind { table, name, replaces, layout, duplicate }: LoadKind,
     ) -> Arc<Load> {
         let id = LoadId(storage.host.random() >> 2);
-        let load = Arc::new(Load {
+        Arc::new(Load {
             id,
             table,
             storage: storage.clone(),
@@ -149,13 +149,8 @@ impl Load {
             written: Mutex::default(),
             evidence: Mutex::default(),
             sent: storage.segments.begin_writing(),
-            progress: Mutex::new(LoadProgress { name, ..LoadProgress::default() }),
-            began: Instant::now(),
-        });
-        let mut running = storage.loads.running.lock();
-        running.retain(|other| other.strong_count() > 0);
-        running.push(Arc::downgrade(&load));
-        load
+            meter: storage.show_progress(name, Phase::Sorting),
+        })
     }
 
     /// Each try of a task needs its own, since an earlier one may still be writing.

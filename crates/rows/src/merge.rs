@@ -72,8 +72,9 @@ pub(crate) fn ordered<'a>(
     }))
 }
 
-/// Every row of many layers, by layer and row, in key order. The error is one whose key came before.
-pub(crate) fn all_in_order(layers: &[Layer]) -> Result<Vec<(usize, usize)>, (usize, usize)> {
+/// Every row of many layers, by layer and row, in key order. The error is one whose key came before,
+/// unless `last_wins`.
+pub(crate) fn all_in_order(layers: &[Layer], last_wins: bool) -> Result<Vec<(usize, usize)>, (usize, usize)> {
     let mut rows = Vec::with_capacity(layers.iter().map(Layer::len).sum());
     for (number, layer) in layers.iter().enumerate() {
         rows.extend(
@@ -84,6 +85,9 @@ pub(crate) fn all_in_order(layers: &[Layer]) -> Result<Vec<(usize, usize)>, (usi
     rows.sort_by(|a, b| a.0.cmp(&b.0));
     let pick = |&(_, layer, row): &(Key, u32, u32)| (layer as usize, row as usize);
     match rows.array_windows().find(|[a, b]| a.0 == b.0) {
+        Some(_) if last_wins => {
+            Ok(rows.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last).map(pick).collect())
+        }
         Some([_, again]) => Err(pick(again)),
         None => Ok(rows.iter().map(pick).collect()),
     }

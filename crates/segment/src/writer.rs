@@ -1,5 +1,7 @@
 //! Storing a segment's shards on six distinct stores, and replacing those that are lost.
 
+mod whole;
+
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::time::Duration;

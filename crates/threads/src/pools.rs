@@ -1,6 +1,6 @@
 //! The threads for long work. Each pool starts on first use, so that an idle node costs little.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -83,6 +83,17 @@ pub fn thread_time() -> Duration {
 pub fn upkeep() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
     POOL.get_or_init(|| start("upkeep", 4, STACK_BYTES, lower_share)).handle()
+}
+
+/// For connections to object stores. It is the only pool with sockets of its own, so it may fail to start.
+pub fn archives() -> std::io::Result<Handle> {
+    static POOL: Mutex<Option<Runtime>> = Mutex::new(None);
+    let mut pool = POOL.lock().unwrap_or_else(PoisonError::into_inner);
+    let runtime = match pool.take() {
+        Some(runtime) => runtime,
+        None => builder("archives", 2, STACK_BYTES, lower_share).enable_io().build()?,
+    };
+    Ok(pool.insert(runtime).handle().clone())
 }
 
 /// For a session's large statements.

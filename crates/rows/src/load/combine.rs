@@ -20,8 +20,10 @@ const ROWS_A_STEP: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Merge {
-    stack: Stack,
-    target: Target,
+    pub stack: Stack,
+    pub target: Target,
+    /// Otherwise no key may come twice.
+    pub last_wins: bool,
 }
 
 impl Task for Merge {
@@ -32,7 +34,7 @@ impl Task for Merge {
         let (layout, sent) = (&*self.target.layout, storage.segments.begin_writing());
         let columns = Vec::from_iter(0..layout.columns.len());
         let layers = self.stack.read(storage, layout, &columns).await?;
-        let picks = match merge::all_in_order(&layers) {
+        let picks = match merge::all_in_order(&layers, self.last_wins) {
             Ok(picks) => picks,
             Err(again) => {
                 let row = lg_columns::to_rows(layout, &merge::gather(&layers, vec![again])?.columns)?.pop();
@@ -52,24 +54,27 @@ impl Task for Merge {
 
 impl Load {
     /// One run, in which no segment is shared by two of today's tablets.
-    pub(super) async fn combine(&self, mut runs: Vec<SortedRun>) -> Result<Run> {
-        runs = chain(runs);
+    pub(super) async fn combine(&self, mut runs: Vec<SortedRun>, last_wins: bool) -> Result<Run> {
+        if !last_wins {
+            runs = chain(runs);
+        }
         while runs.len() > MOST_RUNS {
             // Only as many as it takes to leave one merge for the rest.
             let groups = (runs.len() - MOST_RUNS).div_ceil(MOST_RUNS - 1);
             let early = runs.split_off(MOST_RUNS.saturating_sub(groups));
             runs.extend(
-                try_join_all(early.chunks(MOST_RUNS).map(|group| self.merge(group, Vec::new()))).await?,
+                try_join_all(early.chunks(MOST_RUNS).map(|group| self.merge(group, Vec::new(), last_wins)))
+                    .await?,
             );
             self.enter(Phase::Merging);
         }
         let (map, all) = (self.storage.control.map(), KeyRange::default());
         let edges = Vec::from_iter(map.tablets_in(self.table, &all).map(|tablet| tablet.range.start.clone()));
-        Ok(self.merge(&runs, edges).await?.run)
+        Ok(self.merge(&runs, edges, last_wins).await?.run)
     }
 
     /// Rewrites the segments that overlap another, or one of the sorted `edges`.
-    async fn merge(&self, runs: &[SortedRun], edges: Vec<Key>) -> Result<SortedRun> {
+    async fn merge(&self, runs: &[SortedRun], edges: Vec<Key>, last_wins: bool) -> Result<SortedRun> {
         let mut samples = Vec::from_iter(runs.iter().flat_map(|sorted| &sorted.samples).cloned());
         samples.sort();
         let (mut run, mut pieces) = (Run::default(), Vec::new());
@@ -85,7 +90,9 @@ impl Load {
         let merge = |range: KeyRange| async move {
             let sources = Vec::from_iter(runs.iter().flat_map(|sorted| sorted.run.sources_in(&range)));
             let stack = Stack { range, sources, recent: None };
-            let merged = persist(|| self.crew.assign(Merge { stack: stack.clone(), target: self.target() }));
+            let merged = persist(|| {
+                self.crew.assign(Merge { stack: stack.clone(), target: self.target(), last_wins })
+            });
             let merged = Run(merged.await?.map_err(|(row, number)| self.clash(&row, number))?);
             self.wrote(&merged);
             self.advance(merged.rows());

@@ -70,11 +70,18 @@ impl Crew {
 
     /// Tries once, on the node that has the least to do.
     pub async fn assign<T: Task>(&self, task: T) -> Result<T::Output> {
+        self.assign_to(None, task).await
+    }
+
+    /// The same, but on the `preferred` node if that is up.
+    pub async fn assign_to<T: Task>(&self, preferred: Option<NodeId>, task: T) -> Result<T::Output> {
         let (_place, Storage { host, control, loads, .. }) = (self.places.acquire().await, &*self.storage);
         let (node, boot) = {
             let (map, mut burdens) = (control.map(), self.burdens.lock());
             let up = map.nodes.values().filter(|node| node.state == NodeState::Up);
-            let best = up.min_by_key(|node| (burdens.get(&node.id).copied().unwrap_or(0), host.random()));
+            let best = up.min_by_key(|node| {
+                (Some(node.id) != preferred, burdens.get(&node.id).copied().unwrap_or(0), host.random())
+            });
             let (node, boot) = best.map_or((host.node, host.boot), |node| (node.id, node.boot));
             *burdens.entry(node).or_default() += 1;
             (node, boot)

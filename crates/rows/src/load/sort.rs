@@ -132,13 +132,22 @@ impl Sorter {
 
     /// `None` if it was given no rows.
     pub async fn finish(&mut self) -> Result<Option<Loaded>> {
+        self.combine(false).await
+    }
+
+    /// The same, but runs may share keys. The one that was added last has their rows.
+    pub async fn finish_with_latest(&mut self) -> Result<Option<Loaded>> {
+        self.combine(true).await
+    }
+
+    async fn combine(&mut self, last_wins: bool) -> Result<Option<Loaded>> {
         self.write().await?;
         while let Some(written) = self.writing.join_next().await {
             self.add_run(written.map_err(Error::internal)??)?;
         }
         let runs = std::mem::take(&mut self.runs);
         self.load.enter(Phase::Merging);
-        let run = self.load.combine(runs).await?;
+        let run = self.load.combine(runs, last_wins).await?;
         Ok((!run.0.is_empty()).then(|| Loaded { id: self.load.id, replaces: self.load.replaces, run }))
     }
 

@@ -131,6 +131,15 @@ impl Session {
         Ok(())
     }
 
+    /// Lays whole runs over storage that nobody else uses. One load may bring its runs in several transactions.
+    pub fn load_runs(&mut self, Loading { table, notice, .. }: &Loading, runs: Vec<Loaded>) {
+        for loaded in runs {
+            let (loaded, notice, table) = (Arc::new(loaded), notice.clone(), *table);
+            let (rivalry, checked, earlier) = Default::default();
+            self.txn.add_load(table.id, Staged { loaded, notice, table, rivalry, checked, earlier });
+        }
+    }
+
     pub fn has_loads(&self) -> bool {
         self.txn.has_loaded
     }
