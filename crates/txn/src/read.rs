@@ -398,6 +398,17 @@ impl Scan {
         spans.map(|span| Extent { table: self.route.table.id, keys: span.to_range(), until: self.newest })
     }
 
+    /// Leaves out the further keys that begin with `prefix`, as the last one that it gave does.
+    pub fn pass_prefix(&mut self, prefix: Key) {
+        let KeyRange { start, end } = KeyRange::with_prefix(prefix);
+        let beyond = match self.route.reverse {
+            true => Some(KeyRange { start: Key::default(), end: Some(start) }),
+            false => end.map(|start| KeyRange { start, end: None }),
+        };
+        let rest = self.rest.take().zip(beyond).and_then(|(rest, beyond)| rest.intersect(&beyond));
+        self.rest = rest.filter(|rest| !reaching(&self.spans, rest).is_empty());
+    }
+
     /// It has nothing more to ask for.
     pub fn is_finished(&self) -> bool {
         self.rest.is_none() || self.rows_left == 0

@@ -34,7 +34,7 @@ impl Key {
     #[inline]
     fn words(&self) -> [u64; 3] {
         let (words, _) = self.head.as_chunks();
-        [0, 1, 2].map(|word| u64::from_be_bytes(words[word]))
+        [u64::from_be_bytes(words[0]), u64::from_be_bytes(words[1]), u64::from_be_bytes(words[2])]
     }
 }
 

@@ -143,6 +143,13 @@ pub fn decode(key: &[u8]) -> Result<Vec<Value>> {
     Ok(values)
 }
 
+/// The part of `key` that holds its first `columns`.
+pub fn prefix(key: &[u8], columns: usize) -> &[u8] {
+    let mut reader = Reader { rest: key, mask: 0 };
+    let read = (0..columns).try_for_each(|_| reader.column().map(drop));
+    read.map_or(key, |()| &key[..key.len() - reader.rest.len()])
+}
+
 /// A key for people: `42`, `(42, abc)`. Bytes that are no whole key, as a range's end may be, show in hex.
 pub fn display(key: &[u8]) -> String {
     display_as(key, &[])

@@ -12,6 +12,7 @@ mod full_disk;
 mod indexes;
 mod journals;
 #[cfg(target_os = "linux")]
+mod key_ranges;
 mod lab;
 mod lifecycle;
 mod limits;

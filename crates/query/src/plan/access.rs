@@ -123,6 +123,11 @@ impl Access {
         self.paths.iter().map(|path| path.named).min().unwrap_or(0)
     }
 
+    /// How many leading parts of the key it tests.
+    pub fn depth(&self) -> usize {
+        self.paths.iter().map(|path| path.parts.len()).min().unwrap_or(0)
+    }
+
     /// The key of an access that [`is_one_row`](Access::is_one_row), unless a part of it is NULL.
     pub fn key(&self, env: &dyn Env) -> Result<Option<Key>> {
         let mut parts = SmallVec::<[Value; 2]>::new();

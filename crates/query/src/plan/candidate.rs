@@ -8,11 +8,13 @@ use lg_value::{Expr, Kind};
 
 use super::implication::Facts;
 use super::paths::{Keys, Paths};
-use super::test::{bare, is_same};
-use super::{Access, BoundIndex, Id, Ids, Scan, SortKey, expr};
+
+use super::{Access, BoundIndex, Id, Ids, Names, Scan, SortKey, expr, sorts_alike};
 
 /// The most lookups that one `OR` is split into.
 const MAX_SPLIT: usize = 16;
+/// A column that a scan does not read is known by this plus its position.
+const UNREAD: Id = Id::MAX / 2;
 
 #[derive(Clone, Debug)]
 pub struct Candidate {
@@ -56,7 +58,7 @@ impl Known<'_> {
             provisos,
             multiplies,
             exact: unserved.into_iter().all(is_implied),
-            covers: index.is_some_and(|index| self.scan.columns.iter().all(|(_, at)| index.covers(*at))),
+            covers: index.is_some_and(|index| self.scan.is_covered_by(index)),
             reverse: false,
         })
     }
@@ -69,7 +71,7 @@ impl Known<'_> {
     /// How many of `order` the rows follow if they come sorted by `parts`, and whether they must be read backwards.
     fn follows(&self, parts: &[SortKey], order: &[SortKey]) -> (usize, Option<bool>) {
         let is_fixed = |key: &SortKey| self.facts.fixing(&key.expr).is_some();
-        let are_alike = |a: &SortKey, b: &SortKey| is_same(bare(&a.expr), bare(&b.expr));
+        let are_alike = |a: &SortKey, b: &SortKey| sorts_alike(&a.expr, &b.expr);
         let (mut given, mut reverse) = (parts.iter().filter(|own| !is_fixed(own)).peekable(), None);
         for (place, key) in order.iter().enumerate() {
             // No two rows agree in all of `parts`.
@@ -123,13 +125,17 @@ impl Scan {
         self.columns.iter().map(|(column, _)| column.id).collect()
     }
 
-    /// With its own columns in place of the table's positions. One that it does not read gets an unused number.
+    pub fn is_covered_by(&self, index: &BoundIndex) -> bool {
+        self.columns.iter().all(|(_, position)| index.covers(*position))
+    }
+
+    /// With its own columns in place of the table's positions.
     fn numbered(&self, positioned: &Expr) -> Expr {
         let mut numbered = positioned.clone();
         numbered.rewrite(&mut |part| {
             if let Kind::Column(place) = &mut part.kind {
                 let own = self.columns.iter().find(|(_, position)| position == place);
-                *place = own.map_or(Id::MAX / 2 + *place, |(column, _)| column.id);
+                *place = own.map_or(UNREAD + *place, |(column, _)| column.id);
             }
         });
         numbered
@@ -146,6 +152,15 @@ impl Scan {
         )
     }
 
+    /// Makes it read the columns of these [`Scan::parts`] too.
+    pub fn read_for(&mut self, parts: &[SortKey], table: &Table, names: &mut Names) {
+        for position in
+            expr::ids(parts.iter().map(|part| &part.expr)).iter().filter_map(|id| id.checked_sub(UNREAD))
+        {
+            self.columns.push((names.column("", table.columns[position].ty.clone()), position));
+        }
+    }
+
     fn with_known<T>(&self, table: &Table, work: impl FnOnce(Known) -> T) -> T {
         let (conditions, mut own) =
             (Vec::from_iter(self.filter.iter().flat_map(Expr::conjuncts)), self.ids());
@@ -158,6 +173,16 @@ impl Scan {
     /// The way along the table's own key, which is the only one that workers can take.
     pub fn by_key(&self, table: &Table) -> Access {
         self.with_known(table, |known| known.access(None, false)).expect("a table has all its rows")
+    }
+
+    /// The way along one index, if that has the rows, or else along the table's key.
+    pub fn through(
+        &self,
+        table: &Table,
+        index: Option<&Arc<BoundIndex>>,
+        order: &[SortKey],
+    ) -> Option<Candidate> {
+        self.with_known(table, |known| Some(known.candidate(known.access(index, false)?, order)))
     }
 
     /// The likeliest first. Which is really best depends on the data and the parameters.

@@ -24,6 +24,7 @@ pub use candidate::Candidate;
 pub use display::describe;
 pub use index::{BoundIndex, row_key};
 pub use op::*;
+pub use test::sorts_alike;
 pub use values::passing;
 pub use write::*;
 

@@ -28,7 +28,7 @@ pub(super) enum Form {
     Same,
     Distinct,
     Matches(Pattern),
-    /// A comparison, once the subject has been cast to a finer kind of time.
+    /// A comparison, once the subject has been cast to a finer kind of time or number.
     Widened(Comparison),
 }
 
@@ -41,7 +41,7 @@ pub(super) enum Pattern {
 }
 
 /// Without the casts that change neither a value's bytes in a key nor its order.
-pub(super) fn bare(expr: &Expr) -> &Expr {
+fn bare(expr: &Expr) -> &Expr {
     use Type::*;
     let (Kind::Cast(_), [inner]) = (&expr.kind, &expr.args[..]) else { return expr };
     match (&inner.ty, &expr.ty) {
@@ -70,6 +70,11 @@ pub(super) fn is_same(a: &Expr, b: &Expr) -> bool {
     is_same_step && a.args.len() == b.args.len() && a.args.iter().zip(&b.args).all(|(a, b)| is_same(a, b))
 }
 
+/// Whether a key on the one serves the other.
+pub fn sorts_alike(a: &Expr, b: &Expr) -> bool {
+    is_same(bare(a), bare(b))
+}
+
 fn negated(op: Comparison) -> Comparison {
     use Comparison::*;
     match op {
@@ -85,11 +90,12 @@ fn negated(op: Comparison) -> Comparison {
 impl Test {
     /// What `condition` asks of `subject` in order to have this `truth`. `own` has the scanned row's columns.
     pub fn of(condition: &Expr, truth: bool, subject: &Expr, own: &Ids) -> Option<Test> {
-        let is_tested = |tested: &Expr| is_same(bare(tested), bare(subject));
+        let is_tested = |tested: &Expr| sorts_alike(tested, subject);
         let is_widened = |tested: &Expr| {
             matches!(
                 (&subject.ty, &tested.ty),
                 (Type::Date | Type::Timestamp, Type::Timestamp | Type::TimestampTz)
+                    | (Type::Int2 | Type::Int4 | Type::Int8, Type::Numeric(None | Some((_, 0..))))
             ) && matches!(tested.kind, Kind::Cast(_))
                 && is_tested(&tested.args[0])
         };
@@ -200,9 +206,9 @@ impl Test {
                 // Spaces may match the padding of a `char(n)`, which its key lacks.
                 ValueSet::texts_with_prefix(prefix.trim_end_matches(' '), order)
             }
-            (Form::Widened(_), _, &Value::Timestamp(time))
+            (Form::Widened(_), ..)
                 if let Some([least, most]) =
-                    narrowed(time, &self.value.ty, &self.subject.ty, env.context()) =>
+                    narrowed(value, &self.value.ty, &self.subject.ty, env.context()) =>
             {
                 let limit = |upper, op, value| match self.bounds(upper) {
                     true => ValueSet::compared(op, value, order),
@@ -264,10 +270,14 @@ fn literal_start(pattern: &str, special: &str, may_be_escaped: fn(&char) -> bool
     }
 }
 
-/// Two values of the `stored` type. All below the first become less than `time` when cast, and all above the second more.
-fn narrowed(time: i64, ty: &Type, stored: &Type, context: &Context) -> Option<[Value; 2]> {
+/// Two values of the `stored` type. All below the first become less than `value` when cast, and all above the second more.
+fn narrowed(value: &Value, ty: &Type, stored: &Type, context: &Context) -> Option<[Value; 2]> {
     /// Further than a zone has ever put its clocks.
     const LEAP: i64 = 26 * 3_600_000_000;
+    let &Value::Timestamp(time) = value else {
+        let nearest = value.clone().cast(ty, stored, Coercion::Explicit, context).ok()?;
+        return Some([nearest.clone(), nearest]);
+    };
     let cast = |time, from, to| Value::Timestamp(time).cast(from, to, Coercion::Explicit, context).ok();
     // By each offset that the zone has around then.
     let local = |shift: i64| match cast(time.checked_add(shift)?, ty, &Type::Timestamp)? {

@@ -114,7 +114,29 @@ fn settle_switches(plan: &mut Plan, settle: &mut impl FnMut(&Expr) -> Option<boo
             *condition = Expr::constant(truth, Type::Bool);
         }
     }
+    /// As in `a = COALESCE($1, a)`, or `ORDER BY CASE WHEN $1 THEN a END`.
+    fn take_branch(part: &mut Expr, settle: &mut impl FnMut(&Expr) -> Option<bool>) -> Option<()> {
+        let (switch, width) = match (&part.kind, &part.args[..]) {
+            (Kind::Case, [condition, _, _, ..]) if condition.is_stable() => (condition.clone(), 2),
+            (Kind::Coalesce, [first, _, ..]) if first.is_stable() => {
+                (expr::not(expr::is_null(first.clone())), 1)
+            }
+            _ => return None,
+        };
+        (!part.is_stable()).then_some(())?;
+        if settle(&switch)? {
+            *part = part.args.swap_remove(width - 1);
+        } else if part.args.len() == width + 1 {
+            *part = part.args.pop()?;
+        } else {
+            part.args.drain(..width);
+        }
+        Some(())
+    }
     plan.each_op(&mut |op| {
+        for whole in op.exprs_mut() {
+            whole.rewrite(&mut |part| while take_branch(part, settle).is_some() {});
+        }
         if let Op::Filter(_) | Op::Scan(_) | Op::Join(_) = op {
             op.exprs_mut().into_iter().for_each(|condition| visit(condition, settle));
         }

@@ -31,7 +31,8 @@ fn describe(steps: &[Step]) -> Vec<String> {
             Step::Walk(walk) => {
                 let stops = if walk.enough.is_some() { ", until it has enough" } else { "" };
                 let alone = if walk.access.covers { ", index only" } else { "" };
-                lines.push(walk.access.describe(&walk.table) + alone + stops)
+                let skips = if walk.distinct.is_some() { ", skipping to each value" } else { "" };
+                lines.push(walk.access.describe(&walk.table) + skips + alone + stops)
             }
             _ => {}
         }

@@ -5,6 +5,7 @@
 //! gives up and starts the engine. `journal/lookups-by-trial.md` has the reasons.
 //!
 //! `block` takes joins and conditions apart, `order` puts them in sequence, and `relation` plans each thing joined.
+//! `skip` adds the ways that leap from one value of a key's first columns to the next.
 
 mod allowance;
 mod block;
@@ -12,6 +13,7 @@ mod bypass;
 mod display;
 mod order;
 mod relation;
+mod skip;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -81,6 +83,14 @@ pub enum Step {
         first: Vec<Step>,
         next: Vec<Step>,
     },
+    /// Runs `source`, which gives its first rows in some order, and `then`, which may drop some. It asks for more in
+    /// the column `length`, until enough are left for `limit`.
+    Refill {
+        length: Id,
+        limit: [Expr; 2],
+        source: Vec<Step>,
+        then: Vec<Step>,
+    },
     /// All `ways` give the same rows. `best` finished first the last time.
     Choice {
         ways: Vec<Vec<Step>>,
@@ -99,6 +109,8 @@ pub struct Walk {
     /// What it does with each page of rows.
     pub then: Vec<Step>,
     pub enough: Option<Enough>,
+    /// It gives one row for each value of so many leading parts of the key, and skips the others.
+    pub distinct: Option<usize>,
     /// For a walk over a whole table, which pays only if that is tiny: whether it was found not to be.
     pub too_large: Option<Arc<AtomicBool>>,
 }
@@ -121,7 +133,9 @@ impl Step {
         match self {
             Step::Walk(walk) => vec![&walk.then],
             Step::Join { steps, .. } | Step::Over { steps, .. } => vec![steps],
-            Step::Recursive { first, next, .. } => vec![first, next],
+            Step::Recursive { first, next, .. } | Step::Refill { source: first, then: next, .. } => {
+                vec![first, next]
+            }
             Step::Union(ways) | Step::Choice { ways, .. } => ways.iter().map(Vec::as_slice).collect(),
             _ => Vec::new(),
         }

@@ -78,7 +78,8 @@ impl Way {
     fn finished_by(mut self, mut rest: Way) -> Way {
         fn finish(steps: &mut Vec<Step>, rest: &[Step]) {
             match &mut steps[..] {
-                [Step::Walk(walk)] => walk.then.extend_from_slice(rest),
+                [.., Step::Walk(walk)] => walk.then.extend_from_slice(rest),
+                [Step::Refill { then, .. }] => then.extend_from_slice(rest),
                 [Step::Union(sides)] => sides.iter_mut().for_each(|side| finish(side, rest)),
                 _ => steps.extend_from_slice(rest),
             }
@@ -100,7 +101,7 @@ impl Way {
     }
 
     /// Leaves the choice among the likeliest to each execution.
-    fn any(mut ways: Vec<Way>) -> Option<Way> {
+    pub fn any(mut ways: Vec<Way>) -> Option<Way> {
         if ways.len() <= 1 {
             return ways.pop();
         }

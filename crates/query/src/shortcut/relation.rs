@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use lg_value::Expr;
+use lg_value::{Comparison, Expr, Kind, Type, Value};
 
 use super::order::{Demand, Planner, Way};
-use super::{Enough, Step, Walk};
+use super::{Enough, Step, Walk, walks};
 use crate::optimize::push;
 use crate::plan::{
-    Aggregate, Candidate, Column, Held, Ids, Op, Plan, Reach, Recursive, Reduce, Scan, SortKey, Source, expr,
+    Aggregate, Candidate, Column, Held, Ids, Op, Plan, Reach, Recursive, Reduce, Scan, SortKey, Source,
+    Window, WindowFunction, expr,
 };
 
 impl Planner<'_> {
@@ -32,8 +33,80 @@ impl Planner<'_> {
             after.append(conditions);
             plan = plan.take_input(0);
         }
-        let demand = if all_count && after.is_empty() { demand } else { &Demand::default() };
-        Some(vec![self.operator(plan, known, demand)?.then(Way::unless(after))])
+        let (everything, most) = (Demand::default(), rows_kept(&plan.op, &after));
+        if all_count && after.is_empty() && !demand.order.is_empty() {
+            return Some(vec![self.operator(plan, known, demand)?]);
+        }
+        Some(vec![match &plan.op {
+            Op::Window(_) => {
+                let keeps_groups =
+                    all_count && after.len() == 1 && most.as_ref().is_some_and(|(_, has_first)| *has_first);
+                let way = self.numbered(
+                    plan,
+                    most.map(|(most, _)| most),
+                    known,
+                    if keeps_groups { demand } else { &everything },
+                )?;
+                way.then(Way::unless(after))
+            }
+            Op::Aggregate(own) if !own.keys.is_empty() => {
+                self.refilled(plan, Way::unless(after), known, demand)?
+            }
+            _ => {
+                let demand = if all_count && after.is_empty() { demand } else { &everything };
+                self.operator(plan, known, demand)?.then(Way::unless(after))
+            }
+        }])
+    }
+
+    /// An aggregate, and then `rest`, which may drop some of its groups. So nobody knows how many a limit will need.
+    fn refilled(&mut self, plan: Plan, rest: Way, known: &Ids, demand: &Demand) -> Option<Way> {
+        let (Op::Aggregate(aggregate), length) = (&plan.op, self.names.column("", Type::Int8)) else {
+            return None;
+        };
+        let order = match &demand.order[..] {
+            [] => aggregate.keys.iter().map(|(key, _)| SortKey::ascending(key.expr())).collect(),
+            order => order.to_vec(),
+        };
+        let is_own = expr::ids(order.iter().map(|key| &key.expr)).is_subset(&plan.ids());
+        let limit = demand.limit.clone().filter(|_| is_own && !demand.grouped);
+        let first =
+            Demand { order, limit: limit.as_ref().map(|_| [expr::int(0), length.expr()]), grouped: false };
+        let way = self.operator(plan, known, &first)?;
+        let stops = |walk: &&Walk| walk.enough.as_ref().is_some_and(|enough| enough.count == length.expr());
+        let Some(limit) = limit.filter(|_| walks(&way.steps).iter().any(stops)) else {
+            return Some(way.then(rest));
+        };
+        let Way { rows, cost, .. } = way;
+        let sorted = way.over(Op::Sort { keys: first.order, keep: None }, rows);
+        let source = sorted.over(Op::Limit { offset: expr::int(0), count: length.expr() }, rows).steps;
+        Some(Way {
+            steps: vec![Step::Refill { length: length.id, limit, source, then: rest.steps }],
+            rows,
+            cost,
+        })
+    }
+
+    /// A window that only numbers the rows of each group, as for `DISTINCT ON`. Only the first `most` need be right.
+    fn numbered(&mut self, mut plan: Plan, most: Option<Expr>, known: &Ids, demand: &Demand) -> Option<Way> {
+        let (input, (window, _)) = (plan.take_input(0), as_numbering(&plan.op)?);
+        let groups = first_groups(demand, |key| window.partition.contains(key));
+        let all = self.plan(input.clone(), known, &groups)?;
+        let first = Demand {
+            order: window.order.clone(),
+            limit: most.map(|most| [expr::int(0), most]),
+            grouped: false,
+        };
+        let way = self.or_group_by_group(
+            all,
+            &input,
+            &window.partition,
+            known,
+            &groups,
+            |planner, group, known| first.limit.as_ref().and_then(|_| planner.plan(group, known, &first)),
+        )?;
+        let rows = way.rows;
+        Some(way.over(plan.op, rows))
     }
 
     fn operator(&mut self, mut plan: Plan, known: &Ids, demand: &Demand) -> Option<Way> {
@@ -61,14 +134,28 @@ impl Planner<'_> {
             }
             Op::Aggregate(aggregate) => {
                 let input = plan.take_input(0);
-                let all = self.plan(input.clone(), known, &first_groups(&aggregate, demand))?;
-                let way = match self.extremes(&aggregate, &input, known) {
-                    Some(ends) if ends.cost < all.cost || aggregate.calls.len() == 1 => ends,
-                    _ => all,
+                let is_key =
+                    |key: &Expr| aggregate.keys.iter().any(|(own, _)| Some(own.id) == expr::as_column(key));
+                let groups = first_groups(demand, is_key).through(&aggregate.keys);
+                let all = self.plan(input.clone(), known, &groups)?;
+                let way = match &Vec::from_iter(aggregate.keys.iter().map(|(_, key)| key.clone()))[..] {
+                    [] => match self.extremes(&aggregate, &input, known) {
+                        Some(ends) if ends.cost < all.cost || aggregate.calls.len() == 1 => ends,
+                        _ => all,
+                    },
+                    keys => {
+                        self.or_group_by_group(all, &input, keys, known, &groups, |planner, group, known| {
+                            match aggregate.calls[..] {
+                                [] => planner.plan(group, known, &Demand::first_by(Vec::new())),
+                                _ => planner.extremes(&aggregate, &group, known),
+                            }
+                        })?
+                    }
                 };
                 let rows = if aggregate.keys.is_empty() { 1.0 } else { way.rows };
                 way.over(plan.op, rows)
             }
+            Op::Window(_) => self.numbered(plan, None, known, demand)?,
             Op::Union { columns, sources } => {
                 let side = |(input, source): (_, Vec<_>)| {
                     let definitions: Vec<_> = columns.iter().cloned().zip(source.iter().cloned()).collect();
@@ -90,7 +177,7 @@ impl Planner<'_> {
     /// Some rows of `input` that include the least or greatest of each call, if the calls ask nothing else.
     fn extremes(&mut self, aggregate: &Aggregate, input: &Plan, known: &Ids) -> Option<Way> {
         let mut ends = Vec::new();
-        for (_, call) in aggregate.calls.iter().take_while(|_| aggregate.keys.is_empty()) {
+        for (_, call) in &aggregate.calls {
             let (Reduce::Min | Reduce::Max, [value], None) = (call.reduce, &call.args[..], &call.filter)
             else {
                 return None;
@@ -107,7 +194,7 @@ impl Planner<'_> {
         (!ends.is_empty()).then(|| Way::union(ends))
     }
 
-    fn table(&self, scan: Scan, demand: &Demand) -> Vec<Way> {
+    fn table(&mut self, scan: Scan, demand: &Demand) -> Vec<Way> {
         let candidates =
             |scan: &Scan| scan.candidates(&self.tables[scan.table], &demand.order, self.unreadable);
         let (all, mut ways) = (candidates(&scan), Vec::new());
@@ -120,11 +207,12 @@ impl Planner<'_> {
             };
             ways.extend(sides.iter().map(best).collect::<Option<_>>().map(Way::union));
         }
+        ways.extend(self.skipping(&scan, &all, demand));
         ways.extend(all.into_iter().map(|candidate| self.walk(&scan, candidate, demand)));
         ways
     }
 
-    fn walk(
+    pub(super) fn walk(
         &self,
         scan: &Scan,
         Candidate { access, sorted, directed, apart }: Candidate,
@@ -152,18 +240,40 @@ impl Planner<'_> {
             too_large: (!access.narrows() && !stops_soon).then(Arc::default),
             access,
             enough,
+            distinct: None,
         };
         Way::of(Step::Walk(Box::new(walk)), rows)
     }
 }
 
-/// What the rows beneath `aggregate` must give, if its groups are wanted in the order of some of its keys.
-fn first_groups(aggregate: &Aggregate, demand: &Demand) -> Demand {
-    let is_key =
-        |key: &&SortKey| aggregate.keys.iter().any(|(own, _)| Some(own.id) == expr::as_column(&key.expr));
-    let order: Vec<_> = demand.order.iter().take_while(is_key).cloned().collect();
-    let limit = demand.limit.clone().filter(|_| !order.is_empty());
-    Demand { order, limit, grouped: true }.through(&aggregate.keys)
+/// What the rows of some groups must give, if those are wanted in the order of some of their keys.
+fn first_groups(demand: &Demand, is_key: impl Fn(&Expr) -> bool) -> Demand {
+    let order: Vec<_> = demand.order.iter().take_while(|key| is_key(&key.expr)).cloned().collect();
+    match demand.limit.clone().filter(|_| !order.is_empty()) {
+        None => Demand::default(),
+        limit => Demand { order, limit, grouped: true },
+    }
+}
+
+/// If `op` only numbers the rows of each group: its window, and the column of that number.
+fn as_numbering(op: &Op) -> Option<(&Window, &Column)> {
+    let Op::Window(window) = op else { return None };
+    let [(number, call)] = &window.calls[..] else { return None };
+    let has_groups = !window.partition.is_empty() && window.partition.iter().all(|key| key.ty.is_ordered());
+    (matches!(call.function, WindowFunction::RowNumber) && has_groups).then_some((window, number))
+}
+
+/// The highest such number that `conditions` may keep, and whether the one that says so surely keeps the first.
+fn rows_kept(op: &Op, conditions: &[Expr]) -> Option<(Expr, bool)> {
+    use Comparison::*;
+    let number = as_numbering(op)?.1.expr();
+    conditions.iter().find_map(|condition| match (&condition.kind, &condition.args[..]) {
+        (&Kind::Compare(op @ (Eq | Le | Lt)), [tested, most]) if *tested == number && most.is_stable() => {
+            let has_first = expr::as_constant(most).and_then(|most| op.test(&Value::Int(1), most));
+            Some((most.clone(), has_first == Some(true)))
+        }
+        _ => None,
+    })
 }
 
 /// Gives `columns` the values of `source`.

@@ -27,6 +27,8 @@ pub struct Attempt {
     pub alone: bool,
     /// Its transaction had run no other statement.
     is_first: bool,
+    /// The rows and index entries that its lookups have read, for `EXPLAIN ANALYZE`.
+    pub rows_read: usize,
     /// What it was planned from.
     pub catalog: Option<Arc<Catalog>>,
     /// What no tablet would refuse of that, until it has its first rows.

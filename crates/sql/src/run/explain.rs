@@ -9,13 +9,16 @@ use lg_value::Value;
 use super::query::Route;
 use super::{Arguments, Count, Execution, Output};
 use crate::driver::Executor;
-use crate::program::{Body, Lookup, Program, Source, StageResult};
-
-fn timing(started: Instant, rows: u64) -> String {
-    format!("Execution Time: {:.3} ms, {rows} rows", started.elapsed().as_secs_f64() * 1e3)
-}
+use crate::program::{Body, Lookup, Point, Program, Source, StageResult};
 
 impl Executor<'_> {
+    fn costs(&self, started: Instant, rows: u64) -> [String; 2] {
+        [
+            format!("Read by lookups: {} rows and index entries", self.attempt.rows_read),
+            format!("Execution Time: {:.3} ms, {rows} rows", started.elapsed().as_secs_f64() * 1e3),
+        ]
+    }
+
     pub async fn explain(
         &mut self,
         program: &Program,
@@ -42,10 +45,13 @@ impl Executor<'_> {
         lines.extend(self.describe(&program.body, &execution, analyze && all_in_engine).await?);
         if analyze && !all_in_engine {
             let started = Instant::now();
+            // A statement on one key keeps no count.
+            self.attempt.rows_read =
+                matches!(program.point, Some(Point::Read { .. } | Point::Change { .. })).into();
             let mut output = self.run(program, arguments).await?;
             self.drain(&mut output).await?;
             let rows = if let Count::Affected(rows) = output.count { rows } else { output.rows.len() as u64 };
-            lines.push(timing(started, rows));
+            lines.extend(self.costs(started, rows));
         }
         Ok(Output::rows(
             "EXPLAIN",
@@ -95,7 +101,7 @@ impl Executor<'_> {
                     }
                     Route::Found(rows, _) => {
                         lines.extend(bypass.iter().flat_map(|own| &own.whole).flat_map(Shortcut::describe));
-                        lines.extend(analyze.then(|| timing(started, rows.len() as u64)));
+                        lines.extend(self.costs(started, rows.len() as u64).into_iter().filter(|_| analyze));
                     }
                 }
             }

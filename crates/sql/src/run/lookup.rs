@@ -86,6 +86,7 @@ impl Executor<'_> {
         if lookup.access.reverse {
             rows.reverse();
         }
+        self.attempt.rows_read += rows.len();
         self.session.venue.heavy_if_page(&rows).await;
         let Some(rest) = rest.map(|start| KeyRange { start, end: None }) else {
             return Ok(Cursor::of_rows(rows));
@@ -154,6 +155,7 @@ impl Executor<'_> {
             Some(Pages::Claim(candidates)) => Box::pin(self.next_candidates(candidates)).await?,
             None => None,
         };
+        self.attempt.rows_read += rows.as_ref().map_or(0, Vec::len);
         self.session.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
         Ok(rows)
     }

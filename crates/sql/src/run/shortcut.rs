@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
 use lg_query::by_rows;
-use lg_query::plan::{Aggregate, Column, JoinKind, Op, SetCall, SortKey, Source};
+use lg_query::plan::{Aggregate, Column, JoinKind, Op, SetCall, SortKey, Source, Window};
 use lg_query::shortcut::Step;
 use lg_types::{Error, HashMap, HashSet, Key, Result, shrunk};
 use lg_value::{Expr, Value, key};
@@ -21,6 +21,7 @@ pub(super) type Tagged = (usize, Values);
 const FIRST_ROUND: usize = 200;
 const FIRST_ROUND_EACH: usize = 8;
 const ROUND_GROWTH: usize = 6;
+const REFILL_GROWTH: usize = 4;
 /// A copy of a row counts once more for each of these.
 const COPIED_ROW_BYTES: usize = 4096;
 
@@ -152,6 +153,10 @@ impl Trial<'_> {
                 Step::Join { kind, .. } => joined(kind, row, found),
                 Step::Over { op: Op::Aggregate(aggregate), .. } => self.aggregate(aggregate, &row, found)?,
                 Step::Over { op: Op::Sort { keys, .. }, .. } => self.sort(keys, found)?,
+                Step::Over { op: Op::Window(window), .. } => self.number(window, found)?,
+                Step::Refill { length, limit, source, then } => {
+                    self.refill(*length, limit, source, then, row).await?
+                }
                 Step::Over { op: Op::Limit { offset, count }, .. } => {
                     let [skip, take] = self.window(offset, count, &row)?;
                     found.into_iter().skip(skip).take(take).collect()
@@ -192,6 +197,41 @@ impl Trial<'_> {
             orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
         });
         Ok(rows.into_iter().map(|(_, row)| row).collect())
+    }
+
+    /// For a window whose one call is `row_number`.
+    fn number(&self, Window { partition, order, calls }: &Window, rows: Vec<Values>) -> Result<Vec<Values>> {
+        let keys =
+            Vec::from_iter(partition.iter().cloned().map(SortKey::ascending).chain(order.iter().cloned()));
+        let (mut rows, mut counts) = (self.sort(&keys, rows)?, HashMap::<Key, i64>::default());
+        for row in &mut rows {
+            let count = counts.entry(key::encode(&self.values(partition, row)?)).or_default();
+            *count += 1;
+            row[calls[0].0.id] = Value::Int(*count);
+        }
+        Ok(rows)
+    }
+
+    async fn refill(
+        &mut self,
+        length: usize,
+        [offset, count]: &[Expr; 2],
+        source: &[Step],
+        then: &[Step],
+        mut row: Values,
+    ) -> Tried<Vec<Values>> {
+        let [skip, take] = self.window(offset, count, &row)?;
+        let (wanted, spent) = (skip.saturating_add(take), self.spent);
+        let mut asked = wanted.saturating_mul(2);
+        loop {
+            (row[length], self.spent) = (Value::Int(asked.try_into().unwrap_or(i64::MAX)), spent);
+            let found = self.run(source, vec![(0, row.clone())]).await?;
+            let (is_all, left) = (found.len() < asked, self.run(then, found).await?);
+            if is_all || left.len() >= wanted {
+                return Ok(left.into_iter().map(|(_, row)| row).collect());
+            }
+            asked = asked.saturating_mul(REFILL_GROWTH);
+        }
     }
 
     fn aggregate(

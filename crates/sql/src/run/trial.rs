@@ -27,6 +27,8 @@ pub(super) struct Trial<'a> {
     /// The rows that it has read or made, and how many it may.
     pub spent: usize,
     pub allowed: usize,
+    /// The attempt's count.
+    pub rows_read: &'a mut usize,
     /// The last round of each recursion that is under way.
     pub working: Vec<(usize, Vec<Values>)>,
 }
@@ -124,8 +126,15 @@ impl Executor<'_> {
                 }
                 _ => Some(self.session.node.gateway.guess_snapshot()),
             };
-            let trial =
-                Trial { session: self.session, execution, snapshot, spent: 0, allowed, working: Vec::new() };
+            let trial = Trial {
+                session: self.session,
+                execution,
+                snapshot,
+                spent: 0,
+                allowed,
+                rows_read: &mut self.attempt.rows_read,
+                working: Vec::new(),
+            };
             match trial.rows_of(shortcut).await {
                 Ok(rows) => return Ok(Some(rows)),
                 Err(Stop::Failed(error)) if error.state == SqlState::SNAPSHOT_TOO_OLD && chooses => {}

@@ -20,6 +20,8 @@ const TINY_TABLE: usize = 256;
 const ROW_BYTES: usize = 1024;
 /// A request costs as much as this many rows.
 const REQUEST: usize = 2;
+/// A walk that skips reads this many rows before each leap, and each value that it finds costs as many again.
+const LEAP: usize = 32;
 const FEW_COLUMNS: usize = 4;
 const PAGE_GROWTH: usize = 4;
 
@@ -113,7 +115,7 @@ impl Trial<'_> {
     /// Every row or entry in each list of spans. Equal lists share a page, so it also says which page each has.
     async fn read_whole(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
         let storage = storage(walk);
-        if each.iter().flatten().all(|span| matches!(span, Span::Key(_))) {
+        if walk.distinct.is_none() && each.iter().flatten().all(|span| matches!(span, Span::Key(_))) {
             let keys: Vec<_> = each.iter().flatten().map(|span| span.start().clone()).collect();
             self.spend(keys.len()).await?;
             let rows = self.get(storage, keys).await?;
@@ -208,6 +210,7 @@ impl Trial<'_> {
             .get_within(table, keys, self.snapshot.clone(), bytes)
             .await?
             .ok_or(Stop::Spent)?;
+        *self.rows_read += rows.len();
         self.spend(bulk(rows.iter())).await.map(|()| rows)
     }
 
@@ -228,9 +231,21 @@ impl Trial<'_> {
         // An entry may cost its row as well.
         let cost = 1 + usize::from(self.reads_twice(walk));
         let share = self.too_many().div_ceil(open * cost);
-        let pages = self.session.txn.next_pages(storage(walk), scans, length.min(share)).await?;
+        let leap = shrunk(LEAP, 2);
+        let length = walk.distinct.map_or(length, |_| leap).min(share);
+        let mut pages = self.session.txn.next_pages(storage(walk), scans, length).await?;
         let read: usize = pages.iter().map(Vec::len).sum();
+        *self.rows_read += read;
         self.spend(read * cost + bulk(pages.iter().flatten())).await?;
+        if let Some(parts) = walk.distinct {
+            for (page, scan) in pages.iter_mut().zip(scans) {
+                page.dedup_by(|(next, _), (kept, _)| next.starts_with(key::prefix(kept, parts)));
+                page.last()
+                    .into_iter()
+                    .for_each(|(last, _)| scan.pass_prefix(key::prefix(last, parts).into()));
+            }
+            self.spend(leap * pages.iter().map(Vec::len).sum::<usize>()).await?;
+        }
         Ok(pages)
     }
 
