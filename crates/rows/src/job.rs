@@ -476,9 +476,10 @@ impl<'a> Output<'a> {
     pub async fn push(&mut self, layout: &Layout, batch: &Batch) -> Result<()> {
         let mut pushed = 0;
         while pushed < batch.len() {
-            let builder = self
-                .builder
-                .get_or_insert_with(|| Builder::new(layout, self.storage.config.segment_bytes, self.is_busy));
+            let builder = self.builder.get_or_insert_with(|| {
+                Builder::new(layout, self.storage.config.segment_bytes, self.is_busy)
+                    .with_codebooks(&self.storage.codebooks, self.table)
+            });
             pushed = builder.push(batch, pushed);
             if builder.is_full() {
                 self.write().await?;

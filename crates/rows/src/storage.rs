@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use lg_mux::Net;
-use lg_segment::{Cache, Filter, Segments, ShardRef};
+use lg_segment::{Cache, Codebooks, Filter, Segments, ShardRef};
 use lg_shard::Disk;
 use lg_shard::coding::PARITY;
 use lg_types::cluster::{Control, Holdings};
@@ -96,6 +96,7 @@ pub struct Storage {
     /// Each key's latest version, by its tablet's lineage. Every write goes through it.
     pub(crate) rows: Mutex<RowCache>,
     pub(crate) filters: Cache<ShardRef, Filter>,
+    pub(crate) codebooks: Codebooks,
     pub(crate) memtables: Arc<Memtables>,
     /// The part of the memtables that long scans have borrowed.
     pub(crate) lent_bytes: AtomicU64,
@@ -133,6 +134,7 @@ impl Storage {
             core: Handle::current(),
             rows: Mutex::new(RowCache::new(config.row_cache_bytes as usize)),
             filters: lg_segment::cache(config.filter_cache_bytes, 1),
+            codebooks: Codebooks::new(config.segment_bytes),
             memtables,
             lent_bytes: 0.into(),
             flushes: Semaphore::new(4),

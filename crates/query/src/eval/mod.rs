@@ -96,7 +96,7 @@ impl Evaluator {
             expr::as_column(part).inspect(|&position| types[position] = Some(part.ty.clone()));
             false
         });
-        self.by_row(expr, &types, &batch.columns, batch.rows, MAX_COLUMN_BYTES)
+        self.by_row(expr, &types, &batch.clone().plain()?.columns, batch.rows, MAX_COLUMN_BYTES)
     }
 
     /// Where the condition is true. It has no NULLs.
@@ -126,7 +126,7 @@ impl Evaluator {
     fn vector(&self, expr: &Expr, batch: &Batch) -> Result<Vector> {
         lg_memory::check()?;
         let array = match &expr.kind {
-            Kind::Column(position) => batch.columns[*position].clone(),
+            Kind::Column(position) => lg_columns::plain(&batch.columns[*position])?,
             Kind::Const(value) => {
                 let array = decimal::constant(value)
                     .map_or_else(|| lg_columns::from_values(&expr.ty, [value]), Ok)?;

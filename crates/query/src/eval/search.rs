@@ -12,12 +12,11 @@ const PLACES: usize = 64;
 /// For each row: in characters, from 1, or 0 if it is not there.
 pub fn positions(within: &StringArray, wanted: &StringArray) -> Vec<i32> {
     let (offsets, bytes) = (within.value_offsets(), within.value_data());
-    let is_ascii = bytes[offsets[0] as usize..offsets[within.len()] as usize].is_ascii();
     let (spans, parts) = (offsets.windows(2), wanted.value_offsets().windows(2));
     let (mut positions, wanted) = (vec![0; within.len()], wanted.value_data());
     for ((position, span), part) in positions.iter_mut().zip(spans).zip(parts) {
         let (text, length) = (&bytes[span[0] as usize..], (span[1] - span[0]) as usize);
-        if let Some(start) = find(text, length, &wanted[part[0] as usize..part[1] as usize]) {
+        if let Some((start, is_ascii)) = find(text, length, &wanted[part[0] as usize..part[1] as usize]) {
             *position = 1 + if is_ascii { start } else { characters(&text[..start]) } as i32;
         }
     }
@@ -38,23 +37,25 @@ fn are_equal(a: &[u8], b: &[u8]) -> bool {
 }
 
 /// Searches the first `length` of `bytes`. It may look at later ones, which saves a slow end to every row.
+/// Returns where the text starts, and whether all before it is sure to be ASCII.
 #[inline(always)]
-fn find(bytes: &[u8], length: usize, wanted: &[u8]) -> Option<usize> {
-    let (Some(&first), Some(&last)) = (wanted.first(), wanted.last()) else { return Some(0) };
-    let (latest, mut start) = (length.checked_sub(wanted.len())?, 0);
+fn find(bytes: &[u8], length: usize, wanted: &[u8]) -> Option<(usize, bool)> {
+    let (Some(&first), Some(&last)) = (wanted.first(), wanted.last()) else { return Some((0, true)) };
+    let (latest, mut start, mut passed) = (length.checked_sub(wanted.len())?, 0, u8x16::ZERO);
     let is_at = |place: usize| are_equal(wanted, &bytes[place..][..wanted.len()]);
     while start <= latest {
         let Some((heads, tails)) =
             bytes[start..].first_chunk().zip(bytes[start + wanted.len() - 1..].first_chunk())
         else {
-            return (start..=latest).find(|&place| is_at(place));
+            return (start..=latest).find(|&place| is_at(place)).map(|place| (place, false));
         };
         let mut likely = places_of([first, last], heads, tails);
+        passed = heads.as_chunks().0.iter().fold(passed, |bits, &part| bits | u8x16::new(part));
         likely &= u64::MAX >> (PLACES - 1).saturating_sub(latest - start);
         while likely != 0 {
             let place = start + likely.trailing_zeros() as usize;
             if is_at(place) {
-                return Some(place);
+                return Some((place, passed.move_mask() == 0));
             }
             likely &= likely - 1;
         }

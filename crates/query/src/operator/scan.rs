@@ -88,7 +88,8 @@ impl Opener {
             let Some(part) = (self.weight < room).then(|| parts.next()).flatten() else {
                 break self.waiting.next().await?;
             };
-            let mut opening = self.site.engine.storage.scan(part.clone(), self.options.clone()).into_future();
+            let mut opening =
+                self.site.engine.storage.scan_coded(part.clone(), self.options.clone()).into_future();
             let rejoin = |(first, rest): (Option<_>, Stored)| {
                 first.map_or_else(
                     || stream::empty().boxed(),
