@@ -4,6 +4,7 @@
 //! that a copy lacks. `store` keeps a node's copy, for as long as `trust` allows. `spare`, `intents` and `inventory`
 //! are for when the table itself is lost.
 
+mod archiving;
 mod changes;
 mod format;
 mod intents;
@@ -14,6 +15,7 @@ mod spare;
 mod store;
 mod trust;
 
+pub use archiving::{Archiving, TOKEN_LEAD, TokenLimit};
 pub use changes::{check_size, read_version, save};
 pub use inventory::{Inventory, SpareCopy, Storage};
 pub use older::Upgrade;

@@ -44,6 +44,8 @@ pub struct History {
     /// It has every change after this time.
     since: Timestamp,
     cutoff: Cutoff,
+    /// When its table was retired.
+    ended: Option<Timestamp>,
     /// Those that share keys are in the order in which they were made. After a takeover, two may have the same change.
     pieces: Vec<Arc<Piece>>,
 }
@@ -159,9 +161,25 @@ impl Rows {
         self.current().manifest.history.as_deref()
     }
 
-    /// Whether it keeps changes, and all have expired.
+    /// Call when its table is retired. Returns whether the manifest changed.
+    pub fn end_history(&mut self) -> bool {
+        let mut next = self.current().clone();
+        let Some(history) = next.manifest.history_mut().filter(|history| history.ended.is_none()) else {
+            return false;
+        };
+        history.ended = Some(self.storage.host.clock.now());
+        self.advance(next);
+        true
+    }
+
+    pub fn end_of_history(&self) -> Option<Timestamp> {
+        self.history()?.ended
+    }
+
+    /// Whether its history has ended, and all of it has expired.
     pub fn has_spent_history(&self) -> bool {
-        self.history().is_some_and(|history| history.pieces.is_empty()) && self.is_flushed()
+        let expiry = self.history().and_then(|history| Some(history.ended?.plus(history.retention)));
+        expiry.is_some_and(|expiry| expiry < self.storage.host.clock.now())
     }
 
     /// Keeps changes for so long, or not at all. A new history starts after `since`, and no later write may have been put.
@@ -172,9 +190,14 @@ impl Rows {
             (None, None) => return false,
             (Some(_), None) => None,
             (Some(old), Some(retention)) => Some(History { retention, chosen, ..old.clone() }),
-            (None, Some(retention)) => {
-                Some(History { retention, chosen, since, cutoff: Cutoff::Start, pieces: Vec::new() })
-            }
+            (None, Some(retention)) => Some(History {
+                retention,
+                chosen,
+                since,
+                cutoff: Cutoff::Start,
+                ended: None,
+                pieces: Vec::new(),
+            }),
         };
         let mut next = self.current().clone();
         next.manifest.history = history.map(Arc::new);

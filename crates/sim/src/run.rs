@@ -49,6 +49,7 @@ struct Run {
     /// Nodes that nobody restarts.
     dead: Vec<NodeId>,
     zones_wiped: usize,
+    copies_compared: usize,
 }
 
 pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
@@ -67,6 +68,7 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
         clients: Vec::new(),
         dead: Vec::new(),
         zones_wiped: 0,
+        copies_compared: 0,
     };
     tracing::info!(
         "{} nodes; faults {:?}; victims {:?}",
@@ -81,7 +83,7 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
             None => run.load(&workload),
         };
         let outcome = loaded.and_then(|()| run.conclude(&workload, &mut last_read));
-        ops = workload.history.ops();
+        (ops, run.copies_compared) = (workload.history.ops(), workload.copies_compared());
         outcome
     });
     if progress.is_err() {
@@ -293,6 +295,7 @@ impl Run {
             ("merges", self.world.merges),
             ("finalized", usize::from(map.active == REHEARSAL)),
             ("removals", self.world.removals),
+            ("copies_compared", self.copies_compared),
             ("zones_wiped", self.zones_wiped),
             ("moved_bytes", crate::placement::moved_bytes(&mut self.world) as usize),
             ("loads", count(&|op| op.kind == Kind::Load && op.succeeded().is_some())),

@@ -23,6 +23,7 @@ fn the_first_seeds_keep_every_promise() {
         ("merges=", 8),
         ("removals=", 10),
         ("loads=", 100),
+        ("copies_compared=", 1000),
         ("moved_bytes=", 100_000),
         ("succeeded=", 40_000),
         ("unknown=", 1000),

@@ -130,7 +130,7 @@ ops! {
     0x411 ListLeases => Vec<LeaseInfo>,
     0x412 Inquire => Option<Vote>,
     0x413 OpenPrepares => Vec<RequestId>,
-    0x414 Retire => (),
+    0x414 Retire => Option<Timestamp>,
     0x415 FindLeases => Vec<(Token, Span)>,
     0x416 FindNamed => Vec<Option<(Token, RequestId)>>,
     0x417 AreLive => Vec<(Token, Span)>,
@@ -827,5 +827,6 @@ pub struct Gaps {
 /// Refuses every later [`Prepare`], for good, and answers once no transaction's fate rests on this tablet.
 /// Ask every tablet of a table before dropping it, since a participant that is gone counts as having refused.
 /// A table that keeps its changes need not be dropped: it lets go of its rows, and drops itself once those have expired.
+/// Its tablets answer with the time at which they first retired.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retire;

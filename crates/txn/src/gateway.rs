@@ -6,7 +6,7 @@ use std::time::Duration;
 use lg_mux::Net;
 use lg_tablet::protocol::Retire;
 use lg_types::cluster::{Command, Control, ControlUnavailable};
-use lg_types::{Host, KeyRange, Result, SqlState, TableId, error};
+use lg_types::{Host, KeyRange, Result, SqlState, TableId, Timestamp, error};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -92,19 +92,22 @@ impl Gateway {
 
     /// Destroys storage that no committed catalog row names.
     pub async fn drop_table(&self, table: TableId) -> Result<()> {
-        // A transaction that prepared here must be decided while its votes can still be asked for.
-        if self.retire_table(table).await? {
-            self.propose(Command::DropTable { table }).await
-        } else {
-            Ok(())
-        }
+        self.drop_table_once_read(table, Timestamp::MAX).await
     }
 
-    /// See [`Retire`]. Returns whether the storage still exists.
-    pub async fn retire_table(&self, table: TableId) -> Result<bool> {
+    /// The same, but storage that keeps its changes stays until they expire.
+    pub async fn retire_table(&self, table: TableId) -> Result<()> {
+        self.drop_table_once_read(table, Timestamp::MIN).await
+    }
+
+    /// The same, unless it was first retired by the time up to which its changes have been `read`.
+    pub async fn drop_table_once_read(&self, table: TableId, read: Timestamp) -> Result<()> {
+        // A transaction that prepared here must be decided while its votes can still be asked for.
         match self.ask_each(Table::system(table), &KeyRange::default(), |_| Retire).await {
-            Err(dropped) if dropped.state == SqlState::STALE_PLAN => Ok(false),
-            retired => retired.map(|_| true),
+            Err(dropped) if dropped.state == SqlState::STALE_PLAN => Ok(()),
+            Ok(ends) if ends.iter().any(|ended| *ended > Some(read)) => Ok(()),
+            Ok(_) => self.propose(Command::DropTable { table }).await,
+            Err(error) => Err(error),
         }
     }
 

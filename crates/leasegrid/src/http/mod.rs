@@ -96,7 +96,10 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
 }
 
 async fn status(State(site): Shared, _: Admin) -> Json<Status> {
-    Json(Status::gather(&site.node.plane).await)
+    let (mut status, archive) =
+        tokio::join!(Status::gather(&site.node.plane), lg_sql::Archiving::note(&site.node.gateway));
+    status.notes.extend(archive);
+    Json(status)
 }
 
 /// A request that carries the administrator's password.

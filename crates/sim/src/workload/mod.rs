@@ -109,6 +109,11 @@ impl Workload {
         self.shared.lock().is_slack = is_slack;
     }
 
+    /// How often a copy from a feed was compared with its table.
+    pub fn copies_compared(&self) -> usize {
+        self.shared.lock().feeds.compared
+    }
+
     pub fn is_over(&self) -> bool {
         self.shared.lock().is_over
     }

@@ -412,13 +412,20 @@ impl Serve for OpenPrepares {
 }
 
 impl Serve for Retire {
-    type Answer = ();
+    type Answer = Option<Timestamp>;
 
-    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Option<Timestamp>, After)> {
         if !tablet.ledger.retired {
             tablet.log(Entry::Retire);
         }
+        if tablet.rows.end_history() {
+            tablet.log_manifest();
+        }
         progress.ticket = None;
-        if tablet.is_participant() { Err(Need::Change.into()) } else { Ok(((), After::Settled)) }
+        if tablet.is_participant() {
+            Err(Need::Change.into())
+        } else {
+            Ok((tablet.rows.end_of_history(), After::Settled))
+        }
     }
 }

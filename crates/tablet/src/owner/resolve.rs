@@ -132,12 +132,10 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
     }
 }
 
-/// Drops a retired table that was left for the readers of its changes. The last of those is in its first tablet.
+/// Drops a retired table that was left for the readers of its changes. Its first tablet sees to that.
 pub async fn drop_when_spent(node: &Node, slot: &Arc<Slot>) -> Infallible {
     let (table, patience) = (slot.info.table, Patience::default());
-    let is_spent = |tablet: &mut Tablet| {
-        tablet.ledger.retired && tablet.range.start.is_empty() && tablet.rows.has_spent_history()
-    };
+    let is_spent = |tablet: &mut Tablet| tablet.range.start.is_empty() && tablet.rows.has_spent_history();
     loop {
         slot.until(|| slot.with(is_spent)?.then_some(())).await;
         if let Some(tablets) = node.tablets_of(&[&vec![(table, KeyRange::default())]]).await

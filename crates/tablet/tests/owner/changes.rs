@@ -100,7 +100,7 @@ async fn full_disks_cost_the_changes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retired_table_drops_its_rows_at_once_and_itself_with_its_last_change() {
+async fn a_retired_table_drops_its_rows_at_once_and_itself_once_its_changes_expire() {
     let c = Cluster::start().await;
     c.load(0..5000, 7).await;
     let start = c.start_feed(100 * SECOND).await;
