@@ -32,7 +32,7 @@ a> SELECT id FROM t WHERE name = 'a'; SELECT id FROM t WHERE tag = 'x' ORDER BY 
 3
 102
 a> EXPLAIN SELECT id FROM t WHERE tag = 'x' AND n > 7; EXPLAIN UPDATE t SET n = 1 WHERE id = 1 AND tag = 'x'
-Lookup on t using by_tag: by prefix
+Lookup on t using by_tag: by prefix, index only
 UPDATE on t
 Lookup on t using t_pkey: by key, then filter
 a> UPDATE t SET n = NULL WHERE id = 1; SELECT id FROM t WHERE tag = 'x' AND n > 7; SELECT id FROM t WHERE tag = NULL
