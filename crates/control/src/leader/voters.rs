@@ -85,8 +85,14 @@ fn choose(
 impl Leader {
     pub(super) async fn keep_voters(&self) {
         let (me, mut maps) = (self.host.node, self.feed.watch());
-        let (mut down_since, mut stragglers, mut announced) = (BTreeMap::new(), Stragglers::default(), None);
-        let mut full = BTreeMap::new();
+        let (mut full, mut stragglers, mut announced) = (BTreeMap::new(), Stragglers::default(), None);
+        // A voter that is down already gets no more time, or one leader after another could wait for it.
+        let mut awaited = BTreeMap::from_iter(
+            voters_of(&self.raft)
+                .into_iter()
+                .filter(|node| self.feed.map().state(*node) == NodeState::Down)
+                .map(|node| (node, Instant::now())),
+        );
         loop {
             let nodes = maps.borrow().nodes.clone();
             let _ = timeout(REVIEW_EVERY, maps.wait_for(|map| !map.nodes.ptr_eq(&nodes))).await;
@@ -107,10 +113,10 @@ impl Leader {
                 sleep(REVIEW_EVERY).await;
                 continue;
             }
-            down_since.retain(|node, _| state(node) == NodeState::Down);
+            awaited.retain(|node, _| state(node) == NodeState::Down);
             let keep = voters.iter().copied().filter(|node| match state(node) {
                 NodeState::Up | NodeState::Stopping => true,
-                NodeState::Down => now - *down_since.entry(*node).or_insert(now) < REPLACE_AFTER,
+                NodeState::Down => now < *awaited.entry(*node).or_insert(now + REPLACE_AFTER),
                 NodeState::Draining
                 | NodeState::Slow
                 | NodeState::Stalled

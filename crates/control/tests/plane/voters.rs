@@ -406,3 +406,16 @@ async fn nodes_that_kept_running_name_the_voter_that_restarted_ones_wait_for() {
     }
     assert!(cluster.plane(8).is_cut_off().await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_voter_is_replaced_though_each_leader_soon_crashes() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.kill(5);
+    for _ in 0..3 {
+        sleep(ms(3000)).await;
+        let leader = cluster.leader().await;
+        cluster.kill(leader);
+        cluster.boot(leader).await;
+    }
+    assert!(!cluster.map().voters.contains(&NodeId(5)));
+}
