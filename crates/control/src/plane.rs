@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::copy::SavedMap;
 use crate::feed::Feed;
 use crate::identity::Identity;
 use crate::protocol::{
@@ -92,13 +93,15 @@ impl Plane {
         config: Config,
     ) -> io::Result<Arc<Plane>> {
         net.set_versions(host.versions());
+        let saved = SavedMap::read(&host, &*disk).await?;
+        saved.bar_removed_nodes(&net);
         let time = Timekeeper::start(host.clone(), net.clone(), disk.clone()).await;
         let identity = Identity::open(disk.clone(), net.clone()).await?;
         let fatal = watch::Sender::default();
         let feed = Feed::start(host.clone(), net.clone(), identity.clone(), time.clone(), fatal.clone());
         net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let voter =
-            Voter::open(host.clone(), net.clone(), disk.clone(), feed.clone(), &config, fatal.clone())
+            Voter::open(host.clone(), net.clone(), disk.clone(), feed.clone(), saved, &config, fatal.clone())
                 .await?;
         let room = Arc::new(Room::default());
         let reporter = Reporter::new(feed.clone(), room.clone());

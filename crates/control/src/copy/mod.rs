@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use lg_mux::{Call, Lane, Net};
 use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
-use lg_types::cluster::{ClusterMap, Command, ControlUnavailable, LogRef};
+use lg_types::cluster::{ClusterMap, Command, ControlUnavailable, LogRef, NodeState};
 use lg_types::release::{self, REHEARSAL, Version};
 use lg_types::{Host, NodeId, Patience};
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,7 @@ pub enum Saving {
     DiskFull,
 }
 
-struct State {
+pub struct SavedMap {
     map: Arc<ClusterMap>,
     /// The file is marked as stale, and later maps count as saved.
     is_disk_full: bool,
@@ -67,33 +67,44 @@ pub struct MapCopy {
     net: Net,
     feed: Arc<Feed>,
     disk: Arc<dyn Disk>,
-    saved: watch::Sender<State>,
+    saved: watch::Sender<SavedMap>,
     is_wanted: Notify,
     patience: Patience<1000>,
 }
 
+impl SavedMap {
+    pub async fn read(host: &Host, disk: &dyn Disk) -> io::Result<SavedMap> {
+        let (version, frames) = FILE.read_any_version(disk).await?;
+        // This comes first, since an outdated program would only find the other files malformed.
+        host.release.admit(version.try_into().unwrap_or(Version::MAX)).map_err(io::Error::other)?;
+        let map = Arc::new(host.blocking(move || replay(version, &frames)).await.map_err(io::Error::other)?);
+        Ok(SavedMap { map, is_disk_full: FILE.is_stale(disk).await? })
+    }
+
+    /// Until the first map of this run decides, or the node would relay for them.
+    pub fn bar_removed_nodes(&self, net: &Net) {
+        let removed = self.map.nodes.values().filter(|node| node.state == NodeState::Removed);
+        removed.for_each(|node| net.set_barred(node.id, true));
+    }
+}
+
 impl MapCopy {
-    pub async fn open(
+    pub fn open(
         host: Arc<Host>,
         net: Net,
         feed: Arc<Feed>,
         disk: Arc<dyn Disk>,
-    ) -> io::Result<Arc<MapCopy>> {
-        let (version, frames) = FILE.read_any_version(&*disk).await?;
-        // This comes first, since an outdated program would only find the other files malformed.
-        host.release.admit(version.try_into().unwrap_or(Version::MAX)).map_err(io::Error::other)?;
-        let map = Arc::new(host.blocking(move || replay(version, &frames)).await.map_err(io::Error::other)?);
-        feed.activate(map.active);
-        let is_disk_full = FILE.is_stale(&*disk).await?;
-        let (saved, (is_wanted, patience)) =
-            (watch::Sender::new(State { map, is_disk_full }), Default::default());
+        saved: SavedMap,
+    ) -> Arc<MapCopy> {
+        feed.activate(saved.map.active);
+        let (saved, (is_wanted, patience)) = (watch::Sender::new(saved), Default::default());
         let copy = Arc::new(MapCopy { host, net, feed, disk, saved, is_wanted, patience });
         copy.serve_saves(|Save(mark)| mark);
         if copy.host.release.speaks(REHEARSAL) {
             copy.serve_saves(|RehearsedSave(mark)| mark);
         }
         copy.serve_searches();
-        Ok(copy)
+        copy
     }
 
     fn serve_saves<C: Call<Reply = Saving>>(self: &Arc<Self>, mark_in: fn(C) -> Mark) {
@@ -120,7 +131,7 @@ impl MapCopy {
             match self.write(&mut file).await {
                 Ok(map) => {
                     let version = map.version;
-                    self.saved.send_replace(State { map, is_disk_full: false });
+                    self.saved.send_replace(SavedMap { map, is_disk_full: false });
                     let _ = timeout(SAVE_EVERY, self.is_wanted.notified()).await;
                     let _ = maps.wait_for(|map| map.version > version).await;
                 }

@@ -35,7 +35,7 @@ pub use self::cold_start::lost_voters_obstacle;
 pub use self::journal::replays;
 use self::journal::{Journal, Record};
 pub use self::storage::Machine;
-use crate::copy::MapCopy;
+use crate::copy::{MapCopy, SavedMap};
 use crate::delta::Delta;
 use crate::feed::Feed;
 use crate::history::Mark;
@@ -93,10 +93,11 @@ impl Voter {
         net: Net,
         disk: Arc<dyn Disk>,
         feed: Arc<Feed>,
+        saved: SavedMap,
         config: &Config,
         fatal: watch::Sender<Option<Exit>>,
     ) -> io::Result<Arc<Voter>> {
-        let copy = MapCopy::open(host.clone(), net.clone(), feed.clone(), disk.clone()).await?;
+        let copy = MapCopy::open(host.clone(), net.clone(), feed.clone(), disk.clone(), saved);
         let journal = Journal::open(disk, fatal).await?;
         let (seen, copied) = (journal.read(|saved| saved.seen), Mark::of(&copy.latest()));
         feed.recall(if copied.version > seen.version { copied } else { seen });

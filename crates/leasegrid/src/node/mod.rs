@@ -5,7 +5,6 @@
 
 mod addresses;
 pub mod allocator;
-mod barred;
 mod config;
 pub mod directory;
 mod memory;
@@ -30,7 +29,6 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use self::barred::Barred;
 use self::config::Config;
 pub use self::config::{NodeArgs, host_name};
 use crate::http;
@@ -80,7 +78,6 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
     let hang_ups = signal(SignalKind::hangup())?;
     let secrets = Secrets::load(&config.secrets)?.check_for(config.id)?;
     let _claim = directory::claim(&config, &secrets.text)?;
-    let barred = Barred::load(&config.dir);
     let addresses = config.services.control.clone();
     let names = addresses::load(&config.dir);
     let (peer_listener, sql_listener, http_listener) = tokio::try_join!(
@@ -97,7 +94,6 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         names.clone(),
         config.quick_retransmits,
     );
-    barred.apply(&net);
     let disk = RealDisk::open(&config.dir)?;
     let node = Arc::new(lg_node::Node::start(host, net, disk.clone(), config.services).await?);
     let plane = &node.plane;
@@ -129,7 +125,6 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         }
         tracing::info!("joined; SQL at {}, console at http://{}", addresses.sql_addr, addresses.http_addr);
         tokio::spawn(addresses::keep(node.clone(), names, config.dir.clone()));
-        tokio::spawn(barred.keep(node.clone(), config.dir.clone()));
         node.failed().await
     };
     let stop = async {

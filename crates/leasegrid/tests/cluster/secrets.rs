@@ -195,7 +195,11 @@ async fn all_secrets_are_replaced_twice_under_the_main_job_and_a_removed_nodes_k
     assert_only_node_8_is_barred(&machines[0]).await;
 
     // So it stays for a node that has started alone, and has no map.
-    machines[0].succeed("until test -e /var/lib/leasegrid/barred.toml; do sleep 0.1; done");
+    // In the saved map, the state `Removed` is a 4 before the node's machine and address.
+    let removal = format!(r"\x04.{}.{}", machines[7].flag("--machine"), machines[7].flag("--peer-addr"));
+    machines[0].succeed(&format!(
+        "until LC_ALL=C grep -qzP '(?s){removal}' /var/lib/leasegrid/copies/map; do sleep 0.1; done"
+    ));
     cluster.kill_all();
     machines[0].start();
     machines[0].succeed("until leasegrid check-secrets --dir /var/lib/leasegrid; do sleep 0.1; done");
