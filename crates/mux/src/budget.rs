@@ -36,6 +36,8 @@ const OUTLIER_MICROS: u64 = 4000;
 const CATCH_UP_MICROS: u64 = 1500;
 /// A flow that makes no progress for this long, beyond its travel time, is written off.
 const STALL_MICROS: u64 = 20_000;
+/// On a thin link one packet can take that long, and each that is written off would let another into the queue.
+const THIN_STALL_MICROS: u64 = 150_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Class {
@@ -277,7 +279,8 @@ impl Budget {
     /// Stops counting the bytes of peers that have gone quiet, or a few paused ones would hold it all.
     pub fn write_off(&mut self, now: u64) {
         let travel = self.limit.round_trip.saturating_add(self.limit.queueing);
-        let patience = STALL_MICROS + 2 * travel.min(1_000_000);
+        let stall = if self.limit.is_thin() { THIN_STALL_MICROS } else { STALL_MICROS };
+        let patience = stall + 2 * travel.min(1_000_000);
         for line in &mut self.lines {
             for flow in line.flows.values_mut() {
                 if flow.charged > 0 && now - flow.progress_at > patience {
@@ -369,6 +372,15 @@ mod tests {
             30_000,
         );
         assert_eq!(allot_all(&mut budget, 30_000), [1, 1]);
+    }
+
+    #[test]
+    fn packets_that_are_crossing_a_thin_link_are_not_written_off() {
+        let (mut budget, news) = (Budget::default(), News { wanted: 1 << 30, ..News::default() });
+        (1..=6).for_each(|peer| budget.update(NodeId(peer), Class::Writers, news, 0));
+        assert_eq!(allot_all(&mut budget, 0), [1, 2]);
+        budget.write_off(50_000);
+        assert_eq!(allot_all(&mut budget, 50_000), []);
     }
 
     #[test]

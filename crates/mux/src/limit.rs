@@ -38,7 +38,7 @@ const FLOOR: f64 = 6.0 * PACKET_BYTES as f64;
 const LONG_QUEUE_MICROS: f64 = 20_000.0;
 /// A queue is taken for foreign this much a round, so that a passing one is not; and then this part is kept each round.
 const FOREIGN_STEP_MICROS: f64 = 4000.0;
-const FOREIGN_KEPT: f64 = 0.99;
+const FOREIGN_KEPT: f64 = 0.995;
 /// Until it first meets such a queue, the limit doubles in each round, up to this.
 const START: f64 = 32768.0;
 /// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains. Its own queue looks the
@@ -114,6 +114,12 @@ impl Limit {
     /// The link may be so slow that a few packets are a long queue. One that carries many requests is not.
     pub fn is_thin(&self) -> bool {
         (self.bytes() as f64) < FLOOR
+    }
+
+    /// How long a MiB of bulk would spend in queues, at the pace of the last second.
+    pub fn micros_a_mib(&self, now: u64) -> u64 {
+        let is_fresh = now - self.round.start < 1_000_000;
+        if is_fresh { self.queueing.saturating_mul(1 << 20) / self.bytes() } else { 0 }
     }
 
     /// Somebody had to wait. Otherwise a short queue says nothing about a higher limit.
@@ -209,7 +215,8 @@ impl Limit {
         let least = match was_full {
             _ if shortest > LONG_QUEUE_MICROS.max(1.25 * self.foreign) => packet,
             true if self.is_starting => (2.0 * before).min(START),
-            true if self.foreign > LONG_QUEUE_MICROS => (2.0 * before).min(FLOOR),
+            // The queue may yet prove to be its own, and that shows only a round later.
+            true if self.foreign > LONG_QUEUE_MICROS => (before + packet / 2.0).min(FLOOR),
             true => (MAX_GROWTH * before).min(FLOOR),
             false => before.min(FLOOR),
         };
@@ -253,6 +260,8 @@ mod tests {
                 limit.was_reached();
                 limit.observe(PACKET_BYTES, &News { queueing, ..News::default() }, now);
             }
+            assert!(limit.micros_a_mib(now) as f64 > 500_000.0 / bytes_a_micro);
+            assert_eq!(limit.micros_a_mib(now + 2_000_000), 0);
             assert!(limit.queueing < 100_000, "{} µs at {bytes_a_micro} bytes a µs", limit.queueing);
         }
     }

@@ -42,12 +42,19 @@ impl WeakNet {
     }
 }
 
+/// What the node's task last measured.
+#[derive(Default)]
+pub(crate) struct Paths {
+    pub round_trip_micros: AtomicU64,
+    pub micros_a_mib: AtomicU64,
+}
+
 struct Inner {
     id: NodeId,
     commands: Commands,
     events: broadcast::Sender<PeerEvent>,
     streams_opened: AtomicU64,
-    round_trip_micros: Arc<AtomicU64>,
+    paths: Arc<Paths>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,16 +82,10 @@ impl Net {
         boot: u64,
         commands: Commands,
         events: broadcast::Sender<PeerEvent>,
-        round_trip_micros: Arc<AtomicU64>,
+        paths: Arc<Paths>,
     ) -> Net {
         // Keys start at random, so a peer's leftover handle cannot name a stream of this run.
-        Net(Arc::new(Inner {
-            id,
-            commands,
-            events,
-            streams_opened: AtomicU64::new(boot >> 16),
-            round_trip_micros,
-        }))
+        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(boot >> 16), paths }))
     }
 
     pub(crate) fn downgrade(&self) -> WeakNet {
@@ -225,7 +226,12 @@ impl Net {
 
     /// The distance to this node's farther peers, without queueing. A time limit that spans round trips allows for it.
     pub fn round_trip(&self) -> Duration {
-        Duration::from_micros(self.0.round_trip_micros.load(Relaxed)).min(LONGEST_ROUND_TRIP)
+        Duration::from_micros(self.0.paths.round_trip_micros.load(Relaxed)).min(LONGEST_ROUND_TRIP)
+    }
+
+    /// How long this much bulk takes to leave while the link is full. A time limit on a large write allows for it.
+    pub fn time_to_send(&self, bytes: u64) -> Duration {
+        Duration::from_micros(self.0.paths.micros_a_mib.load(Relaxed).saturating_mul(bytes) >> 20)
     }
 
     /// The open connections, by peer.

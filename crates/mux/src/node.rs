@@ -9,7 +9,6 @@ mod inputs;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
@@ -25,6 +24,7 @@ use self::inputs::{Inputs, News};
 use crate::command::{Chore, Command, Commands, check_size};
 use crate::detour::Detours;
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
+use crate::net::Paths;
 use crate::wire::Wire;
 use crate::{Lane, LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
 
@@ -67,8 +67,7 @@ struct Node {
     behind_since: Option<u64>,
     /// Since the last tick.
     commit_messages: u64,
-    /// See [`Net::round_trip`].
-    round_trip_micros: Arc<AtomicU64>,
+    paths: Arc<Paths>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
@@ -85,8 +84,8 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let news = News::new(commands.bell.clone());
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
-    let round_trip_micros = Arc::<AtomicU64>::default();
-    let net = Net::new(id, boot, commands.clone(), changes.clone(), round_trip_micros.clone());
+    let paths = Arc::<Paths>::default();
+    let net = Net::new(id, boot, commands.clone(), changes.clone(), paths.clone());
     let relayed = events.clone();
     let accept = move |socket| handshake::greet(Box::pin(async { Ok(socket) }), relayed.clone());
     let detours = Detours::start(&net, boot, wire.dialler(), accept);
@@ -113,7 +112,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         is_behind: false,
         behind_since: None,
         commit_messages: 0,
-        round_trip_micros,
+        paths,
         // Larger than any frame, so that a read always makes progress.
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
@@ -440,7 +439,7 @@ impl Node {
             }
         }
         dead.into_iter().for_each(|(id, error)| self.disconnect(id, error));
-        self.measure_distance();
+        self.measure_paths();
         self.measure_small_messages();
     }
 
@@ -453,14 +452,17 @@ impl Node {
         self.shared.budgets.iter_mut().zip(sums).for_each(|(budgets, sum)| budgets.set_small_rates(sum));
     }
 
-    /// The upper quartile, as a log needs three quarters of its stores.
-    fn measure_distance(&self) {
+    fn measure_paths(&self) {
         let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
         let mut trips = Vec::from_iter(open.map(|peer| peer.link.stats(None, &self.shared).round_trip));
         trips.sort_unstable();
+        // The upper quartile, as a log needs three quarters of its stores.
         if let Some(trip) = trips.get(trips.len() * 3 / 4) {
-            self.round_trip_micros.store(trip.as_micros() as u64, Relaxed);
+            self.paths.round_trip_micros.store(trip.as_micros() as u64, Relaxed);
         }
+        let paces =
+            self.shared.budgets.iter().map(|budgets| budgets.outbound.limit.micros_a_mib(self.shared.now));
+        self.paths.micros_a_mib.store(paces.max().unwrap_or(0), Relaxed);
     }
 
     fn announce(&self, peer: NodeId, change: PeerChange) {

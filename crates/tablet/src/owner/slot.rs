@@ -22,6 +22,8 @@ const MAX_HELD: usize = 65_536;
 const STALL: Duration = Duration::from_millis(500);
 /// A long link starts with a small window, so the first bulk on it takes up to this many round trips more.
 const STALL_ROUND_TRIPS: u32 = 20;
+/// A log shows progress only by whole records. This is twice what the largest sends to its stores.
+const STALL_BYTES: u64 = 384 << 10;
 
 /// A log that is stuck for less may only be slow.
 const STOPPED: Duration = Duration::from_secs(5);
@@ -177,7 +179,7 @@ impl Slot {
 
     pub(super) fn report(&self, node: &Node, map: &ClusterMap) -> TabletReport {
         let state = self.state.lock();
-        let stall = STALL + STALL_ROUND_TRIPS * node.net.round_trip();
+        let stall = STALL + STALL_ROUND_TRIPS * node.net.round_trip() + node.net.time_to_send(STALL_BYTES);
         let stalled = state.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= stall);
         let trouble = state.trouble.as_ref().map(|(why, _)| why.clone());
         let Some(tablet) = &state.tablet else {
