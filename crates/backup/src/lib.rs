@@ -21,7 +21,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use lg_client::Client;
 use lg_copy::{Direction, Options};
 use lg_reflect::{Script, TableColumns};
-use lg_value::{Type, quote_identifier};
+use lg_value::Type;
 
 pub use backup::backup;
 pub use import::{Dialect, Import};
@@ -33,7 +33,7 @@ fn stored_columns(table: &TableColumns) -> Vec<(String, Type)> {
     // As text, JSON is not parsed on its way, and `char(n)` is not padded.
     let is_text = |ty: &Type| {
         lg_columns::is_packed(ty)
-            || matches!(ty, Type::Enum(_) | Type::Inet)
+            || matches!(ty, Type::Enum(_) | Type::Inet | Type::Cidr)
             || matches!(
                 ty,
                 Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_) | Type::Reference | Type::Regtype
@@ -62,7 +62,7 @@ fn state_of(error: &anyhow::Error) -> Option<lg_types::SqlState> {
 
 /// With its schema, since a system table may have the same name.
 fn table_name(table: &TableColumns) -> String {
-    format!("public.{}", quote_identifier(&table.name))
+    table.sql()
 }
 
 fn progress_bar(what: &'static str, steps: u64) -> ProgressBar {

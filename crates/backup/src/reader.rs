@@ -76,7 +76,8 @@ struct Definitions {
 async fn keep(client: &mut Client, earlier: Option<i64>) -> Result<(i64, Definitions)> {
     let earlier = earlier.map_or("NULL".into(), |at| at.to_string());
     let at = client.run(&format!("SELECT leasegrid_keep_snapshot({earlier})")).await?.only_row()?.get(0)?;
-    let all = "SELECT tablename, leasegrid_storage(tablename::text) FROM pg_catalog.pg_tables WHERE schemaname = 'public'";
+    let all = "SELECT name, leasegrid_storage(name) FROM (SELECT leasegrid_label(relnamespace, relname::text) AS name
+        FROM pg_catalog.pg_class WHERE relkind IN ('r', 'm') AND relpersistence = 'p' AND relnamespace <> 11) tables";
     let entry = |row: &lg_client::Row| Ok((row.get(0)?, row.get(1)?));
     let storage = client.run(all).await?.rows.iter().map(entry).collect::<Result<_>>()?;
     let numbers = references::numbers(client).await?;

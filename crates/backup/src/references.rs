@@ -10,10 +10,12 @@ use lg_value::{Type, Value, quote_identifier};
 pub type Numbers = BTreeMap<String, u32>;
 
 pub async fn numbers(client: &mut Client) -> Result<Numbers> {
-    let all = "SELECT 'relation', relname, oid FROM pg_catalog.pg_class WHERE relnamespace <> 11
+    let all = "SELECT 'relation', leasegrid_label(relnamespace, relname::text), oid
+        FROM pg_catalog.pg_class WHERE relnamespace <> 11 AND relpersistence = 'p'
         UNION ALL SELECT 'role', rolname, oid FROM pg_catalog.pg_roles
-        UNION ALL SELECT 'type', typname, oid FROM pg_catalog.pg_type WHERE typnamespace <> 11
-        UNION ALL SELECT 'schema', nspname, oid FROM pg_catalog.pg_namespace";
+        UNION ALL SELECT 'type', leasegrid_label(typnamespace, typname::text), oid FROM pg_catalog.pg_type WHERE typnamespace <> 11
+        UNION ALL SELECT 'schema', coalesce(nullif(leasegrid_label(oid, ''), ''), nspname::text), oid
+        FROM pg_catalog.pg_namespace WHERE NOT pg_is_other_temp_schema(oid)";
     let entry = |row: &lg_client::Row| {
         let (kind, name): (String, String) = (row.get(0)?, row.get(1)?);
         Ok((format!("{kind} {}", quote_identifier(&name)), row.get(2)?))

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use lg_client::{Client, Url};
-use lg_value::quote_identifier;
 
 use crate::load::{self, connect};
 use crate::manifest::Manifest;
@@ -35,6 +34,7 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
 /// Moves the clock, and creates the roles and relations in a transaction that is still open.
 async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Client> {
     let (script, mut client) = (&manifest.script, connect(url).await?);
+    client.run(lg_reflect::Script::SETTINGS).await?;
     let present = definitions(&mut client).await?;
     if let Some((_, name)) =
         script.relations.iter().find(|(_, name)| present.relations.iter().any(|own| own.1 == *name))
@@ -61,10 +61,7 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Clien
 
 /// Through another node, if the one in use is what failed.
 async fn drop_relations(source: &mut Source, manifest: &Manifest) -> Result<()> {
-    let drop = |(kind, name): &(String, String)| {
-        format!("DROP {kind} IF EXISTS public.{} CASCADE", quote_identifier(name))
-    };
-    let drops: Vec<_> = manifest.script.relations.iter().rev().map(drop).collect();
+    let drops = manifest.script.drops();
     let mut client = source.connect().await?;
     client.patience = None;
     source.while_it_answers(transaction(&mut client, &drops)).await

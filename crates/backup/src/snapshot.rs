@@ -6,7 +6,7 @@ use anyhow::Result;
 use lg_client::Client;
 use lg_reflect::Script;
 use lg_types::{SqlState, error};
-use lg_value::{quote_identifier, quote_literal};
+use lg_value::quote_literal;
 
 use crate::definitions;
 
@@ -93,12 +93,13 @@ impl Snapshot {
 }
 
 async fn sequences(client: &mut Client) -> Result<Sequences> {
-    let all = "SELECT relname, oid, seqincrement, seqstart, seqmin, seqmax
-        FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid";
+    let all =
+        "SELECT leasegrid_label(relnamespace, relname::text), oid, seqincrement, seqstart, seqmin, seqmax
+        FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid WHERE relpersistence = 'p'";
     let sequence = |row: &lg_client::Row| {
         let limits = [row.get(4)?, row.get(5)?];
         let sequence = Sequence { oid: row.get(1)?, increment: row.get(2)?, start: row.get(3)?, limits };
-        Ok((quote_identifier(&row.get::<String>(0)?), sequence))
+        Ok((Script::sequence_name(&row.get::<String>(0)?), sequence))
     };
     client.run(all).await?.rows.iter().map(sequence).collect()
 }

@@ -117,6 +117,7 @@ impl Source {
             "{url} now belongs to another cluster"
         );
         client.run("SET statement_timeout = 0").await?;
+        client.run(lg_reflect::Script::SETTINGS).await?;
         Ok(client)
     }
 }

@@ -11,14 +11,24 @@ const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
 /// Only the binder's own formulas call these.
-const INTERNAL: [&str; 11] = [
+const INTERNAL: [&str; 21] = [
     "among_sorted",
+    "commonest",
     "comparable",
     "domain_check",
     "interval_with_repeats",
+    "json_column",
+    "json_item_texts",
+    "json_items",
+    "json_keys",
+    "json_member_texts",
+    "json_members",
+    "jsonb_order",
     "mean",
     "null_fields",
     "pinned_zones",
+    "record_field",
+    "regression",
     "rethrow",
     "round_time",
     "spread",
@@ -84,6 +94,11 @@ impl Binder<'_> {
             typer.pin_zones(zone)?;
         }
         match (name, args.len()) {
+            ("current_timestamp" | "localtime" | "localtimestamp", 1)
+                if let Kind::Const(lg_value::Value::Int(digits @ 0..)) = args[0].kind =>
+            {
+                typer.call(name, Vec::new()).and_then(|now| typer.round_time(now, Some(digits.min(6) as u8)))
+            }
             ("row", _) => Ok(Expr::row(args)),
             ("pg_typeof", 1) if args[0].ty == Type::Unknown && matches!(args[0].kind, Kind::Const(_)) => {
                 typer.coerce(Expr::constant("unknown", Type::Unknown), &Type::Regtype, Coercion::Explicit)

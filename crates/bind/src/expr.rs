@@ -173,8 +173,8 @@ impl Binder<'_> {
             }
             E::Call(call) => self.function(call),
             E::Subscripts(operand, subscripts) => self.subscripts(operand, subscripts),
-            E::Field(_, field) => {
-                Err(Error::unsupported(format_args!("selecting the field \"{field}\" of a row")))
+            E::Field(record, field) => {
+                self.bind(record).and_then(|record| self.typer().settle(record))?.field(field)
             }
             E::Collate(operand, collation) => match collation.builtin() {
                 Some("default" | "C" | "POSIX" | "ucs_basic") => self.collated(operand),

@@ -32,6 +32,7 @@ fn first_heading(query: &ast::Query) -> Option<String> {
             ast::Output::Expr { expr, alias } => Some(alias.clone().unwrap_or_else(|| column_name(expr))),
             ast::Output::Star { .. } => None,
         },
+        ast::Body::Write(_) => None,
         ast::Body::Values(_) => Some("column1".into()),
         ast::Body::SetOperation { left, .. } => first_heading(left),
     }

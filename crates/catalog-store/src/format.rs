@@ -36,7 +36,8 @@ pub fn format_of(rows: &Definitions) -> Result<i64> {
 
 pub fn decode(rows: Definitions, upgrade: Upgrade) -> Result<Catalog> {
     match format_of(&rows)? {
-        FORMAT => apply(Catalog::initial(), rows.into_iter().map(|(key, row)| (key, Some(row))).collect()),
+        FORMAT if rows.is_empty() => Ok(Catalog::initial()),
+        FORMAT => apply(Catalog::unstored(), rows.into_iter().map(|(key, row)| (key, Some(row))).collect()),
         format @ 1..FORMAT => {
             let mut catalog = lg_memory::uncharged(|| older::decode(format, &rows, upgrade))?;
             catalog.version = version_of(&rows)?;
@@ -76,7 +77,7 @@ pub fn apply(mut catalog: Catalog, changes: Changes) -> Result<Catalog> {
 
 #[cfg(test)]
 mod tests {
-    use lg_catalog::{Column, Role, Table, View};
+    use lg_catalog::{Column, FullName, Role, Table, View};
     use lg_value::Type;
 
     use super::*;
@@ -93,11 +94,11 @@ mod tests {
         let values =
             [Value::Float(f64::NAN), Value::Numeric(Box::new(15.into())), Value::Bytes(vec![0, 255])];
         let columns = values.map(|missing| Column { missing, ..Column::new("a".into(), Type::Float8) });
-        catalog.put(Table { columns: columns.into(), ..Table::new(2, "t".into()) });
+        catalog.put(Table { columns: columns.into(), ..Table::new(2, FullName::public("t")) });
         let nested = (0..Type::MAX_NESTING).fold(Type::Int4, |inner, _| Type::Record([inner].into()));
         catalog.put(View {
             oid: 3,
-            name: "v".into(),
+            name: FullName::public("v"),
             columns: vec![("a".into(), nested)],
             ..View::default()
         });

@@ -106,7 +106,7 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
                 rows.extend(spent);
                 tasks.push(format!(
                     "sequence {:?} has lost its position, and gives no value until `setval`",
-                    sequence.name
+                    catalog.label(&sequence.name)
                 ));
             }
         }
@@ -115,7 +115,7 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
             if confirmed.is_err_and(|error| error.state == SqlState::STALE_PLAN) {
                 tasks.push(format!(
                     "table {:?} was being changed just then, and can only be dropped",
-                    table.name
+                    catalog.label(&table.name)
                 ));
             }
         }
@@ -162,9 +162,13 @@ fn spent_counter(sequence: &Sequence) -> [(Key, Row); 2] {
 fn storage(catalog: &Catalog) -> Vec<Storage> {
     let mut all = Vec::new();
     for table in catalog.tables() {
-        all.push(Storage { id: table.id, name: table.name.clone(), is_index: false });
+        all.push(Storage { id: table.id, name: catalog.label(&table.name), is_index: false });
         let indexes = table.indexes.iter();
-        all.extend(indexes.map(|index| Storage { id: index.id, name: index.name.clone(), is_index: true }));
+        all.extend(indexes.map(|index| Storage {
+            id: index.id,
+            name: catalog.label(&table.name.sibling(&index.name)),
+            is_index: true,
+        }));
     }
     all
 }

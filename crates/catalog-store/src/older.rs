@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lg_catalog::{self as now, Access, Catalog, Collation, Entry, Identity, IndexKind, MAX_NAME_BYTES, Oid};
+use lg_catalog::{
+    self as now, Access, Catalog, Collation, Entry, FullName, Identity, IndexKind, MAX_NAME_BYTES, Oid,
+};
 use lg_types::{Result, TableId, error};
 use lg_value::{Type, Value};
 use serde::Deserialize;
@@ -157,7 +159,14 @@ impl<D> Table<D> {
             condition: convert(condition),
             columns,
         };
-        let mut table = now::Table { id, version, key, require_lease, access, ..now::Table::new(oid, name) };
+        let mut table = now::Table {
+            id,
+            version,
+            key,
+            require_lease,
+            access,
+            ..now::Table::new(oid, FullName::public(name))
+        };
         table.columns = columns.into_iter().enumerate().map(column).collect();
         table.primary_key = primary_key.map(|(oid, name)| now::PrimaryKey { oid, name });
         table.indexes = indexes.into_iter().map(index).collect();
@@ -169,11 +178,19 @@ impl<D> Table<D> {
 impl<D, Reads> View<D, Reads> {
     fn converted(self, convert: fn(D) -> now::Definition, version: u32) -> Entry {
         let View { oid, name, query, columns, access, .. } = self;
+        let name = FullName::public(name);
         now::View { oid, name, query: convert(query), columns, access, version, ..Default::default() }.into()
     }
 }
 
-fn entry(format: i64, section: i64, bytes: &[u8], number: i64) -> postcard::Result<Entry> {
+/// A role's right to create goes to `public`, which is that schema's.
+fn entry(
+    format: i64,
+    section: i64,
+    bytes: &[u8],
+    number: i64,
+    public: &mut Access,
+) -> postcard::Result<Entry> {
     fn parse<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
         postcard::from_bytes(bytes)
     }
@@ -213,14 +230,14 @@ fn entry(format: i64, section: i64, bytes: &[u8], number: i64) -> postcard::Resu
                 first,
                 owned_by,
                 access,
-                ..now::Sequence::new(oid, name, ty)
+                ..now::Sequence::new(oid, FullName::public(name), ty)
             }
             .into()
         }
         _ => {
             let Role { oid, name, superuser, login, create, verifier, member_of } = parse(bytes)?;
-            now::Role { oid, name, superuser, login, create, verifier, member_of, ..Default::default() }
-                .into()
+            public.set(&name, &[now::Privilege::Create], create);
+            now::Role { oid, name, superuser, login, verifier, member_of, ..Default::default() }.into()
         }
     })
 }
@@ -233,14 +250,16 @@ fn with_free_names(entry: Entry, catalog: &Catalog) -> Entry {
     };
     match &entry {
         Entry::Table(table)
-            if let Some(key) = table.primary_key.as_ref().filter(|key| key.name == table.name) =>
+            if let Some(key) = table.primary_key.as_ref().filter(|key| key.name == table.name.local) =>
         {
             let key = now::PrimaryKey { name: numbered(&key.name, key.oid), ..key.clone() };
             now::Table { primary_key: Some(key), ..now::Table::clone(table) }.into()
         }
-        Entry::Sequence(own) if catalog.has_relation(&own.name) => {
-            now::Sequence { name: numbered(&own.name, own.oid), ..now::Sequence::clone(own) }.into()
+        Entry::Sequence(own) if catalog.has_relation(&own.name) => now::Sequence {
+            name: FullName::public(numbered(&own.name, own.oid)),
+            ..now::Sequence::clone(own)
         }
+        .into(),
         _ => entry,
     }
 }
@@ -248,15 +267,17 @@ fn with_free_names(entry: Entry, catalog: &Catalog) -> Entry {
 /// It does not set the version.
 pub fn decode(format: i64, rows: &Definitions, upgrade: Upgrade) -> Result<Catalog> {
     let mut catalog = Catalog::initial();
+    let mut public = now::Schema::clone(catalog.schema_named(now::SCHEMA)?);
     for (_, row) in rows.range(start_of(Section::Entries)..) {
         let [Value::Int(section), Value::Text(name), Value::Bytes(bytes), number] = &row.decode()?[..] else {
             return Err(error!(DATA_CORRUPTED, "the catalog has a row that is no definition"));
         };
-        let entry = entry(format, *section, bytes, number.as_int().unwrap_or(0)).ok();
+        let entry = entry(format, *section, bytes, number.as_int().unwrap_or(0), &mut public.access).ok();
         let entry = entry.filter(|entry| catalog.entry_with(entry.oid()).is_none());
         let entry = entry.ok_or_else(|| error!(DATA_CORRUPTED, "the definition of \"{name}\" is damaged"))?;
         catalog.put(with_free_names(entry, &catalog));
     }
+    catalog.put(public);
     upgrade(format, catalog)
 }
 
@@ -267,11 +288,11 @@ mod tests {
     #[test]
     fn a_key_or_sequence_with_the_name_of_its_table_gets_another() {
         let key = Some(now::PrimaryKey { oid: 2, name: "t".into() });
-        let table = now::Table { primary_key: key, ..now::Table::new(1, "t".into()) };
+        let table = now::Table { primary_key: key, ..now::Table::new(1, FullName::public("t")) };
         let mut catalog = Catalog::default();
-        for entry in [table.into(), now::Sequence::new(3, "t".into(), Type::Int8).into()] {
+        for entry in [table.into(), now::Sequence::new(3, FullName::public("t"), Type::Int8).into()] {
             catalog.put(with_free_names(entry, &catalog));
         }
-        assert_eq!(["t", "t_2", "t_3"].map(|name| catalog.oid(name)), [1, 2, 3].map(Some));
+        assert_eq!(["t", "t_2", "t_3"].map(|name| catalog.oid(&FullName::public(name))), [1, 2, 3].map(Some));
     }
 }

@@ -185,7 +185,9 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
         match txn.lock(TABLE, vec![Span::Range(KeyRange::default())], locking).await {
             Ok(locked) if locked.rows.is_empty() => {
                 txn.set_layout(TABLE.id, layout());
-                for (key, row) in [header("format", FORMAT), header("version", 1)] {
+                let mut first = Catalog::initial();
+                first.version = 1;
+                for (key, row) in format::encode(&first)? {
                     txn.write(TABLE.id, key, Some(row))?;
                 }
                 txn.commit().await?;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Entry, Oid, ROW_ID, SCHEMA, Table};
+use crate::{Catalog, Entry, FullName, Oid, ROW_ID, Space, Table};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,14 +76,19 @@ impl Definition {
         let spell = |part: &Part| match part {
             Part::Text(text) => text.clone(),
             Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
-            Part::Name(oid) => quote_literal(&relation_sql(name_in(catalog, *oid), catalog.spells_schemas)),
+            Part::Name(oid) => quote_literal(&catalog.relation_sql(&name_in(catalog, *oid))),
             Part::Read(read) => self.read_sql(read, catalog, &mut newcomers),
             Part::Type(oid) => catalog.type_numbered(*oid).map(|own| own.sql(catalog)).unwrap_or_default(),
             Part::Label(oid, value) => {
                 let ty = catalog.type_from_oid(*oid).unwrap_or(Type::Unknown);
                 quote_literal(&value.to_text(&ty, &Default::default()))
             }
-            Part::Function(_, name) => relation_sql(name, catalog.spells_schemas),
+            Part::Function(extension, name) => match catalog.entry(*extension).map(Entry::full_name) {
+                Some(own) if !catalog.is_visible(Space::Extensions, &own) => {
+                    catalog.qualified_sql(&own.sibling(name))
+                }
+                _ => quoted(name),
+            },
         };
         self.parts.iter().map(spell).collect()
     }
@@ -91,8 +96,12 @@ impl Definition {
     /// Aliases make the relation look as it did.
     fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut Newcomers) -> String {
         let name = name_in(catalog, read.relation);
-        let (relation, alias) =
-            (relation_sql(name, catalog.spells_schemas || self.words.contains(name)), quoted(&read.alias));
+        let relation = if self.words.contains(&*name) {
+            catalog.qualified_sql(&name)
+        } else {
+            catalog.relation_sql(&name)
+        };
+        let alias = quoted(&read.alias);
         let today = catalog.columns(read.relation);
         if self.sealed && !today.iter().map(|own| own.0).eq(read.columns.iter().map(|own| own.0)) {
             let column = |(position, called): &(usize, String)| {
@@ -111,7 +120,7 @@ impl Definition {
         }
         match called.iter().zip(&today).rposition(|(called, own)| called != own.1) {
             Some(last) => format!("{relation} {alias}({})", name_list(&called[..=last])),
-            None if read.alias == name => relation,
+            None if read.alias == name.local => relation,
             None => format!("{relation} {alias}"),
         }
     }
@@ -148,7 +157,7 @@ impl Definition {
                     && read.key.is_none_or(|oid| table.primary_key.as_ref().is_some_and(|key| key.oid == oid))
             })
         };
-        self.relations().all(|oid| catalog.name_of(oid).is_some())
+        self.relations().all(|oid| catalog.relation_numbered(oid).is_some())
             && self.reads().all(has_parts)
             && self.types_and_extensions().all(|oid| catalog.entry(oid).is_some())
     }
@@ -186,13 +195,8 @@ impl Catalog {
 }
 
 /// Nothing is dropped while a definition depends on it.
-fn name_in(catalog: &Catalog, relation: Oid) -> &str {
+fn name_in(catalog: &Catalog, relation: Oid) -> FullName {
     catalog.name_of(relation).unwrap_or_default()
-}
-
-/// With its schema if that is wanted, or if a system table could have the name.
-fn relation_sql(name: &str, wants_schema: bool) -> String {
-    if wants_schema || name.starts_with("pg_") { format!("{SCHEMA}.{}", quoted(name)) } else { quoted(name) }
 }
 
 /// `a, "B"`.

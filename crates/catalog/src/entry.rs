@@ -1,4 +1,5 @@
-//! What the catalog stores as one row: a table with all its parts, a view, a sequence, a type, an extension or a role.
+//! What the catalog stores as one row: a table with all its parts, a view, a sequence, a type, an extension, a schema,
+//! a database or a role.
 //!
 //! Fields and variants are stored under their names (docs/formats/catalog.md), so none may be renamed. A new field
 //! has `#[serde(default, skip_serializing_if = "is_default")]`.
@@ -12,8 +13,8 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Catalog, Check, Collation, Column, Comments, Definition, Extension, Oid, Role, Table, UserType,
-    is_default,
+    Access, Catalog, Check, Collation, Column, Comments, Database, Definition, Extension, FullName, Oid,
+    Role, Schema, Table, UserType, is_default,
 };
 
 /// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
@@ -25,13 +26,15 @@ pub enum Entry {
     Role(Arc<Role>),
     UserType(Arc<UserType>),
     Extension(Arc<Extension>),
+    Schema(Arc<Schema>),
+    Database(Arc<Database>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct View {
     pub oid: Oid,
-    pub name: String,
+    pub name: FullName,
     /// Its output is `columns`.
     pub query: Definition,
     pub columns: Vec<(String, Type)>,
@@ -49,7 +52,7 @@ pub struct View {
 #[serde(deny_unknown_fields)]
 pub struct Sequence {
     pub oid: Oid,
-    pub name: String,
+    pub name: FullName,
     pub ty: Type,
     pub start: i64,
     pub increment: i64,
@@ -69,14 +72,14 @@ pub struct Sequence {
 
 impl View {
     /// The tables and views that its query reads, each once.
-    pub fn reads<'a>(&'a self, catalog: &'a Catalog) -> BTreeSet<&'a str> {
+    pub fn reads(&self, catalog: &Catalog) -> BTreeSet<FullName> {
         self.query.reads().filter_map(|read| catalog.name_of(read.relation)).collect()
     }
 }
 
 impl Sequence {
     /// As `CREATE SEQUENCE` makes it, but for its owner and its counter.
-    pub fn new(oid: Oid, name: String, ty: Type) -> Sequence {
+    pub fn new(oid: Oid, name: FullName, ty: Type) -> Sequence {
         let (owned_by, access, comments) = Default::default();
         Sequence {
             oid,
@@ -106,6 +109,8 @@ macro_rules! of_any {
             Entry::Role($own) => $then,
             Entry::UserType($own) => $then,
             Entry::Extension($own) => $then,
+            Entry::Schema($own) => $then,
+            Entry::Database($own) => $then,
         }
     };
 }
@@ -126,6 +131,7 @@ macro_rules! kinds {
             /// For messages.
             pub fn kind(&self) -> &'static str {
                 match self {
+                    Entry::Table(own) if own.materialized.is_some() => "materialized view",
                     $(Entry::$kind(_) => $noun,)*
                 }
             }
@@ -141,7 +147,7 @@ macro_rules! kinds {
 }
 kinds!(
     Table table "table", View view "view", Sequence sequence "sequence", Role role "role",
-    UserType user_type "type", Extension extension "extension"
+    UserType user_type "type", Extension extension "extension", Schema schema "schema", Database database "database"
 );
 
 impl PartialEq for Entry {
@@ -160,6 +166,11 @@ impl Entry {
         of_any!(self, own => &own.name)
     }
 
+    /// That of a view of either kind.
+    pub fn query(&self) -> Option<&Definition> {
+        self.view().map(|own| &own.query).or_else(|| Some(&self.table()?.materialized.as_ref()?.query))
+    }
+
     pub fn comments(&self) -> &Comments {
         of_any!(self, own => &own.comments)
     }
@@ -169,8 +180,17 @@ impl Entry {
         self
     }
 
-    pub fn with_name(mut self, name: String) -> Entry {
-        of_any!(&mut self, own => Arc::make_mut(own).name = name);
+    pub fn with_name(mut self, name: FullName) -> Entry {
+        match &mut self {
+            Entry::Table(own) => Arc::make_mut(own).name = name,
+            Entry::View(own) => Arc::make_mut(own).name = name,
+            Entry::Sequence(own) => Arc::make_mut(own).name = name,
+            Entry::UserType(own) => Arc::make_mut(own).name = name,
+            Entry::Extension(own) => Arc::make_mut(own).name = name,
+            Entry::Schema(own) => Arc::make_mut(own).name = name.local,
+            Entry::Database(own) => Arc::make_mut(own).name = name.local,
+            Entry::Role(own) => Arc::make_mut(own).name = name.local,
+        }
         self
     }
 
@@ -182,6 +202,8 @@ impl Entry {
             Entry::Sequence(own) => Some(&own.access),
             Entry::UserType(own) => Some(&own.access),
             Entry::Extension(own) => Some(&own.access),
+            Entry::Schema(own) => Some(&own.access),
+            Entry::Database(own) => Some(&own.access),
             Entry::Role(_) => None,
         }
     }
@@ -194,6 +216,8 @@ impl Entry {
             Entry::Sequence(own) => Sequence { access, ..Sequence::clone(own) }.into(),
             Entry::UserType(own) => UserType { access, ..UserType::clone(own) }.into(),
             Entry::Extension(own) => Extension { access, ..Extension::clone(own) }.into(),
+            Entry::Schema(own) => Schema { access, ..Schema::clone(own) }.into(),
+            Entry::Database(own) => Database { access, ..Database::clone(own) }.into(),
             Entry::Role(_) => self.clone(),
         }
     }
@@ -222,7 +246,11 @@ impl Entry {
                 let parents = table.foreign_keys.iter().map(|key| key.parent);
                 let indexed =
                     table.indexes.iter().flat_map(|index| index.definitions()).flat_map(Definition::objects);
-                needs_of(&table.columns, &table.checks).chain(parents).chain(indexed).collect()
+                needs_of(&table.columns, &table.checks)
+                    .chain(parents)
+                    .chain(self.query().into_iter().flat_map(Definition::objects))
+                    .chain(indexed)
+                    .collect()
             }
             Entry::View(view) => {
                 let enums = view.columns.iter().filter_map(|(_, ty)| ty.enumeration());
@@ -232,7 +260,7 @@ impl Entry {
                 needs_of(std::slice::from_ref(&domain.value), &domain.checks).collect()
             }
             Entry::Sequence(sequence) => sequence.owned_by.iter().map(|(table, _)| *table).collect(),
-            Entry::Role(_) | Entry::UserType(_) | Entry::Extension(_) => BTreeSet::new(),
+            _ => BTreeSet::new(),
         }
     }
 
@@ -242,8 +270,8 @@ impl Entry {
         let columns = match self {
             Entry::Table(table) => size_of_val(&table.columns[..]),
             Entry::View(view) => size_of_val(&view.columns[..]),
-            Entry::Sequence(_) | Entry::UserType(_) | Entry::Extension(_) => 0,
             Entry::Role(_) => return 0,
+            _ => 0,
         };
         columns + postcard::serialize_with_flavor(self, Size::default()).expect("counting bytes cannot fail")
     }

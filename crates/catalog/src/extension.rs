@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Comments, Oid, is_default};
+use crate::{Access, Catalog, Comments, FullName, Oid, Space, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Extension {
     pub oid: Oid,
-    pub name: String,
+    pub name: FullName,
     /// It only names the owner.
     pub access: Access,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -53,12 +53,25 @@ impl Available {
     /// The extension that a call by this name needs, and the name without its schema.
     pub fn with_function(called: &str) -> Option<(&'static Available, &str)> {
         // `pg_catalog` has one too, and is searched first.
-        let name = called.strip_prefix("public.").or((called != "gen_random_uuid").then_some(called))?;
+        let name = called
+            .rsplit_once('.')
+            .map(|(_, name)| name)
+            .or((called != "gen_random_uuid").then_some(called))?;
         let has = |own: &&Available| own.refuses(name) || own.functions.split(' ').any(|own| own == name);
         Available::ALL.iter().find(has).map(|own| (own, name))
     }
 
     pub fn refuses(&self, function: &str) -> bool {
         self.refused.split(' ').any(|own| own == function)
+    }
+}
+
+impl Catalog {
+    /// The extension in whose schema a call by this name finds its function.
+    pub fn extension_with(&self, called: &str) -> Option<&Extension> {
+        let (available, _) = Available::with_function(called)?;
+        let parts = Vec::from_iter(called.split('.'));
+        let found = self.find(&self.search, Space::Extensions, &parts[..parts.len() - 1], available.name);
+        Some(found.ok()??.entry.extension()?)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lg_types::{TableId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, SCHEMA, Table};
+use crate::{Catalog, Column, Table};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,7 +33,7 @@ pub struct Shape {
 }
 
 impl Table {
-    pub fn shape(&self) -> Shape {
+    pub fn shape(&self, catalog: &Catalog) -> Shape {
         let shown = |(position, column): (usize, &Column)| Column {
             missing: column.missing.clone(),
             hidden: column.hidden && !self.key.contains(&position),
@@ -42,7 +42,7 @@ impl Table {
         Shape {
             since: self.feed.as_ref().map_or(0, |feed| feed.since),
             storage: self.id,
-            schema: SCHEMA.into(),
+            schema: catalog.schema_name(self.name.schema).into(),
             name: self.name.to_string(),
             columns: self.columns.iter().enumerate().map(shown).collect(),
             key: self.key.clone(),
@@ -50,10 +50,10 @@ impl Table {
     }
 
     /// Those whose changes may still be kept, oldest first.
-    pub fn shapes(&self) -> impl Iterator<Item = Shape> {
+    pub fn shapes(&self, catalog: &Catalog) -> impl Iterator<Item = Shape> {
         self.feed
             .iter()
-            .flat_map(|feed| feed.past.iter().map(|(shape, _)| shape.clone()).chain([self.shape()]))
+            .flat_map(|feed| feed.past.iter().map(|(shape, _)| shape.clone()).chain([self.shape(catalog)]))
     }
 
     /// Those of `WITH (..)` that are set, with their values.

@@ -1,7 +1,7 @@
-//! What the database contains: tables, indexes, views, sequences, types, extensions and roles.
+//! What the cluster contains: databases, schemas, tables, indexes, views, sequences, types, extensions and roles.
 //!
 //! These are plain definitions, which `lg_catalog_store` keeps as rows of `TableId::CATALOG`. An object is its number.
-//! Its name only leads to that, through `names.rs`. There is one database and one schema, `public`.
+//! Its name only leads to that, through `names.rs`. A session's copy also knows where that session searches.
 //!
 //! A copy of a [`Catalog`] shares all that it has not changed. So copying one, changing it and comparing the two cost
 //! what the change does, however many tables there are.
@@ -15,6 +15,8 @@ mod foreign_key;
 mod index;
 mod names;
 mod role;
+mod schema;
+mod search;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -33,12 +35,16 @@ pub use extension::{Available, Extension};
 pub use feed::{Feed, Shape};
 pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
-pub use names::{Relation, no_such_relation};
+pub use names::{FullName, Relation, Space, no_such_relation};
 pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
-pub use table::{Check, Collation, Column, Identity, PrimaryKey, Table};
+pub use schema::{Class, Database, DefaultPrivileges, Presets, Schema};
+pub use search::{SYSTEM_SCHEMAS, Search, TEMPORARY_SCHEMA, no_such_schema};
+pub use table::{Check, Collation, Column, Identity, Materialized, OnCommit, PrimaryKey, Table};
 pub use user_type::{Domain, UserType, Values};
 
+/// The first database, which cannot be dropped.
 pub const DATABASE: &str = "leasegrid";
+pub const DATABASE_OID: Oid = 5;
 pub const SCHEMA: &str = "public";
 pub const SCHEMA_OID: Oid = 2200;
 
@@ -51,14 +57,17 @@ pub type Oid = u32;
 /// The first number that PostgreSQL leaves to users' objects.
 pub const FIRST_OID: Oid = 16384;
 
+/// Temporary objects draw theirs from these. All others count up from [`FIRST_OID`].
+pub const TEMPORARY_OIDS: std::ops::Range<Oid> = 0x1000_0000..0x2000_0000;
+
 pub const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     /// Rises with every committed change.
     pub version: u64,
-    /// For a reader whose `search_path` lacks `public`: definitions name each relation with its schema.
-    pub spells_schemas: bool,
+    /// Decides what names mean, and how definitions read back.
+    pub search: Search,
     entries: OrdMap<Oid, Entry>,
     // The rest is worked out from `entries`.
     names: names::Names,
@@ -69,6 +78,8 @@ pub struct Catalog {
     /// An object, and an entry that needs it.
     needs: OrdSet<(Oid, Oid)>,
     bytes: usize,
+    /// There is one database with one schema, which is `public` and open to all.
+    has_only_public: bool,
 }
 
 /// What one entry was, and what it is.
@@ -82,6 +93,15 @@ pub struct Change<'a> {
 impl Catalog {
     /// That of a new cluster.
     pub fn initial() -> Catalog {
+        let (mut catalog, database) =
+            (Catalog::unstored(), Database::new(DATABASE_OID, DATABASE.into(), ADMIN));
+        catalog.put(Schema::public(SCHEMA_OID, &database));
+        catalog.put(database);
+        catalog
+    }
+
+    /// What every catalog has without storing it.
+    pub fn unstored() -> Catalog {
         let mut catalog = Catalog::default();
         catalog.put(Role::admin());
         catalog
@@ -131,7 +151,9 @@ impl Catalog {
         self.storage.extend(entry.storage().map(|id| (id, oid)));
         self.needs.extend(entry.needs().into_iter().map(|needed| (needed, oid)));
         self.bytes += entry.bytes();
+        let space = entry.place().0;
         self.entries.insert(oid, entry);
+        self.note_change(space);
     }
 
     pub fn remove(&mut self, oid: Oid) {
@@ -141,6 +163,17 @@ impl Catalog {
         entry.storage().for_each(|id| _ = self.storage.remove(&id));
         entry.needs().into_iter().for_each(|needed| _ = self.needs.remove(&(needed, oid)));
         self.bytes -= entry.bytes();
+        self.note_change(entry.place().0);
+    }
+
+    fn note_change(&mut self, space: Space) {
+        if matches!(space, Space::Schemas | Space::Databases) {
+            let is_open = self
+                .schema(DATABASE_OID, SCHEMA)
+                .is_some_and(|own| self.allows(PUBLIC, &own.access, Privilege::Usage));
+            let all = || self.all(Space::Databases).chain(self.all(Space::Schemas)).map(Entry::oid);
+            self.has_only_public = is_open && all().eq([DATABASE_OID, SCHEMA_OID]);
+        }
     }
 
     /// What has been put or removed on the way to `new`, even if it was put as it had been.

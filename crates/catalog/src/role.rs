@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Comments, Entry, Oid, is_default, no_such_relation};
+use crate::{Catalog, Comments, Entry, FullName, Oid, Presets, Space, is_default, no_such_relation};
 
 /// The role that a new cluster has. It is not stored: its password is one of the cluster's secrets.
 pub const ADMIN: &str = "leasegrid";
@@ -20,12 +20,14 @@ pub struct Role {
     pub name: String,
     pub superuser: bool,
     pub login: bool,
-    /// May create tables, views and sequences.
-    pub create: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub creates_databases: bool,
     /// A SCRAM verifier in PostgreSQL's notation. Never show it.
     pub verifier: Option<String>,
     /// It has these roles' privileges too.
     pub member_of: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Presets,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comments: Comments,
 }
@@ -38,8 +40,12 @@ pub enum Privilege {
     Update,
     Delete,
     Truncate,
-    /// Of a sequence. On a table only `ALL` grants or revokes it, so there it stands for PostgreSQL's `MAINTAIN`.
+    /// Of a sequence or a schema. On a table only `ALL` grants or revokes it, so there it stands for PostgreSQL's `MAINTAIN`.
     Usage,
+    /// Of a schema or a database.
+    Create,
+    Temporary,
+    Connect,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,7 +60,7 @@ const WAIVED: &str = "";
 
 impl Role {
     pub(crate) fn admin() -> Role {
-        Role { oid: 10, name: ADMIN.into(), superuser: true, login: true, create: true, ..Role::default() }
+        Role { oid: 10, name: ADMIN.into(), superuser: true, login: true, ..Role::default() }
     }
 }
 
@@ -97,13 +103,16 @@ impl Access {
 
 impl Catalog {
     /// Who may use this table, view or sequence.
-    pub fn access(&self, name: &str) -> Option<&Access> {
+    pub fn access(&self, name: &FullName) -> Option<&Access> {
         self.named(name)?.access()
     }
 
-    /// A relation that `role` owns or has a privilege on.
+    /// An object that `role` owns or has a privilege on.
     pub fn relation_naming(&self, role: &str) -> Option<&Entry> {
-        self.entries().find(|entry| entry.access().is_some_and(|access| access.names(role)))
+        self.entries().find(|entry| {
+            let defaults = entry.defaults().into_iter().flat_map(BTreeMap::values);
+            defaults.chain(entry.access()).any(|access| access.names(role))
+        })
     }
 
     pub fn is_superuser(&self, role: &str) -> bool {
@@ -131,19 +140,44 @@ impl Catalog {
         self.is_superuser(role) || self.is_member(role, other)
     }
 
-    pub fn owns(&self, role: &str, relation: &str) -> bool {
+    pub fn owns(&self, role: &str, relation: &FullName) -> bool {
         self.access(relation).is_some_and(|access| self.is_member(role, &access.owner))
     }
 
-    pub fn may_create(&self, role: &str) -> bool {
-        self.is_superuser(role) || self.roles().any(|other| other.create && self.is_member(role, &other.name))
+    fn may_create(&self, role: &str) -> bool {
+        let mut places = self
+            .all(Space::Databases)
+            .chain(self.all(Space::Schemas))
+            .filter_map(|own| self.lasting_access(own));
+        places.any(|access| self.allows(role, access, Privilege::Create))
+            || self.role(role).is_some_and(|own| own.creates_databases)
     }
 
-    /// Whether it may change any relation's definition, which `TRUNCATE` does too.
+    pub fn check_schema(&self, role: &str, schema: Oid, privilege: Privilege) -> Result<()> {
+        let is_open = self.has_only_public && privilege == Privilege::Usage;
+        if is_open
+            || self.schema_numbered(schema).is_some_and(|own| self.allows(role, &own.access, privilege))
+        {
+            return Ok(());
+        }
+        Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {}", self.schema_name(schema)))
+    }
+
+    /// Whether it may change any lasting relation's definition, which `TRUNCATE` does too.
     pub fn may_define(&self, role: &str) -> bool {
         self.may_create(role)
-            || self.entries().filter_map(Entry::access).any(|access| self.is_member(role, &access.owner))
-            || self.tables().any(|table| self.allows(role, &table.access, Privilege::Truncate))
+            || self
+                .entries()
+                .filter_map(|own| self.lasting_access(own))
+                .any(|access| self.is_member(role, &access.owner))
+            || self.tables().any(|table| {
+                !self.is_temporary_schema(table.name.schema)
+                    && self.allows(role, &table.access, Privilege::Truncate)
+            })
+    }
+
+    fn lasting_access<'a>(&self, entry: &'a Entry) -> Option<&'a Access> {
+        entry.access().filter(|_| !self.is_temporary(entry))
     }
 
     /// Whether it may write the rows of any table.
@@ -157,7 +191,7 @@ impl Catalog {
     }
 
     /// Others than the owner need `UPDATE`, as for any lease.
-    pub fn check_may_lock(&self, role: &str, table: &str) -> Result<()> {
+    pub fn check_may_lock(&self, role: &str, table: &FullName) -> Result<()> {
         let has = |privilege| self.check_privilege(role, table, privilege).is_ok();
         if self.owns(role, table)
             && [Privilege::Delete, Privilege::Truncate, Privilege::Usage].into_iter().any(has)
@@ -167,7 +201,13 @@ impl Catalog {
         self.check_privilege(role, table, Privilege::Update)
     }
 
-    pub fn check_privilege(&self, role: &str, relation: &str, privilege: Privilege) -> Result<()> {
+    pub fn check_privilege(&self, role: &str, relation: &FullName, privilege: Privilege) -> Result<()> {
+        self.check_relation(role, relation, privilege)?;
+        self.check_schema(role, relation.schema, Privilege::Usage)
+    }
+
+    /// What a definition names needs no right to its schema.
+    pub fn check_relation(&self, role: &str, relation: &FullName, privilege: Privilege) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
         match self.allows(role, access, privilege) {
             true => Ok(()),

@@ -7,13 +7,15 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Comments, Definition, Feed, ForeignKey, Index, Oid, ROW_ID, is_default};
+use crate::{
+    Access, Catalog, Comments, Definition, Feed, ForeignKey, FullName, Index, Oid, ROW_ID, is_default,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Table {
     pub oid: Oid,
-    pub name: String,
+    pub name: FullName,
     /// Where its rows are. Rewriting the table changes this, and keeps `oid`.
     pub id: TableId,
     /// The layout version. Every change to this definition raises it.
@@ -33,6 +35,11 @@ pub struct Table {
     pub require_lease: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub feed: Option<Feed>,
+    /// If it is a materialized view.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub materialized: Option<Box<Materialized>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub on_commit: OnCommit,
     pub access: Access,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comments: Comments,
@@ -79,6 +86,23 @@ pub enum Identity {
     ByDefault,
 }
 
+/// What the end of a transaction does to a temporary table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnCommit {
+    #[default]
+    PreserveRows,
+    DeleteRows,
+    Drop,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Materialized {
+    pub query: Definition,
+    /// Otherwise it cannot be read.
+    pub is_populated: bool,
+}
+
 /// All of these order text by its bytes. They only decide which later definitions are legal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Collation {
@@ -107,7 +131,7 @@ pub struct Check {
 
 impl Table {
     /// It has no columns, storage or owner yet.
-    pub fn new(oid: Oid, name: String) -> Table {
+    pub fn new(oid: Oid, name: FullName) -> Table {
         let (columns, key, primary_key, indexes, checks, require_lease, access, comments) =
             Default::default();
         Table {
@@ -122,11 +146,20 @@ impl Table {
             checks,
             foreign_keys: Vec::new(),
             disabled_keys: BTreeSet::new(),
+            materialized: None,
+            on_commit: OnCommit::default(),
             require_lease,
             feed: None,
             access,
             comments,
         }
+    }
+
+    /// Fails for a materialized view.
+    pub fn check_is_plain(&self) -> Result<()> {
+        self.materialized.as_ref().map_or(Ok(()), |_| {
+            Err(error!(WRONG_OBJECT_TYPE, "\"{}\" is a materialized view, and not a table", self.name))
+        })
     }
 
     pub fn layout(&self) -> Layout {

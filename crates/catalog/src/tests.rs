@@ -10,7 +10,12 @@ fn table(oid: Oid, name: &str, index: &str, sequence: Oid) -> Table {
     let default = Some(Definition::next_value_of(sequence));
     let index = Index::new(oid + 1, index.into(), TableId(u64::from(oid) + 1), vec![0], IndexKind::Plain);
     let columns = vec![Column { default, ..Column::new("a".into(), Type::Int4) }];
-    Table { id: TableId(oid.into()), columns, indexes: vec![index], ..Table::new(oid, name.into()) }
+    Table {
+        id: TableId(oid.into()),
+        columns,
+        indexes: vec![index],
+        ..Table::new(oid, FullName::public(name))
+    }
 }
 
 #[test]
@@ -21,8 +26,14 @@ fn two_tables_swap_their_names_in_either_order() {
         catalog.put(table(2, "a", "i", 0));
         catalog.put(table(4, "b", "j", 0));
         order.into_iter().for_each(|at| catalog.put(swapped[at].clone()));
-        assert_eq!(["a", "i", "b", "j"].map(|name| catalog.oid(name)), [4, 5, 2, 3].map(Some));
-        assert!(catalog.table("i").is_err() && catalog.table_with_index("a").is_none());
+        assert_eq!(
+            ["a", "i", "b", "j"].map(|name| catalog.oid(&FullName::public(name))),
+            [4, 5, 2, 3].map(Some)
+        );
+        assert!(
+            catalog.table(&FullName::public("i")).is_err()
+                && catalog.table_with_index(&FullName::public("a")).is_none()
+        );
     }
 }
 
@@ -53,7 +64,7 @@ fn names_storage_dependents_and_changes_follow_random_edits() {
         assert_eq!((&catalog.needs, catalog.bytes), (&afresh.needs, afresh.bytes));
         for old in earlier_model.values() {
             let is_kept = model.get(&old.oid) == Some(old);
-            assert_eq!(catalog.table_with_index(&old.indexes[0].name).is_some(), is_kept);
+            assert_eq!(catalog.table_with_index(&old.name.sibling(&old.indexes[0].name)).is_some(), is_kept);
         }
     }
 }

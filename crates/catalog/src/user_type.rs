@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use lg_value::{Enum, Labels, Type, user_type_sql};
+use lg_value::{Enum, Labels, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Catalog, Check, Column, Comments, Entry, Oid, Table, is_default};
+use crate::{Access, Catalog, Check, Column, Comments, Entry, FullName, Oid, Space, Table, is_default};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UserType {
     /// The next is kept for its array.
     pub oid: Oid,
-    pub name: String,
+    pub name: FullName,
     pub values: Values,
     /// Everyone may use a type, so this only names its owner.
     pub access: Access,
@@ -39,9 +39,11 @@ impl UserType {
     /// What its values are computed as.
     pub fn ty(&self) -> Type {
         match &self.values {
-            Values::Enum(labels) => {
-                Type::Enum(Arc::new(Enum { oid: self.oid, name: self.name.clone(), labels: labels.clone() }))
-            }
+            Values::Enum(labels) => Type::Enum(Arc::new(Enum {
+                oid: self.oid,
+                name: self.name.to_string(),
+                labels: labels.clone(),
+            })),
             Values::Domain(domain) => domain.value.ty.clone(),
         }
     }
@@ -51,14 +53,14 @@ impl UserType {
     }
 
     pub fn sql(&self, catalog: &Catalog) -> String {
-        user_type_sql(&self.name, catalog.spells_schemas)
+        catalog.name_sql(Space::Types, &self.name)
     }
 }
 
 impl Domain {
     /// What its checks are about: a table whose one column is `VALUE`.
     pub fn as_table(&self) -> Table {
-        Table { columns: vec![self.value.clone()], ..Table::new(0, String::new()) }
+        Table { columns: vec![self.value.clone()], ..Table::new(0, FullName::default()) }
     }
 }
 
@@ -90,7 +92,9 @@ impl Catalog {
                 own.ty()
             }
             Type::Array(element) => self.refreshed(element).array(),
-            Type::Record(fields) => Type::Record(fields.iter().map(|own| self.refreshed(own)).collect()),
+            Type::Record(fields) => {
+                Type::Record(fields.retyped(fields.iter().map(|own| self.refreshed(own)).collect()))
+            }
             _ => ty.clone(),
         }
     }

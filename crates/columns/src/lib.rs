@@ -46,15 +46,19 @@ pub fn data_type(ty: &Type) -> DataType {
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Byte => DataType::Utf8,
         Type::Json | Type::Jsonb | Type::Void | Type::Unknown => DataType::Utf8,
         Type::Reference | Type::Regtype => DataType::Utf8,
-        Type::Padded | Type::Enum(_) | Type::Inet => DataType::Binary,
+        Type::Padded | Type::Enum(_) | Type::Inet | Type::Cidr => DataType::Binary,
         Type::Uuid => DataType::FixedSizeBinary(16),
         Type::Date => DataType::Date32,
         Type::Time => DataType::Time64(TimeUnit::Microsecond),
         Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
         Type::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
-        Type::Bytea | Type::Numeric(_) | Type::Interval | Type::Array(_) | Type::Vector | Type::Record(_) => {
-            DataType::Binary
-        }
+        Type::Bytea
+        | Type::Numeric(_)
+        | Type::Interval
+        | Type::Array(_)
+        | Type::Vector
+        | Type::Record(_)
+        | Type::OldRecord(_) => DataType::Binary,
     }
 }
 

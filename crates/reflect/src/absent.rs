@@ -1,19 +1,20 @@
-//! More catalogs of what no user can make here. `pg_dump` reads them all, to find that there is nothing to dump.
+//! More catalogs that `pg_dump` reads. Nearly all are of what no user can make here.
 //!
 //! Like `pg_proc`, they do not list what is built in.
 
 use crate::Table;
-use crate::pg_catalog::empty;
+use crate::pg_catalog::{empty, table};
 
 /// A table's place in this list is its number, so new ones go last.
 pub static TABLES: &[Table] = &[
     empty("pg_amop", "oid oid, amopfamily oid"),
     empty("pg_amproc", "oid oid, amprocfamily oid"),
     empty("pg_conversion", "oid oid, conname name, connamespace oid, conowner oid"),
-    empty("pg_db_role_setting", "setdatabase oid, setrole oid, setconfig text[]"),
-    empty(
+    table("pg_db_role_setting", "setdatabase oid, setrole oid, setconfig text[]", crate::schemas::presets),
+    table(
         "pg_default_acl",
         "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]",
+        crate::acl::defaults,
     ),
     empty(
         "pg_event_trigger",

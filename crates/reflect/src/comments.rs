@@ -15,16 +15,14 @@ pub struct Description<'a> {
     pub text: &'a str,
 }
 
-/// As in PostgreSQL. `pg_dump` would otherwise remove it wherever its dump is restored.
-const OF_SCHEMA: Description =
-    Description { oid: PUBLIC_OID, class: PG_NAMESPACE_OID, column: 0, text: "standard public schema" };
-
 fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
     entry.comments().iter().map(move |(subject, text)| {
         let (oid, class, column) = match (*subject, entry) {
             (Subject::Whole, Entry::Role(role)) => (role.oid, PG_AUTHID_OID, 0),
             (Subject::Whole, Entry::UserType(own)) => (own.oid, PG_TYPE_OID, 0),
             (Subject::Whole, Entry::Extension(own)) => (own.oid, PG_EXTENSION_OID, 0),
+            (Subject::Whole, Entry::Schema(own)) => (own.oid, PG_NAMESPACE_OID, 0),
+            (Subject::Whole, Entry::Database(own)) => (own.oid, PG_DATABASE_OID, 0),
             (Subject::Whole, _) => (entry.oid(), PG_CLASS_OID, 0),
             (Subject::Column(at), Entry::Table(table)) => (table.oid, PG_CLASS_OID, table.column_number(at)),
             (Subject::Column(at), _) => (entry.oid(), PG_CLASS_OID, at as i64 + 1),
@@ -37,35 +35,48 @@ fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
 
 /// The comment on the object `oid`, or on one of its columns, that is `wanted`.
 pub fn find(catalog: &Catalog, oid: Oid, wanted: impl Fn(&Description) -> bool) -> Value {
-    let mut all = catalog.entry_with(oid).into_iter().flat_map(descriptions).chain([OF_SCHEMA]);
+    let mut all = catalog.entry_with(oid).into_iter().flat_map(descriptions);
     all.find(|own| own.oid == oid && wanted(own)).map(|own| own.text).into()
 }
 
 pub fn on_relations(catalog: &Catalog) -> Rows {
-    let all = catalog.entries().filter(|entry| entry.role().is_none()).flat_map(descriptions);
-    all.chain([OF_SCHEMA]).map(|own| row![own.oid, own.class, own.column, own.text]).collect()
+    let schemas = catalog.contents(catalog.search.database());
+    let all =
+        schemas.flat_map(|schema| catalog.contents(schema.oid()).chain([schema])).flat_map(descriptions);
+    all.map(|own| row![own.oid, own.class, own.column, own.text]).collect()
 }
 
+/// And on databases.
 pub fn on_roles(catalog: &Catalog) -> Rows {
-    let all = catalog.entries().filter(|entry| entry.role().is_some()).flat_map(descriptions);
+    let all = catalog
+        .entries()
+        .filter(|entry| entry.role().is_some() || entry.database().is_some())
+        .flat_map(descriptions);
     all.map(|own| row![own.oid, own.class, own.text]).collect()
 }
 
 pub fn statements<'a>(catalog: &'a Catalog, entry: &'a Entry) -> impl Iterator<Item = String> {
-    let (name, columns) = (quoted(entry.name()), catalog.columns(entry.oid()));
+    let columns = catalog.columns(entry.oid());
+    let name = catalog.name_of(entry.oid()).map_or(quoted(entry.name()), |name| catalog.relation_sql(&name));
     entry.comments().iter().filter_map(move |(subject, text)| {
         let on = match *subject {
             Subject::Whole if let Some(own) = entry.user_type() => format!("TYPE {}", own.sql(catalog)),
+            // It comes with the schema.
+            Subject::Whole if entry.schema().is_some() => return None,
             Subject::Whole => format!("{} {name}", entry.kind().to_uppercase()),
             Subject::Column(at) => {
                 format!("COLUMN {name}.{}", quoted(columns.iter().find(|own| own.0 == at)?.1))
             }
-            Subject::Index(oid) => format!("INDEX {}", quoted(catalog.name_of(oid)?)),
+            Subject::Index(oid) => format!("INDEX {}", catalog.relation_sql(&catalog.name_of(oid)?)),
             Subject::Constraint(oid) => {
                 let (_, constraint) = entry.table()?.constraint_names().find(|own| own.0 == oid)?;
                 format!("CONSTRAINT {} ON {name}", quoted(constraint))
             }
         };
-        Some(format!("COMMENT ON {on} IS {}", quote_literal(text)))
+        let statement = format!("COMMENT ON {on} IS {}", quote_literal(text));
+        match entry.extension().and_then(|own| catalog.schema_numbered(own.name.schema)) {
+            Some(schema) => crate::schemas::in_database(catalog, schema.database, vec![statement]).pop(),
+            None => Some(statement),
+        }
     })
 }

@@ -39,6 +39,11 @@ fn spell(expr: &ast::Expr) -> Option<Spelt> {
             format!("({left}{symbol} {})", spell(right)?.sql)
         }
         ast::Expr::Call(call) => match call.name.builtin()? {
+            name if KEYWORDS.contains(&name)
+                && let [digits] = &call.args[..] =>
+            {
+                format!("{}({})", name.to_uppercase(), spell(&digits.value)?.sql)
+            }
             name if name == "user" || KEYWORDS.contains(&name) => name.to_uppercase(),
             // The others have a syntax of their own.
             name if lg_value::quote_identifier(name) == name => {

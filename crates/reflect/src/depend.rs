@@ -54,10 +54,13 @@ pub fn rows(catalog: &Catalog) -> Rows {
     };
     let columns = |table, positions: &[usize]| positions.iter().map(|&at| column(table, at)).collect();
     for own in relations(catalog).filter(|own| !matches!(own.kind, Kind::Index(_))) {
-        add(relation(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, PUBLIC_OID, 0)]);
+        add(relation(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, own.schema, 0)]);
+    }
+    for own in catalog.extensions() {
+        add((PG_EXTENSION_OID, own.oid, 0), NORMAL, vec![(PG_NAMESPACE_OID, own.name.schema, 0)]);
     }
     for own in catalog.user_types() {
-        add(user_type(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, PUBLIC_OID, 0)]);
+        add(user_type(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, own.name.schema, 0)]);
     }
     for (own, domain) in crate::user_types::domains(catalog) {
         let of_default = domain.value.default.iter().flat_map(|default| needs(catalog, default));
@@ -112,10 +115,10 @@ pub fn rows(catalog: &Catalog) -> Rows {
         add(own, AUTOMATIC, vec![column(default.table, default.position)]);
         add(own, NORMAL, needs(catalog, default.value));
     }
-    for view in catalog.views() {
-        let rule = (PG_REWRITE_OID, rule_oid(view), 0);
-        add(rule, INTERNAL, vec![relation(view.oid)]);
-        add(rule, NORMAL, needs(catalog, &view.query));
+    for (rule, view, query) in rules(catalog) {
+        let rule = (PG_REWRITE_OID, rule, 0);
+        add(rule, INTERNAL, vec![relation(view.oid())]);
+        add(rule, NORMAL, needs(catalog, query));
     }
     let row = |(own, other, kind): (Address, Address, &str)| {
         row![own.0, own.1, own.2, other.0, other.1, other.2, kind]

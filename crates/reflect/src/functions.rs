@@ -1,13 +1,14 @@
 //! Functions that read the catalog, and the look-ups behind `regclass` and its kin.
 
 use lg_bind::Argument;
-use lg_catalog::{Catalog, Entry, Oid, SCHEMA, no_such_relation};
+use lg_catalog::{Catalog, Entry, FullName, Oid, SYSTEM_SCHEMAS, Space, no_such_relation};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 
+use crate::acl::default_grants;
 use crate::objects::*;
-use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE, default_grants};
+use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
 use crate::{comments, privileges, user_types};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
@@ -47,16 +48,15 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Ok(found.map(|own| own.definition()).or_else(of_domain).into())
     }),
     ("pg_get_viewdef", "text | bool", Type::Text, |c| {
-        let view = c.catalog.view(&c.relation(0)?);
-        Ok(view.map(|view| format!(" {};", view.query.sql(c.catalog))).into())
+        let query = c.catalog.named(&c.relation(0)?).and_then(Entry::query);
+        Ok(query.map(|query| format!(" {};", query.sql(c.catalog))).into())
     }),
     ("pg_get_ruledef", "oid | bool", Type::Text, |c| {
-        let view = c.catalog.views().find(|view| rule_oid(view) == c.oid());
-        let rule = |view: &lg_catalog::View| {
-            let (name, query) = (quote_identifier(&view.name), view.query.sql(c.catalog));
-            format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {SCHEMA}.{name} DO INSTEAD  {query};")
+        let rule = |(_, view, query): (_, &Entry, &lg_catalog::Definition)| {
+            let (name, query) = (c.catalog.qualified_sql(&view.full_name()), query.sql(c.catalog));
+            format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD  {query};")
         };
-        Ok(view.map(|view| rule(view)).into())
+        Ok(rules(c.catalog).find(|own| own.0 == c.oid()).map(rule).into())
     }),
     ("pg_get_serial_sequence", "text text", Type::Text, |c| {
         let name = c.relation(0)?;
@@ -65,7 +65,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         }
         let table = c.catalog.table(&name)?;
         let sequence = sequence_of(c.catalog, table, table.position(c.text(1))?);
-        Ok(sequence.map(|sequence| format!("{SCHEMA}.{}", quote_identifier(&sequence.name))).into())
+        Ok(sequence.map(|sequence| c.catalog.qualified_sql(&sequence.name)).into())
     }),
     ("leasegrid_definitions", "", Type::Json, |c| match c.catalog.is_superuser(c.role) {
         true => Ok(serde_json::to_string(&crate::Script::of(c.catalog)).map_err(Error::internal)?.into()),
@@ -86,24 +86,45 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("pg_has_role", "text text", Type::Bool, |c| Ok(c.catalog.acts_as(c.role, c.text(0)).into())),
     ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
     ("pg_table_is_visible", "oid", Type::Bool, |c| Ok((!c.is_hidden(c.oid())).into())),
-    // There is one schema for users, and it is always on the path.
-    ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", "oid", Type::Bool, |_| {
-        Ok(true.into())
+    ("pg_type_is_visible", "oid", Type::Bool, |c| {
+        let own =
+            c.catalog.type_numbered(c.oid()).or_else(|| c.catalog.type_numbered(c.oid().wrapping_sub(1)));
+        Ok(own.is_none_or(|own| c.catalog.is_visible(Space::Types, &own.name)).into())
     }),
+    ("pg_function_is_visible pg_collation_is_visible", "oid", Type::Bool, |_| Ok(true.into())),
     ("current_schemas", "bool", Type::Unknown, |c| {
-        let implicit = (c.args[0] == true.into()).then_some(crate::PG_CATALOG);
-        Ok(Value::Array(implicit.into_iter().chain([SCHEMA]).map(Value::from).collect()))
+        let temporary = c.catalog.schema_named(lg_catalog::TEMPORARY_SCHEMA).map(|own| &*own.name);
+        let implicit = temporary.into_iter().chain([crate::PG_CATALOG]).filter(|_| c.args[0] == true.into());
+        Ok(Value::Array(
+            implicit
+                .filter(|own| c.path().all(|named| named != *own))
+                .chain(c.path())
+                .map(Value::from)
+                .collect(),
+        ))
     }),
+    ("current_schema", "", Type::Name, |c| Ok(c.path().next().into())),
     ("pg_encoding_to_char", "int4", Type::Name, |c| Ok(if c.oid() == 6 { "UTF8" } else { "" }.into())),
-    ("pg_relation_is_publishable pg_is_other_temp_schema", "oid", Type::Bool, |_| Ok(false.into())),
-    ("pg_my_temp_schema", "", Type::Oid, |_| Ok(0.into())),
+    ("leasegrid_label", "oid text", Type::Text, |c| {
+        let label = |_| c.catalog.label(&FullName::new(c.oid(), c.text(1)));
+        Ok(c.catalog.schema_numbered(c.oid()).map_or(c.text(1).into(), label).into())
+    }),
+    ("pg_is_other_temp_schema", "oid", Type::Bool, |c| Ok(is_of_other_session(c.catalog, c.oid()).into())),
+    ("pg_relation_is_publishable", "oid", Type::Bool, |_| Ok(false.into())),
+    ("pg_my_temp_schema", "", Type::Oid, |c| {
+        Ok(c.catalog.schema_named(lg_catalog::TEMPORARY_SCHEMA).map_or(0, |own| own.oid).into())
+    }),
     ("obj_description", "oid | text", Type::Text, |c| {
         let class = c.args.get(1).map(|_| system_relations().find(|own| own.1 == c.text(1)).map(|own| own.0));
-        let is_listed = |own: Oid| own != PG_AUTHID_OID && class.is_none_or(|class| class == Some(own));
+        let is_listed = |own: Oid| {
+            ![PG_AUTHID_OID, PG_DATABASE_OID].contains(&own) && class.is_none_or(|class| class == Some(own))
+        };
         Ok(comments::find(c.catalog, c.oid(), |own| own.column == 0 && is_listed(own.class)))
     }),
     ("shobj_description", "oid text", Type::Text, |c| {
-        Ok(comments::find(c.catalog, c.oid(), |own| own.class == PG_AUTHID_OID && c.text(1) == "pg_authid"))
+        Ok(comments::find(c.catalog, c.oid(), |own| {
+            matches!((own.class, c.text(1)), (PG_AUTHID_OID, "pg_authid") | (PG_DATABASE_OID, "pg_database"))
+        }))
     }),
     ("col_description", "oid int4", Type::Text, |c| {
         Ok(comments::find(c.catalog, c.oid(), |own| {
@@ -194,26 +215,43 @@ impl Call<'_> {
         self.args[index].as_str().unwrap_or("")
     }
 
+    /// The schemas of `search_path` that exist and may be used, each once.
+    fn path(&self) -> impl Iterator<Item = &str> {
+        let (Catalog { search, .. }, mut seen) = (self.catalog, std::collections::BTreeSet::new());
+        let name = |item| {
+            self.catalog
+                .schema_in_path(search, item)
+                .map(|own| &*own.name)
+                .or(SYSTEM_SCHEMAS.contains(&item).then_some(item))
+        };
+        search.path().filter_map(name).filter(move |name| seen.insert(*name))
+    }
+
     /// The relation whose name or number an argument has. It is empty for a number that is nobody's.
-    pub fn relation(&self, index: usize) -> Result<String> {
+    pub fn relation(&self, index: usize) -> Result<FullName> {
         if let Ok(oid) = self.text(index).parse() {
-            return Ok(self.catalog.name_of(oid).unwrap_or_default().into());
+            return Ok(self.catalog.name_of(oid).unwrap_or_default());
         }
-        let name = split_name(self.text(index)).1;
-        self.relation_named(self.text(index)).map(|_| name.clone()).ok_or_else(|| no_such_relation(&name))
+        let oid = self
+            .relation_named(self.text(index))
+            .ok_or_else(|| no_such_relation(&split_name(self.text(index)).1))?;
+        Ok(self
+            .catalog
+            .name_of(oid)
+            .unwrap_or_else(|| FullName::new(PG_CATALOG_OID, split_name(self.text(index)).1)))
     }
 
     /// `pg_catalog` is searched first.
     fn relation_named(&self, text: &str) -> Option<Oid> {
         let written = lg_syntax::qualified_name(text).ok()?;
         let system = system_relations().find(|own| Some(own.1) == written.builtin());
-        system.map(|own| own.0).or_else(|| self.catalog.oid(&written.relation().ok()?))
+        system.map(|own| own.0).or_else(|| self.catalog.oid(&written.relation(self.catalog).ok()?))
     }
 
     /// Every object that a reference of this type can name, but for relations and types.
     fn objects(&self, kind: &str) -> Vec<(Oid, &str)> {
         match kind {
-            "regnamespace" => NAMESPACES.into(),
+            "regnamespace" => namespaces(self.catalog).collect(),
             "regrole" => self.catalog.roles().map(|role| (role.oid, &*role.name)).collect(),
             _ => vec![ARRAY_IN],
         }
@@ -239,9 +277,11 @@ impl Call<'_> {
         self.by_number(kind, oid)
     }
 
-    /// Whether it is a user's relation, with the name of one in `pg_catalog`.
+    /// Whether it is a user's relation that its name alone does not find.
     fn is_hidden(&self, oid: Oid) -> bool {
-        self.catalog.name_of(oid).is_some_and(|name| system_relations().any(|own| own.1 == name))
+        self.catalog.name_of(oid).is_some_and(|name| {
+            !self.catalog.is_visible(Space::Relations, &name) || system_relations().any(|own| own.1 == &*name)
+        })
     }
 
     fn by_number(&self, kind: &str, oid: Oid) -> Option<Value> {
@@ -249,11 +289,9 @@ impl Call<'_> {
         let shown = match kind {
             "regtype" => user_types::type_name(self.catalog, oid, -1)?,
             "regprocedure" => (oid == ARRAY_IN.0).then_some(ARRAY_IN_SIGNATURE)?.into(),
-            "regclass" => match self.catalog.name_of(oid).map(quote_identifier) {
-                Some(name) if self.is_hidden(oid) || self.catalog.spells_schemas => {
-                    format!("{SCHEMA}.{name}")
-                }
-                Some(name) => name,
+            "regclass" => match self.catalog.name_of(oid) {
+                Some(name) if self.is_hidden(oid) => self.catalog.qualified_sql(&name),
+                Some(name) => quote_identifier(&name),
                 None => system_relations().find_map(numbered)?,
             },
             _ => self.objects(kind).into_iter().find_map(numbered)?,
@@ -300,9 +338,9 @@ fn identify(call: &Call) -> Result<Value> {
     let name = quote_identifier(relation.name);
     Ok(match call.text(3) {
         "type" => relation.own_entry().map_or("index", Entry::kind).into(),
-        "schema" => SCHEMA.into(),
+        "schema" => quote_identifier(call.catalog.schema_name(relation.full_name().schema)).into(),
         "name" => name.into(),
-        "identity" => format!("{SCHEMA}.{name}").into(),
+        "identity" => call.catalog.qualified_sql(&relation.full_name()).into(),
         other => return Err(error!(UNDEFINED_COLUMN, "column \"{other}\" not found in data type record")),
     })
 }

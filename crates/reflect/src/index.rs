@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use lg_catalog::{Catalog, IndexKey, IndexKind, Oid, SCHEMA, Table};
+use lg_catalog::{Catalog, IndexKey, IndexKind, Oid, Table};
 use lg_value::{Value, quote_identifier};
 
 use crate::objects::{Attribute, column_list};
@@ -90,8 +90,12 @@ impl<'a> Index<'a> {
 
     /// Clients parse this, and expect `btree` of an ordered index.
     pub fn definition(&self, catalog: &Catalog) -> String {
-        let (name, table, shape) =
-            (quote_identifier(self.name), quote_identifier(&self.table.name), self.shape());
+        self.definition_as(catalog, &quote_identifier(self.name), &catalog.qualified_sql(&self.table.name))
+    }
+
+    /// Both names are SQL.
+    pub fn definition_as(&self, catalog: &Catalog, name: &str, table: &str) -> String {
+        let shape = self.shape();
         let unique = if shape.is_unique() { "UNIQUE " } else { "" };
         let keys = shape.keys.iter().enumerate().map(|(place, key)| {
             let class = key.class.map_or(String::new(), |class| format!(" {}", class.name()));
@@ -99,7 +103,7 @@ impl<'a> Index<'a> {
             self.column_sql(catalog, place) + &class + order
         });
         format!(
-            "CREATE {unique}INDEX {name} ON {SCHEMA}.{table} USING btree ({}){}{}{}",
+            "CREATE {unique}INDEX {name} ON {table} USING btree ({}){}{}{}",
             Vec::from_iter(keys).join(", "),
             include_clause(self.table, &shape),
             nulls_clause(&shape),

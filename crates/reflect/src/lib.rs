@@ -4,15 +4,18 @@
 //! Leasegrid lacks exist too, and are empty.
 
 mod absent;
+mod acl;
 mod comments;
 mod defaults;
 mod depend;
 mod functions;
 mod index;
+pub mod like;
 mod objects;
 mod opclass;
 mod pg_catalog;
 mod privileges;
+mod schemas;
 mod script;
 mod standard;
 mod syntax;

@@ -3,28 +3,32 @@
 use std::sync::LazyLock;
 
 use lg_catalog::{
-    Catalog, Collation, Column, Definition, Entry, ForeignKey, Identity, IndexKind, Oid, SCHEMA, Sequence,
+    Catalog, Collation, Column, Definition, Entry, ForeignKey, FullName, Identity, IndexKind, Oid, Sequence,
     Table, View,
 };
-use lg_value::{Type, Value, quote_identifier};
+use lg_value::{Type, Value};
 
 pub use crate::index::{Index, indexes, indexes_of};
 use crate::index::{include_clause, nulls_clause};
 use crate::{INFORMATION_SCHEMA, PG_CATALOG};
 
 pub const PG_CATALOG_OID: Oid = 11;
-pub const PUBLIC_OID: Oid = lg_catalog::SCHEMA_OID;
-pub const NAMESPACES: [(Oid, &str); 4] =
-    [(PG_CATALOG_OID, PG_CATALOG), (PUBLIC_OID, SCHEMA), (13000, INFORMATION_SCHEMA), (13001, "leasegrid")];
-
 /// No catalog lists the cluster's views, and `pg_dump` would take their schema for a user's.
-pub fn listed_namespaces() -> impl Iterator<Item = (Oid, &'static str)> {
-    NAMESPACES.into_iter().filter(|(_, name)| *name != "leasegrid")
+pub const LISTED_SYSTEM_SCHEMAS: [(Oid, &str); 2] =
+    [(PG_CATALOG_OID, PG_CATALOG), (13000, INFORMATION_SCHEMA)];
+
+/// Every schema that the session can name.
+pub fn namespaces(catalog: &Catalog) -> impl Iterator<Item = (Oid, &str)> {
+    LISTED_SYSTEM_SCHEMAS
+        .into_iter()
+        .chain([(13001, "leasegrid")])
+        .chain(catalog.schemas().map(|own| (own.oid, &*own.name)))
 }
 
 /// Catalog tables that other catalog tables or `pg_dump` refer to, with PostgreSQL's numbers.
 pub const PG_CLASS_OID: Oid = 1259;
 pub const PG_AUTHID_OID: Oid = 1260;
+pub const PG_DATABASE_OID: Oid = 1262;
 pub const PG_ATTRDEF_OID: Oid = 2604;
 pub const PG_CONSTRAINT_OID: Oid = 2606;
 pub const PG_NAMESPACE_OID: Oid = 2615;
@@ -36,7 +40,7 @@ const KNOWN_TABLES: [(Oid, &str); 11] = [
     (PG_TYPE_OID, "pg_type"),
     (PG_EXTENSION_OID, "pg_extension"),
     (1255, "pg_proc"),
-    (1262, "pg_database"),
+    (PG_DATABASE_OID, "pg_database"),
     (2601, "pg_am"),
     (3456, "pg_collation"),
     (PG_ATTRDEF_OID, "pg_attrdef"),
@@ -64,11 +68,18 @@ pub fn system_tables(owner: &str) -> impl Iterator<Item = Relation<'_>> {
     static COLUMNS: LazyLock<Vec<Vec<(String, Type)>>> =
         LazyLock::new(|| numbered_tables().map(|(_, table)| table.columns()).collect());
     let described = system_relations().zip(&*COLUMNS);
-    described.map(move |((oid, name), columns)| Relation { oid, name, owner, kind: Kind::System(columns) })
+    described.map(move |((oid, name), columns)| Relation {
+        oid,
+        schema: PG_CATALOG_OID,
+        name,
+        owner,
+        kind: Kind::System(columns),
+    })
 }
 
 pub struct Relation<'a> {
     pub oid: Oid,
+    pub schema: Oid,
     pub name: &'a str,
     pub owner: &'a str,
     pub kind: Kind<'a>,
@@ -98,7 +109,7 @@ pub struct Constraint<'a> {
 pub struct Reference<'a> {
     pub key: &'a ForeignKey,
     pub parent: &'a Table,
-    spells_schema: bool,
+    catalog: &'a Catalog,
 }
 
 /// A relation's column.
@@ -132,8 +143,10 @@ pub fn defaults(catalog: &Catalog) -> impl Iterator<Item = ColumnDefault<'_>> {
     })
 }
 
-pub fn rule_oid(view: &View) -> Oid {
-    FIRST_RULE.wrapping_add(view.oid)
+/// Each view of either kind, after the number of its rule, and with its query.
+pub fn rules(catalog: &Catalog) -> impl Iterator<Item = (Oid, &Entry, &Definition)> {
+    let all = catalog.schemas().flat_map(|schema| catalog.contents(schema.oid));
+    all.filter_map(|view| Some((FIRST_RULE.wrapping_add(view.oid()), view, view.query()?)))
 }
 
 /// A table's primary key and unique constraints.
@@ -177,8 +190,7 @@ pub fn constraints_of<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterat
 
 pub fn foreign_keys<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = Constraint<'a>> {
     table.foreign_keys.iter().filter_map(move |key @ ForeignKey { oid, name, columns, .. }| {
-        let foreign =
-            Some(Reference { key, parent: key.parent_in(catalog)?, spells_schema: catalog.spells_schemas });
+        let foreign = Some(Reference { key, parent: key.parent_in(catalog)?, catalog });
         Some(Constraint {
             oid: *oid,
             name,
@@ -193,13 +205,17 @@ pub fn foreign_keys<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator
 }
 
 pub fn relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
-    let relation = |oid, name, owner, kind| Relation { oid, name, owner, kind };
+    fn relation<'a>(oid: Oid, name: &'a FullName, owner: &'a str, kind: Kind<'a>) -> Relation<'a> {
+        Relation { oid, schema: name.schema, name, owner, kind }
+    }
     let tables = catalog.tables().map(move |t| relation(t.oid, &t.name, &t.access.owner, Kind::Table(t)));
     let views = catalog.views().map(move |v| relation(v.oid, &v.name, &v.access.owner, Kind::View(v)));
     let sequences =
         catalog.sequences().map(move |s| relation(s.oid, &s.name, &s.access.owner, Kind::Sequence));
-    let indexes =
-        indexes(catalog).map(move |i| relation(i.oid, i.name, &i.table.access.owner, Kind::Index(i)));
+    let indexes = indexes(catalog).map(move |i| Relation {
+        name: i.name,
+        ..relation(i.oid, &i.table.name, &i.table.access.owner, Kind::Index(i))
+    });
     tables.chain(views).chain(sequences).chain(indexes)
 }
 
@@ -225,6 +241,10 @@ pub fn type_with_modifier(ty: &Type, modifier: i32) -> String {
         }
         _ => spelt,
     }
+}
+
+pub fn is_of_other_session(catalog: &Catalog, schema: Oid) -> bool {
+    catalog.is_temporary_schema(schema) && catalog.search.temporary != Some(schema)
 }
 
 pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
@@ -301,8 +321,7 @@ impl<'a> Attribute<'a> {
 impl Reference<'_> {
     /// From `REFERENCES` on.
     fn definition(self) -> String {
-        let Reference { key: ForeignKey { parent_columns, rules, .. }, parent, spells_schema } = self;
-        let schema = if spells_schema { format!("{SCHEMA}.") } else { String::new() };
+        let Reference { key: ForeignKey { parent_columns, rules, .. }, parent, catalog } = self;
         let action = |event, action: lg_catalog::KeyAction| {
             (action != Default::default()).then(|| format!(" ON {event} {}", action.words().to_uppercase()))
         };
@@ -311,8 +330,8 @@ impl Reference<'_> {
             action("UPDATE", rules.on_update),
             action("DELETE", rules.on_delete),
         ];
-        let (name, columns) = (quote_identifier(&parent.name), column_list(parent, parent_columns));
-        format!(" REFERENCES {schema}{name}({columns}){}", String::from_iter(clauses.into_iter().flatten()))
+        let (name, columns) = (catalog.relation_sql(&parent.name), column_list(parent, parent_columns));
+        format!(" REFERENCES {name}({columns}){}", String::from_iter(clauses.into_iter().flatten()))
     }
 }
 

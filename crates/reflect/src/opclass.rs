@@ -41,6 +41,7 @@ pub fn class_of(ty: &Type) -> Oid {
     let indexed = match ty {
         Type::Array(_) | Type::Vector => ANY_ARRAY,
         Type::Enum(_) => ANY_ENUM,
+        Type::Cidr => Type::Inet.oid(),
         Type::Varchar(_) => Type::Text.oid(),
         Type::Reference | Type::Regtype => Type::Oid.oid(),
         _ => ty.oid(),

@@ -1,13 +1,13 @@
 //! The tables of `pg_catalog`.
 
-use lg_catalog::{Catalog, Collation, DATABASE, Identity, Oid, PatternClass, Privilege, SCHEMA};
-use lg_types::{Error, Result};
+use lg_catalog::{Catalog, Collation, Identity, Oid, PatternClass};
+
 use lg_value::{Coercion, Type, Value, missing};
 
 use crate::defaults::respelt;
 use crate::objects::*;
 use crate::opclass::{CLASSES, pattern_class};
-use crate::{PG_CATALOG, Rows, Table, comments, row, user_types};
+use crate::{PG_CATALOG, Rows, Table, acl, comments, row, schemas, user_types};
 
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
@@ -17,7 +17,7 @@ const COLLATIONS: [(Oid, Collation); 4] =
 pub const ARRAY_IN: (Oid, &str) = (750, "array_in");
 pub const ARRAY_IN_SIGNATURE: &str = "array_in(cstring,oid,integer)";
 
-const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
+pub const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
     Table { schema: PG_CATALOG, name, columns, rows }
 }
 
@@ -26,25 +26,22 @@ pub const fn empty(name: &'static str, columns: &'static str) -> Table {
 }
 
 pub static TABLES: &[Table] = &[
-    table("pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", |catalog| {
-        let grants = |oid| (oid == PUBLIC_OID).then(|| schema_grants(catalog));
-        listed_namespaces().map(|(oid, name)| row![oid, name, first_role(catalog).oid, grants(oid)]).collect()
-    }),
+    table("pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", schemas::namespaces),
     table(
         "pg_database",
-        "datname name, datdba oid, oid oid=5, encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
+        "datname name, datdba oid, oid oid, datacl text[], encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
          datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C.UTF-8, \
-         datlocale text, daticulocale text, daticurules text, datacl text[], \
+         datlocale text, daticulocale text, daticurules text, \
          datcollversion text, datfrozenxid int8=0, datminmxid int8=0",
-        |catalog| vec![row![DATABASE, first_role(catalog).oid]],
+        schemas::databases,
     ),
     table(
         "pg_class",
         "oid oid, relname name, relowner oid, relkind char, relam oid, relnatts int2, relchecks int2, relhasindex bool, \
-         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], relhastriggers bool, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
-         relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p, \
+         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], relhastriggers bool, relpersistence char, relispopulated bool, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
+         relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, \
          relhassubclass bool=f, relrowsecurity bool=f, \
-         relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, \
+         relforcerowsecurity bool=f, relreplident char=d, relispartition bool=f, \
          relpartbound text, relallvisible int4=0, relfrozenxid int8=0, relminmxid int8=0",
         classes,
     ),
@@ -107,9 +104,9 @@ pub static TABLES: &[Table] = &[
     ),
     table(
         "pg_constraint",
-        "oid oid, conname name, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, contypid oid=0, \
+        "oid oid, conname name, connamespace oid, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, contypid oid=0, \
          condeferrable bool=f, condeferred bool=f, convalidated bool=t, confrelid oid=0, confkey int2[], confupdtype char= , \
-         confdeltype char= , confmatchtype char= , confdelsetcols int2[], connamespace oid=2200, conenforced bool=t, \
+         confdeltype char= , confmatchtype char= , confdelsetcols int2[], conenforced bool=t, \
          conparentid oid=0, conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f",
         |catalog| {
             let describe = |c: Constraint| {
@@ -129,6 +126,7 @@ pub static TABLES: &[Table] = &[
                 let own = row![
                     c.oid,
                     c.name,
+                    c.table.name.schema,
                     c.kind[..1].to_lowercase(),
                     c.table.oid,
                     index,
@@ -142,6 +140,7 @@ pub static TABLES: &[Table] = &[
                 row![
                     check.oid,
                     &*check.name,
+                    own.name.schema,
                     "c",
                     0,
                     0,
@@ -170,24 +169,42 @@ pub static TABLES: &[Table] = &[
     ),
     table(
         "pg_roles",
-        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolcanlogin bool, rolinherit bool=t, rolcreatedb bool=f, \
+        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolcanlogin bool, rolcreatedb bool, rolconfig text[], rolinherit bool=t, \
          rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz, \
-         rolbypassrls bool=f, rolconfig text[]",
+         rolbypassrls bool=f",
         |catalog| {
             catalog
                 .roles()
-                .map(|role| row![role.oid, &*role.name, role.superuser, role.superuser, role.login])
+                .map(|role| {
+                    row![
+                        role.oid,
+                        &*role.name,
+                        role.superuser,
+                        role.superuser,
+                        role.login,
+                        role.superuser || role.creates_databases,
+                        schemas::preset_list(&role.settings)
+                    ]
+                })
                 .collect()
         },
     ),
     table(
         "pg_user",
-        "usesysid oid, usename name, usesuper bool, usecreatedb bool=f, passwd text=********",
+        "usesysid oid, usename name, usesuper bool, usecreatedb bool, useconfig text[], passwd text=********",
         |catalog| {
             catalog
                 .roles()
                 .filter(|role| role.login)
-                .map(|role| row![role.oid, &*role.name, role.superuser])
+                .map(|role| {
+                    row![
+                        role.oid,
+                        &*role.name,
+                        role.superuser,
+                        role.superuser || role.creates_databases,
+                        schemas::preset_list(&role.settings)
+                    ]
+                })
                 .collect()
         },
     ),
@@ -220,14 +237,29 @@ pub static TABLES: &[Table] = &[
         |catalog| {
             catalog
                 .tables()
-                .map(|table| row![SCHEMA, &*table.name, &*table.access.owner, has_index(table)])
+                .filter(|table| table.materialized.is_none())
+                .map(|table| {
+                    row![
+                        catalog.schema_name(table.name.schema),
+                        &*table.name,
+                        &*table.access.owner,
+                        has_index(table)
+                    ]
+                })
                 .collect()
         },
     ),
     table("pg_views", "schemaname name, viewname name, viewowner name, definition text", |catalog| {
         catalog
             .views()
-            .map(|view| row![SCHEMA, &*view.name, &*view.access.owner, view.query.sql(catalog)])
+            .map(|view| {
+                row![
+                    catalog.schema_name(view.name.schema),
+                    &*view.name,
+                    &*view.access.owner,
+                    view.query.sql(catalog)
+                ]
+            })
             .collect()
     }),
     table(
@@ -235,7 +267,14 @@ pub static TABLES: &[Table] = &[
         "schemaname name, tablename name, indexname name, indexdef text, tablespace name",
         |catalog| {
             indexes(catalog)
-                .map(|index| row![SCHEMA, &*index.table.name, index.name, index.definition(catalog)])
+                .map(|index| {
+                    row![
+                        catalog.schema_name(index.table.name.schema),
+                        &*index.table.name,
+                        index.name,
+                        index.definition(catalog)
+                    ]
+                })
                 .collect()
         },
     ),
@@ -266,7 +305,11 @@ pub static TABLES: &[Table] = &[
         "name name, default_version text, installed_version text, comment text",
         user_types::available_extensions,
     ),
-    empty("pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"),
+    table(
+        "pg_matviews",
+        "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text",
+        materialized_views,
+    ),
     empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
     empty(
         "pg_partitioned_table",
@@ -275,7 +318,7 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_rewrite",
         "oid oid, ev_class oid, rulename name=_RETURN, ev_type char=1, ev_enabled char=O, is_instead bool=t",
-        |catalog| catalog.views().map(|view| row![rule_oid(view), view.oid]).collect(),
+        |catalog| rules(catalog).map(|(rule, view, _)| row![rule, view.oid()]).collect(),
     ),
     empty(
         "pg_proc",
@@ -313,7 +356,12 @@ pub static TABLES: &[Table] = &[
          max_value int8, increment_by int8, cycle bool, cache_size int8",
         |catalog| {
             let describe = |s: &lg_catalog::Sequence| {
-                let named = row![SCHEMA, &*s.name, &*s.access.owner, Value::regtype(&s.ty)];
+                let named = row![
+                    catalog.schema_name(s.name.schema),
+                    &*s.name,
+                    &*s.access.owner,
+                    Value::regtype(&s.ty)
+                ];
                 [named, row![s.start, s.min, s.max, s.increment, false, s.cache]].concat()
             };
             catalog.sequences().map(|sequence| describe(sequence)).collect()
@@ -341,13 +389,40 @@ pub static TABLES: &[Table] = &[
 
 const LISTED_INDEX: &str = "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name";
 
+fn materialized_views(catalog: &Catalog) -> Rows {
+    let describe = |table @ lg_catalog::Table { name, access, .. }: &lg_catalog::Table| {
+        let own = table.materialized.as_ref()?;
+        Some(row![
+            catalog.schema_name(name.schema),
+            &**name,
+            &*access.owner,
+            Value::Null,
+            has_index(table),
+            own.is_populated,
+            own.query.sql(catalog)
+        ])
+    };
+    catalog.tables().filter_map(|table| describe(table)).collect()
+}
+
 fn listed_tables(catalog: &Catalog) -> Rows {
-    catalog.tables().map(|table| row![table.oid, SCHEMA, &*table.name]).collect()
+    catalog
+        .tables()
+        .map(|table| row![table.oid, catalog.schema_name(table.name.schema), &*table.name])
+        .collect()
 }
 
 fn listed_indexes(catalog: &Catalog) -> Rows {
     indexes(catalog)
-        .map(|index| row![index.table.oid, index.oid, SCHEMA, &*index.table.name, index.name])
+        .map(|index| {
+            row![
+                index.table.oid,
+                index.oid,
+                catalog.schema_name(index.table.name.schema),
+                &*index.table.name,
+                index.name
+            ]
+        })
         .collect()
 }
 
@@ -399,13 +474,18 @@ pub fn each_attribute<'a>(
 fn classes(catalog: &Catalog) -> Rows {
     let describe = |relation: Relation| {
         let (kind, method, checks, indexed) = match relation.kind {
-            Kind::Table(table) => ("r", HEAP, table.checks.len(), has_index(table)),
+            Kind::Table(table) => (
+                if table.materialized.is_some() { "m" } else { "r" },
+                HEAP,
+                table.checks.len(),
+                has_index(table),
+            ),
             Kind::Index(_) => ("i", BTREE, 0, false),
             Kind::View(_) => ("v", 0, 0, false),
             Kind::Sequence => ("S", 0, 0, false),
             Kind::System(_) => ("r", HEAP, 0, false),
         };
-        let schema = if matches!(relation.kind, Kind::System(_)) { PG_CATALOG_OID } else { PUBLIC_OID };
+        let letters = if matches!(relation.kind, Kind::Sequence) { acl::OF_SEQUENCE } else { acl::OF_TABLE };
         let options = match relation.kind {
             Kind::Table(table) => {
                 table.options().map(|(name, value)| Value::Text(format!("{name}={value}"))).collect()
@@ -427,65 +507,17 @@ fn classes(catalog: &Catalog) -> Rows {
             columns,
             checks as i64,
             indexed,
-            grants(catalog, &relation),
-            schema,
+            catalog.entry(relation.oid).and_then(|own| acl::list(own.access()?, letters)),
+            relation.schema,
             kind == "v",
             (!options.is_empty()).then_some(options),
             // psql looks for foreign keys only then.
-            matches!(relation.kind, Kind::Table(own) if !own.foreign_keys.is_empty() || catalog.is_referenced(own))
+            matches!(relation.kind, Kind::Table(own) if !own.foreign_keys.is_empty() || catalog.is_referenced(own)),
+            if catalog.is_temporary_schema(relation.schema) { "t" } else { "p" },
+            !matches!(relation.kind, Kind::Table(own) if own.materialized.as_ref().is_some_and(|own| !own.is_populated))
         ]
     };
     all_relations(catalog).map(describe).collect()
-}
-
-/// In PostgreSQL's notation: `analyst=r/admin`.
-fn grant(grantee: &str, letters: &str, grantor: &str) -> Value {
-    // Unlike SQL, it leaves capitals and keywords bare.
-    let spell = |role: &str| match role.chars().all(|c| c.is_alphanumeric() || c == '_') {
-        true => role.into(),
-        false => lg_value::quote_identifier(role),
-    };
-    let grantee = if grantee == lg_catalog::PUBLIC { String::new() } else { spell(grantee) };
-    format!("{grantee}={letters}/{}", spell(grantor)).into()
-}
-
-/// What an object of this kind has while its list is NULL.
-pub fn default_grants(kind: &str, owner: &str) -> Result<Vec<Value>> {
-    let (of_everyone, of_owner) = match kind {
-        "r" => (None, "arwdDxtm"),
-        "s" => (None, "rwU"),
-        "n" => (None, "UC"),
-        "d" => (Some("Tc"), "CTc"),
-        "T" => (Some("U"), "U"),
-        _ => return Err(Error::unsupported(format_args!("acldefault of the kind '{kind}'"))),
-    };
-    let of_everyone = of_everyone.map(|letters| grant(lg_catalog::PUBLIC, letters, owner));
-    Ok(of_everyone.into_iter().chain([grant(owner, of_owner, owner)]).collect())
-}
-
-/// NULL while only the owner has privileges, and has them all.
-fn grants(catalog: &Catalog, relation: &Relation) -> Option<Vec<Value>> {
-    use Privilege::*;
-    let access = catalog.access(relation.name).filter(|_| !matches!(relation.kind, Kind::System(_)))?;
-    let letters: &[(Privilege, &str)] = match relation.kind {
-        Kind::Sequence => &[(Select, "r"), (Update, "w"), (Usage, "U")],
-        _ => &[(Insert, "a"), (Select, "r"), (Update, "w"), (Delete, "d"), (Truncate, "D"), (Usage, "xtm")],
-    };
-    let item = |grantee: &str, has: &dyn Fn(Privilege) -> bool| {
-        let held: String = letters.iter().filter(|own| has(own.0)).map(|own| own.1).collect();
-        (!held.is_empty()).then(|| grant(grantee, &held, relation.owner))
-    };
-    let of_owner = item(relation.owner, &|privilege| access.waived().all(|own| own != privilege));
-    let of_others = access.grants().filter_map(|(grantee, held)| item(grantee, &|own| held.contains(&own)));
-    let is_plain = access.grants().next().is_none() && access.waived().next().is_none();
-    (!is_plain).then(|| of_owner.into_iter().chain(of_others).collect())
-}
-
-fn schema_grants(catalog: &Catalog) -> Vec<Value> {
-    let owner = &first_role(catalog).name;
-    let creators = catalog.roles().filter(|role| role.create && !role.superuser);
-    let usual = [grant(owner, "UC", owner), grant(lg_catalog::PUBLIC, "U", owner)];
-    usual.into_iter().chain(creators.map(|role| grant(&role.name, "C", owner))).collect()
 }
 
 fn types(catalog: &Catalog) -> Rows {

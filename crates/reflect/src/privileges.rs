@@ -2,12 +2,12 @@
 //! privileges, of which any will do.
 
 use lg_catalog::Privilege::{self, *};
-use lg_catalog::{DATABASE, PUBLIC, SCHEMA, no_such_relation};
-use lg_types::{Error, Result, error};
+use lg_catalog::{PUBLIC, no_such_relation};
+use lg_types::{Result, error};
 use lg_value::Value;
 
 use crate::functions::Call;
-use crate::objects::NAMESPACES;
+use crate::objects::namespaces;
 
 /// `holds` is given the role and one privilege in capitals, and gives `None` if that does not apply.
 fn has_any(call: &Call, objects: usize, holds: impl Fn(&str, &str) -> Option<bool>) -> Result<Value> {
@@ -39,7 +39,7 @@ fn on_relation(call: &Call, objects: usize, known: &[Privilege]) -> Result<Value
         access => Some(access.ok_or_else(|| no_such_relation(&name))?),
     };
     has_any(call, objects, |role, word| {
-        let privilege = *known.iter().find(|known| format!("{known:?}").eq_ignore_ascii_case(word))?;
+        let privilege = called(known, word)?;
         Some(access.map_or(privilege == Select, |access| call.catalog.allows(role, access, privilege)))
     })
 }
@@ -59,22 +59,25 @@ pub fn on_any_column(call: &Call) -> Result<Value> {
 
 pub fn on_schema(call: &Call) -> Result<Value> {
     let given = call.text(call.args.len() - 2);
-    let Some((_, schema)) = NAMESPACES.iter().find(|own| own.1 == given || given.parse() == Ok(own.0)) else {
-        return Err(error!(INVALID_SCHEMA_NAME, "schema \"{given}\" does not exist"));
-    };
-    has_any(call, 1, |role, word| match word {
-        "USAGE" => Some(true),
-        "CREATE" => Some(*schema == SCHEMA && call.catalog.may_create(role)),
-        _ => None,
+    let found = namespaces(call.catalog).find(|own| own.1 == given || given.parse() == Ok(own.0));
+    let schema = call.catalog.schema_numbered(found.ok_or_else(|| lg_catalog::no_such_schema(given))?.0);
+    has_any(call, 1, |role, word| {
+        let privilege = called(&[Usage, Create], word)?;
+        Some(schema.map_or(privilege == Usage, |own| call.catalog.allows(role, &own.access, privilege)))
     })
 }
 
 pub fn on_database(call: &Call) -> Result<Value> {
-    let (given, word) = (call.text(call.args.len() - 2), call.text(call.args.len() - 1).to_uppercase());
-    if ![DATABASE, "postgres", "5"].contains(&given) {
-        return Err(error!(INVALID_DATABASE_NAME, "database \"{given}\" does not exist"));
-    } else if word != "CONNECT" {
-        return Err(Error::unsupported(format_args!("the privilege {word} on a database")));
-    }
-    has_any(call, 1, |_, _| Some(true))
+    let given = call.text(call.args.len() - 2);
+    let numbered = call.catalog.databases().find(|own| given.parse() == Ok(own.oid));
+    let database = numbered.map_or_else(|| call.catalog.database(given), Ok)?;
+    has_any(call, 1, |role, word| {
+        let privilege =
+            called(&[Create, Temporary, Connect], if word == "TEMP" { "TEMPORARY" } else { word })?;
+        Some(call.catalog.allows(role, &database.access, privilege))
+    })
+}
+
+fn called(known: &[Privilege], word: &str) -> Option<Privilege> {
+    known.iter().copied().find(|known| format!("{known:?}").eq_ignore_ascii_case(word))
 }

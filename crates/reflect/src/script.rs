@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use lg_catalog::{
-    Access, Catalog, Column, Identity, PUBLIC, Role, SCHEMA, Sequence, Table, View, name_list, type_sql,
+    Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, PUBLIC, Role, SCHEMA,
+    Sequence, Table, name_list, type_sql,
 };
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,8 @@ use crate::objects::{indexes, keys, sequence_of, type_with_modifier};
 pub struct Script {
     /// Each role's name, and the statement that creates it.
     pub roles: Vec<(String, String)>,
-    /// Types, tables, views and sequences, as `DROP` names them, each after those that it needs.
+    /// The types and relations of the first database's `public`, and all other schemas and databases. Each has its kind,
+    /// and comes after those that it needs.
     pub relations: Vec<(String, String)>,
     /// Creates the relations.
     pub before_rows: Vec<String>,
@@ -30,30 +32,70 @@ pub struct Script {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableColumns {
+    /// See [`Catalog::label`].
     pub name: String,
+    /// `name` is SQL, with a schema.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_qualified: bool,
     pub columns: Vec<(String, Type)>,
 }
 
+impl TableColumns {
+    /// Names the table for a superuser who is connected to the first database.
+    pub fn sql(&self) -> String {
+        if self.is_qualified { self.name.clone() } else { format!("{SCHEMA}.{}", quoted(&self.name)) }
+    }
+}
+
 impl Script {
+    /// Makes a superuser's session read names as the script spells them, and list the objects of all databases.
+    pub const SETTINGS: &str = "SET leasegrid.database = '*'; SET search_path = public";
+
     pub(crate) fn of(catalog: &Catalog) -> Script {
-        let mut script = Script::default();
+        let (mut script, catalog) = (Script::default(), &catalog.lasting());
         catalog.roles().for_each(|role| script.role(role));
-        script.types_and_extensions(catalog);
+        catalog.databases().for_each(|database| script.database(catalog, database));
+        script.types(catalog);
         let columns = catalog.tables().flat_map(|table| &table.columns);
         let identities: BTreeSet<_> = columns.filter_map(Column::identity_sequence).collect();
         for sequence in catalog.sequences() {
             script.sequence(catalog, sequence, identities.contains(&sequence.oid));
         }
-        catalog.tables().for_each(|table| script.table(catalog, table));
+        catalog
+            .tables()
+            .filter(|table| table.materialized.is_none())
+            .for_each(|table| script.table(catalog, table));
+        let (views, mut done) = (|| crate::objects::rules(catalog), BTreeSet::new());
+        views().for_each(|(_, view, _)| script.view(catalog, view, &mut done));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
         script.before_rows.extend(plain.map(|index| index.definition(catalog)));
-        let mut done = BTreeSet::new();
-        catalog.views().for_each(|view| script.view(catalog, view, &mut done));
-        script.before_rows.extend(catalog.views().filter_map(|view| view_again(catalog, view)));
+        script.before_rows.extend(views().filter_map(|(_, view, query)| view_again(catalog, view, query)));
         script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
         script.domain_expressions(catalog);
         script.after_rows.extend(catalog.entries().flat_map(|entry| comments::statements(catalog, entry)));
         script
+    }
+
+    /// Its name in `sequences`, from its [`Catalog::label`].
+    pub fn sequence_name(label: &str) -> String {
+        if label.contains('.') { label.into() } else { quoted(label) }
+    }
+
+    /// Statements that remove what `before_rows` has made.
+    pub fn drops(&self) -> Vec<String> {
+        let drop = |(kind, name): &(String, String)| match (kind.as_str(), quoted(name)) {
+            ("DATABASE", name) => format!("DROP DATABASE IF EXISTS {name} WITH (FORCE)"),
+            ("SCHEMA", name) => format!("DROP SCHEMA IF EXISTS {name} CASCADE"),
+            (kind, name) => format!("DROP {kind} IF EXISTS {SCHEMA}.{name} CASCADE"),
+        };
+        self.relations.iter().rev().map(drop).collect()
+    }
+
+    /// Any other goes with its schema.
+    pub(crate) fn list(&mut self, catalog: &Catalog, kind: &str, name: &FullName) {
+        if catalog.schema(DATABASE_OID, SCHEMA).is_some_and(|public| public.oid == name.schema) {
+            self.relations.push((kind.into(), name.to_string()));
+        }
     }
 
     fn role(&mut self, role: &Role) {
@@ -67,43 +109,35 @@ impl Script {
         self.roles.push((role.name.clone(), create));
         self.after_rows
             .extend(role.member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group))));
-        self.after_rows.extend(
-            (role.create && !role.superuser).then(|| format!("GRANT CREATE ON SCHEMA {SCHEMA} TO {name}")),
-        );
+        self.after_rows.extend(role.creates_databases.then(|| format!("ALTER ROLE {name} CREATEDB")));
+        self.after_rows.extend(crate::schemas::preset_statements(&format!("ROLE {name}"), &role.settings));
     }
 
-    fn relation(&mut self, kind: &str, name: &str, create: String, access: &Access) {
-        self.relations.push((kind.into(), name.into()));
-        let name = quoted(name);
+    fn relation(&mut self, catalog: &Catalog, kind: &str, name: &FullName, create: String, access: &Access) {
+        self.list(catalog, kind, name);
+        let name = catalog.relation_sql(name);
         self.before_rows.push(format!("CREATE {kind} {name} {create}"));
         self.access(kind, &name, access);
     }
 
     fn access(&mut self, kind: &str, name: &str, access: &Access) {
-        let (owner, word) = (quoted(&access.owner), |privilege| format!("{privilege:?}").to_uppercase());
-        self.after_rows.push(format!("ALTER {kind} {name} OWNER TO {owner}"));
-        self.after_rows
-            .extend(access.waived().map(|own| format!("REVOKE {} ON {name} FROM {owner}", word(own))));
-        for (grantee, privileges) in access.grants() {
-            let grantee = if grantee == PUBLIC { "PUBLIC".into() } else { quoted(grantee) };
-            let grant = |&privilege| format!("GRANT {} ON {name} TO {grantee}", word(privilege));
-            self.after_rows.extend(privileges.iter().map(grant));
-        }
+        self.after_rows.push(format!("ALTER {kind} {name} OWNER TO {}", quoted(&access.owner)));
+        self.after_rows.extend(grants(name, access));
     }
 
     fn sequence(&mut self, catalog: &Catalog, sequence: &Sequence, is_identity: bool) {
         let owner = sequence.owned_by.and_then(|(oid, position)| {
             let table = catalog.entry(oid)?.table()?;
-            Some((quoted(&table.name), &table.columns[position]))
+            Some((catalog.relation_sql(&table.name), &table.columns[position]))
         });
-        let name = quoted(&sequence.name);
-        self.sequences.push((name.clone(), quote_literal(&name)));
+        let name = catalog.relation_sql(&sequence.name);
+        self.sequences.push((Script::sequence_name(&catalog.label(&sequence.name)), quote_literal(&name)));
         if is_identity {
             // Its table creates it.
-            self.relations.push(("SEQUENCE".into(), sequence.name.clone()));
+            self.list(catalog, "SEQUENCE", &sequence.name);
             return self.access("SEQUENCE", &name, &sequence.access);
         }
-        self.relation("SEQUENCE", &sequence.name, options(sequence), &sequence.access);
+        self.relation(catalog, "SEQUENCE", &sequence.name, options(sequence), &sequence.access);
         self.after_rows.extend(owner.map(|(table, column)| {
             format!("ALTER SEQUENCE {name} OWNED BY {table}.{}", quoted(&column.name))
         }));
@@ -111,15 +145,9 @@ impl Script {
 
     fn table(&mut self, catalog: &Catalog, table: &Table) {
         let columns = table.visible().map(|(position, column)| {
-            let identity = column.identity.and_then(|identity| {
-                let sequence = sequence_of(catalog, table, position)?;
-                let when = if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
-                let name = quoted(&sequence.name);
-                Some(format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {})", options(sequence)))
-            });
+            let identity = identity(catalog, table, position, true);
             let not_null = if column.not_null { " NOT NULL" } else { "" };
-            let generated = column.generated.as_ref().map(|own| own.sql_in(catalog, Some(table)));
-            let generated = generated.map(|value| format!(" GENERATED ALWAYS AS ({value}) STORED"));
+            let generated = generated(catalog, table, column);
             let name = column.not_null_name.as_ref().map(|name| format!(" CONSTRAINT {}", quoted(name)));
             format!(
                 "{} {}{}{not_null}",
@@ -132,33 +160,81 @@ impl Script {
         let parts: Vec<_> = columns
             .chain(own.map(|own| format!("CONSTRAINT {} {}", quoted(own.name), own.definition())))
             .collect();
-        self.relation("TABLE", &table.name, format!("({})", parts.join(", ")), &table.access);
-        self.after_rows.extend(
-            table
-                .options()
-                .map(|(name, value)| format!("ALTER TABLE {} SET ({name} = '{value}')", quoted(&table.name))),
-        );
+        self.relation(catalog, "TABLE", &table.name, format!("({})", parts.join(", ")), &table.access);
+        self.after_rows.extend(table.options().map(|(name, value)| {
+            format!("ALTER TABLE {} SET ({name} = '{value}')", catalog.relation_sql(&table.name))
+        }));
         self.after_rows.extend(crate::objects::foreign_keys(catalog, table).map(|own| {
             format!(
                 "ALTER TABLE {} ADD CONSTRAINT {} {}",
-                quoted(&table.name),
+                catalog.relation_sql(&table.name),
                 quoted(own.name),
                 own.definition()
             )
         }));
+        self.rows_of(catalog, table);
+    }
+
+    fn rows_of(&mut self, catalog: &Catalog, table: &Table) {
         let given = table.visible().filter(|(_, column)| column.generated.is_none());
         let columns = given.map(|(_, column)| (column.name.clone(), column.ty.clone())).collect();
-        self.tables.push(TableColumns { name: table.name.clone(), columns });
+        let name = catalog.label(&table.name);
+        self.tables.push(TableColumns { is_qualified: name.contains('.'), name, columns });
     }
 
     /// Once, and after the views that it reads.
-    fn view(&mut self, catalog: &Catalog, view: &View, done: &mut BTreeSet<lg_catalog::Oid>) {
-        if done.insert(view.oid) {
-            let inner = view.reads(catalog).into_iter().filter_map(|name| catalog.view(name));
-            inner.for_each(|inner| self.view(catalog, inner, done));
-            self.relation("VIEW", &view.name, view_body(catalog, view), &view.access);
+    fn view(&mut self, catalog: &Catalog, view: &Entry, done: &mut BTreeSet<lg_catalog::Oid>) {
+        let Some((query, access)) = view.query().zip(view.access()).filter(|_| done.insert(view.oid()))
+        else {
+            return;
+        };
+        // A materialized view cannot be made again, so all that it names must come first.
+        let needed = if view.table().is_some() {
+            Vec::from_iter(query.relations())
+        } else {
+            query.reads().map(|read| read.relation).collect()
+        };
+        needed
+            .into_iter()
+            .filter_map(|oid| catalog.entry(oid))
+            .for_each(|inner| self.view(catalog, inner, done));
+        let mut body = view_body(catalog, view, query);
+        match view.table() {
+            Some(table) if table.materialized.as_ref().is_some_and(|own| own.is_populated) => {
+                self.rows_of(catalog, table)
+            }
+            Some(_) => body += " WITH NO DATA",
+            None => {}
         }
+        self.relation(catalog, &view.kind().to_uppercase(), &view.full_name(), body, access);
     }
+}
+
+/// Gives an object that only its owner may use these privileges.
+pub(crate) fn grants(object: &str, access: &Access) -> Vec<String> {
+    let (owner, word) = (quoted(&access.owner), |privilege| format!("{privilege:?}").to_uppercase());
+    let mut all =
+        Vec::from_iter(access.waived().map(|own| format!("REVOKE {} ON {object} FROM {owner}", word(own))));
+    for (grantee, privileges) in access.grants() {
+        let grantee = if grantee == PUBLIC { "PUBLIC".into() } else { quoted(grantee) };
+        all.extend(privileges.iter().map(|&own| format!("GRANT {} ON {object} TO {grantee}", word(own))));
+    }
+    all
+}
+
+pub(crate) fn generated(catalog: &Catalog, table: &Table, column: &Column) -> Option<String> {
+    Some(format!(" GENERATED ALWAYS AS ({}) STORED", column.generated.as_ref()?.sql_in(catalog, Some(table))))
+}
+
+pub(crate) fn identity(catalog: &Catalog, table: &Table, position: usize, with_name: bool) -> Option<String> {
+    let when = if table.columns[position].identity? == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
+    let sequence = sequence_of(catalog, table, position)?;
+    let name = if with_name {
+        format!("SEQUENCE NAME {} ", catalog.relation_sql(&sequence.name))
+    } else {
+        String::new()
+    };
+    Some(format!(" GENERATED {when} AS IDENTITY ({name}{})", options(sequence)))
 }
 
 pub(crate) fn collate(column: &Column) -> Option<String> {
@@ -174,21 +250,27 @@ pub(crate) fn column_type(catalog: &Catalog, column @ Column { ty, .. }: &Column
     } else if ty.holds(&Type::Char(None)) {
         type_sql(ty).replace("bpchar", lg_bind::AS_BEFORE)
     } else {
-        type_sql(ty)
+        catalog.type_sql(ty)
     }
 }
 
-fn view_body(catalog: &Catalog, view: &View) -> String {
-    let names = name_list(view.columns.iter().map(|(name, _)| name));
+fn view_body(catalog: &Catalog, view: &Entry, query: &Definition) -> String {
+    let names = name_list(catalog.columns(view.oid()).iter().map(|(_, name)| name));
     let list = if names.is_empty() { names } else { format!("({names}) ") };
-    format!("{list}AS {}", view.query.sql(catalog))
+    format!("{list}AS {}", query.sql(catalog))
 }
 
 /// A `regclass` constant may name a view that comes later, so its view is made again once all exist.
-fn view_again(catalog: &Catalog, view: &View) -> Option<String> {
-    let has_constant = view.query.parts.iter().any(|part| matches!(part, lg_catalog::Part::Name(_)));
-    has_constant
-        .then(|| format!("CREATE OR REPLACE VIEW {} {}", quoted(&view.name), view_body(catalog, view)))
+fn view_again(catalog: &Catalog, view: &Entry, query: &Definition) -> Option<String> {
+    let has_constant =
+        view.view().is_some() && query.parts.iter().any(|part| matches!(part, lg_catalog::Part::Name(_)));
+    has_constant.then(|| {
+        format!(
+            "CREATE OR REPLACE VIEW {} {}",
+            catalog.relation_sql(&view.full_name()),
+            view_body(catalog, view, query)
+        )
+    })
 }
 
 /// A table's defaults and checks come last, since they may name any relation.
@@ -204,7 +286,8 @@ fn expressions(catalog: &Catalog, table: &Table) -> Option<String> {
         format!("ADD CONSTRAINT {} CHECK ({})", quoted(&check.name), check.sql(catalog, table))
     };
     let changes: Vec<_> = defaults.chain(table.checks.iter().map(check)).collect();
-    (!changes.is_empty()).then(|| format!("ALTER TABLE {} {}", quoted(&table.name), changes.join(", ")))
+    (!changes.is_empty())
+        .then(|| format!("ALTER TABLE {} {}", catalog.relation_sql(&table.name), changes.join(", ")))
 }
 
 fn options(sequence: &Sequence) -> String {

@@ -1,6 +1,6 @@
 //! The tables of `information_schema`.
 
-use lg_catalog::{Catalog, Collation, DATABASE, Identity, IndexKind, SCHEMA};
+use lg_catalog::{Catalog, Collation, FullName, Identity, IndexKind};
 use lg_value::{Type, Value};
 
 use crate::defaults::respelt;
@@ -13,15 +13,20 @@ const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> 
 }
 
 pub static TABLES: &[Table] = &[
-    table("schemata", "catalog_name name, schema_name name", |_| {
-        listed_namespaces().map(|(_, name)| row![DATABASE, name]).collect()
-    }),
+    table("schemata", "catalog_name name, schema_name name, schema_owner name", crate::schemas::schemata),
     table(
         "tables",
         "table_catalog name, table_schema name, table_name name, table_type varchar",
         |catalog| {
-            let tables = catalog.tables().map(|table| named(&table.name, row!["BASE TABLE"]));
-            tables.chain(catalog.views().map(|view| named(&view.name, row!["VIEW"]))).collect()
+            let describe = |own: Relation| {
+                let kind = match own.kind {
+                    Kind::Table(_) if catalog.is_temporary_schema(own.schema) => "LOCAL TEMPORARY",
+                    Kind::Table(_) => "BASE TABLE",
+                    _ => "VIEW",
+                };
+                named(catalog, &FullName::new(own.schema, own.name), row![kind])
+            };
+            tables_and_views(catalog).map(describe).collect()
         },
     ),
     table(
@@ -33,7 +38,9 @@ pub static TABLES: &[Table] = &[
     table(
         "views",
         "table_catalog name, table_schema name, table_name name, view_definition varchar, is_updatable varchar=NO",
-        |catalog| catalog.views().map(|view| named(&view.name, row![view.query.sql(catalog)])).collect(),
+        |catalog| {
+            catalog.views().map(|view| named(catalog, &view.name, row![view.query.sql(catalog)])).collect()
+        },
     ),
     table(
         "columns",
@@ -49,9 +56,12 @@ pub static TABLES: &[Table] = &[
          character_set_schema name, character_set_name name, \
          scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4",
         |catalog| {
-            each_attribute(relations(catalog), |relation, own| {
-                (!matches!(relation.kind, Kind::Index(_)))
-                    .then(|| named(relation.name, column(catalog, relation, own)))
+            each_attribute(tables_and_views(catalog), |relation, own| {
+                Some(named(
+                    catalog,
+                    &FullName::new(relation.schema, relation.name),
+                    column(catalog, relation, own),
+                ))
             })
         },
     ),
@@ -62,7 +72,7 @@ pub static TABLES: &[Table] = &[
         |catalog| {
             let describe = |s: &lg_catalog::Sequence| {
                 let numbers = [s.start, s.min, s.max, s.increment].map(|n| n.to_string().into());
-                named(&s.name, [&row![s.ty.to_string()][..], &numbers].concat())
+                named(catalog, &s.name, [&row![s.ty.to_string()][..], &numbers].concat())
             };
             catalog.sequences().map(|sequence| describe(sequence)).collect()
         },
@@ -75,7 +85,7 @@ pub static TABLES: &[Table] = &[
             let describe = |c: Constraint| {
                 let timing = c.rules().timing;
                 let own = row![c.kind, yes_no(timing.is_deferrable()), yes_no(timing.is_deferred())];
-                named(c.name, named(&c.table.name, own))
+                named(catalog, &c.table.name.sibling(c.name), named(catalog, &c.table.name, own))
             };
             constraints(catalog).map(describe).collect()
         },
@@ -83,16 +93,23 @@ pub static TABLES: &[Table] = &[
     table(
         "check_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, check_clause varchar",
-        |catalog| constraints(catalog).filter_map(|c| Some(named(c.name, row![c.condition?]))).collect(),
+        |catalog| {
+            constraints(catalog)
+                .filter_map(|c| Some(named(catalog, &c.table.name.sibling(c.name), row![c.condition?])))
+                .collect()
+        },
     ),
     table("key_column_usage", COLUMN_USAGE, |catalog| {
-        column_usage(constraints(catalog).filter(|c| c.condition.is_none()))
+        column_usage(catalog, constraints(catalog).filter(|c| c.condition.is_none()))
     }),
     table("constraint_column_usage", COLUMN_USAGE, |catalog| {
-        column_usage(constraints(catalog).map(|c| match c.foreign {
-            Some(own) => Constraint { table: own.parent, columns: own.key.parent_columns.clone(), ..c },
-            None => c,
-        }))
+        column_usage(
+            catalog,
+            constraints(catalog).map(|c| match c.foreign {
+                Some(own) => Constraint { table: own.parent, columns: own.key.parent_columns.clone(), ..c },
+                None => c,
+            }),
+        )
     }),
     table(
         "referential_constraints",
@@ -102,13 +119,14 @@ pub static TABLES: &[Table] = &[
             let describe = |c: Constraint| {
                 let (key, rules) = (parent_index(c.foreign?)?, c.rules());
                 let unique = if key.kind == IndexKind::Constraint {
-                    named(key.name, Vec::new())
+                    named(catalog, &key.table.name.sibling(key.name), Vec::new())
                 } else {
                     vec![Value::Null; 3]
                 };
                 let actions = [rules.on_update, rules.on_delete].map(|own| own.words().to_uppercase().into());
                 Some(named(
-                    c.name,
+                    catalog,
+                    &c.table.name.sibling(c.name),
                     [&unique[..], &[if rules.is_full { "FULL" } else { "NONE" }.into()], &actions].concat(),
                 ))
             };
@@ -121,8 +139,15 @@ const COLUMN_USAGE: &str = "constraint_catalog name, constraint_schema name, con
     table_schema name, table_name name, column_name name, ordinal_position int4, position_in_unique_constraint int4";
 
 /// The standard names each object with its catalog and schema.
-fn named(name: &str, rest: Vec<Value>) -> Vec<Value> {
-    [row![DATABASE, SCHEMA, name], rest].concat()
+pub fn named(catalog: &Catalog, name: &FullName, rest: Vec<Value>) -> Vec<Value> {
+    [row![catalog.database_name(), catalog.schema_name(name.schema), &**name], rest].concat()
+}
+
+fn tables_and_views(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
+    relations(catalog).filter(|own| {
+        matches!(own.kind, Kind::Table(lg_catalog::Table { materialized: None, .. }) | Kind::View(_))
+            && !is_of_other_session(catalog, own.schema)
+    })
 }
 
 fn yes_no(is_so: bool) -> &'static str {
@@ -133,22 +158,28 @@ fn parent_index(reference: Reference<'_>) -> Option<Index<'_>> {
     indexes_of(reference.parent).find(|index| index.oid == reference.key.parent_key)
 }
 
-fn column_usage<'a>(constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
+fn column_usage<'a>(catalog: &'a Catalog, constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
     let columns = |c: Constraint<'a>| {
+        let name = catalog.entry_with(c.oid).map(|own| own.full_name().sibling(c.name)).unwrap_or_default();
         (1..).zip(c.columns).map(move |(place, at)| {
             let in_parent = c.foreign.and_then(|own| {
                 let wanted = own.key.parent_columns[place as usize - 1];
                 Some(parent_index(own)?.key_columns().iter().position(|&column| column == wanted)? as i64 + 1)
             });
-            named(c.name, named(&c.table.name, row![&*c.table.columns[at].name, place, in_parent]))
+            named(
+                catalog,
+                &name,
+                named(catalog, &c.table.name, row![&*c.table.columns[at].name, place, in_parent]),
+            )
         })
     };
     constraints.flat_map(columns).collect()
 }
 
 /// Its `data_type`, `udt_schema` and `udt_name`.
-pub fn type_names(ty: &Type) -> (String, &'static str, String) {
-    let schema = if ty.enumeration().is_some() { SCHEMA } else { PG_CATALOG };
+pub fn type_names<'a>(catalog: &'a Catalog, ty: &Type) -> (String, &'a str, String) {
+    let own = ty.enumeration().and_then(|own| catalog.type_numbered(own.oid));
+    let schema = own.map_or(PG_CATALOG, |own| catalog.schema_name(own.name.schema));
     match ty {
         Type::Array(_) => ("ARRAY".into(), schema, format!("_{}", ty.name())),
         Type::Enum(_) => ("USER-DEFINED".into(), schema, ty.name().into()),
@@ -158,7 +189,7 @@ pub fn type_names(ty: &Type) -> (String, &'static str, String) {
 
 fn column(catalog: &Catalog, relation: &Relation, attribute: Attribute) -> Vec<Value> {
     let ty = attribute.ty;
-    let (kind, udt_schema, udt) = type_names(ty);
+    let (kind, udt_schema, udt) = type_names(catalog, ty);
     let length = if let Type::Varchar(length) | Type::Char(length) = *ty { length } else { None };
     let (precision, radix, scale) = match *ty {
         _ if ty.is_integer() => (Some(i32::from(ty.size()) * 8), Some(2), Some(0)),
@@ -181,16 +212,22 @@ fn column(catalog: &Catalog, relation: &Relation, attribute: Attribute) -> Vec<V
     let table = if let Kind::Table(table) = relation.kind { Some(table) } else { None };
     let mut default = attribute.expression().map(|own| respelt(own.sql_in(catalog, table)));
     let generated = default.take_if(|_| attribute.is_generated());
-    let domain = catalog.domains(attribute.stored.and_then(|own| own.domain)).next().map(|own| &*own.0.name);
+    let domain = catalog.domains(attribute.stored.and_then(|own| own.domain)).next().map(|own| &own.0.name);
     let collation = attribute.collation.filter(|own| *own != Collation::Default).map(Collation::name);
     [
         row![attribute.name, attribute.number, default, yes_no(!attribute.not_null())],
         row![kind, length, octets, precision, radix, scale, fraction],
-        row![collation.map(|_| DATABASE), collation.map(|_| PG_CATALOG), collation],
-        row![DATABASE, udt_schema, udt, attribute.number.to_string(), yes_no(attribute.stored.is_some())],
+        row![collation.map(|_| catalog.database_name()), collation.map(|_| PG_CATALOG), collation],
+        row![
+            catalog.database_name(),
+            udt_schema,
+            udt,
+            attribute.number.to_string(),
+            yes_no(attribute.stored.is_some())
+        ],
         row![yes_no(attribute.identity().is_some())],
         row![if generated.is_some() { "ALWAYS" } else { "NEVER" }, generated],
-        row![domain.map(|_| DATABASE), domain.map(|_| SCHEMA), domain],
+        domain.map_or(vec![Value::Null; 3], |name| named(catalog, name, Vec::new())),
         identity(catalog, attribute).unwrap_or_default(),
     ]
     .concat()

@@ -1,10 +1,10 @@
 //! Enums, domains and extensions, as the catalogs list them and as a backup makes them again.
 
-use lg_catalog::{Available, Catalog, Check, Column, DATABASE, Domain, Entry, Oid, SCHEMA, UserType, Values};
-use lg_value::{Type, Value, quote_identifier as quoted, quote_literal, user_type_sql};
+use lg_catalog::{Available, Catalog, Check, Column, Domain, Entry, Oid, UserType, Values};
+use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 
 use crate::defaults::respelt;
-use crate::objects::{PUBLIC_OID, role_oid, type_with_modifier};
+use crate::objects::{role_oid, type_with_modifier};
 use crate::pg_catalog::{ARRAY_IN, collation};
 use crate::script::{collate, column_type};
 use crate::{Rows, Script, row};
@@ -20,9 +20,7 @@ pub fn domains(catalog: &Catalog) -> impl Iterator<Item = (&UserType, &Domain)> 
 pub fn type_name(catalog: &Catalog, oid: Oid, modifier: i32) -> Option<String> {
     Some(match (catalog.type_numbered(oid), catalog.type_from_oid(oid)?) {
         (Some(own), _) => own.sql(catalog),
-        (_, array) if array.enumeration().is_some() => {
-            user_type_sql(array.name(), catalog.spells_schemas) + "[]"
-        }
+        (_, array) if array.enumeration().is_some() => catalog.type_sql(&array),
         (_, ty) => type_with_modifier(&ty, modifier),
     })
 }
@@ -50,7 +48,7 @@ pub fn types(catalog: &Catalog) -> Rows {
                 Value::reference(0, "enum_in"),
                 0,
                 owner,
-                PUBLIC_OID
+                own.name.schema
             ]);
             rows.push(row![
                 array,
@@ -63,7 +61,7 @@ pub fn types(catalog: &Catalog) -> Rows {
                 input,
                 0,
                 owner,
-                PUBLIC_OID
+                own.name.schema
             ]);
             continue;
         };
@@ -71,7 +69,7 @@ pub fn types(catalog: &Catalog) -> Rows {
         let default = value.default.as_ref().map(|own| respelt(own.sql(catalog)));
         let parts = [
             row![own.oid, &*own.name, ty.size(), "d", category(&ty), 0, 0, input],
-            row![collation(&ty, value.collation), owner, PUBLIC_OID, value.not_null, base, modifier],
+            row![collation(&ty, value.collation), owner, own.name.schema, value.not_null, base, modifier],
             row![i64::from(ty.element().is_some()), default.clone(), default],
         ];
         rows.push(parts.concat());
@@ -87,7 +85,7 @@ pub fn category(ty: &Type) -> &'static str {
         Type::Bool => "B",
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
         Type::Enum(_) => "E",
-        Type::Inet => "I",
+        Type::Inet | Type::Cidr => "I",
         Type::Interval => "T",
         _ => "U",
     }
@@ -116,8 +114,8 @@ pub fn check_definition(catalog: &Catalog, domain: &Domain, check: &Check) -> St
 pub fn standard_domains(catalog: &Catalog) -> Rows {
     let describe = |(own, Domain { value, .. }): (&UserType, &Domain)| {
         let default = value.default.as_ref().map(|own| respelt(own.sql(catalog)));
-        let (kind, schema, name) = crate::standard::type_names(&value.ty);
-        row![DATABASE, SCHEMA, &*own.name, kind, default, DATABASE, schema, name]
+        let (kind, schema, name) = crate::standard::type_names(catalog, &value.ty);
+        crate::standard::named(catalog, &own.name, row![kind, default, catalog.database_name(), schema, name])
     };
     domains(catalog).map(describe).collect()
 }
@@ -129,7 +127,7 @@ pub fn extensions(catalog: &Catalog) -> Rows {
             own.oid,
             available.name,
             role_oid(catalog, &own.access.owner),
-            PUBLIC_OID,
+            own.name.schema,
             available.version,
             false
         ])
@@ -146,12 +144,10 @@ pub fn available_extensions(catalog: &Catalog) -> Rows {
 
 impl Script {
     /// In the order in which they were made, so that each type follows its base.
-    pub(crate) fn types_and_extensions(&mut self, catalog: &Catalog) {
-        let extensions = catalog.extensions().map(|own| quoted(&own.name));
-        self.before_rows.extend(extensions.map(|name| format!("CREATE EXTENSION IF NOT EXISTS {name}")));
+    pub(crate) fn types(&mut self, catalog: &Catalog) {
         for own in catalog.entries().filter_map(Entry::user_type) {
             let name = own.sql(catalog);
-            self.relations.push(("TYPE".into(), own.name.clone()));
+            self.list(catalog, "TYPE", &own.name);
             self.before_rows.push(match &own.values {
                 Values::Enum(labels) => {
                     let labels = Vec::from_iter(labels.names().map(quote_literal));

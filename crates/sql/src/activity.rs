@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
-use lg_catalog::{Oid, Role};
+use lg_catalog::{Database, Oid, Role};
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
 use parking_lot::Mutex;
@@ -39,9 +39,13 @@ pub struct Activity {
     /// Tells its role from an earlier or later one of the same name.
     pub identity: Arc<str>,
     pub role_oid: Oid,
+    /// As it was at the login.
+    pub database: Arc<Database>,
     pub address: SocketAddr,
     pub connected: i64,
     doing: Mutex<Doing>,
+    /// The snapshot that its open transaction has exported.
+    pub exported: Mutex<std::sync::Weak<lg_types::Timestamp>>,
     venue: Venue,
     terminated: AtomicBool,
     has_lost_lock: AtomicBool,
@@ -86,7 +90,16 @@ pub fn shown(text: &str) -> &str {
     &text[..secret.unwrap_or(text.len())]
 }
 
+pub fn node_of(pid: u32) -> NodeId {
+    NodeId((pid >> SESSION_BITS) as u16)
+}
+
 impl Activity {
+    /// Unlike its pid, this is never used again.
+    pub fn id(&self) -> (u32, i64) {
+        (self.pid, self.connected)
+    }
+
     pub fn doing(&self) -> parking_lot::MutexGuard<'_, Doing> {
         self.doing.lock()
     }
@@ -147,6 +160,7 @@ impl Sessions {
         &self,
         node: NodeId,
         role: &Role,
+        database: Arc<Database>,
         limit: usize,
         address: SocketAddr,
         venue: Venue,
@@ -172,9 +186,11 @@ impl Sessions {
             role: role.name.as_str().into(),
             identity: identity(role).into(),
             role_oid: role.oid,
+            database,
             address,
             connected,
             doing,
+            exported: Default::default(),
             venue,
             terminated,
             has_lost_lock,
@@ -188,6 +204,10 @@ impl Sessions {
         self.0.lock().0.remove(&pid);
     }
 
+    pub fn get(&self, pid: u32) -> Option<Arc<Activity>> {
+        self.0.lock().0.get(&pid).cloned()
+    }
+
     pub fn count(&self) -> usize {
         self.0.lock().0.len()
     }
@@ -198,7 +218,7 @@ impl Sessions {
 
     /// Whether there is such a session.
     pub fn signal(&self, signal: &Signal) -> Result<bool> {
-        let Some(target) = self.0.lock().0.get(&signal.pid).cloned() else { return Ok(false) };
+        let Some(target) = self.get(signal.pid) else { return Ok(false) };
         match &signal.from {
             Sender::Client { secret } if *secret == target.secret => {}
             Sender::Role { identity, superuser } if *superuser || *identity == target.identity => {}
@@ -234,7 +254,7 @@ impl Call for Signal {
 
 impl Signal {
     pub async fn send(&self, node: &Node) -> Result<bool> {
-        let target = NodeId((self.pid >> SESSION_BITS) as u16);
+        let target = node_of(self.pid);
         if !node.control.map().nodes.contains_key(&target) {
             return Ok(false);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use lg_catalog::DATABASE;
+use lg_catalog::{DATABASE, Database, Privilege};
 use lg_catalog_store::{Spare, Store};
 use lg_mux::Net;
 use lg_query::Engine;
@@ -116,8 +116,10 @@ pub fn start(config: Config) -> Server {
     let own = node.clone();
     node.net.serve(move |_, signal: Signal, responder| responder.reply(&own.sessions.signal(&signal)));
     node.serve_announcements();
+    node.serve_snapshots();
     crate::system::serve(&node);
     crate::call::serve(&node);
+    tokio::spawn(crate::ddl::sweep_temporary_schemas(Arc::downgrade(&node)));
     node.engine.storage.serve::<crate::ddl::SortEntries>();
     Server { accepting: tokio::spawn(accept(node.clone(), listener, home)), node }
 }
@@ -284,11 +286,12 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     if !role.login {
         return Err(error!(INVALID_AUTHORIZATION, "role \"{name}\" is not permitted to log in"));
     }
-    if let Some(other) = named("database").filter(|database| ![DATABASE, "postgres", ""].contains(database)) {
-        return Err(error!(INVALID_DATABASE_NAME, "database \"{other}\" does not exist")
-            .with_detail(format!("The only database is \"{DATABASE}\".")));
-    }
-    let settings = startup_settings(&parameters)?;
+    let database =
+        open_database(node, named("database").filter(|own| !own.is_empty()).unwrap_or(DATABASE), name)
+            .await?;
+    let mut settings = Settings::default();
+    [&database.settings, &role.settings].into_iter().try_for_each(|presets| settings.set_all(presets))?;
+    let settings = startup_settings(settings, &parameters)?;
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
@@ -296,12 +299,27 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     if memory.held > memory.budget && !role.superuser {
         return Err(error!(OUT_OF_MEMORY, "this node's clients have used up its memory: connect to another"));
     }
-    let activity = node.sessions.add(node.host.node, &role, limit, address, venue.clone())?;
+    let activity = node.sessions.add(node.host.node, &role, database, limit, address, venue.clone())?;
     Ok(Session::new(node.clone(), venue, activity, settings))
 }
 
-fn startup_settings(parameters: &[(String, String)]) -> Result<Settings> {
-    let mut settings = Settings::default();
+/// The administrator can enter the first one while the catalog cannot be read.
+async fn open_database(node: &Node, name: &str, role: &str) -> Result<Arc<Database>> {
+    if !node.store.known().catalog.database(name).is_ok_and(|own| own.name == DATABASE) {
+        node.store.try_refresh().await.map_err(|error| error!(CANNOT_CONNECT_NOW, "{}", error.message))?;
+    } else if !node.store.is_trusted() {
+        let _ = timeout(crate::session::BRIEF_CHECK, node.store.refresh()).await;
+    }
+    let catalog = &node.store.known().catalog;
+    let database = catalog.database(name)?;
+    if !catalog.allows(role, &database.access, Privilege::Connect) {
+        return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for database \"{name}\"")
+            .with_detail("User does not have CONNECT privilege."));
+    }
+    Ok(database.clone())
+}
+
+fn startup_settings(mut settings: Settings, parameters: &[(String, String)]) -> Result<Settings> {
     for (name, value) in parameters {
         match name.as_str() {
             "user" | "database" => {}

@@ -3,6 +3,7 @@
 //! A setting either acts, is a hint that cannot change a result, or has one fixed value and refuses others.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use lg_syntax::ast::Isolation;
@@ -48,6 +49,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("jit", "off", Rule::Hint),
     ("lc_collate", "C", Rule::ReadOnly),
     ("lc_ctype", "C.UTF-8", Rule::ReadOnly),
+    ("leasegrid.database", "", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
     ("leasegrid.restoring", "off", Rule::Acts),
     ("leasegrid.workers", "0", Rule::Acts),
@@ -101,6 +103,10 @@ const MAX_VALUE_BYTES: usize = 64 << 10;
 pub struct Settings {
     /// What has been set, by name in lower case.
     values: BTreeMap<String, String>,
+    /// `None` is the default.
+    pub search_path: Option<Arc<[String]>>,
+    /// From `leasegrid.database`, which only counts for a superuser.
+    pub database: Option<String>,
     pub zone: Zone,
     pub date_order: DateOrder,
     intervals: IntervalStyle,
@@ -170,10 +176,6 @@ fn timeout(name: &str, value: &str) -> Result<(Option<Duration>, String)> {
     })
 }
 
-fn schemas_in(search_path: &str) -> impl Iterator<Item = &str> {
-    search_path.split(',').map(|schema| schema.trim().trim_matches('"'))
-}
-
 /// The order that a value of `DateStyle` names, if it names one.
 fn date_order(value: &str) -> Result<Option<DateOrder>> {
     let mut named = None;
@@ -197,8 +199,8 @@ fn date_order(value: &str) -> Result<Option<DateOrder>> {
 }
 
 impl Settings {
-    pub fn searches_public(&self) -> bool {
-        schemas_in(self.get("search_path").unwrap_or_default()).any(|schema| schema == "public")
+    pub fn set_all(&mut self, presets: &lg_catalog::Presets) -> Result<()> {
+        presets.iter().try_for_each(|(name, value)| self.set(name, value))
     }
 
     /// For a transaction that began at `now`.
@@ -319,12 +321,11 @@ impl Settings {
                         _ => return Err(invalid(name, value)),
                     };
             }
-            "search_path"
-                if schemas_in(value)
-                    .any(|schema| !["", "$user", "public", "pg_catalog"].contains(&schema)) =>
-            {
-                return Err(Error::unsupported("a search_path with schemas other than public"));
+            "search_path" => {
+                let path = lg_syntax::name_list(value).ok_or_else(|| invalid(name, value))?;
+                self.search_path = (path != ["$user", "public"]).then(|| path.into());
             }
+            "leasegrid.database" => self.database = (!value.is_empty()).then(|| value.into()),
             _ => {}
         }
         Ok(shown)

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Column, Privilege, Table};
+use lg_catalog::{Catalog, Column, FullName, Privilege, Search, Table};
 use lg_query::{Effort, Literals, Namespace};
 use lg_syntax::ast::{self, Data};
 use lg_types::{Result, SqlState, TableId, error};
@@ -101,6 +101,7 @@ pub struct Planning {
     pub purpose: Purpose,
     /// What it was planned from.
     pub catalog: Arc<Catalog>,
+    search: Search,
     /// See [`Session::unreadable_indexes`].
     pub unreadable: Vec<TableId>,
     /// The plan's own result.
@@ -158,12 +159,12 @@ impl Bound<'_> {
     }
 }
 
-/// The text, the declared types and the role.
-type Request<'a> = (&'a str, &'a [Type], &'a str);
+/// The text, the declared types, and whose names it has.
+type Request<'a> = (&'a str, &'a [Type], &'a Search);
 
 struct Entry {
     declared: Vec<Type>,
-    role: Arc<str>,
+    search: Search,
     statement: Arc<Statement>,
 }
 
@@ -193,26 +194,28 @@ fn hash(request: Request) -> u64 {
 
 impl Plans {
     fn get(&self, request: Request) -> Option<Arc<Statement>> {
-        let Entry { declared, role, statement } = &*self.0.get(&hash(request))?;
-        ((&*statement.text, &declared[..], &**role) == request).then(|| statement.clone())
+        let Entry { declared, search, statement } = &*self.0.get(&hash(request))?;
+        ((&*statement.text, &declared[..], search) == request).then(|| statement.clone())
     }
 
-    fn insert(&self, request @ (_, declared, role): Request, statement: Arc<Statement>) {
-        let entry = Entry { declared: declared.into(), role: role.into(), statement };
+    fn insert(&self, request @ (_, declared, search): Request, statement: Arc<Statement>) {
+        let entry = Entry { declared: declared.into(), search: search.clone(), statement };
         self.0.insert(hash(request), Arc::new(entry));
     }
 }
 
 /// A view reads with its owner's privileges.
-fn check_readable(catalog: &Catalog, role: &str, relation: &str) -> Result<()> {
-    catalog.check_privilege(role, relation, Privilege::Select)?;
+pub fn check_readable(catalog: &Catalog, role: &str, relation: &FullName) -> Result<()> {
+    catalog.check_relation(role, relation, Privilege::Select)?;
     let Some(view) = catalog.view(relation) else { return Ok(()) };
     view.reads(catalog).iter().try_for_each(|inner| check_readable(catalog, &view.access.owner, inner))
 }
 
 fn check_copyable(catalog: &Catalog, written: &ast::Name) -> Result<()> {
-    let is_no_table = |name: String| catalog.has_relation(&name) && catalog.table(&name).is_err();
-    if written.relation().is_ok_and(is_no_table) && !Vocabulary::beside(catalog).is_system_table(written) {
+    let is_no_table = |name: FullName| catalog.has_relation(&name) && catalog.table(&name).is_err();
+    if written.relation(catalog).is_ok_and(is_no_table)
+        && !Vocabulary::beside(catalog).is_system_table(written)
+    {
         return Err(error!(WRONG_OBJECT_TYPE, "cannot copy from \"{written}\", which is not a table")
             .with_detail("Use COPY (SELECT ..) TO."));
     }
@@ -346,7 +349,12 @@ impl Session {
 
     /// Whether it would be planned in the same way now.
     pub fn may_run(&self, planning: &Planning) -> bool {
-        self.plans_from(&planning.catalog) && planning.unreadable == self.unreadable_indexes()
+        self.reads_names_as(planning) && planning.unreadable == self.unreadable_indexes()
+    }
+
+    /// Whether its names still mean what they did.
+    pub fn reads_names_as(&self, Planning { catalog, search, .. }: &Planning) -> bool {
+        self.plans_from(catalog) && self.searches_as(search)
     }
 
     pub fn cached(&mut self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
@@ -371,13 +379,13 @@ impl Session {
     fn shared_plan(&self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
         let known = self.node.store.known();
         let usable = self.shares_plan_of(text) && self.plans_from(&known.catalog);
-        usable.then(|| known.plans.get((text, declared, &self.role)))?
+        usable.then(|| known.plans.get((text, declared, &self.search())))?
     }
 
     fn cache(&self, catalog: &Arc<Catalog>, text: &str, declared: &[Type], statement: Arc<Statement>) {
         let known = self.node.store.known();
         if self.shares_plan_of(text) && Arc::ptr_eq(&known.catalog, catalog) {
-            known.plans.insert((text, declared, &self.role), statement);
+            known.plans.insert((text, declared, &self.search()), statement);
         }
     }
 
@@ -447,14 +455,23 @@ impl Session {
             .privileges
             .iter()
             .try_for_each(|(name, needed)| catalog.check_privilege(&self.role, name, *needed))?;
-        bound.relations.iter().try_for_each(|relation| check_readable(catalog, &self.role, relation))
+        bound.relations.iter().try_for_each(|relation| {
+            catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
+            check_readable(catalog, &self.role, relation)
+        })
     }
 
     /// The insert that `COPY FROM` amounts to, and the columns that its data must have.
     pub fn copy_from(&self, table: &ast::Name, columns: &[String]) -> Result<(Insert, Columns)> {
         let system = Viewer::of(self);
         let (namespace, catalog) = (system.namespace(), system.namespace().catalog);
-        let stored = namespace.table_to_write(table)?;
+        let stored = match namespace.table_to_write(table) {
+            // A backup has the rows of materialized views too.
+            Err(error) if error.state == SqlState::WRONG_OBJECT_TYPE && self.is_restoring()? => {
+                catalog.table(&table.relation(catalog)?).or(Err(error))?
+            }
+            found => found?,
+        };
         catalog.check_privilege(&self.role, &stored.name, Privilege::Insert)?;
         Insert::of_given(namespace, stored, columns)
     }
@@ -476,8 +493,9 @@ impl Session {
                 (data, Purpose::Declare { name, binary, hold })
             }
             Command::CopyTo { table, mut data, options } => {
+                let catalog = &catalog.searched_by(self.search());
                 table.iter().try_for_each(|table| check_copyable(catalog, table))?;
-                if let Some(Ok(table)) = table.map(|written| catalog.table(&written.name)) {
+                if let Some(Ok(table)) = table.map(|written| catalog.table(&written.relation(catalog)?)) {
                     leave_out_generated(table, &mut data)?;
                 }
                 (data, Purpose::Copy(options))
@@ -495,14 +513,18 @@ impl Session {
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
-        let (system, held_before) = (Viewer::of(self), lg_memory::held());
+        let (system, held_before) = (Viewer::with(self, catalog), lg_memory::held());
         let declared = Vec::from_iter(declared.iter().map(|ty| catalog.refreshed(ty)));
-        let mut bound = self.bound(&data, &declared, Namespace { catalog, system: &system }).await?;
+        let mut bound = self.bound(&data, &declared, system.namespace()).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
         // Drivers remember what a number stands for, and a change that is undone leaves its numbers to the next.
         let origins = if self.transaction.draft.is_some() { Vec::new() } else { bound.origins.clone() };
         let params = bound.params.clone();
         let own = bound.columns.clone().map(|columns| Arc::new(Heading { columns, origins }));
+        syntax::refuse([(
+            !bound.writes.is_empty() && matches!(purpose, Purpose::Declare { .. }),
+            "a cursor with a write in its WITH",
+        )])?;
         let reads_views = bound.relations.iter().any(|name| catalog.view(name).is_some());
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
         let columns = match purpose {
@@ -531,6 +553,7 @@ impl Session {
             unreadable,
             purpose,
             catalog: catalog.clone(),
+            search: self.search(),
             columns: own.unwrap_or_default(),
             reliance,
             meanings: meanings.filter(|_| matches!(reliance, Reliance::OnAll | Reliance::OnLatest)),

@@ -48,3 +48,17 @@ pub fn type_name(text: &str) -> Result<TypeName> {
 pub fn qualified_name(text: &str) -> Result<Name> {
     Parser::read(text, |parser| parser.dotted(Parser::label))
 }
+
+/// The names in a setting such as `search_path`: `"$user", Public`. `None` if it is no such list.
+pub fn name_list(text: &str) -> Option<Vec<String>> {
+    let mut is_quoted = false;
+    let items = text.split(|own| {
+        is_quoted ^= own == '"';
+        own == ',' && !is_quoted
+    });
+    let name = |item: &str| match item.strip_prefix('"') {
+        Some(rest) => Some(rest.strip_suffix('"')?.replace("\"\"", "\"")),
+        None => (!item.is_empty() && !item.contains(char::is_whitespace)).then(|| item.to_ascii_lowercase()),
+    };
+    items.filter(|_| !text.trim().is_empty()).map(str::trim).map(name).collect()
+}

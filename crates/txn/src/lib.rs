@@ -26,6 +26,7 @@ mod gateway;
 mod giving_way;
 mod heard;
 mod hedge;
+mod hidden;
 mod holder;
 mod key_share;
 mod leases;

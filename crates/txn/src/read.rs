@@ -78,7 +78,7 @@ impl Session {
         let _place = if locks { None } else { self.admit(table, spans.first().map(Span::start)).await? };
         let spans = normalize(spans);
         let snapshot = self.prepare_to_read(table, &spans, reading.snapshot, true).await?;
-        let mut scan = self.start_scan(table, spans, Reading { snapshot, ..reading })?;
+        let mut scan = self.start_read(table, spans, Reading { snapshot, ..reading })?;
         if scan.snapshot.is_none() {
             scan.read_at_once_or_take_snapshot().await?;
         } else {
@@ -108,7 +108,7 @@ impl Session {
         let snapshot = self.prepare_to_read(table, &all, reading.snapshot, !is_unleased).await?;
         let reading = Reading { snapshot, ..reading };
         let start =
-            |spans| Ok(Scan { is_unleased, ..self.start_scan(table, normalize(spans), reading.clone())? });
+            |spans| Ok(Scan { is_unleased, ..self.start_read(table, normalize(spans), reading.clone())? });
         each.into_iter().map(start).collect()
     }
 
@@ -328,6 +328,15 @@ impl Session {
             return Ok(snapshot.clone());
         }
         Ok(self.txn.snapshot.insert(Box::pin(self.gateway.snapshot_of_everything()).await?).clone())
+    }
+
+    /// As [`Session::start_scan`], but without the writes that are hidden.
+    fn start_read(&self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+        let mut scan = self.start_scan(table, spans, reading)?;
+        if self.hides_writes() {
+            scan.own_writes = self.visible_writes(table.id);
+        }
+        Ok(scan)
     }
 
     /// Without a snapshot each page shows the latest rows, which is consistent only under leases.

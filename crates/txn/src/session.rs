@@ -54,6 +54,8 @@ pub struct Session {
 
 #[derive(Default)]
 pub(crate) struct Transaction {
+    /// While later ones are hidden: the writes that reads show.
+    pub visible: Option<Box<lg_types::HashMap<TableId, Unsaved>>>,
     pub isolation: Isolation,
     pub holder: Option<Holder>,
     /// Until its holder takes it.
@@ -122,6 +124,11 @@ impl Gateway {
 impl Session {
     pub fn gateway(&self) -> &Arc<Gateway> {
         &self.gateway
+    }
+
+    /// Whether the transaction has leased, written or loaded anything in `table`.
+    pub fn has_touched(&self, table: TableId) -> bool {
+        self.txn.tables.get(&table).is_some()
     }
 
     /// Call before the transaction's first read.
@@ -245,6 +252,7 @@ impl Session {
 
     /// Undoes the writes since `savepoint`. Leases stay until the transaction ends.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.hide_writes(false);
         let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
         tables.values_mut().for_each(|footprint| footprint.owed = None);
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {

@@ -49,10 +49,10 @@ impl Value {
             }
             Value::Bytes(rank) if let Type::Enum(own) = ty => out.extend(own.label(rank).bytes()),
             Value::Bytes(bytes)
-                if *ty == Type::Inet
+                if matches!(ty, Type::Inet | Type::Cidr)
                     && let Some(own) = Inet::from_held(bytes) =>
             {
-                own.write_binary(out)
+                own.write_binary(*ty == Type::Cidr, out)
             }
             Value::Bytes(bytes) => out.extend_from_slice(bytes),
             Value::Date(days) => {
@@ -180,7 +180,12 @@ fn read(bytes: &[u8], ty: &Type, context: &Context) -> Result<Value> {
         Type::Float4 => f64::from(f32::from_be_bytes(input.chunk()?)).into(),
         Type::Float8 => f64::from_be_bytes(input.chunk()?).into(),
         Type::Numeric(_) => input.numeric()?,
-        Type::Inet => return Inet::from_binary(bytes).map(Value::from).ok_or_else(|| input.malformed()),
+        Type::Inet | Type::Cidr => {
+            return Inet::from_binary(bytes)
+                .filter(|own| *ty == Type::Inet || own.is_network())
+                .map(Value::from)
+                .ok_or_else(|| input.malformed());
+        }
         Type::Bytea => return Ok(Value::Bytes(bytes.to_vec())),
         Type::Date => Value::Date(match input.i32()? {
             days if time::is_finite_date(days) => time::checked_date(i64::from(days) + i64::from(EPOCH))?,

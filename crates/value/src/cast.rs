@@ -68,7 +68,8 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
         (Int2 | Int4 | Int8 | Reference | Regtype, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
-        (Reference, Regtype) => Assignment,
+        (Cidr, Inet) => Implicit,
+        (Reference, Regtype) | (Inet, Cidr) => Assignment,
         (Oid | Reference | Regtype, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Text | Varchar(_) | Char(_) | Padded, Byte) => Assignment,
         _ if to.is_string() => Assignment,
@@ -164,6 +165,8 @@ impl Value {
             (Value::Bytes(bytes), Type::Text | Type::Varchar(_) | Type::Char(_)) if *from == Type::Inet => {
                 Inet::from_held(&bytes).map(Inet::in_full).into()
             }
+            (value, Type::Inet) => value,
+            (Value::Bytes(bytes), Type::Cidr) => Inet::from_held(&bytes).map(Inet::to_network).into(),
             (Value::Bool(b), Type::Int4) => Value::Int(b.into()),
             (Value::Bool(b), Type::Text | Type::Varchar(_) | Type::Char(_)) => b.to_string().into(),
             (value, _) if to.is_string() => {

@@ -71,13 +71,41 @@ impl Inet {
         Inet::of(V4, length, &octets)
     }
 
+    /// A `cidr`. Without a length, an IPv4 network has that of its class, or of the octets that are given.
+    pub fn parse_network(text: &str) -> Option<Inet> {
+        let (address, length) =
+            text.split_once('/').map_or((text, None), |(address, length)| (address, Some(length)));
+        if text.contains(':') {
+            return Inet::parse(text).filter(|own| own.is_network());
+        }
+        let mut octets = address.splitn(4, '.').map(decimal).collect::<Option<Vec<_>>>()?;
+        let given = 8 * octets.len() as u8;
+        let implied = match octets[..] {
+            [224] => 4,
+            [192..224, ..] => given.max(24),
+            [128..192, ..] => given.max(16),
+            [240..=255, ..] => 32,
+            _ => given,
+        };
+        octets.resize(4, 0);
+        Inet::of(V4, length.map_or(Some(implied), decimal)?, &octets).filter(|own| own.is_network())
+    }
+
+    pub fn is_network(self) -> bool {
+        self.address == self.network()
+    }
+
+    pub fn to_network(self) -> Inet {
+        Inet { address: self.network(), ..self }
+    }
+
     pub fn from_binary(bytes: &[u8]) -> Option<Inet> {
         let ([family, length, _is_cidr, size], octets) = bytes.split_first_chunk()?;
         Inet::of(*family, *length, octets).filter(|_| usize::from(*size) == octets.len())
     }
 
-    pub fn write_binary(self, out: &mut Vec<u8>) {
-        out.extend([self.family(), self.length, 0, self.width() / 8]);
+    pub fn write_binary(self, is_cidr: bool, out: &mut Vec<u8>) {
+        out.extend([self.family(), self.length, is_cidr.into(), self.width() / 8]);
         out.extend(octets(self.address));
     }
 

@@ -73,6 +73,36 @@ impl Json {
         }
     }
 
+    /// Bytes that sort as `jsonb` does: by kind, then by length, and then by each member in turn.
+    pub fn sort_key(&self) -> Vec<u8> {
+        let mut parts = Vec::new();
+        // PostgreSQL puts an empty array first, but only at the top.
+        if *self != Json::Array(Vec::new()) {
+            self.flatten(&mut parts);
+        }
+        crate::key::encode(&parts).to_vec()
+    }
+
+    fn flatten(&self, parts: &mut Vec<Value>) {
+        let (rank, first) = match self {
+            Json::Null => (0, Value::Null),
+            Json::String(text) => (1, text.as_str().into()),
+            Json::Number(number) => (2, number.clone().into()),
+            Json::Bool(value) => (3, (*value).into()),
+            Json::Array(items) => (4, Value::Int(items.len() as i64)),
+            Json::Object(members) => (5, Value::Int(members.len() as i64)),
+        };
+        parts.extend([Value::Int(rank), first]);
+        match self {
+            Json::Array(items) => items.iter().for_each(|item| item.flatten(parts)),
+            Json::Object(members) => members.iter().for_each(|(name, value)| {
+                parts.push(name.1.as_str().into());
+                value.flatten(parts)
+            }),
+            _ => {}
+        }
+    }
+
     fn trim_numbers(&mut self) {
         match self {
             Json::Number(number) => *number = numeric::trim(number),
@@ -181,8 +211,13 @@ pub fn from_value(value: &Value, ty: &Type, context: &Context) -> String {
             format!("[{}]", items.join(","))
         }
         (Value::Array(items), Type::Record(types)) => {
-            let member = |(n, (item, ty))| format!("\"f{n}\":{}", from_value(item, ty, context));
-            format!("{{{}}}", (1..).zip(items.iter().zip(types)).map(member).collect::<Vec<_>>().join(","))
+            let member = |(name, (item, ty)): (String, _)| {
+                format!("{}:{}", quote(&name), from_value(item, ty, context))
+            };
+            format!(
+                "{{{}}}",
+                types.names().zip(items.iter().zip(types)).map(member).collect::<Vec<_>>().join(",")
+            )
         }
         (Value::Timestamp(micros), _) => {
             let mut out = Vec::new();
@@ -254,6 +289,14 @@ impl Members {
     pub fn named(&self, name: &str) -> impl Iterator<Item = &Range<usize>> {
         let from = self.named.partition_point(|(own, _)| own.as_str() < name);
         self.named[from..].iter().take_while(move |(own, _)| own == name).map(|(_, place)| place)
+    }
+
+    /// Each with its name, if it has one, in the order written.
+    pub fn listed(document: &str) -> Result<Vec<(Option<String>, &str)>> {
+        let Members { items, mut named } = Members::of(document)?;
+        named.sort_unstable_by_key(|(_, place)| place.start);
+        let named = named.into_iter().map(|(name, place)| (Some(name), &document[place]));
+        Ok(items.into_iter().map(|place| (None, &document[place])).chain(named).collect())
     }
 }
 

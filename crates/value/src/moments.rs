@@ -24,6 +24,10 @@ pub fn add(moments: &mut Value, term: &Value) -> Result<()> {
         *own = merge(own_floats, other)?.into();
         return Ok(());
     }
+    if let Some((own_floats, other)) = floats(own).zip(floats(&other)) {
+        *own = merge_pairs(own_floats, other)?;
+        return Ok(());
+    }
     for pair in own.iter_mut().zip(other) {
         // These sums may pass the limits of a numeric where the variance does not.
         if let (Value::Numeric(sum), Value::Numeric(term)) = pair {
@@ -34,11 +38,56 @@ pub fn add(moments: &mut Value, term: &Value) -> Result<()> {
     Ok(())
 }
 
-fn floats(moments: &[Value]) -> Option<[f64; 3]> {
-    match *moments {
-        [Value::Float(count), Value::Float(sum), Value::Float(spread)] => Some([count, sum, spread]),
-        _ => None,
+fn floats<const N: usize>(moments: &[Value]) -> Option<[f64; N]> {
+    let mut all = [0.0; N];
+    for (float, moment) in all.iter_mut().zip(moments.as_array::<N>()?) {
+        let Value::Float(x) = moment else { return None };
+        *float = *x;
     }
+    Some(all)
+}
+
+/// The moments of pairs are the count, the two sums, and the sums of the distances' products: xx, yy and xy.
+fn merge_pairs(own @ [n, ..]: [f64; 6], other @ [m, ..]: [f64; 6]) -> Result<Vec<Value>> {
+    let gap = |a: usize, b: usize| match m {
+        1.0 => {
+            let distance = |at: usize| other[at] * (n + 1.0) - (own[at] + other[at]);
+            distance(a) * distance(b) * (1.0 / ((n + 1.0) * n))
+        }
+        _ => n * m * (own[a] / n - other[a] / m) * (own[b] / n - other[b] / m) / (n + m),
+    };
+    let (gaps, is_infinite) =
+        ([0.0, 0.0, 0.0, gap(1, 1), gap(2, 2), gap(1, 2)], own.iter().chain(&other).any(|x| !x.is_finite()));
+    (0..6).map(|at| float(own[at] + other[at] + gaps[at], &Type::Float8, is_infinite, true)).collect()
+}
+
+/// The result of the aggregate `name`, such as `corr` or `regr_slope`, from the moments of pairs.
+pub(crate) fn regression(name: &str, moments: &[Value]) -> Result<Value> {
+    let [count, x, y, xx, yy, xy] =
+        floats(moments).ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "a regression needs six moments"))?;
+    let known = |moment, is_finite| if is_finite { moment } else { f64::NAN };
+    let (xx, yy, xy) =
+        (known(xx, x.is_finite()), known(yy, y.is_finite()), known(xy, x.is_finite() && y.is_finite()));
+    Ok(Value::Float(match name {
+        "regr_avgx" => x / count,
+        "regr_avgy" => y / count,
+        "regr_sxx" => xx,
+        "regr_syy" => yy,
+        "regr_sxy" => xy,
+        "covar_pop" => xy / count,
+        "covar_samp" if count > 1.0 => xy / (count - 1.0),
+        "corr" if xx != 0.0 && yy != 0.0 => xy / (xx * yy).sqrt(),
+        "regr_r2" if xx != 0.0 => {
+            if yy == 0.0 {
+                1.0
+            } else {
+                xy * xy / (xx * yy)
+            }
+        }
+        "regr_slope" if xx != 0.0 => xy / xx,
+        "regr_intercept" if xx != 0.0 => (y - x * xy / xx) / count,
+        _ => return Ok(Value::Null),
+    }))
 }
 
 fn merge([n, sum, spread]: [f64; 3], [m, other_sum, other_spread]: [f64; 3]) -> Result<[Value; 3]> {

@@ -46,6 +46,12 @@ impl Value {
             Value::Text(text) | Value::Padded(text) => write_padded(text, ty, out),
             Value::Bytes(rank) if let Type::Enum(own) = ty => out.extend(own.label(rank).bytes()),
             Value::Bytes(bytes)
+                if *ty == Type::Cidr
+                    && let Some(own) = Inet::from_held(bytes) =>
+            {
+                out.extend(own.in_full().bytes())
+            }
+            Value::Bytes(bytes)
                 if *ty == Type::Inet
                     && let Some(own) = Inet::from_held(bytes) =>
             {
@@ -118,6 +124,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         Type::Interval => Interval::qualified(text, "", None)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
         Type::Enum(own) => own.value(text)?,
+        Type::Cidr => Inet::parse_network(text).ok_or_else(|| invalid(ty, text))?.into(),
         Type::Inet => Inet::parse(text).ok_or_else(|| invalid(ty, text))?.into(),
         Type::Json => Json::outline(text).map(|_| text.into())?,
         Type::Jsonb => Json::parse(text)?.into(),
@@ -128,7 +135,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
                 .map(|n| lg_memory::check().and_then(|()| parse(n, &Type::Int2, context)))
                 .collect::<Result<_>>()?,
         ),
-        Type::Record(_) | Type::Reference => {
+        Type::OldRecord(_) | Type::Record(_) | Type::Reference => {
             return Err(Error::unsupported(format!("input of the type {ty}")));
         }
     })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Enum, missing, quote_identifier};
+use crate::{Enum, Fields, missing, quote_identifier};
 
 /// Stored in the catalog by position, so new variants go last.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,8 +38,8 @@ pub enum Type {
     /// The catalog's one-byte `"char"`, held as text.
     Byte,
     Void,
-    /// `ROW(...)`, held as an array.
-    Record(Box<[Type]>),
+    /// A [`Type::Record`] as a view's column had it up to 0.3.0. No value has this type.
+    OldRecord(Box<[Type]>),
     /// A quoted literal, `NULL` or parameter whose use has not given it a type yet.
     Unknown,
     /// `regclass` and its kin: an OID that shows as its object's name. See [`Value::reference`](crate::Value).
@@ -52,10 +52,14 @@ pub enum Type {
     Regtype,
     Enum(Arc<Enum>),
     Inet,
+    /// An `Inet` whose address is that of its network.
+    Cidr,
+    /// `ROW(...)` or a table's whole row, held as an array.
+    Record(Fields),
 }
 
 /// Every scalar type: its OID, its array's OID, its name in the catalog and its name in SQL.
-static SCALARS: [(Type, u32, u32, &str, &str); 28] = [
+static SCALARS: [(Type, u32, u32, &str, &str); 29] = [
     (Type::Int8, 20, 1016, "int8", "bigint"),
     (Type::Int4, 23, 1007, "int4", "integer"),
     (Type::Text, 25, 1009, "text", "text"),
@@ -84,6 +88,7 @@ static SCALARS: [(Type, u32, u32, &str, &str); 28] = [
     (Type::Regtype, 2206, 2211, "regtype", "regtype"),
     (Type::Vector, 22, 1006, "int2vector", "int2vector"),
     (Type::Inet, 869, 1041, "inet", "inet"),
+    (Type::Cidr, 650, 651, "cidr", "cidr"),
 ];
 
 const RECORD: (Type, u32, u32, &str, &str) = (Type::Unknown, 2249, 2287, "record", "record");
@@ -251,7 +256,7 @@ impl Type {
 
     /// Its values are [`Value::Bytes`](crate::Value).
     pub fn is_bytes(&self) -> bool {
-        matches!(self, Type::Bytea | Type::Enum(_) | Type::Inet)
+        matches!(self, Type::Bytea | Type::Enum(_) | Type::Inet | Type::Cidr)
     }
 
     pub fn is_reference(&self) -> bool {
@@ -260,7 +265,7 @@ impl Type {
 
     /// Overloads that take these types win ties.
     pub(crate) fn is_preferred(&self) -> bool {
-        matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Bool)
+        matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Bool | Type::Inet)
     }
 
     /// The most [`Type::nesting`] that an expression may have.
@@ -296,8 +301,8 @@ impl Type {
 }
 
 /// A user's type as SQL names it. It needs its schema where a built-in type would be found first.
-pub fn user_type_sql(name: &str, wants_schema: bool) -> String {
-    let schema = if wants_schema || missing::is_type(name) { "public." } else { "" };
+fn user_type_sql(name: &str) -> String {
+    let schema = if missing::is_type(name) { "public." } else { "" };
     format!("{schema}{}", quote_identifier(name))
 }
 
@@ -308,7 +313,7 @@ impl fmt::Display for Type {
             Type::Array(element) => write!(f, "{element}[]"),
             Type::Numeric(Some((precision, scale))) => write!(f, "numeric({precision},{scale})"),
             Type::Varchar(Some(n)) | Type::Char(Some(n)) => write!(f, "{}({n})", self.entry().4),
-            Type::Enum(own) => f.write_str(&user_type_sql(&own.name, false)),
+            Type::Enum(own) => f.write_str(&user_type_sql(&own.name)),
             _ => f.write_str(self.entry().4),
         }
     }

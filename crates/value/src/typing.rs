@@ -59,6 +59,34 @@ impl Expr {
         matches!((&self.kind, &self.ty), (Kind::List, Type::Record(_)))
     }
 
+    /// What to sort by, to put its values in order.
+    pub fn sortable(self) -> Result<Expr> {
+        match &self.ty {
+            Type::Jsonb => Typer::default().resolved("jsonb_order", vec![self]),
+            ty if ty.holds(&Type::Jsonb) => Err(unordered(ty)),
+            _ => Ok(self),
+        }
+    }
+
+    /// The inverse of [`Expr::sortable`].
+    pub fn sorted_value(&self) -> &Expr {
+        if matches!(self.kind, Kind::Call(own) if own.name() == "jsonb_order") { &self.args[0] } else { self }
+    }
+
+    /// `(record).name`
+    pub fn field(self, name: &str) -> Result<Expr> {
+        let Type::Record(fields) = &self.ty else {
+            return Err(error!(
+                WRONG_OBJECT_TYPE,
+                "column notation .{name} applied to type {}, which is not a composite type", self.ty
+            ));
+        };
+        let missing = || error!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in record data type");
+        let at = fields.names().position(|own| own == name).ok_or_else(missing)?;
+        let (ty, args) = (fields[at].clone(), vec![self, Expr::constant(at as i64, Type::Int4)]);
+        Ok(Expr { ty, ..Typer::default().resolved("record_field", args)? })
+    }
+
     /// A quoted date or time that only a session's zone, order or clock can give a value.
     pub fn is_unread_literal(&self) -> bool {
         matches!(
@@ -373,6 +401,9 @@ impl Typer {
             Comparison::Eq | Comparison::Ne => {
                 operands.into_iter().map(|operand| self.resolved("comparable", vec![operand])).collect()
             }
+            _ if operands.iter().all(|operand| operand.ty == Type::Jsonb) => {
+                operands.into_iter().map(Expr::sortable).collect()
+            }
             _ => Err(unordered(&operands[0].ty)),
         }
     }
@@ -658,7 +689,7 @@ pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &st
                     .filter_map(|ty| if let Type::Record(fields) = ty { fields.get(index) } else { None });
                 common_type(same_place.collect::<Vec<_>>(), construct)
             };
-            Type::Record((0..fields.len()).map(field).collect::<Result<_>>()?)
+            Type::Record(fields.retyped((0..fields.len()).map(field).collect::<Result<_>>()?))
         }
         _ if types.iter().all(|ty| *ty == common) => common.clone(),
         Type::Numeric(_) => {

@@ -25,6 +25,7 @@ fn extremes(ty: &Type) -> Vec<Value> {
         Type::Uuid => "00000000000000000000000000000000",
         Type::Json | Type::Jsonb => r#"null|1e400|"é"|[]|[[1], {}]|{"a": {"é": null}}"#,
         Type::Array(_) => "{}|{NULL}|{-1,0,NULL}",
+        Type::Cidr => "0.0.0.0/0|255.255.255.255|::/0|ffff::/16",
         Type::Inet => "0.0.0.0/0|255.255.255.255|::/0|ffff::ffff|::1.2.3.4/127",
         Type::Vector => "|1 2",
         Type::Bytea => "|\\xff00",
@@ -96,6 +97,7 @@ fn functions_survive_extremes() {
         let element = if rest.ends_with(" enums") { "enum" } else { "int4" };
         let params = rest.split_once(')').unwrap().0.replace('T', element).replace("any..", "date, text");
         let ty = |name: &str| match name {
+            "record" => Type::Record([Type::Int4].into()),
             "enum" => an_enum(),
             _ => Type::from_name(name.trim_end_matches("..")).unwrap_or(Type::Interval),
         };

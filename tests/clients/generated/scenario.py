@@ -31,7 +31,7 @@ class Statement:
 
     @property
     def writes(self):
-        return bool(re.search(r"\b(INSERT INTO|DELETE FROM|UPDATE \w+ (\w+ )?SET)\b", self.sql))
+        return bool(re.search(r"\b(INSERT INTO|MERGE INTO|DELETE FROM|UPDATE \w+ (\w+ )?SET)\b", self.sql))
 
     @property
     def takes_locks(self):

@@ -107,7 +107,7 @@ a> LISTEN news
 ERROR 0A000
 a> CREATE TYPE pair AS (a int, b int)
 ERROR 0A000
-a> CREATE TEMP TABLE scratch (id int)
+a> CREATE TABLE scratch (id int) PARTITION BY hash (id)
 ERROR 0A000
 a> COPY t FROM '/etc/hostname'
 ERROR 0A000

@@ -16,11 +16,22 @@ use crate::plan::{Call, Ids, Reduce, SortKey, WindowFunction, expr};
 const SUM_DIGITS: u16 = 12;
 
 #[rustfmt::skip]
-const AGGREGATES: [&str; 22] = [
+const AGGREGATES: [&str; 25] = [
     "any_value", "array_agg", "avg", "bool_and", "bool_or", "count", "every", "grouping", "json_agg", "jsonb_agg",
     "max", "min", "percentile_cont", "percentile_disc", "stddev", "stddev_pop", "stddev_samp", "string_agg", "sum",
-    "var_pop", "var_samp", "variance",
+    "var_pop", "var_samp", "variance", "mode", "json_object_agg", "jsonb_object_agg",
 ];
+
+/// These take a `y` and an `x`.
+#[rustfmt::skip]
+const OF_PAIRS: [&str; 12] = [
+    "corr", "covar_pop", "covar_samp", "regr_avgx", "regr_avgy", "regr_count", "regr_intercept", "regr_r2",
+    "regr_slope", "regr_sxx", "regr_sxy", "regr_syy",
+];
+
+fn is_aggregate(name: &str) -> bool {
+    AGGREGATES.contains(&name) || OF_PAIRS.contains(&name)
+}
 
 /// What surrounds a call's arguments, and so applies to each reduction in its formula.
 #[derive(Clone)]
@@ -34,10 +45,10 @@ struct Use {
 impl Binder<'_> {
     pub(super) fn aggregate_or_window(&mut self, function: &ast::Call) -> Result<Option<Expr>> {
         let name = lg_bind::function_name(function);
-        let is_aggregate = AGGREGATES.contains(&name.as_str());
+        let is_aggregate = is_aggregate(&name);
         if !is_aggregate && function.over.is_none() {
             let is_window = window::FUNCTIONS.contains(&name.as_str());
-            if function.within_group && (is_window || name == "mode") {
+            if function.within_group && is_window {
                 return Err(Error::unsupported(format_args!("{name} with WITHIN GROUP")));
             } else if is_window {
                 return Err(error!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause"));
@@ -82,10 +93,10 @@ impl Binder<'_> {
         let mut args: Vec<_> =
             function.args.iter().map(|arg| lg_bind::bind(self, plain(arg)?)).collect::<Result<_>>()?;
         template.distinct = function.distinct;
-        if function.within_group != name.starts_with("percentile") {
+        if function.within_group != (name.starts_with("percentile") || name == "mode") {
             return Err(error!(
                 WRONG_OBJECT_TYPE,
-                "WITHIN GROUP goes with percentile_cont and percentile_disc, and only those"
+                "WITHIN GROUP goes with mode, percentile_cont and percentile_disc, and only those"
             ));
         }
         template.order = self.sort_keys(&function.order)?;
@@ -96,7 +107,7 @@ impl Binder<'_> {
         if template.distinct {
             args.iter().try_for_each(|arg| check_equality(&arg.ty))?;
             let typed = args.iter().map(|arg| self.typer.settle(arg.clone())).collect::<Result<Vec<_>>>()?;
-            if template.order.iter().any(|key| !typed.contains(&key.expr)) {
+            if template.order.iter().any(|key| !typed.contains(key.expr.sorted_value())) {
                 return Err(error!(
                     INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
@@ -114,7 +125,7 @@ impl Binder<'_> {
             self.check_own(&read)?;
             self.level().fractions.extend_from_slice(fractions);
         }
-        if name != "grouping" && AGGREGATES.contains(&name.as_str()) {
+        if name != "grouping" && is_aggregate(&name) {
             self.compute_once(&mut args, &mut template);
         }
         Ok((args, Use { name, template, over }))
@@ -148,21 +159,29 @@ impl Binder<'_> {
         let name = call.name.as_str();
         match (name, &mut args[..]) {
             ("percentile_cont" | "percentile_disc", [fraction]) if call.template.order.len() == 1 => {
-                refuse([
-                    (fraction.ty.element().is_some(), "an array of percentiles"),
-                    (
-                        name == "percentile_cont" && call.template.order[0].expr.ty == Type::Interval,
-                        "percentile_cont of intervals",
-                    ),
-                ])?;
                 let interpolate = name == "percentile_cont";
-                let mut value = call.template.order[0].expr.clone();
-                if interpolate {
+                let mut value = call.template.order[0].expr.sorted_value().clone();
+                if interpolate && value.ty != Type::Interval {
                     value = self.typer.coerce(value, &Type::Float8, Coercion::Implicit)?;
                 }
-                let fraction = self.typer.coerce(fraction.clone(), &Type::Float8, Coercion::Implicit)?;
-                let ty = value.ty.clone();
+                let shaped =
+                    |ty: &Type| if fraction.ty.element().is_some() { array_of(ty) } else { Ok(ty.clone()) };
+                let (ty, fraction) = (
+                    shaped(&value.ty)?,
+                    self.typer.coerce(fraction.clone(), &shaped(&Type::Float8)?, Coercion::Implicit)?,
+                );
                 return Ok(self.reduce(call, Reduce::Percentile { interpolate }, vec![value, fraction], ty));
+            }
+            ("mode", []) if let [key] = &call.template.order[..] => {
+                let value = key.expr.sorted_value();
+                let sorted = self.reduce(call, Reduce::Array, vec![value.clone()], array_of(&value.ty)?);
+                return self.typer.call("commonest", vec![sorted]);
+            }
+            (_, [y, x])
+                if OF_PAIRS.contains(&name)
+                    && [&y, &x].iter().all(|own| Coercion::Implicit.allows(&own.ty, &Type::Float8)) =>
+            {
+                return self.regression(call, x.clone(), y.clone());
             }
             ("bool_and" | "bool_or" | "every", [arg]) => *arg = self.typer.condition(arg.clone(), name)?,
             _ => {}
@@ -194,6 +213,8 @@ impl Binder<'_> {
                 let item = self.typer.call(if binary { "to_jsonb" } else { "to_json" }, vec![arg.clone()])?;
                 self.json_array(call, arg, item)?
             }
+            ("json_object_agg", [_, _]) => self.json_object(call, args, Type::Json)?,
+            ("jsonb_object_agg", [_, _]) => self.json_object(call, args, Type::Jsonb)?,
             ("string_agg", [a, b]) if is_text(a) && is_text(b) => {
                 let unpadded =
                     |arg: Expr| if arg.ty == Type::Padded { expr::cast(arg, &Type::Text) } else { arg };
@@ -272,6 +293,36 @@ impl Binder<'_> {
             self.reduce(call, Reduce::Moments, vec![x], list)
         };
         self.typer.call("spread", vec![Expr::constant(call.name.as_str(), Type::Text), moments])
+    }
+
+    fn regression(&mut self, call: &Use, x: Expr, y: Expr) -> Result<Expr> {
+        let (x, y) = (
+            self.typer.coerce(x, &Type::Float8, Coercion::Implicit)?,
+            self.typer.coerce(y, &Type::Float8, Coercion::Implicit)?,
+        );
+        let is_pair = expr::all([&x, &y].map(|own| expr::not(expr::is_null(own.clone()))).into());
+        let [one, zero] = [1.0, 0.0].map(|number| Expr::constant(number, Type::Float8));
+        let own =
+            Expr::new(Kind::List, Type::Float8.array(), vec![one, x, y, zero.clone(), zero.clone(), zero]);
+        let args = vec![expr::only_if(is_pair, own)];
+        if call.name == "regr_count" {
+            return Ok(self.reduce(call, Reduce::Count, args, Type::Int8));
+        }
+        let moments = self.reduce(call, Reduce::Moments, args, Type::Float8.array());
+        self.typer.call("regression", vec![Expr::constant(call.name.as_str(), Type::Text), moments])
+    }
+
+    /// Makes an object of each key and value, and joins what is between their braces.
+    fn json_object(&mut self, call: &Use, pair: Vec<Expr>, ty: Type) -> Result<Expr> {
+        refuse([(call.template.distinct && ty == Type::Json, "DISTINCT in json_object_agg")])?;
+        let text = |text: &str| Expr::constant(text, Type::Text);
+        let mut member = expr::cast(self.typer.call(&format!("{ty}_build_object"), pair)?, &Type::Text);
+        for side in ["left", "right"] {
+            member = self.typer.call(side, vec![member, Expr::constant(-1, Type::Int4)])?;
+        }
+        let members = self.reduce(call, Reduce::Concat, vec![member, text(", ")], Type::Text);
+        let opened = self.typer.call("||", vec![text("{ "), members])?;
+        Ok(expr::cast(self.typer.call("||", vec![opened, text(" }")])?, &ty))
     }
 
     /// Joins JSON items as text, between brackets.

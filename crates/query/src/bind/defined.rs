@@ -69,7 +69,7 @@ impl Binder<'_> {
         args: &mut Vec<Argument>,
     ) -> Result<Option<Expr>> {
         let Some((extension, name)) = Available::with_function(called) else { return Ok(None) };
-        if self.catalog.extension(extension.name).is_none() || args.iter().any(|arg| arg.name.is_some()) {
+        if self.catalog.extension_with(called).is_none() || args.iter().any(|arg| arg.name.is_some()) {
             return Err(missing::no_function(called, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty))));
         } else if extension.refuses(name) {
             return Err(Error::unsupported(format_args!("the function {name} of {}", extension.name)));

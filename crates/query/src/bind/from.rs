@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{SCHEMA, Sequence, Table, View};
+use lg_catalog::{Sequence, Table, View};
 use lg_syntax::ast::{self, JoinCondition};
 use lg_types::{Error, KeyRange, Result, error};
-use lg_value::{Comparison, Expr, Kind, Type, missing, quote_identifier, quote_literal};
+use lg_value::{Comparison, Expr, Kind, Type, missing, quote_literal};
 
 use super::query::rename;
 use super::select::MAX_OUTPUTS;
@@ -92,6 +92,12 @@ impl Binder<'_> {
         {
             return Err(error!(DUPLICATE_ALIAS, "table name \"{twice}\" specified more than once"));
         }
+        for (side, is_padded) in [&mut right, &mut left].into_iter().zip(kind.keeps()) {
+            if is_padded {
+                side.plan =
+                    std::mem::replace(&mut side.plan, Plan::unit()).compute(self.witnesses(&mut side.fields));
+            }
+        }
         let (merged, on) = match constraint {
             JoinCondition::Cross => (Vec::new(), Vec::new()),
             JoinCondition::On(on) => {
@@ -123,7 +129,13 @@ impl Binder<'_> {
     }
 
     /// Also places the subqueries that the conditions asked for.
-    fn join_plans(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
+    pub(super) fn join_plans(
+        &mut self,
+        left: Plan,
+        kind: JoinKind,
+        right: Plan,
+        on: Vec<Expr>,
+    ) -> Result<Plan> {
         if kind == JoinKind::Inner {
             let both = if left.is_unit() { right } else { correlate(left, kind, right, Vec::new())? };
             return Ok(self.attach_subqueries(both).filter(on));
@@ -198,13 +210,15 @@ impl Binder<'_> {
                 Item::new(None, (headings, rooted))
             }
             // A system table of this name has the function's rows.
-            ast::Source::Function { call, ordinality: false }
+            ast::Source::Function { call, ordinality: false, .. }
                 if matches!(call.name.builtin(), Some("pg_available_extensions" | "pg_get_keywords"))
                     && call.args.is_empty() =>
             {
                 self.relation(&call.name)?
             }
-            ast::Source::Function { call, ordinality } => self.function_item(call, *ordinality, alias)?,
+            ast::Source::Function { call, ordinality, columns } => {
+                self.function_item(call, columns, *ordinality, alias)?
+            }
             ast::Source::Join(join) => self.joined(join)?,
         };
         match alias {
@@ -231,23 +245,31 @@ impl Binder<'_> {
     }
 
     fn relation(&mut self, written: &ast::Name) -> Result<Item> {
-        let (schema, name) = qualified(written)?;
-        let item = |found| Item::new(Some(&name), found);
+        let (schema, item) =
+            (written.qualifier.last().map(String::as_str), |found| Item::new(Some(&written.name), found));
         if schema.is_none()
-            && let Some(cte) = self.cte_named(&name)?
+            && let Some(cte) = self.cte_named(&written.name)?
         {
             return Ok(item(cte));
         }
         let catalog = self.catalog;
+        let name = match written.relation(catalog) {
+            Err(error) if error.state == lg_types::SqlState::FEATURE_NOT_SUPPORTED => return Err(error),
+            found => found.unwrap_or_else(|_| lg_catalog::FullName::new(0, &written.name)),
+        };
         let is_hidden = catalog.has_relation(&name) && self.namespace().is_system_table(written);
         // In 0.1.0 and 0.2.0 the user's came first.
-        if schema.as_deref().is_none_or(|schema| schema == SCHEMA)
-            && (!is_hidden || self.typer.keeps_old_rule())
-        {
+        if !is_hidden || self.typer.keeps_old_rule() {
             if catalog.has_relation(&name) && !self.in_view && !self.relations.contains(&name) {
                 self.relations.push(name.clone());
             }
             if let Ok(table) = catalog.table(&name) {
+                if table.materialized.as_ref().is_some_and(|own| !own.is_populated) {
+                    self.system.note_failing_constant(error!(
+                        NOT_IN_PREREQUISITE_STATE,
+                        "materialized view \"{name}\" has not been populated"
+                    ));
+                }
                 let item = self.table_as(table, &name);
                 self.note_table(written, table, &item.fields);
                 return Ok(item);
@@ -261,11 +283,18 @@ impl Binder<'_> {
             }
             refuse([(catalog.has_relation(&name), "selecting from an index")])?;
         }
-        let missing = || match schema.as_deref() {
+        let missing = || match schema {
             Some(schema) => missing::relation(&format!("{schema}.{name}")),
             None => missing::relation(&name),
         };
-        let table = self.system.table(schema.as_deref(), &name).ok_or_else(missing)?;
+        let in_path = || {
+            catalog
+                .search
+                .path()
+                .filter(|_| schema.is_none())
+                .find_map(|own| self.system.table(Some(own), &name))
+        };
+        let table = self.system.table(schema, &name).or_else(in_path).ok_or_else(missing)?;
         self.note_relation(written, Some(&table.schema));
         self.system_tables.push(format!("{}.{}", table.schema, table.name));
         let (headings, types): (Vec<_>, Vec<_>) = table.columns.into_iter().unzip();
@@ -286,7 +315,7 @@ impl Binder<'_> {
 
     /// A sequence reads as one row, of where it stands now.
     fn sequence_row(&mut self, sequence: &Sequence) -> Result<(Vec<String>, Rooted)> {
-        let name = quote_literal(&quote_identifier(&sequence.name));
+        let name = quote_literal(&self.catalog.relation_sql(&sequence.name));
         let query = lg_syntax::query(&format!(
             "SELECT coalesce(given, next) AS last_value, 0::int8 AS log_cnt, given IS NOT NULL AS is_called \
              FROM (SELECT pg_sequence_last_value({name}) AS given, leasegrid_sequence_next({name}) AS next) position"
@@ -353,6 +382,7 @@ impl Binder<'_> {
         let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
         self.in_view = true;
         let rules = (std::mem::take(&mut self.typer.as_before), self.typer.has_narrowed);
+        self.foresee_whole_rows(&query);
         let bound = self.settled_query(&query);
         (self.typer.as_before, self.typer.has_narrowed) = rules;
         (self.levels, self.ctes, self.in_view) = around;
@@ -372,11 +402,13 @@ impl Binder<'_> {
     fn function_item(
         &mut self,
         call: &ast::Call,
+        columns: &[(String, ast::TypeName)],
         ordinality: bool,
         alias: &Option<ast::Alias>,
     ) -> Result<Item> {
         let name = call.name.name.as_str();
         let calls = match call.name.builtin() {
+            _ if !columns.is_empty() => vec![super::json_record::objects_of(call)?],
             Some(OPTIONS) if let [ast::Argument { name: None, value }] = &call.args[..] => {
                 let texts = ast::TypeName { array: true, ..ast::TypeName::new("text") };
                 vec![ast::Call::new(
@@ -406,14 +438,24 @@ impl Binder<'_> {
         refuse([
             (is_nested, "a set-returning function inside another function in FROM"),
             (
-                exprs.iter().any(|expr| matches!(expr.ty, Type::Record(_))),
+                exprs.len() > 1 && exprs.iter().any(|expr| matches!(expr.ty, Type::Record(_))),
                 "a function in FROM that returns records",
             ),
         ])?;
-        let mut headings = vec![heading; exprs.len()];
+        let (mut headings, mut scalar) = (vec![heading; exprs.len()], None);
         if let (Some(OPTIONS), [option]) = (call.name.builtin(), &exprs[..]) {
             exprs = self.name_and_value(option)?;
             headings = vec!["option_name".into(), "option_value".into()];
+        } else if !columns.is_empty() {
+            exprs =
+                columns.iter().map(|column| self.json_column(&exprs[0], column)).collect::<Result<_>>()?;
+            headings = columns.iter().map(|(name, _)| name.clone()).collect();
+        } else if let Type::Record(fields) = &exprs[0].ty {
+            headings = fields.names().collect();
+            exprs = headings.iter().map(|name| exprs[0].copy()?.field(name)).collect::<Result<_>>()?;
+        } else if super::sets::json_function(name).is_some_and(|(_, rest)| rest.starts_with("array_elements"))
+        {
+            scalar = std::mem::replace(&mut headings, vec!["value".into()]).pop();
         }
         let ordinal = ordinality.then(|| self.names.column("ordinality", Type::Int8));
         exprs.extend(ordinal.as_ref().map(Column::expr));
@@ -424,7 +466,17 @@ impl Binder<'_> {
             _ => plan.compute(ordinal.map(|column| (column, expr::int(1))).into_iter().collect()),
         };
         let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(exprs));
-        Ok(Item::new(Some(name), (headings, rooted)))
+        let mut item = Item::new(Some(name), (headings, rooted));
+        // Its own name stands for its one value, and not for a row of that.
+        let is_free = |own: &String| {
+            own != "value" && !ordinality && alias.iter().all(|alias| !alias.columns.contains(own))
+        };
+        item.fields.extend(scalar.filter(is_free).map(|name| Field {
+            name,
+            reach: Reach::Named,
+            ..item.fields[0].clone()
+        }));
+        Ok(item)
     }
 }
 
@@ -440,7 +492,8 @@ impl Item {
     }
 
     fn aliased(mut self, alias: &ast::Alias) -> Result<Item> {
-        self.fields.retain(|field| field.reach != Reach::Qualified);
+        self.fields
+            .retain(|field| field.reach != Reach::Qualified && field.name != super::whole_row::WITNESS);
         self.fields.sort_by_key(|field| field.reach == Reach::Named);
         let listed = self.fields.iter().filter(|field| field.reach == Reach::Plain);
         let mut headings: Vec<_> = listed.map(|field| field.name.clone()).collect();
@@ -458,15 +511,4 @@ fn correlate(left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<P
     }
     refuse([(kind.keeps()[1], "a RIGHT or FULL join whose right side refers to its left")])?;
     Ok(left.apply(kind, right.filter(on)))
-}
-
-/// The schema, if given, and the name.
-fn qualified(name: &ast::Name) -> Result<(Option<String>, String)> {
-    match &name.qualifier[..] {
-        [database, _] if database != lg_catalog::DATABASE => {
-            Err(Error::unsupported(format_args!("the name {name}, in another database,")))
-        }
-        [_, _, _, ..] => Err(error!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {name}")),
-        qualifier => Ok((qualifier.last().cloned(), name.name.clone())),
-    }
 }

@@ -12,7 +12,7 @@ use crate::Columns;
 use crate::plan::{Action, BoundIndex, OnConflict, Op, Plan, Write};
 
 /// What an insert's rows must fit.
-struct Shape {
+pub(super) struct Shape {
     table: Arc<Table>,
     /// The positions of the named columns, or of all.
     targets: Vec<usize>,
@@ -47,7 +47,7 @@ impl Binder<'_> {
             None => (Plan::unit(), vec![shape.defaults]),
             Some(query) => self.proposed_rows(&shape, query)?,
         };
-        let alias = insert.table.alias.as_ref().unwrap_or(&table.name);
+        let alias = insert.table.alias.as_ref().unwrap_or(&table.name.local);
         let indexes = self.namespace().indexes(&table)?;
         let on_conflict = insert
             .on_conflict
@@ -69,7 +69,12 @@ impl Binder<'_> {
         })
     }
 
-    fn shape(&mut self, table: &Arc<Table>, names: &[String], overriding_identity: bool) -> Result<Shape> {
+    pub(super) fn shape(
+        &mut self,
+        table: &Arc<Table>,
+        names: &[String],
+        overriding_identity: bool,
+    ) -> Result<Shape> {
         let targets: Vec<_> = match names {
             [] => table.visible().map(|(position, _)| position).collect(),
             _ => names.iter().map(|name| table.position(name)).collect::<Result<_>>()?,
@@ -106,6 +111,12 @@ impl Binder<'_> {
         Ok(row)
     }
 
+    pub(super) fn row_of_values(&mut self, shape: &Shape, row: &[ast::Expr]) -> Result<Vec<Expr>> {
+        let value = |value| (value != &ast::Expr::Default).then(|| lg_bind::bind(self, value)).transpose();
+        let values = row.iter().map(value).collect::<Result<_>>()?;
+        self.whole_row(shape, values)
+    }
+
     /// A plan, and the whole rows that each of its rows yields. The values of a bare `VALUES` need no common type.
     fn proposed_rows(&mut self, shape: &Shape, query: &ast::Query) -> Result<(Plan, Vec<Vec<Expr>>)> {
         let is_bare = query.order.is_empty()
@@ -125,10 +136,7 @@ impl Binder<'_> {
             binder.level().clause = Clause::Scalar("VALUES");
             let mut whole = Vec::with_capacity(rows.len());
             for row in rows {
-                let value =
-                    |value| (value != &ast::Expr::Default).then(|| lg_bind::bind(binder, value)).transpose();
-                let values = row.iter().map(value).collect::<Result<_>>()?;
-                whole.push(binder.whole_row(shape, values)?);
+                whole.push(binder.row_of_values(shape, row)?);
             }
             let mut plan = binder.attach_subqueries(Plan::unit());
             binder.configure_before_subqueries(&mut plan, whole.iter_mut().flatten());

@@ -12,8 +12,10 @@ mod first;
 mod from;
 mod group;
 mod insert;
+mod json_record;
 mod literals;
 mod lock;
+mod merge;
 mod modify;
 mod notes;
 mod query;
@@ -25,12 +27,13 @@ mod statement;
 mod steps;
 mod subquery;
 mod types;
+mod whole_row;
 mod window;
 
 use std::sync::Arc;
 
 use lg_bind::{Argument, Scope};
-use lg_catalog::{Catalog, Privilege, Table};
+use lg_catalog::{Catalog, FullName, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, HashMap, Result, error};
 use lg_value::typing::Typer;
@@ -67,15 +70,19 @@ struct Binder<'a> {
     /// Those of `shared` that lease rows.
     leasing: Vec<usize>,
     firsts: Vec<(usize, Yields)>,
-    relations: Vec<String>,
+    relations: Vec<FullName>,
     /// Each with its schema.
     system_tables: Vec<String>,
-    privileges: Vec<(String, Privilege)>,
+    privileges: Vec<(FullName, Privilege)>,
     effort: Effort,
     relation_count: usize,
     /// The columns of stored tables.
     stored: Ids,
     in_view: bool,
+    /// The next `WITH` is the statement's own, and so may have writes.
+    with_may_write: bool,
+    /// Those of `shared` that are such writes.
+    writes: Vec<usize>,
     /// It reads a view of 0.1.0 or 0.2.0 with a constant that fails, which there did so only if a row reached it.
     spares_constants: bool,
     /// Names the clause, while it is one whose columns are positions in a row. It allows no subquery.
@@ -83,6 +90,7 @@ struct Binder<'a> {
     /// The enclosing `SELECT`s, outermost first.
     levels: Vec<Level>,
     ctes: Vec<query::Cte>,
+    row_names: whole_row::RowNames,
     /// Only while a view is defined.
     notes: Option<Notes>,
     /// Only for [`Namespace::collations`].
@@ -187,10 +195,13 @@ impl<'a> Binder<'a> {
             relation_count: 0,
             stored: Ids::default(),
             in_view: false,
+            with_may_write: false,
+            writes: Vec::new(),
             spares_constants: false,
             over_one_row: None,
             levels: Vec::new(),
             ctes: Vec::new(),
+            row_names: Default::default(),
             notes: None,
             marks_collations: false,
         }
@@ -338,13 +349,19 @@ impl Scope for Binder<'_> {
             false => error!(UNDEFINED_COLUMN, "column {written} does not exist"),
         };
         if let [.., schema, table] = &qualifier[..]
-            && schema != lg_catalog::SCHEMA
+            && !self
+                .catalog
+                .place(&qualifier[..qualifier.len() - 1], table)
+                .is_ok_and(|own| self.catalog.has_relation(&own))
             && self.system.table(Some(schema), table).is_none()
         {
             return Err(error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{schema}.{table}\""));
         }
         if let Some(table) = qualifier.last() {
             let field = find_field(self.table_fields(table)?, name)?;
+            if field.is_none() && name == "*" {
+                return self.whole_row_of(table);
+            }
             return field.map(|field| self.as_seen_here(field)).ok_or_else(missing);
         }
         for level in self.levels.iter().rev() {
@@ -352,8 +369,7 @@ impl Scope for Binder<'_> {
                 return Ok(self.as_seen_here(field));
             }
         }
-        refuse([(self.table_fields(name).is_ok(), "a reference to a whole row")])?;
-        Err(missing())
+        if self.table_fields(name).is_ok() { self.whole_row_of(name) } else { Err(missing()) }
     }
 
     fn is_stored(&self, column: usize) -> bool {

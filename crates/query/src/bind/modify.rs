@@ -20,7 +20,11 @@ impl<'a> Namespace<'a> {
     }
 
     pub fn table_to_write(self, written: &ast::Name) -> Result<&'a Arc<Table>> {
-        let (catalog, name) = (self.catalog, &written.relation()?);
+        let catalog = self.catalog;
+        let name = &written.relation(catalog).map_err(|cause| match cause.state {
+            SqlState::INVALID_SCHEMA_NAME => lg_catalog::no_such_relation(&written.to_string()),
+            _ => cause,
+        })?;
         match catalog.table(name) {
             _ if self.is_system_table(written) => {
                 Err(Error::unsupported("writing or locking a system table"))
@@ -31,7 +35,7 @@ impl<'a> Namespace<'a> {
             Err(_) if catalog.has_relation(name) => {
                 Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"))
             }
-            found => found,
+            found => found.and_then(|table| table.check_is_plain().map(|()| table)),
         }
     }
 }
@@ -50,7 +54,7 @@ impl Binder<'_> {
         let privilege = if modify.set.is_some() { Privilege::Update } else { Privilege::Delete };
         let table = self.target_table(&modify.table.name, privilege)?;
         self.in_level(|binder| {
-            let alias = modify.table.alias.as_ref().unwrap_or(&table.name);
+            let alias = modify.table.alias.as_ref().unwrap_or(&table.name.local);
             let (mut plan, columns) = binder.joined_to_target(&table, alias, &modify.from)?;
             let (own, scan) = (columns.iter().map(|column| column.id).collect(), columns[0].expr());
             if plan.any_expr(|expr| expr::reads(expr, &own)) {

@@ -15,7 +15,8 @@ use crate::plan::{Call, Column, Op, Plan, Recursive, Reduce, Rooted, SetCall, So
 pub struct Cte {
     name: String,
     headings: Vec<String>,
-    rooted: Rooted,
+    /// `None` for a write that returns nothing.
+    rooted: Option<Rooted>,
 }
 
 impl Binder<'_> {
@@ -29,6 +30,12 @@ impl Binder<'_> {
             Body::Select(select) => self.in_level(|binder| binder.locked_select(select, query, &mut late))?,
             _ if !query.locks.is_empty() => {
                 return Err(Error::unsupported("FOR UPDATE or FOR SHARE with VALUES or a set operation"));
+            }
+            Body::Write(_) => {
+                return Err(error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "WITH clause containing a data-modifying statement must be at the top level"
+                ));
             }
             Body::Values(rows) => self.in_level(|binder| binder.values(rows))?,
             Body::SetOperation { operator, all, left, right } => {
@@ -47,13 +54,20 @@ impl Binder<'_> {
 
     /// Brings the `WITH` queries of `within` into scope. Returns how many were in scope before.
     pub(super) fn with(&mut self, with: &Option<ast::With>, within: &dyn Walk) -> Result<usize> {
-        let outer = self.ctes.len();
+        let (outer, may_write) = (self.ctes.len(), std::mem::take(&mut self.with_may_write));
         let Some(with) = with else { return Ok(outer) };
         for (index, cte) in with.queries.iter().enumerate() {
             if with.recursive {
                 recursion::check_order(cte, &with.queries[index + 1..])?;
             }
-            let cte = self.cte(cte, with.recursive, within)?;
+            let cte = match &cte.query.body {
+                Body::Write(write)
+                    if may_write && !(with.recursive && mentions(cte, &cte.alias.name) > 0) =>
+                {
+                    self.writing_cte(&cte.alias, write)?
+                }
+                _ => self.cte(cte, with.recursive, within)?,
+            };
             if self.ctes[outer..].iter().any(|earlier| earlier.name == cte.name) {
                 return Err(error!(
                     DUPLICATE_ALIAS,
@@ -194,7 +208,20 @@ impl Binder<'_> {
             // No condition moves beneath a limit, so none sees a row that this query rejects.
             rooted.plan = rooted.plan.then(Op::Limit { offset: expr::int(0), count: expr::null(Type::Int8) });
         }
-        Ok(Cte { name, headings, rooted })
+        Ok(Cte { name, headings, rooted: Some(rooted) })
+    }
+
+    fn writing_cte(&mut self, alias: &ast::Alias, write: &ast::Data) -> Result<Cte> {
+        self.count_relation(1)?;
+        let (relation, returns) = self.data(write)?;
+        let (mut headings, rooted) = self.settle(relation)?;
+        rename(&mut headings, alias)?;
+        let types = Vec::from_iter(rooted.columns.iter().map(|column| column.ty.clone()));
+        self.writes.push(self.shared.len());
+        let source = Source::Shared(self.shared.len());
+        self.shared.push(rooted);
+        let rooted = returns.then(|| self.held(source, &headings, types.into_iter()));
+        Ok(Cte { name: alias.name.clone(), headings, rooted })
     }
 
     fn recursive(&mut self, name: &str, cte: &ast::NamedQuery) -> Result<(Vec<String>, Rooted)> {
@@ -266,7 +293,7 @@ impl Binder<'_> {
             self.held(Source::Working(table), headings, seen.iter().map(Type::unlimited));
         let values = columns.iter().zip(seen).map(|(column, ty)| expr::cast(column.expr(), ty));
         let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(values));
-        self.ctes.push(Cte { name: name.into(), headings: headings.into(), rooted });
+        self.ctes.push(Cte { name: name.into(), headings: headings.into(), rooted: Some(rooted) });
         let step = self.query(term)?;
         self.ctes.pop();
         if step.outputs.len() != seen.len() {
@@ -292,8 +319,11 @@ impl Binder<'_> {
 
     pub(super) fn cte_named(&mut self, name: &str) -> Result<Option<(Vec<String>, Rooted)>> {
         let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
-        let (headings, copy) = (cte.headings.clone(), cte.rooted.renumbered(&mut self.names));
-        for (own, copied) in cte.rooted.columns.clone().iter().zip(&copy.columns) {
+        let silent =
+            || error!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause");
+        let rooted = cte.rooted.as_ref().ok_or_else(silent)?;
+        let (headings, copy) = (cte.headings.clone(), rooted.renumbered(&mut self.names));
+        for (own, copied) in rooted.columns.clone().iter().zip(&copy.columns) {
             self.pass_origin(own.id, copied.id);
             if self.stored.contains(&own.id) {
                 self.stored.insert(copied.id);

@@ -188,9 +188,9 @@ impl Binder<'_> {
     /// `DISTINCT ON`.
     fn first_of_each(&mut self, plan: Plan, partition: Vec<Expr>, order: &[SortKey]) -> Result<Plan> {
         partition.iter().try_for_each(|key| check_equality(&key.ty))?;
-        let leading = order.iter().take_while(|key| partition.contains(&key.expr)).count();
+        let leading = order.iter().take_while(|key| partition.contains(key.expr.sorted_value())).count();
         if leading < order.len()
-            && !partition.iter().all(|key| order[..leading].iter().any(|own| own.expr == *key))
+            && !partition.iter().all(|key| order[..leading].iter().any(|own| own.expr.sorted_value() == key))
         {
             return Err(error!(
                 INVALID_COLUMN_REFERENCE,
@@ -325,7 +325,7 @@ pub fn check_equality(ty: &Type) -> Result<()> {
 }
 
 fn sort_key(expr: Expr, item: &ast::SortBy) -> Result<SortKey> {
-    refuse([(expr.ty.holds(&Type::Jsonb), "sorting jsonb")])?;
+    let expr = expr.sortable()?;
     check_equality(&expr.ty)?;
     let descending = item.descending;
     Ok(SortKey { expr, descending, nulls_first: item.nulls_first.unwrap_or(descending) })

@@ -12,10 +12,47 @@ use crate::plan::{Op, SetCall, expr};
 const UNNESTED: [(&str, &str); 2] =
     [("regexp_split_to_table", "regexp_split_to_array"), ("string_to_table", "string_to_array")];
 
+/// Likewise, after `json_` or `jsonb_`.
+const OF_JSON: [(&str, &str); 5] = [
+    ("array_elements", "json_items"),
+    ("array_elements_text", "json_item_texts"),
+    ("each", "json_members"),
+    ("each_text", "json_member_texts"),
+    ("object_keys", "json_keys"),
+];
+
+/// The type that a function of this name takes, and the rest of its name.
+pub fn json_function(name: &str) -> Option<(Type, &str)> {
+    let (first, rest) = name.split_once('_')?;
+    Some(([Type::Json, Type::Jsonb].into_iter().find(|ty| ty.name() == first)?, rest))
+}
+
 impl Binder<'_> {
+    /// Takes a document of type `ty` apart.
+    fn json_parts(&mut self, name: &str, (ty, array_form): (Type, &str), args: Vec<Expr>) -> Result<Expr> {
+        let [document] = &args[..] else { return Err(no_function(name, &args)) };
+        if !Coercion::Implicit.allows(&document.ty, &ty) {
+            return Err(no_function(name, &args));
+        }
+        let document = self.typer.coerce(document.clone(), &ty, Coercion::Implicit)?;
+        let mut parts = self.typer.call(array_form, vec![document])?;
+        if array_form.starts_with("json_member") {
+            let value = if array_form == "json_members" { ty } else { Type::Text };
+            parts.ty =
+                Type::Record(lg_value::Fields::named([("key".into(), Type::Text), ("value".into(), value)]))
+                    .array();
+        }
+        Ok(parts)
+    }
+
     pub(super) fn set_function(&mut self, name: &str, args: &[Argument]) -> Result<Option<Expr>> {
         let array_form = UNNESTED.iter().find(|(set, _)| *set == name).map(|(_, array)| *array);
-        if array_form.is_none() && !matches!(name, "generate_series" | "generate_subscripts" | "unnest") {
+        let of_json = json_function(name)
+            .and_then(|(ty, rest)| Some((ty, OF_JSON.iter().find(|own| own.0 == rest)?.1)));
+        if array_form.is_none()
+            && of_json.is_none()
+            && !matches!(name, "generate_series" | "generate_subscripts" | "unnest")
+        {
             return Ok(None);
         }
         let clause = self.level().clause;
@@ -30,6 +67,7 @@ impl Binder<'_> {
         let (read, varies) = (expr::ids(&args), args.iter().any(|arg| self.varies(arg)));
         let one = Expr::constant(1, Type::Int4);
         let call = match (name, &args[..], array_form) {
+            _ if let Some(form) = of_json => SetCall::Unnest(self.json_parts(name, form, args)?),
             (_, _, Some(array_form)) => SetCall::Unnest(self.typer.call(array_form, args)?),
             ("unnest", [array], _) if array.ty.element().is_some() => SetCall::Unnest(array.clone()),
             ("generate_subscripts", [array, _], _) if !varies => {

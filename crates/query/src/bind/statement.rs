@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Privilege, Table};
+use lg_catalog::{Catalog, FullName, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::typing::Typer;
@@ -25,13 +25,15 @@ pub struct Bound {
     pub shared: Vec<Rooted>,
     /// Those of `shared` whose results follow `params`, as further parameters.
     pub firsts: Vec<(usize, Yields)>,
+    /// Those of `shared` that are writes in its `WITH`. They run whether or not anything reads them.
+    pub writes: Vec<usize>,
     /// The tables that it scans.
     pub tables: Vec<Arc<Table>>,
     pub names: Names,
     /// The stored tables and views that it reads, apart from what those views read.
-    pub relations: Vec<String>,
+    pub relations: Vec<FullName>,
     /// What else its role must be allowed.
-    pub privileges: Vec<(String, Privilege)>,
+    pub privileges: Vec<(FullName, Privilege)>,
     /// As [`Typer::doubtful`].
     pub doubtful: Vec<lg_value::Expr>,
 }
@@ -59,36 +61,48 @@ impl<'a> Namespace<'a> {
             typer: Typer { params: params.into(), ..Typer::default() },
             ..Binder::new(self)
         };
-        let (relation, returns) = match statement {
-            ast::Data::Query(query) => (binder.query(query)?, true),
-            ast::Data::Insert(insert) => {
-                binder.with(&insert.with, statement)?;
-                (binder.insert(insert)?, !insert.returning.is_empty())
-            }
-            ast::Data::Modify(modify) => {
-                binder.with(&modify.with, statement)?;
-                (binder.modify(modify)?, !modify.returning.is_empty())
-            }
-        };
+        binder.with_may_write = true;
+        binder.foresee_whole_rows(statement);
+        let (relation, returns) = binder.data(statement)?;
         binder.finish(relation, returns)
     }
 
     /// A query without parameters of its own, as a definition has it.
     pub fn query(self, query: &ast::Query) -> Result<Bound> {
         let mut binder = Binder::new(self);
+        binder.foresee_whole_rows(query);
         let relation = binder.query(query)?;
         binder.finish(relation, true)
     }
 }
 
 impl Binder<'_> {
+    /// Also says whether it returns rows.
+    pub(super) fn data(&mut self, statement: &ast::Data) -> Result<(Relation, bool)> {
+        let outer = self.ctes.len();
+        let (relation, returning) = match statement {
+            ast::Data::Query(query) => return Ok((self.query(query)?, true)),
+            ast::Data::Insert(own) => {
+                (self.with(&own.with, statement).and_then(|_| self.insert(own))?, &own.returning)
+            }
+            ast::Data::Modify(own) => {
+                (self.with(&own.with, statement).and_then(|_| self.modify(own))?, &own.returning)
+            }
+            ast::Data::Merge(own) => {
+                (self.with(&own.with, statement).and_then(|_| self.merge(own))?, &own.returning)
+            }
+        };
+        self.ctes.truncate(outer);
+        Ok((relation, !returning.is_empty()))
+    }
+
     fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
         let (headings, mut root) = self.settle(relation)?;
         if let Some(error) = self.failing_constant(&root)?.filter(|_| !self.spares_constants) {
             self.system.note_failing_constant(error);
         }
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
-        let Binder { mut typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
+        let Binder { mut typer, names, tables, mut shared, firsts, writes, relations, privileges, .. } = self;
         let (doubtful, params) = (std::mem::take(&mut typer.doubtful), typer.finish());
         for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
             rooted.plan.each_expr(&mut |expr| {
@@ -108,6 +122,7 @@ impl Binder<'_> {
             params,
             shared,
             firsts,
+            writes,
             tables,
             names,
             relations,

@@ -20,7 +20,7 @@ pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
         super::refuse([(written.array && own.domain().is_some(), "an array of a domain")])?;
         return Ok(if written.array { own.ty().array() } else { own.ty() });
     }
-    lg_bind::data_type(written).map_err(|cause| match written.name.relation() {
+    lg_bind::data_type(written).map_err(|cause| match written.name.relation(catalog) {
         Ok(name) if catalog.table(&name).is_ok() || catalog.view(&name).is_some() => {
             Error::unsupported(format_args!("the row type of \"{name}\""))
         }

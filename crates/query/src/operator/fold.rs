@@ -62,28 +62,47 @@ impl Fold {
         match (self.reduce, state) {
             (Reduce::Count | Reduce::Total, Value::Null) => Ok(Value::Int(0)),
             (Reduce::Percentile { interpolate }, Value::Array(items)) => {
-                percentile(&items[0], &items[1..], interpolate)
+                self.percentile(&items[0], &items[1..], interpolate)
             }
             (_, state) => Ok(state),
         }
     }
-}
 
-fn percentile(fraction: &Value, sorted: &[Value], interpolate: bool) -> Result<Value> {
-    let &Value::Float(fraction) = fraction else { return Ok(Value::Null) };
-    if !(0.0..=1.0).contains(&fraction) {
-        return Err(error!(NUMERIC_OUT_OF_RANGE, "percentile value {fraction} is not between 0 and 1"));
-    }
-    if !interpolate {
-        return Ok(sorted[((fraction * sorted.len() as f64).ceil() as usize).saturating_sub(1)].clone());
-    }
-    let place = fraction * (sorted.len() - 1) as f64;
-    Ok(match (&sorted[place.floor() as usize], &sorted[place.ceil() as usize]) {
-        (Value::Float(low), Value::Float(high)) if low != high => {
-            Value::Float(low + (high - low) * place.fract())
+    fn percentile(&self, fraction: &Value, sorted: &[Value], interpolate: bool) -> Result<Value> {
+        if let Value::Array(fractions) = fraction {
+            return fractions
+                .iter()
+                .map(|own| self.percentile(own, sorted, interpolate))
+                .collect::<Result<_>>()
+                .map(Value::Array);
         }
-        (low, _) => low.clone(),
-    })
+        let &Value::Float(fraction) = fraction else { return Ok(Value::Null) };
+        if !(0.0..=1.0).contains(&fraction) {
+            return Err(error!(NUMERIC_OUT_OF_RANGE, "percentile value {fraction} is not between 0 and 1"));
+        }
+        if !interpolate {
+            return Ok(sorted[((fraction * sorted.len() as f64).ceil() as usize).saturating_sub(1)].clone());
+        }
+        let place = fraction * (sorted.len() - 1) as f64;
+        Ok(match (&sorted[place.floor() as usize], &sorted[place.ceil() as usize]) {
+            (Value::Float(low), Value::Float(high)) if low != high => {
+                Value::Float(low + (high - low) * place.fract())
+            }
+            (low @ Value::Interval(_), high) if place.fract() > 0.0 => {
+                let compute = |symbol, operands: [Value; 2], right| {
+                    let columns = vec![Expr::column(0, Type::Interval), Expr::column(1, right)];
+                    self.eval.value(&Typer::default().call(symbol, columns)?, &operands)
+                };
+                let gap = compute("-", [high.clone(), low.clone()], Type::Interval)?;
+                compute(
+                    "+",
+                    [low.clone(), compute("*", [gap, place.fract().into()], Type::Float8)?],
+                    Type::Interval,
+                )?
+            }
+            (low, _) => low.clone(),
+        })
+    }
 }
 
 /// The order of two values under a sort key.

@@ -404,6 +404,10 @@ macro_rules! parts {
                         Action::Insert { rows, .. } => all.extend(rows.$iter().flatten()),
                         Action::Update(set) => all.extend(set.$iter().map(|(_, expr)| expr)),
                         Action::Delete => {}
+                        Action::Merge { choice, steps, .. } => {
+                            let sets = steps.$iter().flat_map(|step| step.set.$iter().flatten());
+                            all.extend(sets.map(|(_, expr)| expr).chain([choice]))
+                        }
                     },
                 }
                 all
@@ -428,7 +432,7 @@ macro_rules! parts {
                     Op::Window(Window { calls, .. }) => firsts(calls).collect(),
                     Op::Write(write) => match &$($mut)? write.action {
                         Action::Insert { columns, .. } => firsts(columns).collect(),
-                        Action::Update(_) | Action::Delete => Vec::new(),
+                        Action::Update(_) | Action::Delete | Action::Merge { .. } => Vec::new(),
                     },
                     _ => Vec::new(),
                 }

@@ -68,6 +68,17 @@ pub enum Action {
     Update(Vec<(usize, Expr)>),
     /// Its input is a lock.
     Delete,
+    /// Each row of the input has a row of the `target` or NULLs, and takes the step whose place is its `choice`. Above
+    /// it, the target's columns hold the new row.
+    Merge { target: Vec<(Column, usize)>, lock: RowLock, choice: Expr, steps: Vec<MergeStep> },
+}
+
+#[derive(Clone, Debug)]
+pub struct MergeStep {
+    /// Then it sets every column.
+    pub inserts: bool,
+    /// `None` deletes.
+    pub set: Option<Vec<(usize, Expr)>>,
 }
 
 #[derive(Clone, Debug)]

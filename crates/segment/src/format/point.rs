@@ -83,7 +83,7 @@ fn write_value(ty: &Type, page: &Page, row: usize, scratch: &mut Scratch, out: &
     let from_integer = match ty {
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int,
         Type::Timestamp | Type::TimestampTz => Value::Timestamp,
-        Type::Text | Type::Varchar(_) | Type::Bytea | Type::Enum(_) | Type::Inet => {
+        Type::Text | Type::Varchar(_) | Type::Bytea | Type::Enum(_) | Type::Inet | Type::Cidr => {
             match page.cell(Kind::Bytes, row, scratch)? {
                 Some((_, bytes)) if ty.is_bytes() => out.push_ref(&ValueRef::Bytes(bytes)),
                 Some((_, text)) => {

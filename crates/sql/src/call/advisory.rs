@@ -17,9 +17,10 @@ pub enum Advisory {
     UnlockAll,
 }
 
-/// One `bigint` and two `integer`s never name the same lock.
-fn key_of(args: &[Value]) -> Key {
-    let name = format!("advisory {}", Vec::from_iter(args.iter().map(Value::to_string)).join(" "));
+/// One `bigint` and two `integer`s never name the same lock, nor do two databases share one.
+fn key_of(database: lg_catalog::Oid, args: &[Value]) -> Key {
+    let place = if database == lg_catalog::DATABASE_OID { String::new() } else { format!(" in {database}") };
+    let name = format!("advisory {}{place}", Vec::from_iter(args.iter().map(Value::to_string)).join(" "));
     key::encode(&[Value::Int(Section::Advisory as i64), Value::Text(name)])
 }
 
@@ -45,7 +46,8 @@ impl Executor<'_> {
                 }
             }
             Advisory::Unlock(mode) => {
-                let was_held = self.session.txn.advisory_unlock(key_of(args), mode).await?;
+                let was_held =
+                    self.session.txn.advisory_unlock(key_of(self.session.database, args), mode).await?;
                 if !was_held {
                     let kind = if mode == Mode::Shared { "ShareLock" } else { "ExclusiveLock" };
                     self.session.warn(error!(WARNING, "you don't own a lock of type {kind}"));
@@ -59,10 +61,13 @@ impl Executor<'_> {
     async fn take_lock(&mut self, args: &[Value], mode: Mode, scope: LockScope, wait: Wait) -> Result<()> {
         self.session.node.store.initialize().await?;
         let (activity, had_locks) = (self.session.activity.clone(), self.session.txn.has_advisory_locks());
-        let taken = self
-            .session
-            .txn
-            .advisory_lock(key_of(args), mode, scope, wait, move || activity.end_for_lost_lock());
+        let taken = self.session.txn.advisory_lock(
+            key_of(self.session.database, args),
+            mode,
+            scope,
+            wait,
+            move || activity.end_for_lost_lock(),
+        );
         // Another attempt would keep the session's locks, and meet the same deadlock.
         taken.await.inspect_err(|error| self.attempt.acted |= had_locks && error.state == SqlState::DEADLOCK)
     }

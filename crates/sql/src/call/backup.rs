@@ -47,17 +47,28 @@ pub(super) async fn keep_snapshot(session: &mut Session, earlier: &Value) -> Res
     Ok(Value::Int(session.txn.portable_snapshot(earlier, &tables).await?.0 as i64))
 }
 
+/// See [`lg_catalog::Catalog::label`].
+fn labelled<'a>(catalog: &'a lg_catalog::Catalog, label: &str) -> Result<&'a lg_catalog::Table> {
+    let name = if label.contains('.') {
+        lg_syntax::qualified_name(label)?
+    } else {
+        lg_syntax::ast::Name::new(label)
+    };
+    Ok(catalog.table(&name.relation(catalog)?)?)
+}
+
 /// A text that changes whenever the table is emptied, replaced or altered.
 pub(super) fn storage_of(session: &Session, name: &str) -> Result<Value> {
     check_may_back_up(session)?;
-    session.catalog().table(name).map(|table| format!("{} {}", table.id.0, table.version).into())
+    labelled(&session.catalog(), name).map(|table| format!("{} {}", table.id.0, table.version).into())
 }
 
 /// Limits the transaction's scans of a whole table to about `bytes` from the stored key `start` on, and returns
 /// the key at which they end.
 pub(super) async fn scan_piece(session: &mut Session, name: &str, start: &str, bytes: i64) -> Result<Value> {
     check_is_backup(session)?;
-    let table = session.catalog().table(name).map(|table| lg_txn::Table::new(table.id, table.version))?;
+    let table =
+        labelled(&session.catalog(), name).map(|table| lg_txn::Table::new(table.id, table.version))?;
     let start = match Value::parse(start, &Type::Bytea, &Default::default())? {
         Value::Bytes(start) => Key::from(&start[..]),
         _ => Key::default(),

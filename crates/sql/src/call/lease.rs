@@ -28,7 +28,7 @@ const MAX_NAME_BYTES: usize = 256;
 /// The types of a table's key, if `table` is a literal that names one.
 pub(super) fn key_types(catalog: &Catalog, table: &Expr) -> Option<Vec<Type>> {
     let Kind::Const(Value::Text(name)) = &table.kind else { return None };
-    let table = catalog.table(&relation_in_text(name).ok()?).ok()?;
+    let table = relation_in_text(catalog, &catalog.search, name).ok()?.own_entry()?.table()?;
     Some(table.key.iter().map(|&column| table.columns[column].ty.base()).collect())
 }
 
@@ -174,11 +174,13 @@ impl Request {
 impl Executor<'_> {
     /// Leasing takes the right to update, since even a shared lease holds writers up.
     async fn leased_table(&mut self, name: &Value, privilege: Option<Privilege>) -> Result<Arc<Table>> {
-        let name = relation_in_text(name.as_str().ok_or_else(|| null_argument("table"))?)?;
+        let name = name.as_str().ok_or_else(|| null_argument("table"))?;
+        let (search, role) = (self.session.search(), self.session.role.clone());
         let find = |catalog: &Arc<Catalog>| {
-            let table = catalog.table(&name)?.clone();
-            privilege
-                .map_or(Ok(()), |privilege| catalog.check_privilege(&self.session.role, &name, privilege))?;
+            let found = relation_in_text(catalog, &search, name)?.own_entry();
+            let table =
+                found.and_then(|own| own.table()).ok_or_else(|| lg_catalog::no_such_relation(name))?.clone();
+            privilege.map_or(Ok(()), |privilege| catalog.check_privilege(&role, &table.name, privilege))?;
             Ok((catalog.clone(), table))
         };
         let (catalog, table) = self.session.in_catalog(find).await?;

@@ -51,6 +51,7 @@ pub enum Call {
     FirstBackup,
     KeepSnapshot,
     Storage,
+    ExportSnapshot,
     ScanPiece,
     RowId,
     TransactionId,
@@ -200,6 +201,7 @@ impl Executor<'_> {
                 backup::scan_piece(self.session, name, start, *bytes).await
             }
             (Call::Advisory(call), args) => Box::pin(self.call_advisory(call, args)).await,
+            (Call::ExportSnapshot, _) => self.session.export_snapshot().await.map(Value::Text),
             (Call::ClusterId, _) => backup::cluster_id(self.session),
             (Call::ForgetAborts, _) => {
                 backup::forget_aborts(self.session).await.map(|()| Value::Text(String::new()))

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, FIRST_OID, Oid, Privilege, Sequence};
+use lg_catalog::{Catalog, FIRST_OID, FullName, Oid, Privilege, Sequence};
 use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
@@ -17,6 +17,8 @@ use crate::syntax::relation_in_text;
 pub struct Sequences {
     /// In order of use.
     reserved: Vec<Reserved>,
+    /// The name in the last call of `nextval`, and what it meant.
+    last_called: (String, Oid),
     taken: Taken,
     /// Each reservation of the present request, as it began.
     drawn: Vec<Reserved>,
@@ -78,7 +80,9 @@ impl Sequences {
 
     /// A sequence whose creation was undone leaves its OID to the next.
     pub fn forget_missing(&mut self, catalog: &Catalog) {
-        self.taken.current.retain(|(oid, _)| *oid <= FIRST_OID.wrapping_add(catalog.version as Oid));
+        self.taken.current.retain(|(oid, _)| {
+            *oid <= FIRST_OID.wrapping_add(catalog.version as Oid) || catalog.entry(*oid).is_some()
+        });
     }
 
     /// No statement of the request can be tried again.
@@ -164,7 +168,7 @@ impl Sequences {
     /// The next value, if this statement has already taken it from the sequence.
     pub(super) fn next_reserved(&mut self, args: &[Value]) -> Option<Value> {
         let last = &self.reserved.last()?.sequence;
-        (last.cache == 1 && relation_in_text(args[0].as_str()?).is_ok_and(|name| name == last.name))
+        (last.cache == 1 && (args[0].as_str()?, last.oid) == (&*self.last_called.0, self.last_called.1))
             .then(|| self.take())?
             .map(Value::Int)
     }
@@ -176,17 +180,19 @@ fn exhausted(sequence: &Sequence) -> Error {
 
 async fn find(session: &mut Session, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
     session.confirm_catalog().await?;
-    let (name, role) = (relation_in_text(name)?, session.role.clone());
+    let (search, role) = (session.search(), session.role.clone());
     session
         .in_catalog(|catalog: &Arc<Catalog>| {
-            let sequence = catalog.sequence(&name).ok_or_else(|| lg_catalog::no_such_relation(&name))?;
-            let may = |relation: &str, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
+            let found = relation_in_text(catalog, &search, name)?.entry.sequence();
+            let sequence = found.ok_or_else(|| lg_catalog::no_such_relation(name))?;
+            let may =
+                |relation: &FullName, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
             // Whoever may insert into a table may take values for its serial columns.
-            let inserts = |(oid, _)| catalog.name_of(oid).is_some_and(|table| may(table, Privilege::Insert));
-            let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&name, privilege))
+            let inserts = |(oid, _)| catalog.name_of(oid).is_some_and(|table| may(&table, Privilege::Insert));
+            let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&sequence.name, privilege))
                 || privileges[0] == Privilege::Usage && sequence.owned_by.is_some_and(inserts);
             if !allowed_otherwise {
-                catalog.check_privilege(&role, &name, privileges[0])?;
+                catalog.check_privilege(&role, &sequence.name, privileges[0])?;
             }
             Ok(sequence.clone())
         })
@@ -197,6 +203,8 @@ pub(super) async fn next_value(session: &mut Session, name: &str, rows_left: usi
     session.check_writable("nextval()")?;
     loop {
         let sequence = find(session, name, &[Privilege::Usage, Privilege::Update]).await?;
+        name.clone_into(&mut session.sequences.last_called.0);
+        session.sequences.last_called.1 = sequence.oid;
         if let Some(kept) = session.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {
             let is_confirmed =
                 kept.is_confirmed || kept.left == 0 || counter::confirm_counter(session, &sequence).await?;

@@ -1,7 +1,7 @@
 //! Each function's name and arguments, and how a call in a statement is matched to them.
 
 use lg_bind::{Argument, Scope};
-use lg_catalog::{Catalog, DATABASE, SCHEMA};
+use lg_catalog::Catalog;
 use lg_syntax::ast;
 use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
@@ -75,7 +75,7 @@ const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
 /// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 58] = [
+static FUNCTIONS: &[Signature] = &[
     function("", Call::RowId, &[], Type::Int8),
     function("", Call::NoteDraws, &[], Type::Unknown),
     function("", Call::RecallDraws, &[], Type::Bool),
@@ -112,6 +112,7 @@ static FUNCTIONS: [Signature; 58] = [
     function("leasegrid_scan_piece", Call::ScanPiece, &[TEXT, TEXT, INT], Type::Bytea),
     function("leasegrid_forget_aborts", Call::ForgetAborts, &[], Type::Void),
     function("pg_current_xact_id", Call::TransactionId, &[], Type::Int8),
+    function("pg_export_snapshot", Call::ExportSnapshot, &[], Type::Text),
     function("txid_current", Call::TransactionId, &[], Type::Int8),
     function("pg_current_xact_id_if_assigned", Call::TransactionIdIfAssigned, &[], Type::Int8),
     function("pg_xact_status", Call::TransactionStatus, &[INT], Type::Text),
@@ -189,7 +190,7 @@ pub fn bind(
     name: &str,
     args: &mut Vec<Argument>,
 ) -> Result<Option<Expr>> {
-    if let Some(constant) = constant(name).filter(|_| args.is_empty()) {
+    if let Some(constant) = constant(name, catalog).filter(|_| args.is_empty()) {
         return Ok(Some(constant));
     }
     let mut overloads = FUNCTIONS.iter().enumerate().filter(|(_, function)| function.name == name).peekable();
@@ -254,15 +255,14 @@ pub fn bind(
     Ok(Some(Expr::new(Kind::External(id), function.returns.clone(), bound)))
 }
 
-fn constant(name: &str) -> Option<Expr> {
+fn constant(name: &str, catalog: &Catalog) -> Option<Expr> {
     let text = |text: &str, ty| Expr::constant(Value::Text(text.into()), ty);
     Some(match name {
         "version" => text(
             &format!("PostgreSQL {SERVER_VERSION} (Leasegrid {})", lg_types::release::Release::own().name),
             Type::Text,
         ),
-        "current_database" | "current_catalog" => text(DATABASE, Type::Name),
-        "current_schema" => text(SCHEMA, Type::Name),
+        "current_database" | "current_catalog" => text(catalog.database_name(), Type::Name),
         "pg_is_in_recovery" => Expr::constant(Value::Bool(false), Type::Bool),
         _ => return None,
     })

@@ -140,8 +140,7 @@ impl Connection {
 
     /// Fails if its columns now mean something else.
     fn plan_copy_again(&mut self, old: &Insert, columns: &Columns) -> Result<Insert> {
-        let table =
-            Name { qualifier: vec![lg_catalog::SCHEMA.into()], ..Name::new(&old.writing.stored.table.name) };
+        let table = Name::full(&old.writing.stored.table.name, &self.session.searched_catalog());
         let (new, new_columns) =
             self.plan_copy(&table, &Vec::from_iter(columns.iter().map(|(name, _)| name.clone())))?;
         if new_columns == *columns { Ok(new) } else { Err(changed_definition()) }

@@ -451,7 +451,7 @@ impl Connection {
         let Execution { bind, describe, length } = self.socket.reader.execution()?;
         let statement = self.session.statements.get(bind.statement)?;
         let usual = match &statement.kind {
-            Kind::Planned(planning) => self.session.plans_from(&planning.catalog),
+            Kind::Planned(planning) => self.session.reads_names_as(planning),
             Kind::Utility(command) => matches!(command, Command::Transaction(_)),
         };
         if !usual || self.skipping || length > LIGHT_BYTES {

@@ -44,8 +44,8 @@ pub(super) async fn nothing_is_guarded(session: &mut Session) -> bool {
 
 /// A change must wait for its table's loads, and should not have the catalog in hand meanwhile.
 pub(super) async fn await_loads(session: &mut Session, statement: &Define) -> Result<()> {
-    let catalog = session.catalog();
-    for name in changed_by(statement).iter().filter_map(|name| name.relation().ok()) {
+    let catalog = session.searched_catalog();
+    for name in changed_by(statement).iter().filter_map(|name| name.relation(&catalog).ok()) {
         let table = catalog.table_with_index(&name).map_or(&name, |table| &table.name);
         session.txn.await_loads(Loads::gate(table), session.patience()).await?;
     }
@@ -55,9 +55,10 @@ pub(super) async fn await_loads(session: &mut Session, statement: &Define) -> Re
 pub(super) fn changed_by(statement: &Define) -> &[Name] {
     match statement {
         Define::CreateIndex(create) => std::slice::from_ref(&create.table),
-        Define::AlterTable { name, .. } | Define::Rename { name, .. } | Define::Reindex { table: name } => {
-            std::slice::from_ref(name)
-        }
+        Define::AlterTable { name, .. }
+        | Define::Rename { name, .. }
+        | Define::SetSchema { name, .. }
+        | Define::Reindex { table: name } => std::slice::from_ref(name),
         Define::Truncate { tables: names, .. } | Define::Drop { names, .. } => names,
         _ => &[],
     }

@@ -1,6 +1,6 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key, and most new column types, copy the rows.
 
-use lg_catalog::{Catalog, Index, ROW_ID, Table};
+use lg_catalog::{Catalog, FullName, Index, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
@@ -20,7 +20,7 @@ use crate::system::Vocabulary;
 const MAX_IMPLIED_BYTES: usize = 4 << 10;
 
 impl Editor<'_> {
-    pub(super) async fn alter_table(&mut self, name: &str, changes: &[Change]) -> Result<()> {
+    pub(super) async fn alter_table(&mut self, name: &FullName, changes: &[Change]) -> Result<()> {
         refuse([(self.catalog.access(name).is_none(), "ALTER TABLE on an index")])?;
         self.check_owner(name)?;
         if let [Change::SetOwner(owner)] = changes {
@@ -28,6 +28,11 @@ impl Editor<'_> {
         }
         if let ([Change::Rename { to }], Err(_)) = (changes, self.catalog.table(name)) {
             return self.rename_view_or_sequence(name, to).await;
+        }
+        if let Ok(table) = self.catalog.table(name)
+            && !matches!(changes, [Change::Rename { .. } | Change::RenameColumn { .. }])
+        {
+            table.check_is_plain()?;
         }
         let renames_or_tunes = |change: &Change| {
             matches!(
@@ -150,9 +155,9 @@ impl Editor<'_> {
             }
             Change::RenameConstraint { name, to } => self.rename_constraint(table, name, to.clone())?,
             Change::Rename { to } => {
-                self.name_is_free(to, false)?;
-                self.check_no_type(to)?;
-                table.name.clone_from(to);
+                table.name.local.clone_from(to);
+                self.name_is_free(&table.name, false)?;
+                self.check_no_type(&table.name)?;
             }
             // These concern only foreign keys, which come last.
             Change::SwitchTriggers { .. }
@@ -319,7 +324,7 @@ impl Editor<'_> {
         self.check_unused_by_views(table, position)?;
         super::generated::check_new_type(table, position, using.is_some())?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
-            let sequence = self.catalog.name_of(sequence).unwrap_or_default().to_owned();
+            let sequence = self.catalog.name_of(sequence).unwrap_or_default();
             self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())]).await?;
         }
         refuse([(!ty.is_ordered() && table.key.contains(&position), "a key or index on this type")])?;

@@ -215,7 +215,7 @@ impl Editor<'_> {
             match self.finish_build(&mut build).await {
                 Ok(()) => self.built = Some(build),
                 Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD && starts < MAX_STARTS => {
-                    tracing::info!(table = table.name, "an index is built again, as its snapshot was lost");
+                    tracing::info!(table = %table.name, "an index is built again, as its snapshot was lost");
                     self.give_way().await;
                     continue;
                 }

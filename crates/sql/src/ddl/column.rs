@@ -205,11 +205,12 @@ impl Editor<'_> {
     ) -> Result<()> {
         let column = &table.columns[position];
         let given = options.iter().find_map(|option| {
-            if let SequenceOption::Name(name) = option { Some(name.relation()) } else { None }
+            if let SequenceOption::Name(name) = option { Some(name.name.clone()) } else { None }
         });
-        let name = given.transpose()?.unwrap_or_else(|| {
-            free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name))
-        });
+        let is_taken = |name: &str| self.catalog.has_relation(&table.name.sibling(name));
+        let name = table
+            .name
+            .sibling(&given.unwrap_or_else(|| free_name(&[&table.name, &column.name], "seq", is_taken)));
         self.name_is_free(&name, false)?;
         let oid = self.create_sequence(&name, options, Some((table, position)))?;
         let column = &mut table.columns[position];

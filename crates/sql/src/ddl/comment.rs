@@ -57,11 +57,13 @@ impl Editor<'_> {
                 (relation.entry, Subject::Constraint(found.ok_or_else(missing)?.0))
             }
         };
-        self.check_owner(entry.name()).map(|()| (entry.clone(), subject))
+        self.check_owner(&entry.full_name()).map(|()| (entry.clone(), subject))
     }
 
     fn commented(&self, written: &Name) -> Result<lg_catalog::Relation<'_>> {
         self.check_not_system(written)?;
-        self.catalog.relation(&written.relation()?).ok_or_else(|| no_such_relation(&written.name))
+        self.catalog
+            .relation(&written.relation(&self.catalog)?)
+            .ok_or_else(|| no_such_relation(&written.name))
     }
 }

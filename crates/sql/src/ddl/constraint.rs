@@ -1,6 +1,6 @@
 //! Primary keys, unique constraints, checks and indexes.
 
-use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Privilege, Table};
+use lg_catalog::{Check, FullName, Index, IndexKind, PrimaryKey, Privilege, Table};
 use lg_syntax::ast::{self, Define, IndexShape, TableChange};
 use lg_types::{Result, error};
 
@@ -59,15 +59,16 @@ impl Editor<'_> {
             self.check_index_name(table, &name, is_key)?;
             return Ok(name);
         }
-        let parts: Vec<_> = [&table.name].into_iter().chain(columns).map(String::as_str).collect();
+        let parts: Vec<_> = [&table.name.local].into_iter().chain(columns).map(String::as_str).collect();
         Ok(free_name(&parts, suffix, |name| {
-            self.catalog.has_relation(name) || is_key && check_unused(table, name).is_err()
+            self.catalog.has_relation(&table.name.sibling(name))
+                || is_key && check_unused(table, name).is_err()
         }))
     }
 
     fn check_index_name(&mut self, table: &Table, name: &str, is_key: bool) -> Result<()> {
         check_name(name)?;
-        self.name_is_free(name, false)?;
+        self.name_is_free(&table.name.sibling(name), false)?;
         // Earlier versions let a key have the name of a check.
         if is_key && !self.session.is_restoring()? { check_unused(table, name) } else { Ok(()) }
     }
@@ -117,7 +118,7 @@ impl Editor<'_> {
     fn check(&mut self, table: &Table, name: Option<String>, written: &str) -> Result<Check> {
         let (condition, columns) = self.resolver()?.check(written, table)?;
         let only = (columns.len() == 1).then(|| table.columns[columns[0]].name.as_str());
-        let parts: Vec<_> = [table.name.as_str()].into_iter().chain(only).collect();
+        let parts: Vec<_> = [&*table.name].into_iter().chain(only).collect();
         let name =
             name.unwrap_or_else(|| free_name(&parts, "check", |name| check_unused(table, name).is_err()));
         // Version 0.1.0 let a check have the name of a key.
@@ -128,9 +129,13 @@ impl Editor<'_> {
     }
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
-        let (declared, table) = (Declared::by(create)?, create.table.relation()?);
+        let (declared, table) = (Declared::by(create)?, create.table.relation(&self.catalog)?);
         self.check_owner(&table)?;
-        if declared.name.as_ref().map_or(Ok(true), |name| self.name_is_free(name, create.if_not_exists))? {
+        if declared
+            .name
+            .as_ref()
+            .map_or(Ok(true), |name| self.name_is_free(&table.sibling(name), create.if_not_exists))?
+        {
             let mut table = self.lease_table(&table).await?;
             self.add_constraint(&mut table, declared).await?;
             self.put_table(&table);
@@ -167,7 +172,8 @@ impl Editor<'_> {
             _ => return Ok(()),
         };
         self.read_catalog().await?;
-        let table = name.relation().ok().and_then(|name| self.catalog.table(&name).ok().cloned());
+        let table =
+            name.relation(&self.catalog).ok().and_then(|name| self.catalog.table(&name).ok().cloned());
         let Some(table) = table.filter(|table| self.check_owner(&table.name).is_ok()) else { return Ok(()) };
         let indexes = match declared {
             Some(own @ Declared { rule: Rule::Index(kind), .. }) => {
@@ -190,7 +196,7 @@ impl Editor<'_> {
     }
 
     /// Builds every index anew. That also puts a table back in use after a loss.
-    pub(super) async fn reindex(&mut self, name: &str) -> Result<()> {
+    pub(super) async fn reindex(&mut self, name: &FullName) -> Result<()> {
         self.check_owner(name)?;
         self.catalog.check_privilege(&self.session.role, name, Privilege::Usage)?;
         let mut table = self.lease_table_to_renew(name).await?;
@@ -259,7 +265,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) async fn rename_index(&mut self, old: &str, new: &str) -> Result<()> {
+    pub(super) async fn rename_index(&mut self, old: &FullName, new: &str) -> Result<()> {
         let name =
             self.catalog.table_with_index(old).ok_or_else(|| lg_catalog::no_such_relation(old))?.name.clone();
         self.check_owner(&name)?;

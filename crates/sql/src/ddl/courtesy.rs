@@ -87,7 +87,10 @@ impl Editor<'_> {
     pub(super) async fn lease_to_drop(&mut self, statement: &Define) -> Result<()> {
         let Define::Drop { names, cascade, .. } = statement else { return Ok(()) };
         crate::syntax::refuse([(names.len() > 1 || *cascade, "DROP INDEX CONCURRENTLY of several objects")])?;
-        let table = names[0].relation().ok().and_then(|name| self.catalog.table_with_index(&name).cloned());
+        let table = names[0]
+            .relation(&self.catalog)
+            .ok()
+            .and_then(|name| self.catalog.table_with_index(&name).cloned());
         if let Some(table) = table.filter(|table| self.check_owner(&table.name).is_ok()) {
             self.session.txn.refuse_any_attached(table.id).await?;
             let mut courtesy = self.courtesy();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_catalog::{Catalog, Column, Entry, Table, UserType, Values};
+use lg_catalog::{Catalog, Column, Entry, FullName, Table, UserType, Values};
 use lg_types::{Error, Result, error};
 
 use super::Editor;
@@ -34,14 +34,19 @@ impl Editor<'_> {
             dropped.push(column);
         }
         loop {
-            let views = self.catalog.affected_since(before).into_iter().filter_map(Entry::view);
-            let broken: Vec<_> = views.filter(|view| !view.query.is_whole(&self.catalog)).cloned().collect();
+            let is_broken =
+                |entry: &&Entry| entry.query().is_some_and(|query| !query.is_whole(&self.catalog));
+            let broken =
+                Vec::from_iter(self.catalog.affected_since(before).into_iter().filter(is_broken).cloned());
             if broken.is_empty() {
                 break;
             }
             for view in broken {
-                self.catalog.remove(view.oid);
-                dropped.push(format!("view {}", view.name));
+                match &view {
+                    Entry::Table(table) => self.drop_table(&table.name).await?,
+                    _ => self.catalog.remove(view.oid()),
+                }
+                dropped.push(format!("{} {}", view.kind(), view.name()));
             }
         }
         let mut tables = Vec::new();
@@ -127,11 +132,12 @@ impl Editor<'_> {
     }
 
     /// The columns that have lost their type, or something that they are generated from. Each comes with its table's name.
-    fn broken_columns(&self, before: &Catalog) -> Vec<(String, usize)> {
+    fn broken_columns(&self, before: &Catalog) -> Vec<(FullName, usize)> {
         let edited = before.edits(&self.catalog).filter_map(|edit| edit.new);
         let mut broken = BTreeSet::new();
         for table in edited.chain(self.catalog.affected_since(before)).filter_map(Entry::table) {
-            for (position, column) in table.visible() {
+            // A materialized view goes as a whole.
+            for (position, column) in table.visible().filter(|_| table.materialized.is_none()) {
                 let is_whole = self.has_types_of(column) && self.can_generate(table, column);
                 broken.extend(
                     (!is_whole).then(|| (table.key.contains(&position), table.name.clone(), position)),
@@ -148,11 +154,10 @@ impl Editor<'_> {
         match self
             .catalog
             .dependents(table.oid)
-            .filter_map(Entry::view)
-            .find(|view| view.query.reads().any(uses))
+            .find(|view| view.query().is_some_and(|query| query.reads().any(uses)))
         {
             Some(view) => Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view")
-                .with_detail(format!("The view {} uses {}.", view.name, table.columns[position].name))),
+                .with_detail(format!("The view {} uses {}.", view.name(), table.columns[position].name))),
             None => Ok(()),
         }
     }

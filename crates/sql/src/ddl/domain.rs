@@ -21,7 +21,7 @@ impl Editor<'_> {
         }
         // Unlike a column, it cannot be `serial`.
         self.column_type(&value.ty)?;
-        let mut table = Table::new(0, name.name.clone());
+        let mut table = Table::new(0, self.new_name(name)?);
         self.define_column(&mut table, value)?;
         let mut domain = Domain { value: table.columns.remove(0), checks: Vec::new() };
         if let (None, Some((_, base))) =

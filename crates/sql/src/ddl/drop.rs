@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_catalog::{Entry, IndexKind};
+use lg_catalog::{Entry, FullName, IndexKind};
 use lg_syntax::ast::{self, RelationKind};
 use lg_types::{Error, Result, SqlState};
 
@@ -21,6 +21,7 @@ impl Editor<'_> {
         let tag = match kind {
             RelationKind::Table => "DROP TABLE",
             RelationKind::View => "DROP VIEW",
+            RelationKind::MaterializedView => "DROP MATERIALIZED VIEW",
             RelationKind::Sequence => "DROP SEQUENCE",
             RelationKind::Index => "DROP INDEX",
         };
@@ -34,10 +35,13 @@ impl Editor<'_> {
         let before = self.catalog.clone();
         for name in &names {
             match (kind, self.catalog.named(name).cloned()) {
-                (RelationKind::Table, Some(Entry::Table(_))) => self.drop_table(name).await?,
+                (_, Some(entry @ Entry::Table(_))) if entry.kind() == noun => {
+                    self.check_may_drop(name)?;
+                    self.drop_table(name).await?
+                }
                 (RelationKind::View, Some(entry @ Entry::View(_)))
                 | (RelationKind::Sequence, Some(entry @ Entry::Sequence(_))) => {
-                    self.check_owner(name)?;
+                    self.check_may_drop(name)?;
                     self.catalog.remove(entry.oid());
                 }
                 (RelationKind::Index, _) if let Some(table) = self.catalog.table_with_index(name) => {
@@ -46,12 +50,19 @@ impl Editor<'_> {
                 _ => return Err(kind.mismatch(name)),
             }
         }
-        let what = format!("{noun} {}", Vec::from_iter(names).join(", "));
+        let what = format!("{noun} {}", Vec::from_iter(names.iter().map(|name| &**name)).join(", "));
         self.drop_dependents(&before, &what, cascade).await.map(|()| tag)
     }
 
-    async fn drop_table(&mut self, name: &str) -> Result<()> {
-        self.check_owner(name)?;
+    /// The owner of its schema may too.
+    fn check_may_drop(&self, name: &FullName) -> Result<()> {
+        match self.catalog.schema_numbered(name.schema) {
+            Some(schema) if self.catalog.acts_as(&self.session.role, &schema.access.owner) => Ok(()),
+            _ => self.check_owner(name),
+        }
+    }
+
+    pub(super) async fn drop_table(&mut self, name: &FullName) -> Result<()> {
         let table = self.lease_table_to_renew(name).await?;
         self.session.txn.bar_readers(table.id).await?;
         for position in 0..table.indexes.len() {
@@ -64,7 +75,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    async fn drop_named_index(&mut self, table: String, name: &str) -> Result<()> {
+    async fn drop_named_index(&mut self, table: FullName, name: &str) -> Result<()> {
         self.check_owner(&table)?;
         let mut table = self.lease_table(&table).await?;
         self.session.txn.bar_readers(table.id).await?;

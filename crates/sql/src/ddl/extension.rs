@@ -1,6 +1,6 @@
 //! `CREATE EXTENSION`.
 
-use lg_catalog::{Available, Extension, SCHEMA};
+use lg_catalog::{Available, Extension};
 use lg_syntax::ast::CreateExtension;
 use lg_types::{Error, Result, error};
 
@@ -16,13 +16,14 @@ impl Editor<'_> {
         }
         let available = Available::named(name)
             .ok_or_else(|| Error::unsupported(format_args!("the extension \"{name}\"")))?;
-        refuse([
-            (schema.as_ref().is_some_and(|own| own != SCHEMA), "an extension outside the schema public"),
-            (version.as_ref().is_some_and(|own| own != available.version), "this version of the extension"),
-        ])?;
-        self.check_may_create()?;
+        refuse([(
+            version.as_ref().is_some_and(|own| own != available.version),
+            "this version of the extension",
+        )])?;
+        let name = self.catalog.place(schema.as_slice(), name)?;
+        self.check_may_create(name.schema)?;
         let (oid, access) = (self.new_oid(), self.own_access());
-        self.catalog.put(Extension { oid, name: name.clone(), access, comments: Default::default() });
+        self.catalog.put(Extension { oid, name, access, comments: Default::default() });
         Ok(())
     }
 }

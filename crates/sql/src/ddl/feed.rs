@@ -53,11 +53,11 @@ pub(super) async fn before_commit(session: &mut Session, draft: &mut Draft) -> R
         let Some(retention) = new.feed.as_ref().map(|feed| feed.retention) else { continue };
         session.node.gateway.keep_changes(new.id, Some(retention), false).await?;
         let mut feed = Feed { retention, since: new.version, past: Vec::new() };
-        if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(), old.feed.as_ref()?))) {
+        if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(&base), old.feed.as_ref()?))) {
             let now = session.node.host.clock.now();
             feed.past
                 .extend(earlier.past.iter().skip_while(|(_, ended)| ended.plus(retention) < now).cloned());
-            if old == (lg_catalog::Shape { since: old.since, ..new.shape() }) {
+            if old == (lg_catalog::Shape { since: old.since, ..new.shape(&current) }) {
                 feed.since = old.since;
             } else {
                 session.txn.write(old.storage, Key::default(), None)?;

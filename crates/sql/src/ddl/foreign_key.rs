@@ -1,6 +1,6 @@
 //! Adds, validates and changes foreign keys, and keeps them through changes of their tables.
 
-use lg_catalog::{ForeignKey, Oid, Privilege, Table};
+use lg_catalog::{ForeignKey, FullName, Oid, Privilege, Table};
 use lg_syntax::ast::{self, ColumnChange, Define, TableChange as Change};
 use lg_types::{Error, Result, error};
 
@@ -73,8 +73,9 @@ impl Editor<'_> {
         if matches!(statement, Define::AlterTable { changes, .. } if changes.iter().all(only_renames)) {
             return Ok(());
         }
-        let mut tables =
-            ahead::changed_by(statement).iter().filter_map(|name| self.catalog.table(&name.name).ok());
+        let mut tables = ahead::changed_by(statement)
+            .iter()
+            .filter_map(|name| self.catalog.table(&name.relation(&self.catalog).ok()?).ok());
         tables.try_for_each(|table| self.session.transaction.deferred.check_none_for(table))
     }
 
@@ -141,19 +142,24 @@ impl Editor<'_> {
     ) -> Result<Link> {
         let name = name.clone().unwrap_or_else(|| {
             let parts =
-                Vec::from_iter([&table.name].into_iter().chain(&declared.columns).map(String::as_str));
-            let is_taken =
-                |name: &str| self.catalog.tables().any(|own| own.constraint_names().any(|own| own.1 == name));
+                Vec::from_iter([&table.name.local].into_iter().chain(&declared.columns).map(String::as_str));
+            let is_taken = |name: &str| {
+                self.catalog
+                    .contents(table.name.schema)
+                    .filter_map(|own| own.table())
+                    .any(|own| own.constraint_names().any(|own| own.1 == name))
+            };
             free_name(&parts, "fkey", |name| check_unused(table, name).is_err() || is_taken(name))
         });
         check_unused(table, &name)?;
         self.check_not_system(&declared.parent)?;
-        let parent_name = declared.parent.relation()?;
+        let parent_name = declared.parent.relation(&self.catalog)?;
         if self.catalog.has_relation(&parent_name) && self.catalog.table(&parent_name).is_err() {
             return Err(error!(WRONG_OBJECT_TYPE, "referenced relation \"{parent_name}\" is not a table"));
         }
         self.put_table(table);
         let parent = self.catalog.table(&parent_name)?.clone();
+        parent.check_is_plain()?;
         let (columns, mut set_columns) =
             (positions(table, &declared.columns)?, positions(table, &declared.set_columns)?);
         set_columns.dedup();
@@ -260,8 +266,13 @@ impl Editor<'_> {
     }
 
     /// `tables`, and with `cascade` all that refer to them.
-    pub(super) fn truncated_together(&mut self, tables: &[ast::Name], cascade: bool) -> Result<Vec<String>> {
-        let (mut names, mut done) = (tables.iter().map(ast::Name::relation).collect::<Result<Vec<_>>>()?, 0);
+    pub(super) fn truncated_together(
+        &mut self,
+        tables: &[ast::Name],
+        cascade: bool,
+    ) -> Result<Vec<FullName>> {
+        let (mut names, mut done) =
+            (tables.iter().map(|name| name.relation(&self.catalog)).collect::<Result<Vec<_>>>()?, 0);
         while let Some(parent) = names.get(done).cloned() {
             done += 1;
             for (child, _) in

@@ -14,6 +14,7 @@ mod column;
 mod comment;
 mod constraint;
 mod courtesy;
+mod database;
 mod dependents;
 mod domain;
 mod drop;
@@ -25,26 +26,34 @@ mod fill;
 mod foreign_key;
 mod generated;
 mod index;
+mod materialized;
 mod rebase;
 mod rename;
 mod role;
+mod schema;
 mod sequence;
 mod storage;
 mod table;
+mod temporary;
 mod user_type;
 mod view;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_catalog::{Access, Catalog, Entry, FIRST_OID, MAX_NAME_BYTES, Oid, Role, no_such_relation};
-use lg_syntax::ast::{self, Define, RelationKind};
+use lg_catalog::{
+    Access, Catalog, Class, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, Privilege, Role,
+    no_such_relation,
+};
+use lg_syntax::ast::{self, Define, ObjectKind, RelationKind};
 use lg_txn::Wait;
 use lg_types::{Error, Result, SqlState, TableId, error};
 
 use self::build::Build;
 pub use self::entries::SortEntries;
 pub use self::fill::Fill;
+pub use self::rebase::is_temporary;
+pub use self::temporary::{end_temporary_tables, sweep_temporary_schemas};
 use crate::driver::{Attempt, Executor};
 use crate::resolve::{Origin, Resolver};
 use crate::run::Output;
@@ -64,11 +73,28 @@ pub struct Draft {
     pub current: Arc<Catalog>,
     /// Storage that this transaction has made.
     pub created: Vec<TableId>,
-    /// Otherwise it has only taken rights away, and holds the catalog's version instead.
-    holds_definitions: bool,
+    lease: Lease,
+    /// For the storage that it makes without a lease.
+    guard: Option<Box<ahead::Guard>>,
+    /// Its statements see what other transactions define meanwhile.
+    follows_others: bool,
+}
+
+/// What a draft holds of the catalog, by what it has changed.
+#[derive(Clone, Copy, PartialEq)]
+enum Lease {
+    /// Only temporary objects.
+    Nothing,
+    /// It has only taken rights away.
+    Version,
+    Definitions,
 }
 
 impl Draft {
+    pub fn holds_catalog(&self) -> bool {
+        self.lease != Lease::Nothing
+    }
+
     /// For a transaction that has surely not committed.
     pub fn abandon(self, node: &Arc<Node>) {
         destroy(node, self.created);
@@ -96,6 +122,8 @@ struct Editor<'a> {
     base: Option<Arc<Catalog>>,
     /// Its transaction had done nothing before.
     is_first: bool,
+    /// The statement concerns only temporary objects.
+    is_private: bool,
     /// Indexes that were built ahead.
     built: Option<Build>,
 }
@@ -106,21 +134,45 @@ impl Executor<'_> {
             Define::Concurrently(_) if !self.session.is_outside_block() => {
                 return Err(error!(ACTIVE_TRANSACTION, "CONCURRENTLY cannot run inside a transaction block"));
             }
+            Define::CreateDatabase { .. } | Define::DropObjects { kind: ObjectKind::Database, .. }
+                if !self.session.is_outside_block() && !self.session.is_restoring()? =>
+            {
+                return Err(error!(
+                    ACTIVE_TRANSACTION,
+                    "a database cannot be created or dropped inside a transaction block"
+                ));
+            }
+            Define::DiscardTemporary
+                if self
+                    .session
+                    .temporary
+                    .is_none_or(|own| self.session.catalog().contents(own).next().is_none()) =>
+            {
+                return Ok(Output::done("DISCARD TEMP"));
+            }
             Define::Concurrently(plain) => (&**plain, true),
             plain => (plain, false),
         };
-        let has_query = matches!(statement, Define::CreateTable(ast::CreateTable { query: Some(_), .. }));
+        let has_query = matches!(
+            statement,
+            Define::CreateTable(ast::CreateTable { query: Some(_), .. })
+                | Define::CreateMaterializedView { .. }
+                | Define::Refresh { .. }
+        );
         if concurrently || self.attempt.alone && !has_query {
             // It shows no rows, so nothing is owed to a snapshot.
             self.session.transaction.level = Isolation::ReadCommitted;
         }
         let mut editor = self.begin_edit().await?;
-        if editor.is_powerless().await? {
+        editor.is_private = editor.is_private_change(statement);
+        if !editor.is_private && editor.is_powerless().await? {
             // It is refused, or finds nothing to do.
             return editor.apply(statement).await;
         }
         ahead::await_loads(editor.session, statement).await?;
-        if has_query && editor.session.transaction.may_fill() {
+        if editor.is_private {
+            editor.lease_catalog().await?;
+        } else if has_query && editor.session.transaction.may_fill() {
             editor.read_catalog().await?;
         } else {
             if concurrently {
@@ -130,12 +182,17 @@ impl Executor<'_> {
             editor.lease_catalog().await?;
         }
         let output = editor.apply(statement).await?;
+        editor.check_lifetimes()?;
         editor.publish();
         Ok(output)
     }
 
     pub async fn administer(&mut self, admin: &Admin) -> Result<&'static str> {
-        let revokes = !matches!(admin, Admin::CreateRole { .. } | Admin::Grant(Grant { revoke: false, .. }));
+        let revokes = !matches!(
+            admin,
+            Admin::CreateRole { .. }
+                | Admin::Grant(Grant { revoke: false, .. } | Grant { on: ast::GrantOn::Future { .. }, .. })
+        );
         let mut editor = self.begin_edit_of(!revokes).await?;
         let is_powerless = editor.is_powerless().await?;
         if revokes && editor.catalog.is_superuser(&editor.session.role) {
@@ -151,9 +208,11 @@ impl Executor<'_> {
             Admin::DropRoles { names, if_exists } => {
                 editor.drop_roles(names, *if_exists).map(|()| "DROP ROLE")?
             }
-            Admin::Grant(grant) => {
-                editor.grant(grant).map(|()| if grant.revoke { "REVOKE" } else { "GRANT" })?
-            }
+            Admin::Grant(grant) => editor.grant(grant).map(|()| match grant.on {
+                ast::GrantOn::Future { .. } => "ALTER DEFAULT PRIVILEGES",
+                _ if grant.revoke => "REVOKE",
+                _ => "GRANT",
+            })?,
         };
         if !is_powerless {
             editor.publish();
@@ -174,12 +233,17 @@ impl Executor<'_> {
         // A failed statement may have left some.
         self.session.transaction.fills.clear();
         self.begin_write("a change to the catalog").await?;
+        self.session.catch_up_draft().await?;
         let wait = self.session.patience();
-        if let Some(draft) =
-            self.session.transaction.draft.as_mut().filter(|draft| definitions && !draft.holds_definitions)
+        if let Some(draft) = self
+            .session
+            .transaction
+            .draft
+            .as_mut()
+            .filter(|draft| definitions && draft.lease == Lease::Version)
         {
             self.session.node.store.lock_definitions(&mut self.session.txn, wait).await?;
-            draft.holds_definitions = true;
+            draft.lease = Lease::Definitions;
         }
         Ok(Editor { is_first, ..Editor::new(self.session, self.attempt) })
     }
@@ -198,39 +262,41 @@ pub async fn save_password(session: &mut Session, changed: &Role) -> Result<()> 
 }
 
 pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()> {
-    let mut unused = unused_storage(session, &draft).await;
-    let result = match save_draft(session, &mut draft).await {
-        Ok(()) => session.txn.commit().await,
+    let mut result = match save_draft(session, &mut draft).await {
+        Ok(unused) => session.txn.commit().await.map(|()| unused),
         Err(error) => {
             session.txn.rollback().await;
             Err(error)
         }
     };
-    match &result {
-        Ok(()) => {
+    match &mut result {
+        Ok(unused) => {
+            if session.temporary.is_some_and(|schema| draft.current.entry(schema).is_some()) {
+                session.temporary_since.get_or_insert(draft.current.version);
+            }
             session.node.announce(&draft.base, &draft.current).await;
-            feed::after_commit(&session.node, &draft, &mut unused).await;
-            destroy(&session.node, unused);
+            feed::after_commit(&session.node, &draft, unused).await;
+            destroy(&session.node, unused.clone());
         }
         Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
             session.node.announce(&draft.base, &draft.current).await
         }
         Err(_) => draft.abandon(&session.node),
     }
-    result
+    result.map(drop)
 }
 
 /// What can be destroyed once `draft` has committed.
 async fn unused_storage(
     session: &mut Session,
-    Draft { base, current, created, holds_definitions }: &Draft,
+    Draft { base, current, created, lease, .. }: &Draft,
 ) -> Vec<TableId> {
     let is_unused = |id: &TableId| *id != TableId::CATALOG && current.table_in(*id).is_none();
     let replaced = base.edits(current).filter_map(|edit| edit.old).flat_map(Entry::storage);
     let unused = Vec::from_iter(replaced.chain(created.iter().copied()).filter(is_unused));
     // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
     // whatever else exists by now and is not in the new catalog was left by a node that died.
-    let sweeps = *holds_definitions
+    let sweeps = *lease == Lease::Definitions
         && current.version != base.version
         && session.node.control.map().tables.len() != 1 + current.storage_count() + unused.len()
         && ahead::nothing_is_guarded(session).await;
@@ -241,16 +307,24 @@ async fn unused_storage(
     }
 }
 
-async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> {
+/// Returns the [`unused_storage`].
+async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<TableId>> {
     let wait = session.patience();
     draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
+    if let Some(guard) = draft.guard.take() {
+        guard.hand_over(draft.base.version).await?;
+    }
+    if draft.current.version == draft.base.version && draft.base.changes(&draft.current).next().is_some() {
+        Arc::make_mut(&mut draft.current).version += 1;
+    }
+    let unused = unused_storage(session, draft).await;
     feed::before_commit(session, draft).await?;
     if !matches!(session.is_restoring(), Ok(true)) {
         store::check_size(&draft.base, &draft.current)?;
     }
     let changed = store::save(&mut session.txn, &draft.base, &draft.current).await?;
     session.node.end_all_trust(&mut session.txn, &draft.base, &draft.current).await?;
-    session.node.spare.intents.declare(draft.current.version, changed).await
+    session.node.spare.intents.declare(draft.current.version, changed).await.map(|()| unused)
 }
 
 fn alter_tag(kind: RelationKind) -> &'static str {
@@ -258,6 +332,7 @@ fn alter_tag(kind: RelationKind) -> &'static str {
         RelationKind::Table => "ALTER TABLE",
         RelationKind::Index => "ALTER INDEX",
         RelationKind::View => "ALTER VIEW",
+        RelationKind::MaterializedView => "ALTER MATERIALIZED VIEW",
         RelationKind::Sequence => "ALTER SEQUENCE",
     }
 }
@@ -284,11 +359,12 @@ impl<'a> Editor<'a> {
     fn new(session: &'a mut Session, attempt: &'a mut Attempt) -> Editor<'a> {
         let base = session.transaction.draft.as_ref().map(|draft| draft.base.clone());
         Editor {
-            catalog: Catalog::clone(&session.catalog()),
+            catalog: session.searched_catalog(),
             base,
             session,
             attempt,
             is_first: false,
+            is_private: false,
             built: None,
         }
     }
@@ -301,7 +377,7 @@ impl<'a> Editor<'a> {
     async fn read_catalog(&mut self) -> Result<()> {
         if self.session.transaction.draft.is_none() {
             self.session.node.store.initialize().await?;
-            self.catalog = Catalog::clone(&*self.session.node.store.refresh().await?);
+            self.catalog = self.session.node.store.refresh().await?.searched_by(self.session.search());
         }
         Ok(())
     }
@@ -309,7 +385,7 @@ impl<'a> Editor<'a> {
     /// Whether its role can change nothing but its own password. Such a role is never left holding the catalog's
     /// lease, for which every `REVOKE` would wait.
     async fn is_powerless(&mut self) -> Result<bool> {
-        if self.session.transaction.draft.is_some() || *self.session.role == *crate::ADMIN {
+        if self.session.transaction.holds_catalog() || *self.session.role == *crate::ADMIN {
             return Ok(false);
         }
         self.read_catalog().await?;
@@ -319,37 +395,59 @@ impl<'a> Editor<'a> {
     /// Starts its edits afresh from the catalog as it is now, unless the transaction has leased that already.
     async fn lease_catalog(&mut self) -> Result<()> {
         let (wait, session) = (self.session.patience(), &mut *self.session);
-        if session.transaction.draft.is_some() {
+        if session.transaction.draft.as_ref().is_some_and(|draft| self.is_private || draft.holds_catalog()) {
             return Ok(());
         }
-        session.node.store.lock_definitions(&mut session.txn, wait).await?;
+        let lease = match self.is_private {
+            true => session.node.store.initialize().await.map(|()| Lease::Nothing)?,
+            false => session
+                .node
+                .store
+                .lock_definitions(&mut session.txn, wait)
+                .await
+                .map(|()| Lease::Definitions)?,
+        };
         let base = session.node.store.refresh().await?;
-        self.start_draft(base, true)
+        self.start_draft(base, lease)
     }
 
     /// The same, but it passes a transaction that holds the definitions. That one then commits after it.
     async fn lease_to_revoke(&mut self) -> Result<()> {
         let (wait, session) = (self.session.patience(), &mut *self.session);
-        if session.transaction.draft.is_some() {
+        if session.transaction.holds_catalog() {
             return Ok(());
         }
         let (store, txn) = (&session.node.store, &mut session.txn);
-        let holds_definitions = match store.lock_definitions(txn, Wait::For(REVOKING_PATIENCE)).await {
-            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => false,
-            locked => locked.map(|()| true)?,
+        let lease = match store.lock_definitions(txn, Wait::For(REVOKING_PATIENCE)).await {
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => Lease::Version,
+            locked => locked.map(|()| Lease::Definitions)?,
         };
         let base = store.lock_version(txn, wait).await?;
-        self.start_draft(base, holds_definitions)
+        self.start_draft(base, lease)
     }
 
-    fn start_draft(&mut self, base: Arc<Catalog>, holds_definitions: bool) -> Result<()> {
-        let transaction = &mut self.session.transaction;
-        if !self.is_first && transaction.catalog().is_some_and(|pinned| pinned.version != base.version) {
+    fn start_draft(&mut self, base: Arc<Catalog>, lease: Lease) -> Result<()> {
+        let (search, transaction) = (self.session.search(), &mut self.session.transaction);
+        let is_outdated = |pinned: &Arc<Catalog>| {
+            pinned.version != base.version
+                && !pinned.changes(&base).all(|change| is_temporary(change, pinned, &base))
+        };
+        if !self.is_first && transaction.draft.is_none() && transaction.catalog().is_some_and(is_outdated) {
             return Err(rebase::concurrent_change());
         }
-        (self.catalog, self.base) = (Catalog::clone(&base), Some(base.clone()));
-        transaction.draft =
-            Some(Draft { current: base.clone(), base, created: Vec::new(), holds_definitions });
+        let follows_others = lease == Lease::Nothing && transaction.follows_catalog();
+        let (current, created) = (base.clone(), Vec::new());
+        let draft = transaction.draft.get_or_insert(Draft {
+            base: base.clone(),
+            current,
+            created,
+            lease,
+            guard: None,
+            follows_others,
+        });
+        draft.rebase(&base)?;
+        (draft.lease, draft.follows_others) = (lease, follows_others);
+        (self.catalog, self.base) = (draft.current.searched_by(search), Some(draft.base.clone()));
         Ok(())
     }
 
@@ -362,7 +460,7 @@ impl<'a> Editor<'a> {
             Define::CreateIndex(create) => self.create_index(create).await.map(|()| "CREATE INDEX")?,
             Define::CreateView(create) => self.create_view(create).await.map(|()| "CREATE VIEW")?,
             Define::CreateSequence { name, if_not_exists, options } => {
-                let name = name.relation()?;
+                let name = self.new_name(name)?;
                 if self.may_create(&name, *if_not_exists)? {
                     self.create_sequence(&name, options, None)?;
                 }
@@ -386,6 +484,29 @@ impl<'a> Editor<'a> {
                 }
                 alter_tag(*kind)
             }
+            Define::CreateSchema { name, owner, if_not_exists } => {
+                self.create_schema(name, owner, *if_not_exists).map(|()| "CREATE SCHEMA")?
+            }
+            Define::CreateDatabase { name, owner } => {
+                self.create_database(name, owner).map(|()| "CREATE DATABASE")?
+            }
+            Define::ConfigureDatabase { name, preset } => {
+                self.configure_database(name, preset).map(|()| "ALTER DATABASE")?
+            }
+            Define::SetSchema { kind, name, if_exists, schema } => {
+                if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
+                    self.move_relation(*kind, &name, schema).await?;
+                }
+                alter_tag(*kind)
+            }
+            Define::DiscardTemporary => self.discard_temporary().await.map(|()| "DISCARD TEMP")?,
+            Define::CreateMaterializedView { table, query } => {
+                return self.create_materialized_view(table, query).await;
+            }
+            Define::Refresh { view, skips_data } => self
+                .refresh(&view.relation(&self.catalog)?, *skips_data)
+                .await
+                .map(|()| "REFRESH MATERIALIZED VIEW")?,
             Define::CreateEnum { name, labels } => self.create_enum(name, labels).map(|()| "CREATE TYPE")?,
             Define::CreateDomain(create) => self.create_domain(create).map(|()| "CREATE DOMAIN")?,
             Define::CreateExtension(create) => self.create_extension(create).map(|()| "CREATE EXTENSION")?,
@@ -400,7 +521,9 @@ impl<'a> Editor<'a> {
                 }
                 alter_tag(*kind)
             }
-            Define::Reindex { table } => self.reindex(&table.relation()?).await.map(|()| "REINDEX")?,
+            Define::Reindex { table } => {
+                self.reindex(&table.relation(&self.catalog)?).await.map(|()| "REINDEX")?
+            }
             Define::Truncate { tables, restart_identity, cascade } => {
                 self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")?
             }
@@ -417,9 +540,9 @@ impl<'a> Editor<'a> {
         name: &ast::Name,
         if_exists: bool,
         absent: impl Fn(&str) -> Error,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<FullName>> {
         self.check_not_system(name)?;
-        let missing = match name.relation() {
+        let missing = match name.relation(&self.catalog) {
             Ok(name) if self.catalog.has_relation(&name) => return Ok(Some(name)),
             Ok(name) => absent(&name),
             Err(error) if error.state == SqlState::INVALID_SCHEMA_NAME => error,
@@ -451,14 +574,18 @@ impl<'a> Editor<'a> {
 
     /// Makes the edits so far visible to the transaction's statements.
     fn publish(&mut self) {
-        self.catalog.version += 1;
+        // A draft that others can pass must not have the version of one of theirs.
+        self.catalog.version += u64::from(!self.is_private);
         if let Some((draft, base)) = self.session.transaction.draft.as_mut().zip(self.base.clone()) {
-            (draft.base, draft.current) = (base, Arc::new(self.catalog.clone()));
+            (draft.base, draft.current) = (base, Arc::new(self.catalog.searched_by(Default::default())));
         }
     }
 
     /// The version only has to rise, so it also numbers the objects.
     fn new_oid(&mut self) -> Oid {
+        if self.is_private {
+            return self.temporary_oid();
+        }
         self.catalog.version += 1;
         FIRST_OID.wrapping_add(self.catalog.version as Oid)
     }
@@ -467,21 +594,30 @@ impl<'a> Editor<'a> {
         Access::owned_by(&self.session.role)
     }
 
+    /// For a new relation.
+    fn first_access(&self, class: Class, name: &FullName) -> Access {
+        self.catalog.first_access(&self.session.role, class, name.schema)
+    }
+
+    fn new_name(&mut self, written: &ast::Name) -> Result<FullName> {
+        if self.catalog.search.makes_temporary(&written.qualifier) {
+            return Ok(FullName::new(self.temporary_schema()?, &written.name));
+        }
+        self.catalog.place(&written.qualifier, &written.name)
+    }
+
     /// `false` if the name is taken and that is no error.
-    fn may_create(&mut self, name: &str, if_not_exists: bool) -> Result<bool> {
-        self.check_may_create()?;
+    fn may_create(&mut self, name: &FullName, if_not_exists: bool) -> Result<bool> {
+        self.check_may_create(name.schema)?;
         self.check_no_type(name)?;
         self.name_is_free(name, if_not_exists)
     }
 
-    fn check_may_create(&self) -> Result<()> {
-        match self.catalog.may_create(&self.session.role) {
-            true => Ok(()),
-            false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema public")),
-        }
+    fn check_may_create(&self, schema: Oid) -> Result<()> {
+        self.catalog.check_schema(&self.session.role, schema, Privilege::Create)
     }
 
-    fn name_is_free(&mut self, name: &str, if_not_exists: bool) -> Result<bool> {
+    fn name_is_free(&mut self, name: &FullName, if_not_exists: bool) -> Result<bool> {
         check_name(name)?;
         let taken = self.catalog.has_relation(name);
         match (taken, if_not_exists) {
@@ -492,8 +628,9 @@ impl<'a> Editor<'a> {
         Ok(!taken)
     }
 
-    fn check_owner(&self, relation: &str) -> Result<()> {
+    fn check_owner(&self, relation: &FullName) -> Result<()> {
         let access = self.catalog.access(relation).ok_or_else(|| no_such_relation(relation))?;
+        self.catalog.check_schema(&self.session.role, relation.schema, Privilege::Usage)?;
         match self.catalog.acts_as(&self.session.role, &access.owner) {
             true => Ok(()),
             false => Err(error!(INSUFFICIENT_PRIVILEGE, "must be owner of relation {relation}")),

@@ -1,7 +1,9 @@
-//! Carries a draft over the changes of rights that a superuser has committed past it.
+//! Carries a draft over the changes that were committed past it: to rights, by a superuser, or to temporary objects.
 //!
-//! Such a change does not wait for the lease on definitions, which any role that may define something can hold for as
+//! A change of rights does not wait for the lease on definitions, which any role that may define something can hold for as
 //! long as it likes. It alters or drops roles, and takes privileges away. It makes nothing and touches no storage.
+//!
+//! A draft that has only changed temporary objects holds no lease, and is carried over any change.
 
 use std::sync::Arc;
 
@@ -24,6 +26,22 @@ fn changes_only_rights(change: Change) -> bool {
     }
 }
 
+pub fn is_temporary(change: Change, old: &Catalog, new: &Catalog) -> bool {
+    change.old.is_none_or(|entry| old.is_temporary(entry))
+        && change.new.is_none_or(|entry| new.is_temporary(entry))
+}
+
+/// Whether an entry that was changed on the way from `base` to `one` needs something that was on the way to `other`.
+fn builds_on_change(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
+    let mut users = base
+        .changes(other)
+        .filter(|change| !changes_only_rights(*change))
+        .flat_map(|change| one.dependents(change.oid));
+    users.any(|user| {
+        !changes_only_rights(Change { oid: user.oid(), old: base.entry(user.oid()), new: Some(user) })
+    })
+}
+
 fn names_role(catalog: &Catalog, role: &str) -> bool {
     catalog.relation_naming(role).is_some() || catalog.roles().any(|member| member.member_of.contains(role))
 }
@@ -35,13 +53,26 @@ impl Draft {
         if latest.version <= base.version {
             return Ok(());
         }
-        if !base.changes(latest).all(changes_only_rights) {
+        let may_pass =
+            |change| self.follows_others || changes_only_rights(change) || is_temporary(change, base, latest);
+        if !base.changes(latest).all(may_pass) {
+            if !self.holds_catalog() {
+                return Err(concurrent_change());
+            }
             return Err(error!(SERIALIZATION_FAILURE, "the transaction lost its lease on the catalog"));
+        } else if builds_on_change(base, latest, &self.current)
+            || builds_on_change(base, &self.current, latest)
+        {
+            return Err(concurrent_change());
         }
         let mut own = Catalog::clone(latest);
         // Edits, since a statement that left a role as it was still means it to be so at its commit.
         for Change { oid, old, new } in base.edits(&self.current) {
             let now = latest.entry(oid);
+            let mut numbers = new.into_iter().flat_map(Entry::parts).chain([oid]);
+            if numbers.any(|oid| base.entry_with(oid).is_none() && latest.entry_with(oid).is_some()) {
+                return Err(concurrent_change());
+            }
             let is_contested = old.is_some_and(|old| !now.is_some_and(|now| now.is_like(old)));
             match (new, now.and_then(Entry::access)) {
                 (Some(new), _) if !is_contested => own.put(new.clone()),
@@ -52,8 +83,16 @@ impl Draft {
                 _ => return Err(concurrent_change()),
             }
         }
-        let dropped = base.changes(latest).filter(|change| change.new.is_none());
-        if dropped.filter_map(|change| change.old).any(|role| names_role(&own, role.name())) {
+        let dropped =
+            base.changes(latest).chain(base.changes(&self.current)).filter(|change| change.new.is_none());
+        let is_gone = |role: &&Arc<lg_catalog::Role>| {
+            latest.entry(role.oid).is_none() || own.role(&role.name).is_none()
+        };
+        if dropped
+            .filter_map(|change| change.old?.role())
+            .filter(is_gone)
+            .any(|role| names_role(&own, &role.name))
+        {
             return Err(concurrent_change());
         }
         // Above every number that it has given to an object.

@@ -1,12 +1,14 @@
 //! Roles, ownership, `GRANT` and `REVOKE`. None of these waits for a table's leases.
 
-use lg_catalog::{Access, PUBLIC, Privilege, Role, no_such_relation};
+use lg_catalog::{Access, Class, Entry, FullName, Oid, PUBLIC, Privilege, Role, no_such_relation};
+use lg_syntax::ast::Name;
 use lg_types::{Error, Result, SqlState, error};
+use std::sync::Arc;
 
 use super::dependents::still_needed;
 use super::{Editor, check_name};
 use crate::ADMIN;
-use crate::syntax::{Grant, GrantOn, RoleOption, refuse};
+use crate::syntax::{Grant, GrantOn, RoleOption};
 
 /// No new role gets this name, but 0.1.0 allowed it.
 const NONE: &str = "none";
@@ -52,13 +54,18 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn change_access(&mut self, relation: &str, change: impl FnOnce(&mut Access)) -> Result<()> {
+    fn change_access(&mut self, relation: &FullName, change: impl FnOnce(&mut Access)) -> Result<()> {
         self.check_owner(relation)?;
-        let entry = self.catalog.named(relation).ok_or_else(|| no_such_relation(relation))?;
+        let oid = self.catalog.oid(relation).ok_or_else(|| no_such_relation(relation))?;
+        self.change_access_of(oid, change);
+        Ok(())
+    }
+
+    pub(super) fn change_access_of(&mut self, oid: Oid, change: impl FnOnce(&mut Access)) {
+        let Some(entry) = self.catalog.entry(oid) else { return };
         let mut access = entry.access().cloned().unwrap_or_default();
         change(&mut access);
         self.catalog.put(entry.with_access(access));
-        Ok(())
     }
 
     pub(super) fn create_role(&mut self, name: &str, options: &[RoleOption]) -> Result<()> {
@@ -82,6 +89,14 @@ impl Editor<'_> {
         for option in options {
             match option {
                 RoleOption::Superuser(on) => self.change_role(name, |role| role.superuser = *on)?,
+                RoleOption::CreatesDatabases(on) => {
+                    self.change_role(name, |role| role.creates_databases = *on)?
+                }
+                RoleOption::Preset(preset) => {
+                    let mut role = self.role(name)?;
+                    super::database::apply_preset(&mut role.settings, preset)?;
+                    self.catalog.put(role);
+                }
                 RoleOption::Login(on) => self.change_role(name, |role| role.login = *on)?,
                 RoleOption::Password(Some(password))
                     if password.len() > MAX_PASSWORD_BYTES && !self.session.is_restoring()? =>
@@ -127,6 +142,10 @@ impl Editor<'_> {
                 continue;
             }
             let role = self.role(name)?;
+            // Up to 0.3.0 this right was part of the role, and went with it.
+            self.change_access_of(lg_catalog::SCHEMA_OID, |access| {
+                access.set(name, &[Privilege::Create], false)
+            });
             if *name == *self.session.role {
                 return Err(still_needed(name, "This session"));
             } else if let Some(relation) = self.catalog.relation_naming(name) {
@@ -151,12 +170,65 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn set_owner(&mut self, relation: &str, owner: &str) -> Result<()> {
+    pub(super) fn set_owner(&mut self, relation: &FullName, owner: &str) -> Result<()> {
         self.check_may_give_to(owner)?;
         let sequences =
             self.catalog.table(relation).ok().map(|table| self.sequences_of(table, None)).unwrap_or_default();
-        for relation in sequences.iter().map(|sequence| &*sequence.name).chain([relation]) {
+        for relation in sequences.iter().map(|sequence| &sequence.name).chain([relation]) {
             self.change_access(relation, |access| access.hand_over(owner))?;
+        }
+        Ok(())
+    }
+
+    fn all_in(&self, class: Class, schemas: &[String]) -> Result<Vec<FullName>> {
+        let fits = |entry: &&Entry| {
+            matches!(
+                (class, entry),
+                (Class::Tables, Entry::Table(_) | Entry::View(_)) | (Class::Sequences, Entry::Sequence(_))
+            )
+        };
+        let contents =
+            self.schemas_named(schemas)?.into_iter().flat_map(|schema| self.catalog.contents(schema));
+        Ok(contents.filter(fits).map(Entry::full_name).collect())
+    }
+
+    fn schemas_named(&self, names: &[String]) -> Result<Vec<Oid>> {
+        names.iter().map(|name| Ok(self.catalog.schema_named(name)?.oid)).collect()
+    }
+
+    /// As [`GrantOn::Future`].
+    fn change_defaults(
+        &mut self,
+        owners: &[String],
+        schemas: &[String],
+        class: Class,
+        change: impl Fn(&mut Access),
+    ) -> Result<()> {
+        if class == Class::Schemas && !schemas.is_empty() {
+            return Err(error!(
+                INVALID_GRANT,
+                "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS"
+            ));
+        }
+        let places = if schemas.is_empty() {
+            vec![self.catalog.search.database()]
+        } else {
+            self.schemas_named(schemas)?
+        };
+        for owner in if owners.is_empty() { vec![self.role_or_own(&None)] } else { owners.into() } {
+            self.check_may_give_to(&owner)?;
+            for mut place in Vec::from_iter(places.iter().filter_map(|oid| self.catalog.entry(*oid)).cloned())
+            {
+                let defaults = match &mut place {
+                    Entry::Schema(own) => &mut Arc::make_mut(own).defaults,
+                    Entry::Database(own) => &mut Arc::make_mut(own).defaults,
+                    _ => continue,
+                };
+                let plain = Access::owned_by(&owner);
+                change(defaults.entry((owner.clone(), class)).or_insert(plain.clone()));
+                defaults.retain(|_, access| *access != plain);
+                self.catalog.put(place);
+            }
         }
         Ok(())
     }
@@ -167,27 +239,28 @@ impl Editor<'_> {
                 return Err(no_such_role(grantee));
             }
             let (relations, privileges): (Vec<_>, &[Privilege]) = match on {
-                GrantOn::Relations(names, privileges) => (names.clone(), privileges),
-                GrantOn::AllTables(privileges) => {
-                    let tables = self.catalog.tables().map(|table| table.name.clone());
-                    (tables.chain(self.catalog.views().map(|view| view.name.clone())).collect(), privileges)
-                }
-                GrantOn::AllSequences(privileges) => {
-                    (self.catalog.sequences().map(|sequence| sequence.name.clone()).collect(), privileges)
-                }
+                GrantOn::Relations(names, privileges) => (
+                    names.iter().map(|name| name.relation(&self.catalog)).collect::<Result<_>>()?,
+                    privileges,
+                ),
+                GrantOn::All(class, schemas, privileges) => (self.all_in(*class, schemas)?, privileges),
                 GrantOn::Roles(groups) => {
                     groups.iter().try_for_each(|group| self.set_membership(grantee, group, !revoke))?;
                     continue;
                 }
-                GrantOn::Create => {
-                    self.check_superuser("grant or revoke CREATE")?;
-                    refuse([(grantee == PUBLIC && !revoke, "granting CREATE to PUBLIC")])?;
-                    if grantee != PUBLIC {
-                        self.change_role(grantee, |role| role.create = !revoke)?;
+                GrantOn::Objects(kind, names, privileges) => {
+                    for name in names {
+                        let oid = self.own_object(*kind, &Name::new(name))?.oid();
+                        self.change_access_of(oid, |access| access.set(grantee, privileges, !revoke));
                     }
                     continue;
                 }
-                GrantOn::Entry => return refuse([(*revoke, "revoking CONNECT or USAGE (use NOLOGIN)")]),
+                GrantOn::Future { owners, schemas, class, privileges } => {
+                    self.change_defaults(owners, schemas, *class, |access| {
+                        access.set(grantee, privileges, !revoke)
+                    })?;
+                    continue;
+                }
             };
             for relation in relations {
                 self.change_access(&relation, |access| access.set(grantee, privileges, !revoke))?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Column, Entry, Oid, Sequence, Table, no_such_relation};
+use lg_catalog::{Class, Column, Entry, FullName, Oid, Sequence, Table, no_such_relation};
 use lg_syntax::ast::SequenceOption;
 use lg_types::{Result, error};
 use lg_value::Type;
@@ -22,6 +22,10 @@ fn range_of(ty: &Type) -> Result<(i64, i64)> {
     }
 }
 
+fn in_another_schema() -> lg_types::Error {
+    error!(NOT_IN_PREREQUISITE_STATE, "sequence must be in same schema as table it is linked to")
+}
+
 fn holds_limits(ty: &Type, options: &[SequenceOption]) -> bool {
     range_of(ty).is_ok_and(|(least, most)| {
         options.iter().all(|option| match option {
@@ -36,7 +40,7 @@ fn holds_limits(ty: &Type, options: &[SequenceOption]) -> bool {
 impl Editor<'_> {
     pub(super) fn create_sequence(
         &mut self,
-        name: &str,
+        name: &FullName,
         options: &[SequenceOption],
         column: Option<(&Table, usize)>,
     ) -> Result<Oid> {
@@ -46,15 +50,17 @@ impl Editor<'_> {
         let oid = self.new_oid();
         let sequence = Sequence {
             owned_by: column.map(|(table, position)| (table.oid, position)),
-            access: lg_catalog::Access::owned_by(
+            access: self.catalog.first_access(
                 column.map_or(&*self.session.role, |(table, _)| &table.access.owner),
+                Class::Sequences,
+                name.schema,
             ),
-            ..Sequence::new(oid, name.into(), ty)
+            ..Sequence::new(oid, name.clone(), ty)
         };
         self.put_sequence(sequence, options, true).map(|_| oid)
     }
 
-    pub(super) async fn alter_sequence(&mut self, name: &str, options: &[SequenceOption]) -> Result<()> {
+    pub(super) async fn alter_sequence(&mut self, name: &FullName, options: &[SequenceOption]) -> Result<()> {
         self.check_owner(name)?;
         let old = self.catalog.sequence(name).ok_or_else(|| no_such_relation(name))?.clone();
         let mut new = self.put_sequence(Sequence::clone(&old), options, false)?;
@@ -105,15 +111,20 @@ impl Editor<'_> {
                 SequenceOption::Restart(value) => restart = Some(*value),
                 SequenceOption::Cache(count) => sequence.cache = *count,
                 SequenceOption::Name(name) if new && sequence.owned_by.is_some() => {
-                    self.name_is_free(&name.relation()?, false)?;
+                    if name.bare().is_none() && self.new_name(name)? != sequence.name {
+                        return Err(in_another_schema());
+                    }
                 }
                 SequenceOption::Name(_) => {
                     return Err(error!(SYNTAX_ERROR, "SEQUENCE NAME belongs to an identity column"));
                 }
                 SequenceOption::OwnedBy(None) => sequence.owned_by = None,
                 SequenceOption::OwnedBy(Some((table, column))) => {
-                    let table = self.catalog.table(&table.relation()?)?;
+                    let table = self.catalog.table(&table.relation(&self.catalog)?)?;
                     self.check_owner(&table.name)?;
+                    if table.name.schema != sequence.name.schema {
+                        return Err(in_another_schema());
+                    }
                     sequence.owned_by = Some((table.oid, table.position(column)?));
                 }
             }

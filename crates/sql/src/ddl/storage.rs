@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Index, Table};
+use lg_catalog::{FullName, Index, Table};
 use lg_txn::Reading;
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId};
 use lg_value::{Expr, Layout};
@@ -42,7 +42,7 @@ impl Editor<'_> {
     }
 
     /// Waits for every lease on the table, and returns its definition to change.
-    pub(super) async fn lease_table(&mut self, name: &str) -> Result<Table> {
+    pub(super) async fn lease_table(&mut self, name: &FullName) -> Result<Table> {
         let table = self.lease_rows(name).await?;
         // A new layout would put a table back in use whose indexes still list the rows that it has lost.
         self.session.txn.confirm_layout(lg_txn::Table::new(table.id, table.version)).await?;
@@ -50,12 +50,12 @@ impl Editor<'_> {
     }
 
     /// The same, for a change that keeps none of the table's index entries. So it may follow a loss.
-    pub(super) async fn lease_table_to_renew(&mut self, name: &str) -> Result<Table> {
+    pub(super) async fn lease_table_to_renew(&mut self, name: &FullName) -> Result<Table> {
         let table = self.lease_rows(name).await?;
         Ok(self.raise_version(table))
     }
 
-    async fn lease_rows(&mut self, name: &str) -> Result<Table> {
+    async fn lease_rows(&mut self, name: &FullName) -> Result<Table> {
         if self.catalog.has_relation(name) && self.catalog.table(name).is_err() {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
         }
@@ -82,6 +82,9 @@ impl Editor<'_> {
     async fn create_storage(&mut self) -> Result<(TableId, Option<Guard>)> {
         let (node, draft) = (&self.session.node, &mut self.session.transaction.draft);
         let guard = if draft.is_none() { Some(Guard::take(node).await?) } else { None };
+        if let Some(draft) = draft.as_mut().filter(|draft| !draft.holds_catalog() && draft.guard.is_none()) {
+            draft.guard = Some(Box::new(Guard::take(node).await?));
+        }
         let id = node.gateway.create_table().await?;
         draft.iter_mut().for_each(|draft| draft.created.push(id));
         Ok((id, guard))
@@ -153,6 +156,10 @@ impl Editor<'_> {
         for position in 0..old.indexes.len() {
             self.retire_index(old, position).await?;
         }
+        self.new_storage_for(table).await
+    }
+
+    pub(super) async fn new_storage_for(&mut self, table: &mut Table) -> Result<()> {
         table.id = self.storage_to_fill(table, None).await?;
         self.keep_changes_from_start(table).await?;
         for position in 0..table.indexes.len() {

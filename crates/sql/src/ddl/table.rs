@@ -1,14 +1,16 @@
 //! `CREATE TABLE` and `TRUNCATE`.
 
-use lg_catalog::{Privilege, Table};
+use lg_catalog::{Class, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
+use std::sync::Arc;
 
 use super::Editor;
 use super::column::row_id_column;
 use super::constraint::Declared;
 use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
+use crate::session::Meanings;
 use crate::settings::boolean;
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
@@ -44,18 +46,25 @@ pub(super) fn set_options(table: &mut Table, options: &[ast::StorageOption]) -> 
 
 impl Editor<'_> {
     pub(super) async fn create_table(&mut self, create: &ast::CreateTable) -> Result<Output> {
-        let name = create.name.relation()?;
-        if !self.may_create(&name, create.if_not_exists)? {
+        let name = self.new_name(&create.name)?;
+        if !create.likes.is_empty() && self.may_create(&name, create.if_not_exists)? {
+            return Box::pin(self.create_table_like(create.clone(), &name)).await;
+        }
+        if create.on_commit != Default::default() && !self.catalog.is_temporary_schema(name.schema) {
+            return Err(error!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables"));
+        } else if !self.may_create(&name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
-        let mut table = Table { access: self.own_access(), ..Table::new(self.new_oid(), name) };
+        let mut table =
+            Table { access: self.first_access(Class::Tables, &name), ..Table::new(self.new_oid(), name) };
+        table.on_commit = create.on_commit;
         // Its sequences and keys must not take its name.
         self.catalog.put(table.clone());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
         create.columns.iter().try_for_each(|column| self.define_generated(&mut table, column))?;
         if let Some(query) = &create.query {
-            return self.create_table_as(table, query, create.if_not_exists).await;
+            return self.create_table_as(table, query, create).await;
         }
         let (keys, others): (Vec<_>, Vec<_>) =
             create.constraints.iter().map(Declared::of).partition(Declared::is_primary_key);
@@ -73,16 +82,20 @@ impl Editor<'_> {
         Ok(Output::done("CREATE TABLE"))
     }
 
-    async fn create_table_as(
+    pub(super) async fn create_table_as(
         &mut self,
         mut table: Table,
         query: &ast::Query,
-        if_not_exists: bool,
+        create: &ast::CreateTable,
     ) -> Result<Output> {
-        let (bound, meanings) = self.session.bound_query(query, true).await?;
+        let (bound, meanings) = self.session.bound_query(query, !create.skips_data).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
+        let mut headings = create.headings.iter().cloned();
         for (name, ty) in bound.table_columns() {
-            self.plain_column(&mut table, name, ty)?;
+            self.plain_column(&mut table, headings.next().unwrap_or(name), ty)?;
+        }
+        if headings.next().is_some() {
+            return Err(error!(SYNTAX_ERROR, "too many column names were specified"));
         }
         let collations = Vocabulary::beside(&self.catalog).collations(query);
         table.columns.iter_mut().zip(collations).for_each(|(column, own)| column.collation = own);
@@ -90,21 +103,12 @@ impl Editor<'_> {
         // Its first rows are part of its creation.
         let require_lease = std::mem::take(&mut table.require_lease);
         table.id = self.storage_to_fill(&table, None).await?;
-        let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
-        let program = Program::new(bound, &self.session.unreadable_indexes())?.feeding(insert)?;
-        let arguments = Arguments::new(Vec::new(), self.session.context());
-        self.attempt.meanings.clone_from(&meanings);
-        let output = self.executor().run(&program, &arguments).await;
-        self.attempt.meanings = None;
-        let count: Count = output?.count;
-        if program.bodies().any(|body| body.source().lock().is_some()) {
-            self.session.confirm_views(meanings.as_deref()).await?;
-        }
-        self.session.keep_serial(&self.session.catalog(), meanings.as_deref()).await?;
+        let count =
+            if create.skips_data { Count::None } else { self.fill_from(&table, bound, meanings).await? };
         // The catalog may have changed meanwhile.
         self.catalog.remove(table.oid);
         self.finish_fills().await?;
-        if !self.may_create(&table.name, if_not_exists)? {
+        if !self.may_create(&table.name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
         for column in &mut table.columns {
@@ -115,7 +119,60 @@ impl Editor<'_> {
         }
         let oid = self.new_oid();
         self.put_table(&Table { oid, require_lease, ..table });
-        Ok(Output::rows("SELECT", count, Vec::new()))
+        Ok(Output::rows(if create.skips_data { "CREATE TABLE AS" } else { "SELECT" }, count, Vec::new()))
+    }
+
+    async fn create_table_like(
+        &mut self,
+        mut create: ast::CreateTable,
+        name: &lg_catalog::FullName,
+    ) -> Result<Output> {
+        let parse = |sql: &str| match lg_syntax::parse(sql)? {
+            ast::Command::Define(own) => Ok(*own),
+            _ => Err(Error::internal("LIKE has made no definition")),
+        };
+        let mut additions = Vec::new();
+        for like in std::mem::take(&mut create.likes).iter().rev() {
+            let (catalog, model) = (&self.catalog, like.model.relation(&self.catalog)?);
+            catalog.check_privilege(&self.session.role, &model, Privilege::Select)?;
+            let model = catalog
+                .named(&model)
+                .filter(|own| own.sequence().is_none())
+                .ok_or_else(|| ast::RelationKind::Table.mismatch(&model))?;
+            if let ast::Define::CreateTable(copy) = parse(&format!(
+                "CREATE TABLE t ({})",
+                lg_reflect::like::elements(catalog, model, like).join(", ")
+            ))? {
+                create.columns.splice(like.place..like.place, copy.columns);
+                create.constraints.extend(copy.constraints);
+            }
+            additions.extend(lg_reflect::like::additions(catalog, model, like, &catalog.qualified_sql(name)));
+        }
+        let output = self.create_table(&create).await?;
+        for sql in additions {
+            self.apply(&parse(&sql)?).await?;
+        }
+        Ok(output)
+    }
+
+    /// Writes a query's rows to a table whose storage is new.
+    pub(super) async fn fill_from(
+        &mut self,
+        table: &Table,
+        query: lg_query::Bound,
+        meanings: Option<Arc<Meanings>>,
+    ) -> Result<Count> {
+        let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
+        let program = Program::new(query, &self.session.unreadable_indexes())?.feeding(insert)?;
+        let arguments = Arguments::new(Vec::new(), self.session.context());
+        self.attempt.meanings.clone_from(&meanings);
+        let output = self.executor().run(&program, &arguments).await;
+        self.attempt.meanings = None;
+        let count = output?.count;
+        if program.bodies().any(|body| body.source().lock().is_some()) {
+            self.session.confirm_views(meanings.as_deref()).await?;
+        }
+        self.session.keep_serial(&self.session.catalog(), meanings.as_deref()).await.map(|()| count)
     }
 
     pub(super) async fn truncate(
@@ -127,6 +184,7 @@ impl Editor<'_> {
         for name in self.truncated_together(tables, cascade)? {
             self.catalog.check_privilege(&self.session.role, &name, Privilege::Truncate)?;
             let old = self.lease_table_to_renew(&name).await?;
+            old.check_is_plain()?;
             self.session.transaction.deferred.check_none_for(&old)?;
             self.session.txn.bar_readers(old.id).await?;
             let mut table = old.clone();

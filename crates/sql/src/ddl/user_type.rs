@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lg_catalog::{Entry, Oid, UserType, Values, View};
+use lg_catalog::{Entry, FullName, Oid, UserType, Values, View};
 use lg_syntax::ast::{Name, ObjectKind, TypeChange};
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::missing;
@@ -11,8 +11,8 @@ use super::{Editor, check_name};
 
 impl Editor<'_> {
     pub(super) fn create_type(&mut self, name: &Name, values: Values) -> Result<()> {
-        let name = name.relation()?;
-        self.check_may_create()?;
+        let name = self.new_name(name)?;
+        self.check_may_create(name.schema)?;
         self.check_type_name(&name)?;
         let (oid, _of_array) = (self.new_oid(), self.new_oid());
         self.catalog.put(UserType {
@@ -26,7 +26,7 @@ impl Editor<'_> {
     }
 
     /// In PostgreSQL each table and view is a type too.
-    fn check_type_name(&self, name: &str) -> Result<()> {
+    fn check_type_name(&self, name: &FullName) -> Result<()> {
         check_name(name)?;
         match self.catalog.named(name) {
             Some(Entry::Table(_) | Entry::View(_)) => Err(type_exists(name)),
@@ -34,13 +34,18 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn check_no_type(&self, name: &str) -> Result<()> {
+    pub(super) fn check_no_type(&self, name: &FullName) -> Result<()> {
         self.catalog.user_type(name).map_or(Ok(()), |_| Err(type_exists(name)))
     }
 
-    /// A type or an extension, which the session's role must own.
+    /// Anything but a relation or a role, which the session's role must own.
     pub(super) fn own_object(&self, kind: ObjectKind, name: &Name) -> Result<Entry> {
         let entry: Entry = match (kind, name.user_type(&self.catalog)) {
+            (ObjectKind::Schema, _) if name.name.starts_with(lg_catalog::TEMPORARY_SCHEMA) => {
+                return Err(Error::unsupported("changing a temporary schema"));
+            }
+            (ObjectKind::Schema, _) => Entry::Schema(self.catalog.schema_named(&name.name)?.clone()),
+            (ObjectKind::Database, _) => Entry::Database(self.catalog.database(&name.name)?.clone()),
             (ObjectKind::Extension, _) => match self.catalog.extension(&name.name) {
                 Some(own) => Entry::Extension(own.clone()),
                 None => return Err(error!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist")),
@@ -52,7 +57,11 @@ impl Editor<'_> {
             _ if name.builtin().is_some_and(missing::is_type) => {
                 return Err(Error::unsupported(format_args!("changing the built-in type {name}")));
             }
-            _ => return name.relation().and(Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))),
+            _ => {
+                return name
+                    .relation(&self.catalog)
+                    .and(Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")));
+            }
         };
         match entry.access().is_some_and(|access| self.catalog.acts_as(&self.session.role, &access.owner)) {
             true => Ok(entry),
@@ -66,25 +75,47 @@ impl Editor<'_> {
         name: &Name,
         change: &TypeChange,
     ) -> Result<&'static str> {
-        let tag = if kind == ObjectKind::Domain { "ALTER DOMAIN" } else { "ALTER TYPE" };
-        let entry = self.own_object(kind, name)?;
-        let old = entry.user_type().ok_or_else(|| Error::internal("an extension is altered"))?;
-        let mut own = UserType::clone(old);
-        match (change, &mut own.values) {
-            (TypeChange::SetOwner(owner), _) => {
+        let tag = ["ALTER TYPE", "ALTER DOMAIN", "ALTER EXTENSION", "ALTER SCHEMA", "ALTER DATABASE"]
+            [kind as usize];
+        match (&self.own_object(kind, name)?, change) {
+            (entry, TypeChange::SetOwner(owner)) => {
                 let owner = self.role_or_own(owner);
                 self.check_may_give_to(&owner)?;
-                own.access.hand_over(&owner);
+                // In PostgreSQL, `public` belongs to whoever owns its database.
+                let public = self
+                    .catalog
+                    .schema(entry.oid(), lg_catalog::SCHEMA)
+                    .filter(|own| Some(&own.access.owner) == entry.access().map(|own| &own.owner));
+                for oid in public.map(|own| own.oid).into_iter().chain([entry.oid()]) {
+                    self.change_access_of(oid, |access| access.hand_over(&owner));
+                }
+            }
+            (schema @ Entry::Schema(_), TypeChange::Rename(to)) => self.rename_schema(schema, to).await?,
+            (Entry::Database(database), TypeChange::Rename(to)) => self.rename_database(database, to).await?,
+            (Entry::UserType(old), _) => self.change_user_type(old, change).await?,
+            _ => return Err(Error::internal("this object cannot be changed in this way")),
+        }
+        Ok(tag)
+    }
+
+    async fn change_user_type(&mut self, old: &UserType, change: &TypeChange) -> Result<()> {
+        let mut own = UserType::clone(old);
+        match (change, &mut own.values) {
+            (TypeChange::SetSchema(schema), _) => {
+                own.name.schema = self.destination(&old.name, schema)?;
+                if own.name != old.name {
+                    self.check_type_name(&own.name)?;
+                }
             }
             (TypeChange::Rename(to), _) => {
-                self.check_type_name(to)?;
-                own.name.clone_from(to);
+                own.name.local.clone_from(to);
+                self.check_type_name(&own.name)?;
             }
             (TypeChange::Enum(change), Values::Enum(labels)) => self.change_enum(labels, change)?,
             (TypeChange::Domain(change), Values::Domain(domain)) => {
                 self.change_domain(&own.name, domain, change)?
             }
-            _ => return Err(error!(WRONG_OBJECT_TYPE, "{name} is not an enum")),
+            _ => return Err(error!(WRONG_OBJECT_TYPE, "{} is not an enum", old.name)),
         }
         let is_stricter = own.domain().zip(old.domain()).is_some_and(|(new, old)| {
             new.checks.len() > old.checks.len() || new.value.not_null && !old.value.not_null
@@ -94,7 +125,7 @@ impl Editor<'_> {
         if concerns_users {
             self.renew_users(old.oid, is_stricter).await?;
         }
-        Ok(tag)
+        Ok(())
     }
 
     /// What depends on a type, also through domains.
@@ -155,17 +186,29 @@ impl Editor<'_> {
         for name in names {
             match self.own_object(kind, name) {
                 Err(error)
-                    if [SqlState::UNDEFINED_OBJECT, SqlState::INVALID_SCHEMA_NAME].contains(&error.state) =>
+                    if [
+                        SqlState::UNDEFINED_OBJECT,
+                        SqlState::INVALID_SCHEMA_NAME,
+                        SqlState::INVALID_DATABASE_NAME,
+                    ]
+                    .contains(&error.state) =>
                 {
                     self.missing(error, if_exists)?
                 }
                 entry => found.push(entry?),
             }
         }
-        found.iter().for_each(|entry| self.catalog.remove(entry.oid()));
+        for entry in &found {
+            match entry {
+                Entry::Schema(schema) => self.drop_contents(schema, cascade).await?,
+                Entry::Database(database) => self.empty_database(database, cascade).await?,
+                _ => {}
+            }
+            self.catalog.remove(entry.oid());
+        }
         let what = Vec::from_iter(found.iter().map(|entry| format!("{} {}", entry.kind(), entry.name())));
-        self.drop_dependents(&before, &what.join(", "), cascade).await?;
-        Ok(["DROP TYPE", "DROP DOMAIN", "DROP EXTENSION"][kind as usize])
+        self.drop_dependents(&before, &what.join(", "), cascade && kind != ObjectKind::Database).await?;
+        Ok(["DROP TYPE", "DROP DOMAIN", "DROP EXTENSION", "DROP SCHEMA", "DROP DATABASE"][kind as usize])
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lg_catalog::{Catalog, Collation, Definition, Entry, Oid, View};
+use lg_catalog::{Catalog, Class, Collation, Definition, Entry, Oid, View};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::Type;
@@ -17,7 +17,19 @@ const MAX_DEPTH: usize = 32;
 
 impl Editor<'_> {
     pub(super) async fn create_view(&mut self, create: &ast::CreateView) -> Result<()> {
-        let name = create.name.relation()?;
+        let name = match create.name.bare().filter(|_| self.reads_temporary(&create.query)) {
+            Some(name) => {
+                self.session.notice(format!("view \"{name}\" will be a temporary view"));
+                lg_catalog::FullName::new(self.temporary_schema()?, name)
+            }
+            None => self.new_name(&create.name)?,
+        };
+        if self.is_private && !self.catalog.is_temporary_schema(name.schema) {
+            return Err(error!(
+                INVALID_TABLE_DEFINITION,
+                "cannot create temporary relation in non-temporary schema"
+            ));
+        }
         let old = self.catalog.view(&name).filter(|_| create.or_replace).cloned();
         if old.is_some() {
             self.check_owner(&name)?;
@@ -49,7 +61,7 @@ impl Editor<'_> {
                     "a view that is replaced must keep its columns"
                 ));
             }
-            None => (self.new_oid(), self.own_access(), Default::default()),
+            None => (self.new_oid(), self.first_access(Class::Tables, &name), Default::default()),
         };
         self.catalog.put(View { oid, name, query, columns, collations, access, version, comments });
         self.check_view_depth(oid)?;
@@ -128,8 +140,8 @@ impl Editor<'_> {
 
 /// What the views among `level` read.
 fn relations_below(catalog: &Catalog, level: &BTreeSet<Oid>) -> BTreeSet<Oid> {
-    let views = level.iter().filter_map(|oid| catalog.entry(*oid)?.view());
-    views.flat_map(|view| view.query.reads()).map(|read| read.relation).collect()
+    let views = level.iter().filter_map(|oid| catalog.entry(*oid)?.query());
+    views.flat_map(Definition::reads).map(|read| read.relation).collect()
 }
 
 /// The views that read any of `level`.

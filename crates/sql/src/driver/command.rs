@@ -75,6 +75,7 @@ impl Executor<'_> {
                 Box::pin(self.set_constraints(names, *deferred)).await.map(|()| "SET CONSTRAINTS")?
             }
             Command::Reset(Some(name)) => self.session.set(name, None, false).map(|()| "RESET")?,
+            Command::SetSnapshot(name) => self.session.import_snapshot(name).await.map(|()| "SET")?,
             Command::Reset(None) => self.session.reset_all().map(|()| "RESET")?,
             Command::Show(name) => return self.session.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
@@ -100,6 +101,9 @@ impl Executor<'_> {
                 "CLOSE CURSOR ALL"
             }
             Command::DiscardAll if self.session.is_outside_block() => {
+                if self.session.temporary.is_some() {
+                    Box::pin(self.define(&ast::Define::DiscardTemporary)).await?;
+                }
                 self.session.txn.advisory_unlock_all().await?;
                 self.session.txn.leases = Default::default();
                 self.session.portals.close_since(0);
@@ -117,8 +121,12 @@ impl Executor<'_> {
                 return Err(error!(ACTIVE_TRANSACTION, "VACUUM cannot run inside a transaction block"));
             }
             Command::Hint { tag, tables } => {
+                let search = self.session.search();
                 self.session
-                    .in_catalog(|catalog| tables.iter().try_for_each(|name| catalog.table(name).map(drop)))
+                    .in_catalog(|catalog| {
+                        let catalog = &catalog.searched_by(search.clone());
+                        tables.iter().try_for_each(|name| catalog.table(&name.relation(catalog)?).map(drop))
+                    })
                     .await?;
                 tag
             }
@@ -148,7 +156,7 @@ impl Executor<'_> {
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.session.patience() };
         for name in tables {
             let stored = Stored::new(Viewer::of(self.session).namespace().table_to_write(name)?);
-            self.session.catalog().check_may_lock(&self.session.role, &name.name)?;
+            self.session.catalog().check_may_lock(&self.session.role, &stored.table.name)?;
             let Some(mode) = mode else {
                 // No row has the empty key, and every change to a table leases it.
                 let (key, locking) = (Span::Key(Key::default()), Locking::without_rows(Mode::Shared));

@@ -111,7 +111,7 @@ impl Retries {
             _ if cause.is_from_path() => own.or(whole),
             (Unit::Change, _) | (_, Restart::LostLease | Restart::Contended) => whole,
             // The next attempt would have the same catalog.
-            (_, Restart::StalePlan) if session.transaction.catalog().is_some() => whole,
+            (_, Restart::StalePlan) if !session.transaction.follows_catalog() => whole,
             _ => whole.or(own),
         }
     }

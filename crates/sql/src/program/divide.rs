@@ -42,14 +42,19 @@ pub(super) fn heads_chain(plan: &Plan) -> bool {
     }
 }
 
-/// Adds what it cuts off to `shared`. Returns those of `shared` that the session must run, in order.
+/// Adds what it cuts off to `shared`. Returns those of `shared` that the session must run, in order, and how many of
+/// them come first for the sake of the `writes` in its `WITH`.
 pub(super) fn divide(
     root: &mut Rooted,
     shared: &mut Vec<Rooted>,
     firsts: &[(usize, Yields)],
+    writes: &[usize],
     own_params: usize,
-) -> Result<Vec<(usize, StageResult)>> {
-    let reads: Vec<_> = shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
+) -> Result<(Vec<(usize, StageResult)>, usize)> {
+    let mut reads: Vec<_> =
+        shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
+    // So none becomes part of a chain, which could stop it early.
+    reads.retain(|read| !writes.contains(read));
     let written = shared.len();
     shared.push(root.take());
     // Each reads only those before it.
@@ -74,8 +79,10 @@ pub(super) fn divide(
     shared.iter().try_for_each(|rooted| check_skipping(&rooted.plan, shared, false))?;
     *root = shared[written].take();
     let mut order = Order { shared, firsts, own_params, seen: Vec::new(), stages: Vec::new() };
+    writes.iter().for_each(|&index| order.add(index, StageResult::Shared(index)));
+    let ahead = order.stages.len();
     order.add_needs_of(&root.plan);
-    Ok(order.stages)
+    Ok((order.stages, ahead))
 }
 
 fn reads_one_table(plan: &Plan) -> bool {
@@ -196,14 +203,16 @@ impl Order<'_> {
             })
         });
         needs.sort_by_key(|(index, _)| *index);
-        for (index, result) in needs {
-            if !self.seen.contains(&index) {
-                self.seen.push(index);
-                let plan = &self.shared[index].plan;
-                self.add_needs_of(plan);
-                if heads_chain(plan) || matches!(result, StageResult::Param { .. }) {
-                    self.stages.push((index, result));
-                }
+        needs.into_iter().for_each(|(index, result)| self.add(index, result));
+    }
+
+    fn add(&mut self, index: usize, result: StageResult) {
+        if !self.seen.contains(&index) {
+            self.seen.push(index);
+            let plan = &self.shared[index].plan;
+            self.add_needs_of(plan);
+            if heads_chain(plan) || matches!(result, StageResult::Param { .. }) {
+                self.stages.push((index, result));
             }
         }
     }

@@ -115,6 +115,7 @@ impl Drier<'_> {
             // Their values are not among those of its action.
             _ if !write.generated.is_empty() => None,
             Action::Delete => Some(input),
+            Action::Merge { .. } => None,
             Action::Update(set) => {
                 let computed = Vec::from_iter(set.iter().map(|(_, value)| (written(value), value.clone())));
                 for ((position, _), (new, _)) in set.iter().zip(&computed) {

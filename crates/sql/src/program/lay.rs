@@ -66,6 +66,19 @@ impl Laid {
         self
     }
 
+    /// Makes its rows `row`, with NULL for all but the `known` columns.
+    pub fn widen(self, row: Vec<Column>, known: &[Column]) -> Result<Laid> {
+        let value = |column: &Column| {
+            if known.iter().any(|own| own.id == column.id) {
+                column.expr()
+            } else {
+                expr::null(column.ty.clone())
+            }
+        };
+        let values = Vec::from_iter(row.iter().map(value));
+        self.project(row, &values)
+    }
+
     /// Makes its rows `row`, whose values are `exprs`.
     pub fn project(mut self, row: Vec<Column>, exprs: &[Expr]) -> Result<Laid> {
         let exprs = expr::all_positioned(exprs, &std::mem::replace(&mut self.row, row))?;

@@ -11,6 +11,7 @@ mod divide;
 mod dry_run;
 mod lay;
 mod lookup;
+mod merge;
 mod point;
 mod recheck;
 mod release;
@@ -30,6 +31,7 @@ pub use divide::changes_anything;
 use dry_run::DryPlans;
 pub use dry_run::DryRun;
 pub use lg_query::Columns;
+pub use merge::Merge;
 pub use point::Point;
 use release::Releasing;
 pub use shown::Shown;
@@ -42,6 +44,8 @@ pub struct Program {
     pub releasing: Option<Box<Releasing>>,
     /// These run first, in order.
     pub stages: Vec<Stage>,
+    /// How many of them belong to the writes in its `WITH`.
+    pub writes_ahead: usize,
     pub body: Body,
     /// If a stage stands in a branch.
     pub dry_run: Option<DryRun>,
@@ -187,18 +191,20 @@ pub struct Modify {
     pub source: Pipeline,
     /// `None` deletes.
     pub set: Option<Vec<(usize, Expr)>>,
+    /// Then each row has a `set` of its own.
+    pub merge: Option<Box<Merge>>,
 }
 
 impl Program {
     /// It reads through none of `unreadable_indexes`.
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
-        let Bound { mut root, columns, params, mut shared, firsts, tables, mut names, .. } = bound;
-        let staged = divide::divide(&mut root, &mut shared, &firsts, params.len())?;
+        let Bound { mut root, columns, params, mut shared, firsts, writes, tables, mut names, .. } = bound;
+        let (staged, writes_ahead) = divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();
-        let dry = DryPlans::of(&staged, &root, &shared, &firsts, &mut names);
+        let dry = DryPlans::of(&staged, &root, &shared, &firsts, &mut names).filter(|_| writes.is_empty());
         let mut sources =
             Vec::from_iter(tables.iter().map(|table| lg_txn::Table::new(table.id, table.version)));
         let common = Arc::new(Common { shared, tables, names });
@@ -214,7 +220,8 @@ impl Program {
         let written = || program.bodies().filter_map(Body::writing);
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
         let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
-        Ok(Program { sources, dry_run, ..program })
+        program.may_owe_leases &= writes.is_empty();
+        Ok(Program { sources, dry_run, writes_ahead, ..program })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -233,6 +240,7 @@ impl Program {
             stages,
             body,
             dry_run: None,
+            writes_ahead: 0,
             added_params,
             write_command,
             may_be_slow,
@@ -313,7 +321,9 @@ impl Body {
             Body::Select(pipeline) => pipeline.exprs(),
             Body::Insert(insert) => insert.exprs(),
             Body::Modify(modify) => {
-                let set = modify.set.iter().flatten().map(|(_, value)| value);
+                let steps = modify.merge.iter().flat_map(|merge| &merge.steps);
+                let set =
+                    steps.flat_map(|step| &step.set).chain(&modify.set).flatten().map(|(_, value)| value);
                 modify.source.exprs().into_iter().chain(modify.writing.exprs()).chain(set).collect()
             }
         }
@@ -421,7 +431,11 @@ impl Stored {
 
 impl Modify {
     pub fn command(&self) -> &'static str {
-        if self.set.is_some() { "UPDATE" } else { "DELETE" }
+        match (&self.merge, &self.set) {
+            (Some(_), _) => "MERGE",
+            (_, Some(_)) => "UPDATE",
+            _ => "DELETE",
+        }
     }
 }
 

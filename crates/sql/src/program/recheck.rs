@@ -194,15 +194,7 @@ impl Layer<'_> {
         let needed = with_read(&[needed, others].concat(), []);
         let mut laid = self.lay(input, &needed)?;
         if !(matches!(laid.pipeline.source, Source::Lookup(_)) && laid.row == row) {
-            let value = |column: &Column| {
-                if needed.iter().any(|own| own.id == column.id) {
-                    column.expr()
-                } else {
-                    expr::null(column.ty.clone())
-                }
-            };
-            let values: Vec<_> = row.iter().map(value).collect();
-            laid = laid.project(row, &values)?;
+            laid = laid.widen(row, &needed)?;
         }
         let is_volatile = finder.found.iter().any(|again| match again {
             Again::Test(condition) => expr::is_volatile(condition),

@@ -19,7 +19,7 @@ type Tables = HashSet<TableId>;
 /// One of those tables.
 pub struct Shown {
     pub table: TableId,
-    name: String,
+    name: lg_catalog::FullName,
     layout: Layout,
     /// The positions of all that the statement reads of it, for whatever purpose.
     columns: Vec<usize>,

@@ -61,6 +61,17 @@ impl Layer<'_> {
         let mut set = match action {
             plan::Action::Update(set) => Some(set),
             plan::Action::Delete => None,
+            plan::Action::Merge { target, lock, choice, steps } => {
+                let outputs = returning.as_deref().unwrap_or_default();
+                let (Laid { pipeline: source, row }, merge) =
+                    self.merge(input, (Stored::new(&table), &target, lock), (choice, steps), outputs)?;
+                return Ok(Body::Modify(Box::new(Modify {
+                    writing: writing(&row)?,
+                    source,
+                    set: None,
+                    merge: Some(merge.into()),
+                })));
+            }
             plan::Action::Insert { mut rows, on_conflict, columns } => {
                 let Laid { pipeline, row } = self.lay(input, &with_read(&[], rows.iter().flatten()))?;
                 for value in rows.iter_mut().flatten().filter(|_| !row.is_empty()) {
@@ -79,7 +90,7 @@ impl Layer<'_> {
         for (_, value) in set.iter_mut().flatten() {
             *value = expr::positioned(value, &row)?;
         }
-        Ok(Body::Modify(Box::new(Modify { writing: writing(&row)?, source, set })))
+        Ok(Body::Modify(Box::new(Modify { writing: writing(&row)?, source, set, merge: None })))
     }
 }
 
@@ -176,7 +187,8 @@ impl Writing {
         self.at_owner = action.and_then(plan).map(Into::into);
     }
 
-    /// `None` if it generates a column, or if one of its expressions needs the session or could hold up the owner's thread.
+    /// `None` if it generates a column, if its commit must empty the table,
+    /// or if one of its expressions needs the session or could hold up the owner's thread.
     pub(super) fn plan_at_owner(&self, action: Action, returning: Vec<Expr>) -> Option<ChangePlan> {
         // Every field is named, so that whoever gives writes a new duty must say whether a one-row plan can do it.
         let Writing { stored, constraints, generated, indexes: _, returning: _, at_owner: _, makes_keys: _ } =
@@ -189,10 +201,13 @@ impl Writing {
         let mut steps = 0..MAX_STEPS_AT_OWNER;
         let mut is_too_long = |expr: &Expr| expr.any(&mut |_| steps.next().is_none());
         let is_unfit = |expr: &Expr| is_too_long(expr) || !expr.is_proportional() || asks_session(expr);
-        if !generated.is_empty() || own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit) {
+        if !generated.is_empty()
+            || stored.table.on_commit != Default::default()
+            || own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit)
+        {
             return None;
         }
-        let (table, constraints) = (stored.table.name.clone(), constraints.clone());
+        let (table, constraints) = (stored.table.name.to_string(), constraints.clone());
         Some(ChangePlan { table, action, constraints, returning, releases: false })
     }
 }

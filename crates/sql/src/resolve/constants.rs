@@ -165,8 +165,8 @@ impl Resolver<'_> {
             }
             _ => return Ok(false),
         };
-        let name = match literal.text.parse() {
-            Ok(oid) => self.catalog.name_of(oid).map(Into::into),
+        let relation = match literal.text.parse() {
+            Ok(oid) => self.catalog.relation_numbered(oid),
             // The catalog's table hides a user's, as it did not in 0.1.0 and 0.2.0.
             Err(_)
                 if cast.is_empty()
@@ -175,9 +175,9 @@ impl Resolver<'_> {
             {
                 None
             }
-            Err(_) => relation_in_text(&literal.text).ok(),
+            Err(_) => relation_in_text(self.catalog, &self.catalog.search, &literal.text).ok(),
         };
-        match name.and_then(|name| self.catalog.oid(&name)) {
+        match relation.map(|own| own.oid) {
             Some(oid) => edits.replace(literal.span, [Part::Name(oid), text(cast)]),
             None if self.is_stored() || lg_reflect::is_system_relation(&literal.text) => {
                 return Ok(false);

@@ -1,6 +1,6 @@
 //! Names of users' types, labels and extensions' functions, which a definition follows and depends on.
 
-use lg_catalog::{Available, Part};
+use lg_catalog::Part;
 use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::{Context, Enum, Type, Value};
@@ -14,8 +14,7 @@ impl Resolver<'_> {
                 edits.replace(to.name.span, [Part::Type(own.oid)])
             }
             ast::Expr::Call(call)
-                if let Some((available, _)) = Available::with_function(&call.name.to_string())
-                    && let Some(extension) = self.catalog.extension(available.name) =>
+                if let Some(extension) = self.catalog.extension_with(&call.name.to_string()) =>
             {
                 edits.replace(call.name.span, [Part::Function(extension.oid, call.name.name.clone())])
             }

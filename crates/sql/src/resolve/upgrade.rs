@@ -15,7 +15,8 @@ pub fn upgrade(format: i64, old: Catalog) -> Result<Catalog> {
     // Only the names and columns of other relations are needed, so it can go in any order.
     let (mut outlines, mut new) = (old.clone(), old.clone());
     for view in old.views() {
-        outlines.put(View { query: Definition::text(select_nulls(&view.columns)), ..View::clone(view) });
+        outlines
+            .put(View { query: Definition::text(select_nulls(&old, &view.columns)), ..View::clone(view) });
     }
     let resolver = Resolver { catalog: &outlines, origin: Origin::Older };
     for entry in old.entries() {
@@ -50,7 +51,7 @@ impl Resolver<'_> {
 
 #[cfg(test)]
 mod tests {
-    use lg_catalog::{Check, Column};
+    use lg_catalog::{Check, Column, FullName};
     use lg_value::Type;
 
     use super::*;
@@ -62,13 +63,13 @@ mod tests {
             ..Column::new((*name).into(), ty.clone())
         };
         let check = Check { oid: 2, name: "c".into(), condition: Definition::text(check), columns: vec![0] };
-        let (columns, mut old) = (columns.iter().map(column).collect(), Catalog::default());
-        old.put(Table { columns, key: vec![0], checks: vec![check], ..Table::new(1, "t".into()) });
+        let (columns, mut old) = (columns.iter().map(column).collect(), Catalog::initial());
+        old.put(Table { columns, key: vec![0], checks: vec![check], ..Table::new(1, FullName::public("t")) });
         for (oid, (query, names)) in (3..).zip(views) {
             let columns = names.iter().map(|name| ((*name).into(), Type::Int4)).collect();
             old.put(View {
                 oid,
-                name: format!("v{oid}"),
+                name: FullName::public(format!("v{oid}")),
                 query: Definition::text(*query),
                 columns,
                 ..View::default()
@@ -78,26 +79,29 @@ mod tests {
     }
 
     fn defaults(catalog: &Catalog) -> Vec<String> {
-        let columns = catalog.table("t").unwrap().columns.iter();
+        let columns = catalog.table(&FullName::public("t")).unwrap().columns.iter();
         columns.filter_map(|column| Some(column.default.as_ref()?.sql(catalog))).collect()
     }
 
     fn check(catalog: &Catalog) -> String {
-        catalog.table("t").unwrap().checks[0].sql(catalog, catalog.table("t").unwrap())
+        catalog.table(&FullName::public("t")).unwrap().checks[0]
+            .sql(catalog, catalog.table(&FullName::public("t")).unwrap())
     }
 
     #[test]
     fn only_a_view_of_format_2_keeps_the_older_rules() {
-        let (query, mut old) = ("SELECT coalesce(pg_typeof(1), 'none') AS a", Catalog::default());
+        let (query, mut old) = ("SELECT coalesce(pg_typeof(1), 'none') AS a", Catalog::initial());
         let columns = vec![("a".into(), Type::Text)];
         old.put(View {
             oid: 1,
-            name: "v".into(),
+            name: FullName::public("v"),
             query: Definition::text(query),
             columns,
             ..View::default()
         });
-        let read = |format| upgrade(format, old.clone()).unwrap().view("v").unwrap().query.sql(&old);
+        let read = |format| {
+            upgrade(format, old.clone()).unwrap().view(&FullName::public("v")).unwrap().query.sql(&old)
+        };
         assert_eq!(read(2), format!("SELECT * FROM ({query}) leasegrid_as_before"));
         assert_eq!(read(3), query);
     }
@@ -121,7 +125,10 @@ mod tests {
         let catalog = upgraded(&columns, "order > 0", &[("SELECT order FROM t", &["order"])]);
         assert_eq!(check(&catalog), r#""order" > 0"#);
         assert_eq!(defaults(&catalog), ["INTERVAL '2' DAY"]);
-        assert_eq!(catalog.view("v3").unwrap().query.sql(&catalog), r#"SELECT "order" FROM t"#);
+        assert_eq!(
+            catalog.view(&FullName::public("v3")).unwrap().query.sql(&catalog),
+            r#"SELECT "order" FROM t"#
+        );
     }
 
     #[test]
@@ -129,7 +136,8 @@ mod tests {
         let columns = [("id", Type::Int4, None), ("salary", Type::Int4, None)];
         let catalog =
             upgraded(&columns, "true", &[("SELECT * FROM v4", &["id"]), ("SELECT * FROM t", &["id"])]);
-        let [outer, inner] = ["v3", "v4"].map(|name| catalog.view(name).unwrap().query.sql(&catalog));
+        let [outer, inner] =
+            ["v3", "v4"].map(|name| catalog.view(&FullName::public(name)).unwrap().query.sql(&catalog));
         assert_eq!(outer, "SELECT id FROM v4");
         assert_eq!(inner, "SELECT id FROM (SELECT id, salary FROM t) query(id, unused_0)");
     }
@@ -138,7 +146,8 @@ mod tests {
     fn what_cannot_be_resolved_keeps_its_text_and_its_columns_and_fails_when_used() {
         let views: [(_, &[_]); 2] = [("SELECT TOP 1 id FROM t", &["id"]), ("SELECT id FROM v3", &["id"])];
         let catalog = upgraded(&[("id", Type::Int4, Some("gone()"))], "id IS SOUND", &views);
-        let [broken, reader] = ["v3", "v4"].map(|name| catalog.view(name).unwrap().query.sql(&catalog));
+        let [broken, reader] =
+            ["v3", "v4"].map(|name| catalog.view(&FullName::public(name)).unwrap().query.sql(&catalog));
         assert_eq!(reader, "SELECT id FROM v3");
         for (sql, text) in
             [(&broken, "TOP 1"), (&check(&catalog), "IS SOUND"), (&defaults(&catalog)[0], "gone()")]
@@ -148,9 +157,12 @@ mod tests {
         // A backup holds these, so a client must be able to make them.
         let (client, table) = (
             Resolver { catalog: &catalog, origin: Origin::Statement(Default::default()) },
-            catalog.table("t").unwrap(),
+            catalog.table(&FullName::public("t")).unwrap(),
         );
-        assert_eq!(client.view(&broken, &Vec::new()).unwrap().1, catalog.view("v3").unwrap().columns);
+        assert_eq!(
+            client.view(&broken, &Vec::new()).unwrap().1,
+            catalog.view(&FullName::public("v3")).unwrap().columns
+        );
         client.check(&check(&catalog), table).unwrap();
         client.default(&defaults(&catalog)[0], &table.columns[0]).unwrap();
     }

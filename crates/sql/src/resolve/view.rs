@@ -1,6 +1,6 @@
 //! A view's query: its relations become holes, and its stars lists of columns.
 
-use lg_catalog::{Definition, Part, Read, name_list, type_sql};
+use lg_catalog::{Catalog, Definition, Part, Read, name_list};
 use lg_query::{Found, Notes};
 use lg_syntax::ast::{self, Span};
 use lg_types::{Result, error};
@@ -15,7 +15,8 @@ impl Resolver<'_> {
     /// `named` are its first columns. Their types count only if it is stored, and cannot be resolved.
     pub fn view(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
         self.query(written, named).or_else(|cause| {
-            let query = format!("{} WHERE {}", select_nulls(named), self.failure(written, cause)?);
+            let query =
+                format!("{} WHERE {}", select_nulls(self.catalog, named), self.failure(written, cause)?);
             Ok((Definition::text(query), named.clone()))
         })
     }
@@ -65,8 +66,8 @@ impl Resolver<'_> {
     }
 }
 
-pub(super) fn select_nulls(columns: &Columns) -> String {
-    let column = |(name, ty): &(String, _)| format!("NULL::{} AS {}", type_sql(ty), quoted(name));
+pub(super) fn select_nulls(catalog: &Catalog, columns: &Columns) -> String {
+    let column = |(name, ty): &(String, _)| format!("NULL::{} AS {}", catalog.type_sql(ty), quoted(name));
     format!("SELECT {}", columns.iter().map(column).collect::<Vec<_>>().join(", "))
 }
 
@@ -90,8 +91,9 @@ struct Holes<'a> {
 }
 
 impl Holes<'_> {
-    fn read(&self, item: &ast::FromItem, name: &str, found: &Found) -> Option<Read> {
+    fn read(&self, item: &ast::FromItem, written: &ast::Name, found: &Found) -> Option<Read> {
         let catalog = self.resolver.catalog;
+        let name = &written.relation(catalog).ok()?;
         let mut columns: Vec<_> =
             catalog.columns(catalog.oid(name)?).into_iter().map(|(at, own)| (at, own.to_owned())).collect();
         let given = item.alias.iter().flat_map(|alias| &alias.columns);
@@ -101,7 +103,7 @@ impl Holes<'_> {
         let of_view = catalog.view(name).is_some();
         Some(Read {
             relation: catalog.oid(name)?,
-            alias: item.alias.as_ref().map_or(name, |alias| &alias.name).into(),
+            alias: item.alias.as_ref().map_or(&name.local, |alias| &alias.name).into(),
             used: if of_view { (0..columns.len()).collect() } else { found.used.clone() },
             columns,
             key: key.map(|key| key.oid),
@@ -151,7 +153,7 @@ impl ast::Visitor for Holes<'_> {
                     Some(schema) => {
                         self.edits.replace(name.span, [text(format!("{schema}.{}", quoted(&name.name)))])
                     }
-                    None if let Some(read) = self.read(item, &name.name, found) => {
+                    None if let Some(read) = self.read(item, name, found) => {
                         self.edits.replace(item.span, [Part::Read(read)])
                     }
                     None => {}

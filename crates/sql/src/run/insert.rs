@@ -2,11 +2,11 @@
 
 use lg_query::plan::{OnConflict, RowLock};
 use lg_txn::{Isolation, Locking};
-use lg_types::{HashMap, HashSet, Key, KeyRange, Result, error};
+use lg_types::{HashMap, HashSet, Key, KeyRange, Result};
 use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 
 use super::eval::is_whole_row;
-use super::modify::Written;
+use super::modify::{Written, written_twice};
 use super::stream::Stream;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Loads, Output, Values, index};
 use crate::call;
@@ -63,7 +63,12 @@ impl Executor<'_> {
         let is_filled =
             self.session.transaction.fills.iter().any(|fill| fill.id == insert.writing.stored.table.id);
         let mut loads = None;
-        if at_once == ALL && insert.on_conflict.is_none() && !insert.source.is_unit() && !is_filled {
+        if at_once == ALL
+            && insert.on_conflict.is_none()
+            && !insert.source.is_unit()
+            && !is_filled
+            && !self.session.txn.hides_writes()
+        {
             loads = Box::pin(self.look_ahead(insert, &mut source.more, &mut pending)).await?;
         }
         loop {
@@ -269,13 +274,10 @@ impl Executor<'_> {
                 (None, _) => (None, proposed),
                 (Some(_), None) => continue,
                 (Some(key), Some(update)) => {
-                    if touched.contains(&key) {
+                    if touched.contains(&key) || self.session.txn.has_hidden_write(stored.table.id, &key) {
                         // An earlier row may have a duplicate, which comes first.
                         self.session.txn.take_owed(self.session.patience()).await?;
-                        return Err(error!(
-                            CARDINALITY_VIOLATION,
-                            "ON CONFLICT DO UPDATE command cannot affect row a second time"
-                        ));
+                        return Err(written_twice("ON CONFLICT DO UPDATE"));
                     }
                     let missing = || lg_types::Error::internal("an index entry has no row");
                     let old = stored

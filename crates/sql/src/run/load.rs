@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Index, Table};
+use lg_catalog::{FullName, Index, Table};
 use lg_rows::{Load, LoadKind, RowNumber};
 use lg_txn::{Loading, Rivalry};
 use lg_types::{Error, Key, Result};
@@ -34,8 +34,8 @@ impl Loads {
         Loads { all: Vec::new(), numbers_rows: true }
     }
 
-    pub fn gate(table: &str) -> Key {
-        key::encode(&[Value::Int(Section::Gates as i64), Value::Text(table.into())])
+    pub fn gate(table: &FullName) -> Key {
+        key::encode(&[Value::Int(Section::Gates as i64), Value::Text(table.to_string()), table.schema.into()])
     }
 
     pub fn is_due(table: &Table, rows: &[Values], bytes: usize) -> bool {
@@ -50,7 +50,7 @@ impl Loads {
 impl Executor<'_> {
     /// For `table`, or else one of its indexes.
     pub fn load_kind(&mut self, table: &Table, of: Option<&Index>) -> LoadKind {
-        let (id, name) = of.map_or((table.id, &table.name), |index| (index.id, &index.name));
+        let (id, name) = of.map_or((table.id, &table.name.local), |index| (index.id, &index.name));
         let (is_shown, context, catalog) =
             (self.may_show_rows(table), self.session.context(), self.session.catalog());
         let (layout, table, of) = (index::layout_of(table, of), table.clone(), of.cloned());

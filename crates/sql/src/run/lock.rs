@@ -16,7 +16,7 @@ use super::lookup::find;
 use super::query::Seen;
 use super::{ALL, Execution, Values};
 use crate::driver::Executor;
-use crate::program::{Ask, Lock, Lookup, Recheck, Target};
+use crate::program::{Ask, Lock, Lookup, Merge, Recheck, Target};
 
 /// Rows are known only by their keys, so one that has moved can be found only by a new search.
 fn row_may_have_moved() -> Error {
@@ -76,6 +76,30 @@ impl Executor<'_> {
         Ok(kept)
     }
 
+    /// Leases the rows that a `MERGE` updates or deletes. One that has changed may call for another step, or for none, so
+    /// the statement then starts again.
+    pub(super) async fn lease_matched(
+        &mut self,
+        merge: &Merge,
+        rows: Vec<Values>,
+        execution: &Execution,
+    ) -> Result<Vec<Values>> {
+        let (new, matched): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| merge.step_for(row).inserts);
+        let (stored, txn, count) = (&merge.target.stored, &self.session.txn, matched.len());
+        if txn.hides_writes()
+            && matched.iter().any(|row| txn.has_hidden_write(stored.table.id, &stored.layout.key_of(row)))
+        {
+            return Err(super::modify::written_twice("MERGE"));
+        }
+        let leased = self
+            .lock_target(&merge.target, matched.into_iter().map(|row| (row, false)).collect(), execution)
+            .await?;
+        if leased.len() < count || leased.iter().any(|(_, has_changed)| *has_changed) {
+            return Err(error!(ROW_CHANGED, "could not serialize access due to concurrent update"));
+        }
+        Ok(leased.into_iter().map(|(row, _)| row).chain(new).collect())
+    }
+
     /// Owners grant in key order, so only keys that rise can share a request. The last such run is left to the caller.
     async fn lease_in_order(&mut self, targets: &[Target], rows: &[Values]) -> Result<()> {
         let mut wanted = Vec::new();
@@ -101,9 +125,7 @@ impl Executor<'_> {
         earlier: &lg_txn::Unsaved,
     ) -> bool {
         let key = target.stored.layout.key_of(&row[target.start..]);
-        // A write may leave the same values. `earlier` keeps its rows alive, so no later one has their address.
-        let address = |writes: &lg_txn::Unsaved| Some(writes.get(&key)?.as_ref().map(|row| row.0.as_ptr()));
-        address(&self.session.txn.unsaved_writes(target.stored.table.id)) != address(earlier)
+        self.session.txn.has_written_since(target.stored.table.id, &key, earlier)
     }
 
     /// A volatile condition may now fail whatever has changed in a row, but a row that nobody wrote has had its one draw.
@@ -142,6 +164,9 @@ impl Executor<'_> {
         }
         let mut kept = Vec::with_capacity(rows.len());
         for ((mut row, changed_before), key) in rows.into_iter().zip(keys) {
+            if self.session.txn.has_hidden_write(stored.table.id, &key) {
+                continue;
+            }
             let latest = find(&leased, &key).map(|row| stored.layout.decode(row)).transpose()?;
             let mut columns = watched.iter().filter(|at| !stored.table.key.contains(at));
             let changed = latest.as_ref().is_none_or(|new| columns.any(|&at| row[start + at] != new[at]));

@@ -78,7 +78,9 @@ impl Executor<'_> {
         let ranges = Vec::from_iter(spans.iter().filter(|span| matches!(span, Span::Range(_))).cloned());
         let locking = Locking {
             descending: lookup.access.reverse && lock.keeps_order(),
-            may_leave_rest: !lookup.access.reverse && ranges.len() == spans.len(),
+            may_leave_rest: !lookup.access.reverse
+                && !self.session.txn.hides_writes()
+                && ranges.len() == spans.len(),
             ..self.locking(lock)
         };
         let Locked { mut rows, rest, .. } =
@@ -86,6 +88,7 @@ impl Executor<'_> {
         if lookup.access.reverse {
             rows.reverse();
         }
+        rows.retain(|(key, _)| !self.session.txn.has_hidden_write(lookup.stored.table.id, key));
         self.attempt.rows_read += rows.len();
         self.session.venue.heavy_if_page(&rows).await;
         let Some(rest) = rest.map(|start| KeyRange { start, end: None }) else {

@@ -1,4 +1,4 @@
-//! Runs `UPDATE` and `DELETE`.
+//! Runs `UPDATE`, `DELETE` and `MERGE`.
 
 use std::borrow::Borrow;
 
@@ -25,6 +25,10 @@ impl Written {
     }
 }
 
+pub(super) fn written_twice(command: &str) -> lg_types::Error {
+    lg_types::error!(CARDINALITY_VIOLATION, "{command} command cannot affect row a second time")
+}
+
 fn may_repeat_rows(source: &Source) -> bool {
     let is_plain = |op: &Op| matches!(op, Op::Scan(_) | Op::Filter(_) | Op::Compute(_));
     match source {
@@ -37,14 +41,20 @@ fn may_repeat_rows(source: &Source) -> bool {
 impl Executor<'_> {
     /// Finds every row before it changes any, so that it never meets its own writes.
     pub(super) async fn modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Output> {
-        let (Modify { writing, source, set }, arguments) = (modify, &execution.arguments);
+        if modify.merge.is_some() {
+            self.hear_before_row_ids(&modify.writing.stored).await?;
+        }
+        let (Modify { writing, source, set, merge }, arguments) = (modify, &execution.arguments);
         let (mut batches, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
         let (mut written, mut edits) = (Written::default(), Vec::new());
         let (may_repeat, mut loads, mut writes) = (may_repeat_rows(&source.source), None, 0);
         let mut progress = self.start(source, execution, ALL).await?;
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
-            let (is_last, rows) = (rows.is_none(), rows.unwrap_or_default());
+            let (is_last, mut rows) = (rows.is_none(), rows.unwrap_or_default());
+            if let Some(merge) = merge {
+                rows = Box::pin(self.lease_matched(merge, rows, execution)).await?;
+            }
             let settled = SmallVec::<[_; 8]>::from_iter(
                 set.iter()
                     .flatten()
@@ -52,11 +62,19 @@ impl Executor<'_> {
             );
             for (rows_left, mut old) in (1..=rows.len()).rev().zip(rows) {
                 let key = writing.stored.layout.key_of(&old);
+                let step = merge.as_ref().map(|merge| merge.step_for(&old));
+                let (set, inserts) = step.map_or((set, false), |step| (&step.set, step.inserts));
                 // A join can reach a row more than once, and it is written only the first time.
-                if may_repeat && !reached.insert(key.clone()) {
+                if may_repeat && !inserts && !reached.insert(key.clone()) {
+                    if merge.is_some() {
+                        return Err(written_twice("MERGE"));
+                    }
                     continue;
                 }
                 let mut new = match set {
+                    Some(set) if merge.is_some() => {
+                        Some(self.updated(set, &old, arguments, rows_left).await?)
+                    }
                     Some(_) => Some(self.updated(&settled, &old, arguments, rows_left).await?),
                     None => None,
                 };
@@ -65,7 +83,7 @@ impl Executor<'_> {
                 new.iter_mut()
                     .chain([&mut old])
                     .for_each(|row| row.truncate(writing.stored.table.columns.len()));
-                edits.push(Edit { old: Some((key, old)), new });
+                edits.push(Edit { old: (!inserts).then_some((key, old)), new });
             }
             // Rows may trade keys only within a batch, so it must not depend on how they were found.
             while edits.len() >= BATCH_ROWS || is_last && !edits.is_empty() {
@@ -79,6 +97,7 @@ impl Executor<'_> {
                     held.add(changes.bytes())?;
                     // Foreign keys look for a parent's deletion among the buffered writes.
                     let is_due = Loads::is_due_to_change(writes, held.0)
+                        && !self.session.txn.hides_writes()
                         && !self.session.catalog().is_referenced(&writing.stored.table);
                     (loads, unloaded) = (is_due.then(Loads::default), 0);
                 }

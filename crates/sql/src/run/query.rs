@@ -70,7 +70,7 @@ pub(super) enum Route {
 impl Executor<'_> {
     /// A lookup would see this statement's own writes, or more than a backup's piece.
     pub(super) fn may_bypass(&self) -> bool {
-        !self.attempt.wrote
+        (!self.attempt.wrote || self.session.txn.hides_writes())
             && !self.session.settings.skips_fast_paths
             && self.session.settings.workers.is_none()
             && self.session.transaction.piece.is_none()
@@ -236,7 +236,7 @@ impl Executor<'_> {
         self.confirm_meanings().await?;
         self.session.venue.heavy_if(self.session.txn.holds_leases()).await;
         for table in scanned {
-            let writes = self.session.txn.unsaved_writes(table.id);
+            let writes = self.session.txn.visible_writes(table.id);
             tables.insert(
                 table.id,
                 (self.session.txn.as_saved(storage(table))?, writes, self.session.txn.loaded(table.id)),

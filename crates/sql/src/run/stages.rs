@@ -74,9 +74,10 @@ impl Executor<'_> {
         let mut result = if program.stages.is_empty() && program.shown.is_empty() {
             self.run_body(&program.body, &execution).await
         } else {
-            Box::pin(self.run_stages(program, &mut execution))
-                .await
-                .map_err(|error| self.conflict_if_reached(error))
+            self.session.txn.hide_writes(program.writes_ahead > 0);
+            let output = Box::pin(self.run_stages(program, &mut execution)).await;
+            self.session.txn.hide_writes(false);
+            output.map_err(|error| self.conflict_if_reached(error))
         };
         if result.is_ok() {
             result = self.meet_table_locks(&program.body).await.and(result);
@@ -164,12 +165,15 @@ impl Executor<'_> {
             };
             self.meet_table_locks(body).await?;
             rows.map_or(Ok(()), |rows| keep_rows(*result, rows, execution))?;
+            written.take_if(|_| place < program.writes_ahead);
         }
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         let mut output = self.run_body(&program.body, execution).await?;
+        if written.is_some() || program.writes_ahead > 0 {
+            self.drain(&mut output).await?;
+        }
         // The body was a write's `RETURNING`.
         if let Some(Output { command, count, .. }) = written {
-            self.drain(&mut output).await?;
             (output.command, output.count) = (command, count);
         }
         Ok(output)

@@ -4,14 +4,14 @@
 //! each wait for every lease to end. The holder may not have noticed, and its keys must go on failing: in that
 //! table, and in any other that takes its name.
 
-use lg_catalog::{Catalog, Oid, Table};
+use lg_catalog::{Catalog, FullName, Oid, Table};
 use lg_txn::{Heir, Leases};
 use lg_types::{Host, TableId, error};
 use lg_value::Type;
 
 /// A table in which the connection may have attached leases, as it was when it took them.
 struct LeasedTable {
-    name: String,
+    name: FullName,
     /// `None` for a name that no table has at present.
     oid: Option<Oid>,
     storage: TableId,

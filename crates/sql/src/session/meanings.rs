@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Oid};
+use lg_catalog::{Catalog, FullName, Oid};
 use lg_txn::Isolation;
 use lg_types::{Result, error};
 
@@ -23,7 +23,7 @@ enum Meaning {
 }
 
 impl Meaning {
-    fn of(name: &str, catalog: &Catalog) -> Option<Meaning> {
+    fn of(name: &FullName, catalog: &Catalog) -> Option<Meaning> {
         let table = catalog.table(name).ok().map(|table| Meaning::Table(table.oid, table.version));
         table.or_else(|| catalog.view(name).map(|view| Meaning::View(view.oid, view.version)))
     }
@@ -37,7 +37,7 @@ impl Meaning {
 #[derive(Default)]
 pub struct Meanings {
     version: u64,
-    by_name: BTreeMap<String, Meaning>,
+    by_name: BTreeMap<FullName, Meaning>,
 }
 
 impl Meanings {
@@ -46,14 +46,16 @@ impl Meanings {
         let mut by_name = BTreeMap::from_iter(
             indexed.map(|table| (table.name.clone(), Meaning::Table(table.oid, table.version))),
         );
-        let mut names = Vec::from_iter(bound.relations.iter().map(String::as_str));
+        let mut names = bound.relations.clone();
         while let Some(name) = names.pop() {
-            if let Some(view) = catalog.view(name)
-                && by_name.insert(name.into(), Meaning::View(view.oid, view.version)).is_none()
+            if let Some(view) = catalog.view(&name)
+                && by_name.insert(name, Meaning::View(view.oid, view.version)).is_none()
             {
                 names.extend(view.reads(catalog));
             }
         }
+        // Nobody else changes these.
+        by_name.retain(|name, _| !catalog.is_temporary_schema(name.schema));
         (!by_name.is_empty()).then(|| Arc::new(Meanings { version: catalog.version, by_name }))
     }
 
@@ -105,7 +107,7 @@ impl Session {
     }
 
     async fn confirm(&self, meanings: &Meanings, count: fn(Meaning) -> bool) -> Result<()> {
-        if self.transaction.draft.is_some() || self.transaction.has_catalog_of_snapshot {
+        if self.transaction.holds_catalog() || self.transaction.has_catalog_of_snapshot {
             return Ok(());
         } else if !self.node.store.is_trusted() {
             Box::pin(self.node.confirm_catalog()).await?;
@@ -166,7 +168,7 @@ impl Session {
         }
         self.confirm_earlier_meanings().await?;
         for (name, meaning) in
-            own.iter().filter(|_| self.transaction.draft.is_none()).flat_map(|own| &own.by_name)
+            own.filter(|_| !self.transaction.holds_catalog()).iter().flat_map(|own| &own.by_name)
         {
             if !self.transaction.meanings.by_name.contains_key(name) {
                 self.transaction.meanings.by_name.insert(name.clone(), *meaning);
@@ -179,8 +181,8 @@ impl Session {
     pub(super) async fn confirm_earlier_meanings(&mut self) -> Result<()> {
         let latest = match &self.transaction.draft {
             _ if self.transaction.meanings.is_empty() => return Ok(()),
-            Some(draft) => draft.base.clone(),
-            None => self.node.confirm_catalog().await.map(|()| self.catalog())?,
+            Some(draft) if draft.holds_catalog() => draft.base.clone(),
+            _ => self.node.confirm_catalog().await.map(|()| self.node.store.known().catalog.clone())?,
         };
         match self.transaction.meanings.changed_in(&latest, |_| true) {
             Some(name) => Err(error!(

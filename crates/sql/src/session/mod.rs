@@ -1,6 +1,7 @@
 //! One client's state.
 
 mod configure;
+mod exported;
 mod granted;
 mod leased;
 mod meanings;
@@ -11,7 +12,7 @@ mod transaction;
 
 use std::sync::{Arc, Weak};
 
-use lg_catalog::Catalog;
+use lg_catalog::{Catalog, Oid, Search};
 use lg_txn::Wait;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
@@ -20,6 +21,7 @@ use lg_wire::Severity;
 pub use leased::needs_lease;
 pub use meanings::{Meanings, may_meet_later_rows};
 pub use portal::{Portal, Portals, Promise, State};
+pub use rights::BRIEF_CHECK;
 pub use transaction::{Block, Transaction, micros_since_1970};
 
 use crate::activity::Activity;
@@ -36,6 +38,10 @@ pub struct Session {
     pub node: Arc<Node>,
     pub role: Arc<str>,
     is_admin: bool,
+    pub database: Oid,
+    /// Its temporary schema, and the first version of the catalog that is known to have that.
+    pub temporary: Option<Oid>,
+    pub temporary_since: Option<u64>,
     pub venue: Venue,
     pub activity: Arc<Activity>,
     pub txn: lg_txn::Session,
@@ -65,6 +71,9 @@ impl Session {
             txn,
             node,
             is_admin: *role == *crate::ADMIN,
+            database: activity.database.oid,
+            temporary: None,
+            temporary_since: None,
             role,
             venue,
             activity,
@@ -129,6 +138,36 @@ impl Session {
         self.transaction.catalog().map_or_else(|| self.node.store.known().catalog.clone(), Arc::clone)
     }
 
+    /// The database whose names it uses. Only a superuser can choose another, or `None` for all.
+    fn searched_database(&self) -> Option<Oid> {
+        match self.settings.database.as_deref().filter(|_| self.catalog().is_superuser(&self.role)) {
+            None => Some(self.database),
+            Some("*") => None,
+            Some(name) => Some(self.catalog().database(name).map_or(0, |own| own.oid)),
+        }
+    }
+
+    pub fn search(&self) -> Search {
+        Search {
+            role: Some(self.role.clone()),
+            database: self.searched_database(),
+            path: self.settings.search_path.clone(),
+            temporary: self.temporary,
+        }
+    }
+
+    /// For a search that has the session's role.
+    pub fn searches_as(&self, Search { role: _, database, path, temporary }: &Search) -> bool {
+        *database == self.searched_database()
+            && *path == self.settings.search_path
+            && *temporary == self.temporary
+    }
+
+    /// [`Session::catalog`], for finding the names that its client gives.
+    pub fn searched_catalog(&self) -> Catalog {
+        self.catalog().searched_by(self.search())
+    }
+
     /// Whether `catalog` is the one that [`Session::catalog`] returns.
     pub fn plans_from(&self, catalog: &Arc<Catalog>) -> bool {
         self.transaction
@@ -147,9 +186,9 @@ impl Session {
     }
 
     /// Whether `error` may be due to an old `catalog`, which has now been replaced.
-    pub async fn may_be_outdated(&self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
+    pub async fn may_be_outdated(&mut self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
         if self.transaction.catalog().is_some() {
-            return Ok(false);
+            return self.catch_up_draft().await.map(|()| !self.plans_from(catalog));
         } else if error.state.as_str().starts_with("42") {
             self.node.store.refresh().await?;
         } else {
@@ -159,7 +198,7 @@ impl Session {
     }
 
     /// Finds something in the catalog, or else in a fresh copy.
-    pub async fn in_catalog<T>(&self, find: impl Fn(&Arc<Catalog>) -> Result<T>) -> Result<T> {
+    pub async fn in_catalog<T>(&mut self, find: impl Fn(&Arc<Catalog>) -> Result<T>) -> Result<T> {
         loop {
             let catalog = self.catalog();
             self.check_role(&catalog)?;
@@ -189,7 +228,7 @@ impl Session {
     pub async fn named_statement(&mut self, name: &str) -> Result<Arc<Statement>> {
         let missing = || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
         let statement = self.statements.get(name).ok_or_else(missing)?.clone();
-        if !matches!(&statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog)) {
+        if !matches!(&statement.kind, Kind::Planned(planning) if !self.reads_names_as(planning)) {
             return Ok(statement);
         }
         let statement = Box::pin(self.prepare_again(&statement)).await?;

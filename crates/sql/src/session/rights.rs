@@ -29,7 +29,7 @@ const TELL_AGAIN: Duration = Duration::from_millis(100);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long the administrator waits for it, with a statement that can do without.
-const BRIEF_CHECK: Duration = Duration::from_millis(250);
+pub const BRIEF_CHECK: Duration = Duration::from_millis(250);
 
 /// Tells a node that the catalog is about to change. It answers once it no longer trusts its copy.
 #[derive(Serialize, Deserialize)]
@@ -49,9 +49,11 @@ impl Call for Changed {
     type Reply = ();
 }
 
-/// Whether every name in `old` means the same in `new`.
+/// Whether every name in `old` means the same in `new`, to all other sessions.
 fn only_adds(old: &Catalog, new: &Catalog) -> bool {
-    old.changes(new).all(|change| change.old.is_none())
+    old.changes(new)
+        .filter(|change| !crate::ddl::is_temporary(*change, old, new))
+        .all(|change| change.old.is_none() && !change.new.is_some_and(|own| new.may_hide_another(own)))
 }
 
 /// The tables, views and types of `pinned`, under the roles and privileges of `latest`, and with its sequences.
@@ -129,6 +131,8 @@ impl Node {
 
     /// Tells the live nodes that `new` has been committed in place of `old`.
     pub async fn announce(&self, old: &Catalog, new: &Catalog) {
+        // Its own session must not go on with a copy that lacks its temporary tables.
+        self.store.end_trust();
         let map = self.control.map();
         let others = map.nodes.values().filter(|node| node.id != self.host.node && node.state.is_live());
         let calls = join_all(others.map(|node| self.net.call(node.id, Lane::Commit, &Changed)));
@@ -183,6 +187,14 @@ impl Session {
         }
     }
 
+    /// A transaction that has changed only temporary objects sees what others define.
+    pub async fn catch_up_draft(&mut self) -> Result<()> {
+        if self.transaction.draft.is_none() || !self.transaction.follows_catalog() {
+            return Ok(());
+        }
+        self.node.store.refresh().await.and_then(|_| self.follow_rights())
+    }
+
     /// Call before using a privilege that no plan has checked.
     pub async fn confirm_rights(&mut self) -> Result<()> {
         if self.is_admin { self.follow_rights() } else { self.confirm_catalog().await }
@@ -213,6 +225,19 @@ impl Session {
 
     /// Privileges are granted to names, so a session may use its name only while that means its own role.
     pub fn check_role(&self, catalog: &Catalog) -> Result<()> {
+        if self.database != lg_catalog::DATABASE_OID && catalog.entry(self.database).is_none() {
+            return Err(error!(INVALID_DATABASE_NAME, "this session's database has been dropped"));
+        } // Their names may now mean other tables.
+        if self
+            .temporary_since
+            .zip(self.temporary)
+            .is_some_and(|(since, schema)| catalog.version >= since && catalog.entry(schema).is_none())
+        {
+            return Err(error!(
+                ADMIN_SHUTDOWN,
+                "terminating connection because its temporary tables were dropped while its node was away"
+            ));
+        }
         match catalog.role(&self.role) {
             Some(role) if role.oid == self.activity.role_oid => Ok(()),
             _ => {

@@ -64,6 +64,8 @@ pub struct Transaction {
     /// A backup is reading this table, and its scans cover only these keys.
     pub piece: Option<(TableId, lg_types::KeyRange)>,
     savepoints: Vec<Savepoint>,
+    /// The time of its snapshot, once others may import that.
+    pub(super) exported: Option<Arc<lg_types::Timestamp>>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
     pub settings: Option<(Arc<Settings>, Arc<Settings>)>,
 }
@@ -94,6 +96,16 @@ impl Transaction {
     /// Its own catalog, if it does not follow the node's.
     pub fn catalog(&self) -> Option<&Arc<Catalog>> {
         self.draft.as_ref().map(|draft| &draft.current).or(self.pinned.as_ref().map(|(pinned, _)| pinned))
+    }
+
+    /// No other transaction can change a definition meanwhile.
+    pub fn holds_catalog(&self) -> bool {
+        self.draft.as_ref().is_some_and(Draft::holds_catalog)
+    }
+
+    /// Its next statement would see the definitions that others have committed.
+    pub fn follows_catalog(&self) -> bool {
+        self.pinned.is_none() && !self.holds_catalog()
     }
 
     pub fn lacks_catalog_of_snapshot(&self) -> bool {
@@ -376,6 +388,12 @@ impl Session {
     /// Ends the transaction, whatever the result.
     pub async fn commit(&mut self) -> Result<()> {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
+        if self.temporary.is_some()
+            && let Err(error) = Box::pin(ddl::end_temporary_tables(self)).await
+        {
+            Box::pin(self.rollback()).await;
+            return Err(error);
+        }
         let result = match &self.transaction {
             Transaction { id: None, draft: None, new_password: None, meanings, .. }
                 if meanings.is_empty() =>

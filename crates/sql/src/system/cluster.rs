@@ -23,17 +23,22 @@ const MAX_LEASES: u32 = 200_000;
 
 impl Viewer {
     /// The name of each table and index, whether this role may see its keys, and their types.
-    fn storage(&self) -> BTreeMap<TableId, (&str, bool, Vec<&Type>)> {
-        let mut all = BTreeMap::from([(TableId::CATALOG, ("(catalog)", self.facts.superuser, Vec::new()))]);
-        for table in self.catalog.tables() {
+    fn storage(&self) -> BTreeMap<TableId, (String, bool, Vec<&Type>)> {
+        let mut all =
+            BTreeMap::from([(TableId::CATALOG, ("(catalog)".into(), self.facts.superuser, Vec::new()))]);
+        for table in self.catalog.entries().filter_map(|entry| entry.table()) {
             let readable =
                 self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
             let types = Vec::from_iter(table.key.iter().map(|&at| &table.columns[at].ty));
-            all.insert(table.id, (&table.name, readable, types));
+            all.insert(table.id, (self.catalog.label(&table.name), readable, types));
             for index in &table.indexes {
                 all.insert(
                     index.id,
-                    (&index.name, readable, index.keys.iter().map(|key| key.ty(table)).collect()),
+                    (
+                        self.catalog.label(&table.name.sibling(&index.name)),
+                        readable,
+                        index.keys.iter().map(|key| key.ty(table)).collect(),
+                    ),
                 );
             }
         }
@@ -80,7 +85,7 @@ impl Viewer {
             .unwrap_or_default();
         let (map, storage) = (self.node.control.map(), self.storage());
         let rows = map.tablets().filter_map(|tablet| {
-            let (&(name, readable, ref types), report) =
+            let (&(ref name, readable, ref types), report) =
                 (storage.get(&tablet.table)?, reports.get(&tablet.id));
             let bound = |key: Option<&[u8]>| {
                 key.filter(|key| readable && !key.is_empty())
@@ -138,7 +143,7 @@ impl Viewer {
                     lease.token.map_or(Value::Null, |token| int(token.0)),
                     Value::Bool(lease.token.is_some()),
                 );
-                let what = [text(name), text(show(lease.span.start())), end, mode, token, granted];
+                let what = [text(&name), text(show(lease.span.start())), end, mode, token, granted];
                 rows.push(
                     what.into_iter()
                         .chain(holder)

@@ -62,6 +62,16 @@ pub fn serve(node: &Arc<Node>) {
 }
 
 impl Viewer {
+    /// The pids of those that are connected to this database.
+    pub async fn sessions_in(&self, database: &str) -> Result<Vec<i64>> {
+        let all = self.gather(Topic::Activity).await?;
+        Ok(all
+            .iter()
+            .filter(|row| row[0].as_str() == Some(database))
+            .filter_map(|row| row[1].as_int())
+            .collect())
+    }
+
     pub(super) async fn gather(&self, topic: Topic) -> Result<Vec<Values>> {
         let identity = (!self.facts.superuser).then(|| self.facts.identity.clone());
         let (request, map) = (Gather { topic, identity }, self.node.control.map());
@@ -94,7 +104,7 @@ impl Gather {
                     None => "idle",
                 };
                 vec![
-                    text(lg_catalog::DATABASE),
+                    text(&session.database.name),
                     int(session.pid),
                     id.clone(),
                     text(&session.role),

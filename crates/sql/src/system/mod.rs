@@ -60,9 +60,13 @@ pub struct Viewer {
 
 impl Viewer {
     pub fn of(session: &Session) -> Viewer {
+        Viewer::with(session, &session.catalog())
+    }
+
+    pub fn with(session: &Session, catalog: &Catalog) -> Viewer {
         Viewer {
             node: session.node.clone(),
-            catalog: session.catalog(),
+            catalog: Arc::new(catalog.searched_by(session.search())),
             facts: session.facts(),
             shows_catalog: Arc::default(),
             names_tables: Arc::default(),
@@ -89,13 +93,6 @@ impl Viewer {
 
     pub fn names_tables(&self) -> bool {
         self.names_tables.load(Relaxed)
-    }
-
-    /// The catalog, as it reads with this session's `search_path`.
-    fn described(&self) -> Catalog {
-        let mut catalog = Catalog::clone(&self.catalog);
-        catalog.spells_schemas = !self.facts.settings.searches_public();
-        catalog
     }
 
     fn noting<T>(&self, found: Option<T>) -> Option<T> {
@@ -166,7 +163,7 @@ impl System for Viewer {
             }
             _ => lg_reflect::table(Some(schema), name)
                 .ok_or_else(|| error!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"))?
-                .rows(&self.described()),
+                .rows(&self.catalog),
         }
     }
 
@@ -202,7 +199,7 @@ impl System for Viewer {
 
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
         match id {
-            lg_reflect::FIRST_ID.. => lg_reflect::call(&self.described(), &self.facts.role, id, args),
+            lg_reflect::FIRST_ID.. => lg_reflect::call(&self.catalog, &self.facts.role, id, args),
             _ => self.facts.tell(Call::numbered(id)?, args),
         }
     }

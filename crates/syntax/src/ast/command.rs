@@ -23,6 +23,7 @@ pub enum Command {
         modes: Modes,
         session: bool,
     },
+    SetSnapshot(String),
     /// No names mean `ALL`.
     SetConstraints {
         names: Vec<Name>,
@@ -79,7 +80,7 @@ pub enum Command {
     /// Cannot change any result, so it only answers with this tag.
     Hint {
         tag: &'static str,
-        tables: Vec<String>,
+        tables: Vec<Name>,
     },
 }
 

@@ -2,11 +2,11 @@
 //!
 //! What the catalog keeps (a view's query, a check, a default) is held as [`Written`] text.
 
-use lg_catalog::{KeyRules, PatternClass, Timing};
+use lg_catalog::{KeyRules, OnCommit, PatternClass, Timing};
 use lg_types::{Error, error};
 use lg_value::key::Order;
 
-use super::{CreateDomain, CreateExtension, Expr, Name, ObjectKind, Query, TypeChange, TypeName};
+use super::{CreateDomain, CreateExtension, Expr, Name, ObjectKind, Preset, Query, TypeChange, TypeName};
 
 /// An expression or query that is known to parse, from its first token to its last.
 pub type Written = String;
@@ -16,6 +16,37 @@ pub enum Define {
     CreateTable(CreateTable),
     CreateIndex(CreateIndex),
     CreateView(CreateView),
+    /// `table` has no query of its own.
+    CreateMaterializedView {
+        table: CreateTable,
+        query: Written,
+    },
+    /// `CONCURRENTLY` leaves no trace, since no refresh keeps readers out.
+    Refresh {
+        view: Name,
+        skips_data: bool,
+    },
+    DiscardTemporary,
+    /// The owner is the session's role unless one is named, and the schema's name that of its owner.
+    CreateSchema {
+        name: Option<String>,
+        owner: Option<String>,
+        if_not_exists: bool,
+    },
+    CreateDatabase {
+        name: String,
+        owner: Option<String>,
+    },
+    ConfigureDatabase {
+        name: String,
+        preset: Preset,
+    },
+    SetSchema {
+        kind: RelationKind,
+        name: Name,
+        if_exists: bool,
+        schema: String,
+    },
     CreateSequence {
         name: Name,
         if_not_exists: bool,
@@ -72,6 +103,7 @@ pub enum Define {
         name: Name,
         change: TypeChange,
     },
+    /// For a database, `cascade` is `FORCE`.
     DropObjects {
         kind: ObjectKind,
         names: Vec<Name>,
@@ -107,11 +139,12 @@ pub enum RelationKind {
     Index,
     View,
     Sequence,
+    MaterializedView,
 }
 
 impl RelationKind {
     pub fn noun(self) -> &'static str {
-        ["table", "index", "view", "sequence"][self as usize]
+        ["table", "index", "view", "sequence", "materialized view"][self as usize]
     }
 
     /// For a relation of another kind.
@@ -132,6 +165,63 @@ pub struct CreateTable {
     pub options: Vec<StorageOption>,
     /// `AS query`. There are no columns or constraints then.
     pub query: Option<Box<Query>>,
+    /// For the first of that query's columns.
+    pub headings: Vec<String>,
+    /// `WITH NO DATA`.
+    pub skips_data: bool,
+    pub on_commit: OnCommit,
+    pub likes: Vec<Like>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Like {
+    /// How many of the listed columns come before its own.
+    pub place: usize,
+    pub model: Name,
+    /// A bit for each of [`Like::PARTS`].
+    pub included: u16,
+}
+
+impl Like {
+    pub const PARTS: [&str; 9] = [
+        "comments",
+        "compression",
+        "constraints",
+        "defaults",
+        "generated",
+        "identity",
+        "indexes",
+        "statistics",
+        "storage",
+    ];
+    pub const ALL: u16 = (1 << Like::PARTS.len()) - 1;
+
+    pub fn bit(part: &str) -> u16 {
+        Like::PARTS.iter().position(|own| *own == part).map_or(0, |at| 1 << at)
+    }
+
+    pub fn includes(&self, part: &str) -> bool {
+        self.included & Like::bit(part) != 0
+    }
+}
+
+impl CreateTable {
+    pub fn named(name: Name) -> CreateTable {
+        let (if_not_exists, columns, constraints, options, query, headings, skips_data, on_commit, likes) =
+            Default::default();
+        CreateTable {
+            name,
+            if_not_exists,
+            columns,
+            constraints,
+            options,
+            query,
+            headings,
+            skips_data,
+            on_commit,
+            likes,
+        }
+    }
 }
 
 /// An item of `WITH (..)` or `SET (..)`, and its value: `true` if it has none. `RESET` gives `None`.

@@ -17,7 +17,8 @@ use std::fmt;
 pub use command::*;
 pub use define::*;
 pub use expr::*;
-use lg_types::{Result, error};
+use lg_catalog::{Catalog, FullName, Space};
+use lg_types::Result;
 pub use query::*;
 pub use role::*;
 pub use user_type::*;
@@ -53,6 +54,11 @@ impl Name {
         Name { qualifier: Vec::new(), name: name.into(), span: Span::default() }
     }
 
+    /// `merge_action()` reads a column that no text can name.
+    pub fn merge_action() -> Name {
+        Name { qualifier: vec![String::new()], ..Name::new("merge_action") }
+    }
+
     /// The name, if it has no qualifier.
     pub fn bare(&self) -> Option<&str> {
         self.qualifier.is_empty().then_some(&self.name)
@@ -63,17 +69,14 @@ impl Name {
         (self.qualifier.is_empty() || self.qualifier == ["pg_catalog"]).then_some(&self.name)
     }
 
-    /// The name of a table, view, index or sequence, if it lies in the one schema that users have.
-    pub fn relation(&self) -> Result<String> {
-        match self.qualifier.join(".").as_str() {
-            "" | "public" | "leasegrid.public" => Ok(self.name.clone()),
-            schema @ ("pg_catalog" | "information_schema" | "leasegrid") => Err(error!(
-                INSUFFICIENT_PRIVILEGE,
-                "permission denied: schema \"{schema}\" can only be queried"
-            )),
-            "pg_temp" => Err(lg_types::Error::unsupported("a temporary relation")),
-            schema => Err(error!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")),
-        }
+    /// With all that it needs to mean `name` in `catalog`.
+    pub fn full(name: &FullName, catalog: &Catalog) -> Name {
+        Name { qualifier: catalog.qualifier(name.schema), ..Name::new(&name.local) }
+    }
+
+    /// The table, view, index or sequence that it names. There may be none.
+    pub fn relation(&self, catalog: &Catalog) -> Result<FullName> {
+        catalog.resolve(Space::Relations, &self.qualifier, &self.name)
     }
 }
 
@@ -92,4 +95,5 @@ pub enum Data {
     Query(Query),
     Insert(Insert),
     Modify(Modify),
+    Merge(Merge),
 }

@@ -52,6 +52,8 @@ pub enum Body {
     /// Also `TABLE name`.
     Select(Box<Select>),
     Values(Vec<Vec<Expr>>),
+    /// Only as the whole of a `WITH` query.
+    Write(Box<super::Data>),
     SetOperation {
         operator: SetOperator,
         all: bool,
@@ -122,6 +124,8 @@ pub enum Source {
     Function {
         call: Box<Call>,
         ordinality: bool,
+        /// From `AS (name type, ..)`.
+        columns: Vec<(String, super::TypeName)>,
     },
     Join(Box<Join>),
 }

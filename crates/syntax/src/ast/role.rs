@@ -1,6 +1,8 @@
 //! Statements about roles and privileges.
 
-use lg_catalog::Privilege;
+use lg_catalog::{Class, Privilege};
+
+use super::{Name, ObjectKind};
 
 #[derive(Debug, PartialEq)]
 pub enum Admin {
@@ -16,6 +18,15 @@ pub enum RoleOption {
     Login(bool),
     Password(Option<String>),
     InRoles(Vec<String>),
+    CreatesDatabases(bool),
+    Preset(Preset),
+}
+
+/// `SET` or `RESET` for a role's or a database's sessions. With no name, it resets all.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Preset {
+    pub name: Option<String>,
+    pub value: Option<String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -28,11 +39,16 @@ pub struct Grant {
 #[derive(Debug, PartialEq)]
 pub enum GrantOn {
     Roles(Vec<String>),
-    Relations(Vec<String>, Vec<Privilege>),
-    AllTables(Vec<Privilege>),
-    AllSequences(Vec<Privilege>),
-    /// `CREATE ON SCHEMA public`.
-    Create,
-    /// `USAGE` of the schema or `CONNECT` to the database, which every role has.
-    Entry,
+    Relations(Vec<Name>, Vec<Privilege>),
+    /// The tables or sequences that are in these schemas now.
+    All(Class, Vec<String>, Vec<Privilege>),
+    /// Schemas or databases.
+    Objects(ObjectKind, Vec<String>, Vec<Privilege>),
+    /// `ALTER DEFAULT PRIVILEGES`. With no owners it is for the session's role, and with no schemas for the database.
+    Future {
+        owners: Vec<String>,
+        schemas: Vec<String>,
+        class: Class,
+        privileges: Vec<Privilege>,
+    },
 }

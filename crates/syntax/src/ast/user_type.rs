@@ -1,6 +1,6 @@
 //! Statements that define types and extensions.
 
-use lg_catalog::{Catalog, UserType};
+use lg_catalog::{Catalog, Space, UserType};
 use lg_value::missing;
 
 use super::{ColumnDefinition, Constraint, Name, Written};
@@ -11,6 +11,8 @@ pub enum ObjectKind {
     Type,
     Domain,
     Extension,
+    Schema,
+    Database,
 }
 
 /// A domain is written as a column is.
@@ -32,6 +34,7 @@ pub struct CreateExtension {
 #[derive(Clone, Debug, PartialEq)]
 pub enum TypeChange {
     Rename(String),
+    SetSchema(String),
     /// `None` is the session's role.
     SetOwner(Option<String>),
     Enum(EnumChange),
@@ -64,7 +67,11 @@ pub enum DomainChange {
 impl Name {
     /// The user's type that it names. The built-in ones are searched first.
     pub fn user_type<'a>(&self, catalog: &'a Catalog) -> Option<&'a UserType> {
-        let own = catalog.user_type(&self.name)?;
-        (self.relation().is_ok() && !self.bare().is_some_and(missing::is_type)).then_some(own)
+        let own = catalog
+            .find(&catalog.search, Space::Types, &self.qualifier, &self.name)
+            .ok()??
+            .entry
+            .user_type()?;
+        (!self.bare().is_some_and(missing::is_type)).then_some(own)
     }
 }

@@ -107,6 +107,7 @@ macro_rules! walk {
             node!(Body, |body, v| match body {
                 Body::Select(select) => select.$walk(v),
                 Body::Values(rows) => rows.$walk(v),
+                Body::Write(write) => write.$walk(v),
                 Body::SetOperation { left, right, .. } => each!($walk, v: left, right),
             });
             node!(Select, |Select { distinct, outputs, from, filter, group_by, having, windows }, v| {
@@ -137,12 +138,21 @@ macro_rules! walk {
 
             node!(Data, |data, v| match data {
                 Data::Query(query) => query.$walk(v),
+                Data::Merge(Merge { with, source, on, clauses, returning, .. }) => {
+                    each!($walk, v: with, source, on, clauses, returning)
+                }
                 Data::Insert(Insert { with, source, on_conflict, returning, .. }) => {
                     each!($walk, v: with, source, on_conflict, returning)
                 }
                 Data::Modify(Modify { with, set, from, filter, returning, .. }) => {
                     each!($walk, v: with, set, from, filter, returning)
                 }
+            });
+            node!(MergeClause, |clause, v| each!($walk, v: clause.condition, clause.action));
+            node!(MergeAction, |action, v| match action {
+                MergeAction::Insert { values, .. } => values.$walk(v),
+                MergeAction::Update(set) => set.$walk(v),
+                MergeAction::Delete => {}
             });
             node!(OnConflict, |conflict, v| each!($walk, v: conflict.set, conflict.filter));
             node!(Assignment, |assignment, v| assignment.value.$walk(v));

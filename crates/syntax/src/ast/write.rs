@@ -1,4 +1,4 @@
-//! `INSERT`, `UPDATE` and `DELETE`.
+//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
 use super::{Expr, FromItem, Name, Output, Query, With};
 
@@ -59,4 +59,43 @@ pub struct Modify {
 pub struct Assignment {
     pub column: String,
     pub value: Expr,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Merge {
+    pub with: Option<With>,
+    pub table: Target,
+    pub source: FromItem,
+    pub on: Expr,
+    pub clauses: Vec<MergeClause>,
+    /// Empty without `RETURNING`.
+    pub returning: Vec<Output>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct MergeClause {
+    pub when: Match,
+    pub condition: Option<Expr>,
+    /// `None` is `DO NOTHING`.
+    pub action: Option<MergeAction>,
+}
+
+/// Which sides of a `MERGE` have a row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Match {
+    Both,
+    OnlySource,
+    OnlyTarget,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum MergeAction {
+    /// With no values, it is `DEFAULT VALUES`.
+    Insert {
+        columns: Vec<String>,
+        overriding_identity: bool,
+        values: Vec<Expr>,
+    },
+    Update(Vec<Assignment>),
+    Delete,
 }

@@ -12,7 +12,7 @@ const CHANGES: &[&str] = &[
     "add", "alter", "attach partition", "cluster on", "depends on extension", "detach partition", "disable",
     "drop", "enable", "force row level security", "inherit", "no depends on extension",
     "no force row level security", "no inherit", "not of", "of", "options", "owner to", "rename",
-    "replica identity", "reset", "set access method", "set logged", "set schema", "set tablespace",
+    "replica identity", "reset", "set access method", "set logged", "set tablespace",
     "set unlogged", "set without", "set (", "validate constraint",
 ];
 
@@ -35,13 +35,16 @@ impl Parser<'_> {
         let if_exists = self.eat("if exists");
         let name = if kind == RelationKind::Table { self.relation()? } else { self.qualified_name()? };
         Ok(match kind {
+            _ if kind != RelationKind::Index && self.eat("set schema") => {
+                Define::SetSchema { kind, name, if_exists, schema: self.name()? }
+            }
             RelationKind::Table => {
                 let changes =
                     if self.eat("rename") { vec![self.rename()?] } else { self.list(Self::table_change)? };
                 Define::AlterTable { name, if_exists, changes }
             }
             _ if self.eat("rename to") => Define::Rename { kind, name, if_exists, to: self.name()? },
-            RelationKind::View | RelationKind::Sequence if self.eat("owner to") => {
+            _ if kind != RelationKind::Index && self.eat("owner to") => {
                 let owner = self.owner()?;
                 self.refuse(",", &format!("{context} with several changes"))?;
                 Define::SetOwner { kind, name, if_exists, owner }

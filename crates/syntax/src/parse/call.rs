@@ -34,6 +34,12 @@ impl Parser<'_> {
         self.refuse_any("", &["variadic"])?;
         let named = matches!(self.ahead(1).text, "=>" | ":=");
         let name = if named { Some(self.function_name().inspect(|_| _ = self.take())?) } else { None };
+        if self.sees_name()
+            && matches!([1, 2, 3].map(|at| self.ahead(at).text), [".", "*", ")" | "," | "order"])
+        {
+            let row = Name { qualifier: vec![self.name()?], ..Name::new("*") };
+            return self.expect(". *").map(|()| Argument { name, value: Expr::Column(row) });
+        }
         Ok(Argument { name, value: self.expr()? })
     }
 
@@ -114,7 +120,7 @@ impl Parser<'_> {
             "current_time" | "current_timestamp" | "localtime" | "localtimestamp" if bracket => {
                 |parser| match parser.integer()? {
                     TIME_PRECISION.. => Ok(Vec::new()),
-                    _ => unsupported("a precision other than 6 on a time"),
+                    digits => Ok(vec![Expr::literal(Literal::Number(digits.to_string()))]),
                 }
             }
             "current_date" | "current_time" | "current_timestamp" | "localtime" | "localtimestamp"
@@ -125,6 +131,9 @@ impl Parser<'_> {
             }
             "collation" => return self.refuse_any("", &["collation for"]).map(|()| None),
             _ if !bracket => return Ok(None),
+            "merge_action" if self.eat(word) => {
+                return self.expect("( )").map(|()| Some(Expr::Column(Name::merge_action())));
+            }
             "cast" if self.eat(word) => return self.bracketed(Self::cast).map(Some),
             "trim" if self.eat(word) => return self.bracketed(|parser| parser.trim(span)).map(Some),
             "coalesce" | "greatest" | "least" | "grouping" => |parser| parser.list(Self::expr),
@@ -137,7 +146,7 @@ impl Parser<'_> {
             "position" => Self::position,
             "substring" => Self::substring,
             "overlay" => Self::overlay,
-            _ if matches!(word, "merge_action" | "normalize" | "treat")
+            _ if matches!(word, "normalize" | "treat")
                 || class(word) == Class::Column && (word.starts_with("xml") || word.starts_with("json_")) =>
             {
                 return unsupported(format_args!("the function {word}"));

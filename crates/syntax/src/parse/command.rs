@@ -15,7 +15,6 @@ const VERBS: &[&str] = &[
     "load",
     "notify",
     "reassign owned",
-    "refresh materialized view",
     "reindex (",
     "reindex database",
     "reindex index",
@@ -31,10 +30,9 @@ const VERBS: &[&str] = &[
 #[rustfmt::skip]
 pub(super) const OBJECTS: &[&str] = &[
     "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
-    "database", "default conversion", "default privileges", "event trigger",
-    "foreign data wrapper", "foreign table", "function", "group", "language", "large object",
-    "materialized view", "operator", "owned", "policy", "procedural language", "procedure", "publication",
-    "recursive view", "routine", "rule", "schema", "server", "statistics", "subscription", "system",
+    "default conversion", "event trigger",
+    "foreign data wrapper", "foreign table", "function", "group", "language", "large object", "operator", "owned", "policy", "procedural language", "procedure", "publication",
+    "recursive view", "routine", "rule", "server", "statistics", "subscription", "system",
     "tablespace", "text search", "transform", "trigger", "trusted", "user mapping for",
     "user mapping if",
 ];
@@ -59,6 +57,14 @@ impl Parser<'_> {
             "vacuum" | "analyze" | "analyse" => return self.maintenance(),
             "truncate" => |parser| Ok(Command::Define(Box::new(parser.truncate()?))),
             "comment" => |parser| Ok(Command::Define(Box::new(parser.comment()?))),
+            "refresh" => |parser| {
+                parser.expect("materialized view")?;
+                parser.eat("concurrently");
+                Ok(Command::Define(Box::new(Define::Refresh {
+                    view: parser.qualified_name()?,
+                    skips_data: parser.skips_data(),
+                })))
+            },
             "reindex" => |parser| {
                 parser.expect("table")?;
                 let (concurrently, table) = (parser.eat("concurrently"), parser.qualified_name()?);
@@ -96,7 +102,8 @@ impl Parser<'_> {
             "lock" => Self::lock,
             "discard" => |parser| match parser.expect_any(&["all", "plans", "temp", "temporary"])? {
                 "all" => Ok(Command::DiscardAll),
-                _ => Ok(hint("DISCARD")),
+                "plans" => Ok(hint("DISCARD")),
+                _ => Ok(Command::Define(Box::new(Define::DiscardTemporary))),
             },
             "unlisten" => |parser| match parser.eat("*") {
                 true => Ok(hint("UNLISTEN")),
@@ -112,9 +119,8 @@ impl Parser<'_> {
     fn definition(&mut self) -> Result<Command> {
         let verb = self.expect_any(&["create or replace", "create", "alter", "drop"])?;
         let context = verb.to_uppercase();
-        // It is so already, and `pg_dump` says it.
-        if verb == "alter" && self.eat("schema public owner to leasegrid") {
-            return Ok(hint("ALTER SCHEMA"));
+        if verb == "alter" && self.eat("default privileges") {
+            return self.default_privileges().map(Command::Admin);
         }
         self.refuse_any(&context, OBJECTS)?;
         if verb != "create or replace"
@@ -134,7 +140,8 @@ impl Parser<'_> {
     }
 
     pub(super) fn relation_kind(&mut self) -> Result<RelationKind> {
-        Ok(match self.expect_any(&["table", "index", "view", "sequence"])? {
+        Ok(match self.expect_any(&["table", "index", "view", "sequence", "materialized view"])? {
+            "materialized view" => RelationKind::MaterializedView,
             "table" => RelationKind::Table,
             "index" => RelationKind::Index,
             "view" => RelationKind::View,

@@ -14,11 +14,7 @@ impl Parser<'_> {
         } else {
             let (table, columns) = (self.qualified_name()?, self.optional_list(Self::name)?);
             if self.eat("from") {
-                return Ok(Command::CopyFrom {
-                    options: self.copy_options()?,
-                    table: table.relation().map(|_| table)?,
-                    columns,
-                });
+                return Ok(Command::CopyFrom { options: self.copy_options()?, table, columns });
             }
             let column = |name| Output::Expr { expr: Expr::Column(Name::new(name)), alias: None };
             let outputs = match columns.is_empty() {

@@ -1,13 +1,13 @@
 //! `CREATE` of a table, an index, a view or a sequence.
 
-use lg_catalog::PatternClass;
-use lg_types::Result;
+use lg_catalog::{OnCommit, PatternClass, TEMPORARY_SCHEMA};
+use lg_types::{Result, error};
 use lg_value::key::Order;
 
 use super::{Parser, unsupported};
 use crate::ast::{
-    CreateIndex, CreateTable, CreateView, Define, Expr, IndexKey, IndexShape, Indexed, Query, StorageOption,
-    Written,
+    CreateIndex, CreateTable, CreateView, Define, Expr, IndexKey, IndexShape, Indexed, Like, Query,
+    StorageOption, Written,
 };
 use crate::keyword::{Class, class};
 use crate::lexer::Kind;
@@ -17,16 +17,18 @@ impl Parser<'_> {
         if matches!(self.peek(), "temp" | "temporary" | "local" | "global") {
             self.eat_any(&["local", "global"]);
             self.expect_any(&["temp", "temporary"])?;
-            return unsupported("a temporary table, view or sequence");
+            return self.create_temporary(or_replace);
         }
         self.refuse_any(
             "CREATE",
             &["unlogged materialized view", "unlogged recursive view", "unlogged sequence", "unlogged view"],
         )?;
-        let kinds = ["view", "table", "unlogged table", "index", "unique index", "sequence"];
+        let kinds =
+            ["view", "table", "unlogged table", "index", "unique index", "sequence", "materialized view"];
         Ok(match self.expect_any(if or_replace { &kinds[..1] } else { &kinds })? {
             "view" => Define::CreateView(self.create_view(or_replace)?),
             "table" | "unlogged table" => Define::CreateTable(self.create_table()?),
+            "materialized view" => self.create_materialized_view()?,
             "sequence" => Define::CreateSequence {
                 if_not_exists: self.eat("if not exists"),
                 name: self.qualified_name()?,
@@ -39,19 +41,43 @@ impl Parser<'_> {
         })
     }
 
+    /// `TEMPORARY` only says which schema is meant.
+    fn create_temporary(&mut self, or_replace: bool) -> Result<Define> {
+        self.refuse_any("CREATE", &["recursive view"])?;
+        if !matches!(self.peek(), "table" | "view" | "sequence") {
+            return Err(self.unexpected());
+        }
+        let mut define = self.create(or_replace)?;
+        if let Define::CreateTable(CreateTable { name, .. })
+        | Define::CreateView(CreateView { name, .. })
+        | Define::CreateSequence { name, .. } = &mut define
+        {
+            if name.qualifier.last().is_some_and(|schema| schema != TEMPORARY_SCHEMA) {
+                return Err(error!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot create temporary relation in non-temporary schema"
+                ));
+            }
+            name.qualifier = vec![TEMPORARY_SCHEMA.into()];
+        }
+        Ok(define)
+    }
+
     fn create_table(&mut self) -> Result<CreateTable> {
         let (if_not_exists, name) = (self.eat("if not exists"), self.qualified_name()?);
         self.refuse("of", "a typed table")?;
         self.refuse("partition of", "partitioning a table")?;
-        let (listed, mut columns, mut constraints) = (self.sees("("), Vec::new(), Vec::new());
-        if listed && self.is_name(1, &[Class::Column]) && matches!(self.ahead(2).text, "," | ")") {
-            self.bracketed_list(Self::name)?;
-            self.table_options()?;
-            self.expect("as")?;
-            return unsupported("a column list in CREATE TABLE AS");
-        } else if listed && !self.eat("( )") {
+        let has_headings =
+            self.sees("(") && self.is_name(1, &[Class::Column]) && matches!(self.ahead(2).text, "," | ")");
+        let headings = if has_headings { self.bracketed_list(Self::name)? } else { Vec::new() };
+        let (listed, mut columns, mut constraints) =
+            (!has_headings && self.sees("("), Vec::new(), Vec::new());
+        let mut likes = Vec::new();
+        if listed && !self.eat("( )") {
             self.bracketed_list(|parser| {
-                parser.refuse("like", "CREATE TABLE LIKE")?;
+                if parser.eat("like") {
+                    return parser.like_model(columns.len()).map(|like| likes.push(like));
+                }
                 match parser.table_constraint()? {
                     Some(constraint) => constraints.push(constraint),
                     None => columns.push(parser.column_definition(&mut constraints)?),
@@ -60,24 +86,69 @@ impl Parser<'_> {
             })?;
         }
         let options = self.table_options()?;
+        let on_commit = match self
+            .after("on commit", |parser| parser.expect_any(&["preserve rows", "delete rows", "drop"]))?
+        {
+            Some("drop") => OnCommit::Drop,
+            Some("delete rows") => OnCommit::DeleteRows,
+            _ => OnCommit::PreserveRows,
+        };
+        self.refuse_any("CREATE TABLE with", &["tablespace"])?;
         let query = if listed { None } else { Some(Box::new(self.table_query()?)) };
-        Ok(CreateTable { name, if_not_exists, columns, constraints, options, query })
+        let skips_data = !listed && self.skips_data();
+        Ok(CreateTable {
+            name,
+            if_not_exists,
+            columns,
+            constraints,
+            options,
+            query,
+            headings,
+            skips_data,
+            on_commit,
+            likes,
+        })
+    }
+
+    fn like_model(&mut self, place: usize) -> Result<Like> {
+        let (model, mut included) = (self.qualified_name()?, 0);
+        while let Some(verb) = self.eat_any(&["including", "excluding"]) {
+            let bits = if self.eat("all") { Like::ALL } else { Like::bit(self.expect_any(&Like::PARTS)?) };
+            included = if verb == "including" { included | bits } else { included & !bits };
+        }
+        Ok(Like { place, model, included })
+    }
+
+    fn create_materialized_view(&mut self) -> Result<Define> {
+        let (if_not_exists, name, headings) =
+            (self.eat("if not exists"), self.qualified_name()?, self.optional_list(Self::name)?);
+        let options = self.table_options()?;
+        self.refuse_any("", &["tablespace"])?;
+        let query = self.expect("as").and_then(|()| self.written(Self::query))?;
+        let table = CreateTable {
+            if_not_exists,
+            headings,
+            options,
+            skips_data: self.skips_data(),
+            ..CreateTable::named(name)
+        };
+        Ok(Define::CreateMaterializedView { table, query })
     }
 
     fn table_options(&mut self) -> Result<Vec<StorageOption>> {
         self.refuse("partition by", "partitioning a table")?;
         self.refuse_any("CREATE TABLE with", &["inherits", "using", "without oids"])?;
-        let options = self.with_options()?;
-        self.refuse_any("CREATE TABLE with", &["on commit", "tablespace"]).map(|()| options)
+        self.with_options()
     }
 
     fn table_query(&mut self) -> Result<Query> {
         self.expect("as")?;
         self.refuse_any("CREATE TABLE AS", &["execute"])?;
-        let query = self.query()?;
-        self.refuse_any("", &["with no data"])?;
-        self.eat("with data");
-        Ok(query)
+        self.query()
+    }
+
+    pub(super) fn skips_data(&mut self) -> bool {
+        self.eat_any(&["with data", "with no data"]) == Some("with no data")
     }
 
     fn with_options(&mut self) -> Result<Vec<StorageOption>> {

@@ -54,9 +54,18 @@ impl Parser<'_> {
     }
 
     fn joined_item(&mut self) -> Result<FromItem> {
-        let (first, source) = (self.at, self.source()?);
-        if matches!(source, Source::Function { .. }) && self.sees_column_definitions() {
-            return unsupported("a column definition list");
+        let (first, mut source) = (self.at, self.source()?);
+        if let Source::Function { columns, .. } = &mut source
+            && self.sees_column_definitions()
+        {
+            self.eat("as");
+            let alias =
+                if self.sees("(") { None } else { Some(Alias { name: self.name()?, columns: Vec::new() }) };
+            *columns = self.bracketed_list(|parser| {
+                let column = (parser.name()?, parser.type_name()?);
+                parser.refuse("collate", "a collation in a column definition list").map(|()| column)
+            })?;
+            return Ok(FromItem { source, alias, span: self.span(first) });
         }
         let alias = match self.eat("as") || self.sees_name() {
             true => Some(Alias { name: self.name()?, columns: self.optional_list(Self::name)? }),
@@ -98,6 +107,6 @@ impl Parser<'_> {
             }
             None => return self.relation().map(Source::Relation),
         };
-        Ok(Source::Function { call, ordinality: self.eat("with ordinality") })
+        Ok(Source::Function { call, ordinality: self.eat("with ordinality"), columns: Vec::new() })
     }
 }

@@ -40,7 +40,9 @@ impl Parser<'_> {
             self.eat_any(&["materialized", "not materialized"]).map(|how| how == "materialized");
         let query = self.bracketed(|parser| {
             parser.nested(|parser| match (parser.with()?, parser.peek()) {
-                (_, "insert" | "update" | "delete" | "merge") => unsupported("a write inside WITH"),
+                (with, "insert" | "update" | "delete" | "merge") => {
+                    Ok(Body::Write(parser.data_after(with)?).into())
+                }
                 (with, _) => parser.query_after(with),
             })
         })?;

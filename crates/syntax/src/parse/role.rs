@@ -1,18 +1,19 @@
 //! Roles and privileges.
 
-use lg_catalog::{DATABASE, Privilege, SCHEMA};
+use lg_catalog::Class;
+use lg_catalog::Privilege::{self, *};
 use lg_types::{Result, error};
 
 use super::{Parser, unsupported};
-use crate::ast::{Admin, Grant, GrantOn, RoleOption};
+use crate::ast::{Admin, Grant, GrantOn, ObjectKind, RoleOption};
 
 pub(super) const OWN_ROLE: [&str; 3] = ["current_role", "current_user", "session_user"];
 
-const ALWAYS_SO: [&str; 5] = ["inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"];
+const ALWAYS_SO: [&str; 4] = ["inherit", "nocreaterole", "noreplication", "nobypassrls"];
 
 #[rustfmt::skip]
 const OTHER_OPTIONS: &[&str] = &[
-    "admin", "bypassrls", "connection limit", "createdb", "createrole", "in group", "noinherit", "replication",
+    "admin", "bypassrls", "connection limit", "createrole", "in group", "noinherit", "replication",
     "role", "sysid", "unencrypted password", "user", "valid until",
 ];
 
@@ -22,29 +23,24 @@ const OTHER_OBJECTS: &[&str] = &[
     "function", "language", "large object", "parameter", "procedure", "routine", "tablespace", "type",
 ];
 
-const PRIVILEGES: [(&str, Privilege); 6] = [
-    ("select", Privilege::Select),
-    ("insert", Privilege::Insert),
-    ("update", Privilege::Update),
-    ("delete", Privilege::Delete),
-    ("truncate", Privilege::Truncate),
-    ("usage", Privilege::Usage),
-];
+const OF_RELATIONS: &[Privilege] = &[Select, Insert, Update, Delete, Truncate, Usage];
+const OF_SCHEMAS: &[Privilege] = &[Usage, Create];
+const OF_DATABASES: &[Privilege] = &[Create, Temporary, Connect];
 
 /// `None` is `ALL`.
 type Named = Option<Vec<String>>;
 
-fn check_among(names: &Named, allowed: &[&str]) -> Result<()> {
-    match names.iter().flatten().find(|name| !allowed.contains(&name.as_str())) {
+fn privileges(names: &Named, possible: &[Privilege]) -> Result<Vec<Privilege>> {
+    let Some(names) = names else { return Ok(possible.into()) };
+    let is_called = |own: &Privilege, name: &str| {
+        format!("{own:?}").to_lowercase() == name || (*own, name) == (Temporary, "temp")
+    };
+    match names.iter().find(|name| !possible.iter().any(|own| is_called(own, name))) {
         Some(name) => unsupported(format_args!("the privilege {} here", name.to_uppercase())),
-        None => Ok(()),
+        None => {
+            Ok(possible.iter().filter(|own| names.iter().any(|name| is_called(own, name))).copied().collect())
+        }
     }
-}
-
-fn privileges(names: &Named) -> Result<Vec<Privilege>> {
-    check_among(names, &PRIVILEGES.map(|(name, _)| name))?;
-    let named = |own: &str| names.as_ref().is_none_or(|names| names.iter().any(|name| name == own));
-    Ok(PRIVILEGES.into_iter().filter(|(own, _)| named(own)).map(|(_, privilege)| privilege).collect())
 }
 
 impl Parser<'_> {
@@ -69,7 +65,10 @@ impl Parser<'_> {
         }
         self.refuse_any("ALTER ROLE", &["all"])?;
         let name = self.role()?;
-        self.refuse_any("ALTER ROLE", &["in database", "rename", "reset", "set"])?;
+        self.refuse_any("ALTER ROLE", &["in database", "rename"])?;
+        if matches!(self.peek(), "set" | "reset") {
+            return Ok(Admin::AlterRole { name, options: vec![RoleOption::Preset(self.preset()?)] });
+        }
         Ok(Admin::AlterRole { name, options: self.role_options(false)? })
     }
 
@@ -83,6 +82,8 @@ impl Parser<'_> {
                 RoleOption::Superuser(word == "superuser")
             } else if let Some(word) = self.eat_any(&["login", "nologin"]) {
                 RoleOption::Login(word == "login")
+            } else if let Some(word) = self.eat_any(&["createdb", "nocreatedb"]) {
+                RoleOption::CreatesDatabases(word == "createdb")
             } else if self.eat("password null") {
                 RoleOption::Password(None)
             } else if self.eat_any(&["password", "encrypted password"]).is_some() {
@@ -107,7 +108,36 @@ impl Parser<'_> {
         Ok(())
     }
 
+    pub(super) fn default_privileges(&mut self) -> Result<Admin> {
+        let (mut owners, mut schemas) = (Vec::new(), Vec::new());
+        while let Some(clause) = self.eat_any(&["for role", "for user", "in schema"]) {
+            if clause == "in schema" {
+                schemas.extend(self.list(Self::name)?)
+            } else {
+                owners.extend(self.list(Self::role)?)
+            }
+        }
+        let grant = self.grant_on(|parser, names| {
+            parser.refuse_any("a privilege on", &["functions", "routines", "types", "large objects"])?;
+            let (class, possible) = match parser.expect_any(&["tables", "sequences", "schemas"])? {
+                "tables" => (Class::Tables, OF_RELATIONS),
+                "sequences" => (Class::Sequences, OF_RELATIONS),
+                _ => (Class::Schemas, OF_SCHEMAS),
+            };
+            Ok(GrantOn::Future { owners, schemas, class, privileges: privileges(names, possible)? })
+        })?;
+        if matches!(grant.on, GrantOn::Roles(_)) {
+            Err(self.mistake("default privileges need ON"))
+        } else {
+            Ok(Admin::Grant(grant))
+        }
+    }
+
     pub(super) fn grant(&mut self) -> Result<Admin> {
+        self.grant_on(Self::granted_on).map(Admin::Grant)
+    }
+
+    fn grant_on(&mut self, objects: impl FnOnce(&mut Self, &Named) -> Result<GrantOn>) -> Result<Grant> {
         let revoke = self.expect_any(&["grant", "revoke"])? == "revoke";
         if revoke && self.ahead(1).text == "option" {
             return unsupported("revoking only an option");
@@ -117,7 +147,7 @@ impl Parser<'_> {
         self.refuse("(", "a privilege on a column")?;
         let on = match names {
             Some(roles) if !self.sees("on") => GrantOn::Roles(roles),
-            names => self.expect("on").and_then(|()| self.granted_on(&names))?,
+            names => self.expect("on").and_then(|()| objects(self, &names))?,
         };
         self.expect(if revoke { "from" } else { "to" })?;
         let grantees = self.list(|parser| {
@@ -132,7 +162,7 @@ impl Parser<'_> {
             // Nobody can have passed it on.
             self.cascade();
         }
-        Ok(Admin::Grant(Grant { revoke, on, grantees }))
+        Ok(Grant { revoke, on, grantees })
     }
 
     /// Or a role.
@@ -143,8 +173,7 @@ impl Parser<'_> {
 
     fn granted_on(&mut self, names: &Named) -> Result<GrantOn> {
         let relations = |parser: &mut Self| {
-            let relations = parser.list(|parser| parser.qualified_name()?.relation())?;
-            Ok(GrantOn::Relations(relations, privileges(names)?))
+            Ok(GrantOn::Relations(parser.list(Self::qualified_name)?, privileges(names, OF_RELATIONS)?))
         };
         if !self.sees("table") && matches!(self.ahead(1).text, "to" | "from" | "," | ".") {
             return relations(self);
@@ -156,19 +185,12 @@ impl Parser<'_> {
             Some("table" | "sequence") | None => return relations(self),
             Some(kind) => kind,
         };
-        let own = if kind == "database" { DATABASE } else { SCHEMA };
-        if let Some(other) = self.list(Self::name)?.into_iter().find(|name| name != own) {
-            return Err(match kind {
-                "database" => error!(INVALID_DATABASE_NAME, "database \"{other}\" does not exist"),
-                _ => error!(INVALID_SCHEMA_NAME, "schema \"{other}\" does not exist"),
-            });
-        }
-        match kind {
-            "database" => check_among(names, &["connect"]).map(|()| GrantOn::Entry),
-            "schema" if check_among(names, &["usage"]).is_ok() && names.is_some() => Ok(GrantOn::Entry),
-            "schema" => check_among(names, &["usage", "create"]).map(|()| GrantOn::Create),
-            "all tables in schema" => privileges(names).map(GrantOn::AllTables),
-            _ => privileges(names).map(GrantOn::AllSequences),
-        }
+        let objects = self.list(Self::name)?;
+        Ok(match kind {
+            "database" => GrantOn::Objects(ObjectKind::Database, objects, privileges(names, OF_DATABASES)?),
+            "schema" => GrantOn::Objects(ObjectKind::Schema, objects, privileges(names, OF_SCHEMAS)?),
+            "all tables in schema" => GrantOn::All(Class::Tables, objects, privileges(names, OF_RELATIONS)?),
+            _ => GrantOn::All(Class::Sequences, objects, privileges(names, OF_RELATIONS)?),
+        })
     }
 }

@@ -95,13 +95,20 @@ impl Parser<'_> {
         )
     }
 
+    fn sees_setting(&self) -> bool {
+        matches!(self.ahead(1).text, "to" | "=" | "." | "from")
+    }
+
     pub(super) fn set(&mut self) -> Result<Command> {
-        let sees_setting = |parser: &Self| matches!(parser.ahead(1).text, "to" | "=" | "." | "from");
-        let scoped = !sees_setting(self)
+        let scoped = !self.sees_setting()
             && !self.sees("session authorization")
             && !self.sees("session characteristics as");
         let local = scoped && self.eat_any(&["local", "session"]) == Some("local");
-        if !sees_setting(self) {
+        self.set_in_scope(local)
+    }
+
+    pub(super) fn set_in_scope(&mut self, local: bool) -> Result<Command> {
+        if !self.sees_setting() {
             return self.set_by_keyword(local);
         }
         let name = self.setting()?;
@@ -122,7 +129,10 @@ impl Parser<'_> {
     }
 
     fn set_by_keyword(&mut self, local: bool) -> Result<Command> {
-        self.refuse_any("SET", &["transaction snapshot", "catalog"])?;
+        self.refuse_any("SET", &["catalog"])?;
+        if self.eat("transaction snapshot") {
+            return self.string().map(Command::SetSnapshot);
+        }
         const FORMS: [&str; 8] = [
             "transaction",
             "session characteristics as transaction",
@@ -216,7 +226,7 @@ impl Parser<'_> {
             flags.iter().for_each(|spellings| _ = self.eat_any(spellings));
         }
         let table = |parser: &mut Self| {
-            let name = parser.relation()?.relation()?;
+            let name = parser.relation()?;
             parser.optional_list(Self::name).map(|_| name)
         };
         let tables = if self.at_end() { Vec::new() } else { self.list(table)? };
@@ -266,7 +276,7 @@ impl Parser<'_> {
 
     pub(super) fn lock(&mut self) -> Result<Command> {
         self.eat("table");
-        let tables = self.list(|parser| parser.relation().and_then(|name| name.relation().map(|_| name)))?;
+        let tables = self.list(Self::relation)?;
         let mode = self.after("in", |parser| {
             parser.refuse_any(
                 "a table lock in",

@@ -9,7 +9,9 @@ use crate::ast::{
 
 impl Parser<'_> {
     pub(super) fn object_kind(&mut self) -> Option<ObjectKind> {
-        Some(match self.eat_any(&["type", "domain", "extension"])? {
+        Some(match self.eat_any(&["type", "domain", "extension", "schema", "database"])? {
+            "schema" => ObjectKind::Schema,
+            "database" => ObjectKind::Database,
             "type" => ObjectKind::Type,
             "domain" => ObjectKind::Domain,
             _ => ObjectKind::Extension,
@@ -18,7 +20,7 @@ impl Parser<'_> {
 
     /// As `DROP` and `COMMENT` name it.
     pub(super) fn object_name(&mut self, kind: ObjectKind) -> Result<Name> {
-        if kind == ObjectKind::Extension {
+        if !matches!(kind, ObjectKind::Type | ObjectKind::Domain) {
             return self.name().map(Name::new);
         }
         match self.type_name()? {
@@ -31,12 +33,14 @@ impl Parser<'_> {
 
     pub(super) fn object_statement(&mut self, verb: &str, kind: ObjectKind) -> Result<Define> {
         Ok(match (verb, kind) {
+            ("drop", ObjectKind::Database) => self.drop_database()?,
             ("drop", _) => Define::DropObjects {
                 kind,
                 if_exists: self.eat("if exists"),
                 names: self.list(|parser| parser.object_name(kind))?,
                 cascade: self.cascade(),
             },
+            ("alter", ObjectKind::Schema | ObjectKind::Database) => self.alter_schema_or_database(kind)?,
             ("alter", ObjectKind::Extension) => return unsupported("ALTER EXTENSION"),
             ("alter", _) => {
                 Define::AlterType { kind, name: self.dotted(Self::name)?, change: self.type_change(kind)? }
@@ -50,6 +54,8 @@ impl Parser<'_> {
                 let value = self.column_named("value".into(), &mut constraints)?;
                 Define::CreateDomain(CreateDomain { name, value, constraints })
             }
+            (_, ObjectKind::Schema) => self.create_schema()?,
+            (_, ObjectKind::Database) => self.create_database()?,
             (_, ObjectKind::Extension) => Define::CreateExtension(self.create_extension()?),
         })
     }
@@ -80,8 +86,9 @@ impl Parser<'_> {
     }
 
     fn type_change(&mut self, kind: ObjectKind) -> Result<TypeChange> {
-        self.refuse("set schema", "moving a type to another schema")?;
-        if self.eat("rename to") {
+        if self.eat("set schema") {
+            self.name().map(TypeChange::SetSchema)
+        } else if self.eat("rename to") {
             self.name().map(TypeChange::Rename)
         } else if self.eat("owner to") {
             self.owner().map(TypeChange::SetOwner)

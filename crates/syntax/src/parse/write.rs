@@ -7,9 +7,12 @@ use crate::ast::{Arbiter, Assignment, Data, Expr, Insert, Modify, OnConflict, Ou
 
 impl Parser<'_> {
     pub(super) fn data(&mut self) -> Result<Box<Data>> {
-        let with = self.with()?;
-        self.refuse_any("", &["merge"])?;
-        Ok(Box::new(match self.eat_any(&["insert", "update", "delete"]) {
+        self.with().and_then(|with| self.data_after(with))
+    }
+
+    pub(super) fn data_after(&mut self, with: Option<With>) -> Result<Box<Data>> {
+        Ok(Box::new(match self.eat_any(&["insert", "update", "delete", "merge"]) {
+            Some("merge") => Data::Merge(self.merge(with)?),
             Some("insert") => Data::Insert(self.insert(with)?),
             Some(verb) => Data::Modify(self.modify(with, verb == "update")?),
             None => Data::Query(self.query_after(with)?),
@@ -19,12 +22,8 @@ impl Parser<'_> {
     fn insert(&mut self, with: Option<With>) -> Result<Insert> {
         self.expect("into")?;
         let table = Target { name: self.qualified_name()?, alias: self.after("as", Self::name)? };
-        let columns =
-            if self.ahead(0).opens_query { Vec::new() } else { self.optional_list(Self::assigned)? };
-        self.refuse_any("", &["overriding user value"])?;
-        let overriding_identity = self.eat("overriding system value");
-        let defaults = columns.is_empty() && !overriding_identity && self.eat("default values");
-        let source = if defaults { None } else { Some(self.query()?) };
+        let (columns, overriding_identity, has_values) = self.inserted_columns()?;
+        let source = has_values.then(|| self.query()).transpose()?;
         let on_conflict = self.after("on", Self::on_conflict)?;
         Ok(Insert {
             with,
@@ -35,6 +34,22 @@ impl Parser<'_> {
             on_conflict,
             returning: self.returning()?,
         })
+    }
+
+    /// With whether it overrides an identity, and whether values follow.
+    pub(super) fn inserted_columns(&mut self) -> Result<(Vec<String>, bool, bool)> {
+        let columns =
+            if self.ahead(0).opens_query { Vec::new() } else { self.optional_list(Self::assigned)? };
+        self.refuse_any("", &["overriding user value"])?;
+        let overriding_identity = self.eat("overriding system value");
+        let defaults = columns.is_empty() && !overriding_identity && self.eat("default values");
+        Ok((columns, overriding_identity, !defaults))
+    }
+
+    pub(super) fn target(&mut self) -> Result<Target> {
+        let name = self.relation()?;
+        let aliased = self.eat("as") || self.sees_name() && !self.sees("set");
+        Ok(Target { name, alias: if aliased { Some(self.name()?) } else { None } })
     }
 
     fn on_conflict(&mut self) -> Result<OnConflict> {
@@ -63,9 +78,7 @@ impl Parser<'_> {
         if !update {
             self.expect("from")?;
         }
-        let name = self.relation()?;
-        let aliased = self.eat("as") || self.sees_name() && !self.sees("set");
-        let table = Target { name, alias: if aliased { Some(self.name()?) } else { None } };
+        let table = self.target()?;
         let set = if update { Some(self.assignments()?) } else { None };
         let from = self.list_after(if update { "from" } else { "using" }, Self::table_reference)?;
         self.refuse_any("", &["where current of"])?;
@@ -73,7 +86,7 @@ impl Parser<'_> {
         Ok(Modify { with, table, set, from, filter, returning: self.returning()? })
     }
 
-    fn assignments(&mut self) -> Result<Vec<Assignment>> {
+    pub(super) fn assignments(&mut self) -> Result<Vec<Assignment>> {
         self.expect("set")?;
         Ok(self.list(Self::assignment)?.into_iter().flatten().collect())
     }
@@ -110,7 +123,7 @@ impl Parser<'_> {
         Ok(column)
     }
 
-    fn returning(&mut self) -> Result<Vec<Output>> {
+    pub(super) fn returning(&mut self) -> Result<Vec<Output>> {
         self.refuse_any("", &["returning with ("])?;
         self.after("returning", Self::outputs).map(Option::unwrap_or_default)
     }

@@ -1,6 +1,6 @@
 //! PostgreSQL's other statements, as our tree would hold them.
 
-use lg_catalog::Privilege;
+use lg_catalog::{Class, Privilege};
 use lg_syntax::ast::*;
 use lg_types::Mode;
 
@@ -9,8 +9,12 @@ use crate::expr::{decimal, expr, literal, type_name};
 use crate::postgres::{Node, Read};
 use crate::query::{data, relation};
 
-fn table(node: &mut Node) -> Read<String> {
-    relation(node)?.relation().map_err(|error| error.message)
+pub fn preset(node: &mut Node) -> Read<Preset> {
+    match set(node)? {
+        Command::Set { name, value, .. } => Ok(Preset { name: Some(name), value }),
+        Command::Reset(name) => Ok(Preset { name, value: None }),
+        _ => node.unknown(),
+    }
 }
 
 pub fn role(node: &mut Node) -> Read<String> {
@@ -62,7 +66,7 @@ fn hint(tag: &'static str) -> Command {
 
 pub fn command(node: &mut Node) -> Read<Command> {
     Ok(match node.kind().as_str() {
-        "SelectStmt" | "InsertStmt" | "UpdateStmt" | "DeleteStmt" => Command::Data(data(node)?),
+        "SelectStmt" | "InsertStmt" | "UpdateStmt" | "DeleteStmt" | "MergeStmt" => Command::Data(data(node)?),
         "TransactionStmt" => Command::Transaction(transaction(node)?),
         "VariableSetStmt" => set(node)?,
         "VariableShowStmt" => {
@@ -113,8 +117,9 @@ pub fn command(node: &mut Node) -> Read<Command> {
             }
         }
         "DiscardStmt" if node.is("target", "DISCARD_ALL") => Command::DiscardAll,
-        "DiscardStmt" if node.is("target", "DISCARD_PLANS") || node.is("target", "DISCARD_TEMP") => {
-            hint("DISCARD")
+        "DiscardStmt" if node.is("target", "DISCARD_PLANS") => hint("DISCARD"),
+        "DiscardStmt" if node.is("target", "DISCARD_TEMP") => {
+            Command::Define(Box::new(Define::DiscardTemporary))
         }
         "UnlistenStmt" => {
             node.skip(&["conditionname"]);
@@ -128,12 +133,16 @@ pub fn command(node: &mut Node) -> Read<Command> {
         "VacuumStmt" => {
             node.skip(&["options"]);
             let tables =
-                node.all("rels", |node| node.texts("va_cols").and_then(|_| node.one("relation", table)))?;
+                node.all("rels", |node| node.texts("va_cols").and_then(|_| node.one("relation", relation)))?;
             Command::Hint { tag: if node.flag("is_vacuumcmd") { "VACUUM" } else { "ANALYZE" }, tables }
         }
-        "CreateRoleStmt" | "AlterRoleStmt" | "DropRoleStmt" | "GrantStmt" | "GrantRoleStmt" => {
-            Command::Admin(admin(node)?)
-        }
+        "CreateRoleStmt"
+        | "AlterRoleStmt"
+        | "DropRoleStmt"
+        | "GrantStmt"
+        | "GrantRoleStmt"
+        | "AlterRoleSetStmt"
+        | "AlterDefaultPrivilegesStmt" => Command::Admin(admin(node)?),
         _ => Command::Define(Box::new(define(node)?)),
     })
 }
@@ -162,6 +171,9 @@ fn set(node: &mut Node) -> Read<Command> {
             Command::Set { name, value: Some(value), local }
         }
         "VAR_SET_DEFAULT" => Command::Set { name, value: None, local },
+        "VAR_SET_MULTI" if name == "transaction snapshot" => {
+            Command::SetSnapshot(node.all("args", values)?.concat().concat())
+        }
         "VAR_SET_MULTI" => {
             Command::SetTransaction { modes: modes(node, "args")?, session: name != "transaction" }
         }
@@ -196,9 +208,10 @@ fn role_options(node: &mut Node) -> Read<Vec<RoleOption>> {
     let each = |(name, mut value): (String, Vec<String>)| match (name.as_str(), value == ["true"]) {
         ("superuser", on) => Some(Ok(RoleOption::Superuser(on))),
         ("canlogin", on) => Some(Ok(RoleOption::Login(on))),
+        ("createdb", on) => Some(Ok(RoleOption::CreatesDatabases(on))),
         ("password", _) => Some(Ok(RoleOption::Password(value.pop()))),
         ("addroleto", _) => Some(Ok(RoleOption::InRoles(value))),
-        ("inherit", true) | ("createdb" | "createrole" | "isreplication" | "bypassrls", false) => None,
+        ("inherit", true) | ("createrole" | "isreplication" | "bypassrls", false) => None,
         _ => Some(Err(name)),
     };
     node.all("options", option)?.into_iter().filter_map(each).collect()
@@ -215,6 +228,26 @@ fn admin(node: &mut Node) -> Read<Admin> {
         }
         "AlterRoleStmt" if node.is("action", 1) => {
             Admin::AlterRole { name: node.one("role", role)?, options: role_options(node)? }
+        }
+        "AlterRoleSetStmt" => Admin::AlterRole {
+            name: node.one("role", role)?,
+            options: vec![RoleOption::Preset(node.one("setstmt", preset)?)],
+        },
+        "AlterDefaultPrivilegesStmt" => {
+            let options = node.all("options", option)?;
+            let [owners, schemas] = ["roles", "schemas"].map(|name| {
+                options.iter().filter(|own| own.0 == name).flat_map(|own| own.1.clone()).collect()
+            });
+            let Admin::Grant(Grant { revoke, on: GrantOn::All(class, _, privileges), grantees }) =
+                node.one("action", admin)?
+            else {
+                return node.unknown();
+            };
+            Admin::Grant(Grant {
+                revoke,
+                on: GrantOn::Future { owners, schemas, class, privileges },
+                grantees,
+            })
         }
         "DropRoleStmt" => {
             Admin::DropRoles { names: node.all("roles", role)?, if_exists: node.flag("missing_ok") }
@@ -235,19 +268,24 @@ fn granted(node: &mut Node) -> Read<GrantOn> {
     }
     let names = node.all("privileges", named)?;
     let has = |name: &str| names.is_empty() || names.iter().any(|own| own == name);
-    let all = [Select, Insert, Update, Delete, Truncate, Usage];
-    let privileges =
-        all.into_iter().filter(|privilege| has(&format!("{privilege:?}").to_lowercase())).collect();
-    Ok(match (node.text("targtype").as_str(), node.text("objtype").as_str()) {
-        ("ACL_TARGET_OBJECT", "OBJECT_TABLE" | "OBJECT_SEQUENCE") => {
-            GrantOn::Relations(node.all("objects", table)?, privileges)
+    let among = |all: &[Privilege]| {
+        Vec::from_iter(all.iter().copied().filter(|own| has(&format!("{own:?}").to_lowercase())))
+    };
+    let (of_relations, of_schemas) =
+        (among(&[Select, Insert, Update, Delete, Truncate, Usage]), among(&[Usage, Create]));
+    Ok(match (node.text("targtype") == "ACL_TARGET_OBJECT", node.text("objtype").as_str()) {
+        (true, "OBJECT_TABLE" | "OBJECT_SEQUENCE") => {
+            GrantOn::Relations(node.all("objects", relation)?, of_relations)
         }
-        (_, object) => match (object, node.texts("objects")?.iter().all(|name| name == "public")) {
-            ("OBJECT_TABLE", true) => GrantOn::AllTables(privileges),
-            ("OBJECT_SEQUENCE", true) => GrantOn::AllSequences(privileges),
-            ("OBJECT_SCHEMA", true) if has("create") => GrantOn::Create,
-            ("OBJECT_SCHEMA", true) | ("OBJECT_DATABASE", _) => GrantOn::Entry,
-            _ => return node.unknown(),
-        },
+        (true, "OBJECT_SCHEMA") => GrantOn::Objects(ObjectKind::Schema, node.texts("objects")?, of_schemas),
+        (true, "OBJECT_DATABASE") => GrantOn::Objects(
+            ObjectKind::Database,
+            node.texts("objects")?,
+            among(&[Create, Temporary, Connect]),
+        ),
+        (false, "OBJECT_TABLE") => GrantOn::All(Class::Tables, node.texts("objects")?, of_relations),
+        (false, "OBJECT_SEQUENCE") => GrantOn::All(Class::Sequences, node.texts("objects")?, of_relations),
+        (false, "OBJECT_SCHEMA") => GrantOn::All(Class::Schemas, Vec::new(), of_schemas),
+        _ => return node.unknown(),
     })
 }

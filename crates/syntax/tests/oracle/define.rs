@@ -1,6 +1,6 @@
 //! PostgreSQL's definitions, as our tree would hold them. What we keep as text is held as its printed tree.
 
-use lg_catalog::{KeyAction, KeyRules, PatternClass, Timing};
+use lg_catalog::{KeyAction, KeyRules, OnCommit, PatternClass, Timing};
 use lg_syntax::ast::*;
 use lg_value::key::Order;
 
@@ -30,7 +30,9 @@ pub fn print_written(define: &mut Define) {
         }
     };
     match define {
-        Define::CreateView(view) => view.query = format!("{:?}", lg_syntax::query(&view.query).unwrap()),
+        Define::CreateView(CreateView { query, .. }) | Define::CreateMaterializedView { query, .. } => {
+            *query = format!("{:?}", lg_syntax::query(query).unwrap())
+        }
         Define::Concurrently(inner) => print_written(inner),
         Define::CreateIndex(CreateIndex { shape, .. }) => {
             shape.keys.iter_mut().for_each(|key| print_indexed(&mut key.value));
@@ -68,6 +70,7 @@ fn kind(object: String) -> Read<RelationKind> {
         "OBJECT_TABLE" => RelationKind::Table,
         "OBJECT_INDEX" => RelationKind::Index,
         "OBJECT_VIEW" => RelationKind::View,
+        "OBJECT_MATVIEW" => RelationKind::MaterializedView,
         "OBJECT_SEQUENCE" => RelationKind::Sequence,
         _ => return Err(object),
     })
@@ -84,31 +87,55 @@ pub fn define(node: &mut Node) -> Read<Define> {
     let (if_exists, if_not_exists) = (node.flag("missing_ok"), node.flag("if_not_exists"));
     Ok(match node.kind().as_str() {
         "CreateStmt" => {
-            node.is("oncommit", "ONCOMMIT_NOOP");
-            let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+            let on_commit = on_commit(&node.text("oncommit"));
+            let (mut columns, mut constraints, mut likes) = (Vec::new(), Vec::new(), Vec::new());
             node.all("tableElts", |element| match element.kind().as_str() {
+                "TableLikeClause" => {
+                    let (place, included) = (columns.len(), element.number("options") as u16 & Like::ALL);
+                    element.one("relation", relation).map(|model| likes.push(Like { place, model, included }))
+                }
                 "ColumnDef" => column(element, &mut constraints).map(|column| columns.push(column)),
                 _ => constraint(element, None).map(|constraint| constraints.push(constraint)),
             })?;
             let (name, options) = (node.one("relation", relation)?, node.all("options", storage_option)?);
             Define::CreateTable(CreateTable {
-                name,
                 if_not_exists,
                 columns,
                 constraints,
                 options,
-                query: None,
+                on_commit,
+                likes,
+                ..CreateTable::named(name)
             })
         }
-        "CreateTableAsStmt" if node.is("objtype", "OBJECT_TABLE") => {
-            let (name, options) = node.one("into", |into| {
-                into.is("onCommit", "ONCOMMIT_NOOP");
-                Ok((into.one("rel", relation)?, into.all("options", storage_option)?))
+        "CreateTableAsStmt" => {
+            let table = node.one("into", |into| {
+                Ok(CreateTable {
+                    if_not_exists,
+                    options: into.all("options", storage_option)?,
+                    headings: into.texts("colNames")?,
+                    skips_data: into.flag("skipData"),
+                    on_commit: on_commit(&into.text("onCommit")),
+                    ..CreateTable::named(into.one("rel", relation)?)
+                })
             })?;
-            let (query, (columns, constraints)) =
-                (Some(Box::new(node.one("query", query)?)), Default::default());
-            Define::CreateTable(CreateTable { name, if_not_exists, columns, constraints, options, query })
+            match (kind(node.text("objtype"))?, node.one("query", query)?) {
+                (RelationKind::Table, query) => {
+                    Define::CreateTable(CreateTable { query: Some(Box::new(query)), ..table })
+                }
+                (_, query) => Define::CreateMaterializedView { table, query: format!("{query:?}") },
+            }
         }
+        "RefreshMatViewStmt" => {
+            node.skip(&["concurrent"]);
+            Define::Refresh { view: node.one("relation", relation)?, skips_data: node.flag("skipData") }
+        }
+        "AlterObjectSchemaStmt" => Define::SetSchema {
+            kind: kind(node.text("objectType"))?,
+            name: node.one("relation", relation)?,
+            if_exists,
+            schema: node.text("newschema"),
+        },
         "IndexStmt" => {
             let _ordered = node.is("accessMethod", "btree") || node.is("accessMethod", "hash");
             let column = |node: &mut Node| {
@@ -170,7 +197,7 @@ pub fn define(node: &mut Node) -> Read<Define> {
             let (name, part, to, _) =
                 (node.one("relation", relation)?, node.text("subname"), node.text("newname"), cascade(node));
             let change = match node.text("renameType").as_str() {
-                other @ ("OBJECT_INDEX" | "OBJECT_VIEW" | "OBJECT_SEQUENCE") => {
+                other @ ("OBJECT_INDEX" | "OBJECT_VIEW" | "OBJECT_MATVIEW" | "OBJECT_SEQUENCE") => {
                     return Ok(Define::Rename { kind: kind(other.into())?, name, if_exists, to });
                 }
                 "OBJECT_TABLE" => TableChange::Rename { to },
@@ -217,6 +244,14 @@ pub fn define(node: &mut Node) -> Read<Define> {
         .concurrently_if(node.flag("concurrent")),
         _ => return node.unknown(),
     })
+}
+
+fn on_commit(action: &str) -> OnCommit {
+    match action {
+        "ONCOMMIT_DROP" => OnCommit::Drop,
+        "ONCOMMIT_DELETE_ROWS" => OnCommit::DeleteRows,
+        _ => OnCommit::PreserveRows,
+    }
 }
 
 fn storage_option(node: &mut Node) -> Read<StorageOption> {

@@ -84,6 +84,10 @@ pub fn expr(node: &mut Node) -> Read<Expr> {
             Expr::Column(name(node.all("fields", |part| part.optional_text("sval").ok_or("*".into()))?))
         }
         "ParamRef" => Expr::Param(node.number("number") as usize),
+        "MergeSupportFunc" => {
+            node.skip(&["msftype"]);
+            Expr::Column(Name::merge_action())
+        }
         "SetToDefault" => Expr::Default,
         "TypeCast" => Expr::Cast(node.one("arg", boxed)?, Box::new(node.one("typeName", type_name)?)),
         "CollateClause" => Expr::Collate(node.one("arg", boxed)?, name(node.texts("collname")?)),

@@ -8,10 +8,13 @@ use crate::postgres::{Node, Read};
 
 pub fn relation(node: &mut Node) -> Read<Name> {
     node.skip(&["inh"]);
-    let _lasting = node.is("relpersistence", "p") || node.is("relpersistence", "u");
-    Ok(name(
+    let mut own = name(
         ["catalogname", "schemaname", "relname"].iter().filter_map(|part| node.optional_text(part)).collect(),
-    ))
+    );
+    if node.text("relpersistence") == "t" {
+        own.qualifier = vec![lg_catalog::TEMPORARY_SCHEMA.into()];
+    }
+    Ok(own)
 }
 
 pub fn data(node: &mut Node) -> Read<Box<Data>> {
@@ -27,6 +30,14 @@ pub fn data(node: &mut Node) -> Read<Box<Data>> {
             on_conflict: node.optional("onConflictClause", on_conflict)?,
             returning: returning(node)?,
         }),
+        "MergeStmt" => Data::Merge(Merge {
+            with: node.optional("withClause", with)?,
+            table: node.one("relation", target)?,
+            source: node.one("sourceRelation", from_item)?,
+            on: node.one("joinCondition", expr)?,
+            clauses: node.all("mergeWhenClauses", merge_clause)?,
+            returning: returning(node)?,
+        }),
         "UpdateStmt" | "DeleteStmt" => Data::Modify(Modify {
             with: node.optional("withClause", with)?,
             table: node.one("relation", target)?,
@@ -37,6 +48,26 @@ pub fn data(node: &mut Node) -> Read<Box<Data>> {
         }),
         _ => return node.unknown(),
     }))
+}
+
+fn merge_clause(node: &mut Node) -> Read<MergeClause> {
+    let when = match node.text("matchKind").as_str() {
+        "MERGE_WHEN_MATCHED" => Match::Both,
+        "MERGE_WHEN_NOT_MATCHED_BY_SOURCE" => Match::OnlyTarget,
+        _ => Match::OnlySource,
+    };
+    let overriding_identity =
+        !node.is("override", "OVERRIDING_NOT_SET") && node.is("override", "OVERRIDING_SYSTEM_VALUE");
+    let action = match node.text("commandType").as_str() {
+        "CMD_INSERT" => Some(MergeAction::Insert {
+            columns: node.all("targetList", |column| Ok(column.text("name")))?,
+            overriding_identity,
+            values: node.all("values", expr)?,
+        }),
+        "CMD_DELETE" => Some(MergeAction::Delete),
+        _ => assignments(node)?.map(MergeAction::Update),
+    };
+    Ok(MergeClause { when, condition: node.optional("condition", expr)?, action })
 }
 
 fn target(node: &mut Node) -> Read<Target> {
@@ -92,6 +123,9 @@ fn with(node: &mut Node) -> Read<With> {
 }
 
 pub fn query(node: &mut Node) -> Read<Query> {
+    if matches!(node.kind().as_str(), "InsertStmt" | "UpdateStmt" | "DeleteStmt" | "MergeStmt") {
+        return Ok(Body::Write(data(node)?).into());
+    }
     let _no_ties =
         node.is("limitOption", "LIMIT_OPTION_DEFAULT") || node.is("limitOption", "LIMIT_OPTION_COUNT");
     let operator = match node.text("op").as_str() {

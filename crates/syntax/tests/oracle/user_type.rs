@@ -1,14 +1,20 @@
-//! PostgreSQL's statements about types and extensions, as our tree would hold them.
+//! PostgreSQL's statements about types, extensions, schemas and databases, as our tree would hold them.
 
 use lg_syntax::ast::*;
 
-use crate::command::{option, role, values};
+use crate::command::{option, preset, role, values};
 use crate::define::{cascade, column_named, constraint, written};
 use crate::expr::{name, type_name};
 use crate::postgres::{Node, Read};
 
 fn kind(node: &mut Node, field: &str) -> Option<ObjectKind> {
-    let all = [ObjectKind::Type, ObjectKind::Domain, ObjectKind::Extension];
+    let all = [
+        ObjectKind::Type,
+        ObjectKind::Domain,
+        ObjectKind::Extension,
+        ObjectKind::Schema,
+        ObjectKind::Database,
+    ];
     all.into_iter().find(|kind| node.is(field, format!("OBJECT_{kind:?}").to_uppercase()))
 }
 
@@ -38,6 +44,30 @@ pub fn define(node: &mut Node) -> Read<Option<Define>> {
                 version: given("new_version"),
             })
         }
+        "CreateSchemaStmt" => Define::CreateSchema {
+            name: node.optional_text("schemaname"),
+            owner: node.node("authrole").and_then(|mut own| role(&mut own).ok()),
+            if_not_exists: node.flag("if_not_exists"),
+        },
+        "CreatedbStmt" => {
+            let owner =
+                node.all("options", option)?.into_iter().rfind(|own| own.0 == "owner" && !own.1.is_empty());
+            Define::CreateDatabase { name: node.text("dbname"), owner: owner.map(|own| own.1.concat()) }
+        }
+        "DropdbStmt" => Define::DropObjects {
+            kind: ObjectKind::Database,
+            names: vec![Name::new(node.text("dbname"))],
+            if_exists: node.flag("missing_ok"),
+            cascade: !node.all("options", option)?.is_empty(),
+        },
+        "AlterDatabaseSetStmt" => {
+            Define::ConfigureDatabase { name: node.text("dbname"), preset: node.one("setstmt", preset)? }
+        }
+        "AlterObjectSchemaStmt" if let Some(kind) = kind(node, "objectType") => Define::AlterType {
+            kind,
+            name: node.one("object", object)?,
+            change: TypeChange::SetSchema(node.text("newschema")),
+        },
         "AlterEnumStmt" => {
             let change = TypeChange::Enum(enum_change(node));
             Define::AlterType { kind: ObjectKind::Type, name: name(node.texts("typeName")?), change }
@@ -50,7 +80,7 @@ pub fn define(node: &mut Node) -> Read<Option<Define>> {
             node.skip(&["relationType", "behavior"]);
             Define::AlterType {
                 kind,
-                name: node.one("object", object)?,
+                name: node.optional("object", object)?.unwrap_or_else(|| Name::new(node.text("subname"))),
                 change: TypeChange::Rename(node.text("newname")),
             }
         }

@@ -11,6 +11,13 @@ use crate::{Type, Value};
 const MAX_ITEMS: usize = 1 << 22;
 
 pub const TABLE: Table = &[
+    // The caller gives it the field's type.
+    ("record_field(record, int4) text", |c| Ok(c.array(0)?.get(c.int(1)? as usize).cloned().into())),
+    // Of sorted values, the first that is the most frequent.
+    ("commonest(T[]) T", |c| {
+        let runs = c.array(0)?.chunk_by(|a, b| a.is_same(b, &c.expr.ty)).filter(|run| !run[0].is_null());
+        Ok(runs.rev().max_by_key(|run| run.len()).map(|run| run[0].clone()).into())
+    }),
     ("nullif(T, T) T lax", |c| {
         Ok(if c.args[0].is_same(c.args[1], c.ty(0)) { Value::Null } else { c.args[0].clone() })
     }),

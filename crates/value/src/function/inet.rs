@@ -11,10 +11,13 @@ pub const TABLE: Table = &[
     ("family(inet) int4", |c| Ok(if c.inet(0)?.address.is_ipv4() { 4 } else { 6 }.into())),
     ("inet_same_family(inet, inet) bool", |c| Ok((c.inet(0)?.width() == c.inet(1)?.width()).into())),
     ("masklen(inet) int4", |c| Ok(i64::from(c.inet(0)?.length).into())),
-    ("set_masklen(inet, int4) inet", |c| {
+    ("network(inet) cidr", |c| Ok(c.inet(0)?.to_network().into())),
+    ("abbrev(cidr) text", |_| Err(Error::unsupported("the function abbrev(cidr)"))),
+    ("set_masklen(inet, int4) inet; set_masklen(cidr, int4) cidr", |c| {
         let (own, wanted) = (c.inet(0)?, c.int(1)?);
         let length = if wanted == -1 { Some(own.width()) } else { wanted.try_into().ok() };
         let changed = length.and_then(|length| own.with_length(length));
+        let changed = changed.map(|own| if c.expr.ty == crate::Type::Cidr { own.to_network() } else { own });
         Ok(changed.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "invalid mask length: {wanted}"))?.into())
     }),
     ("netmask(inet) inet", |c| Ok(Inet::host(c.inet(0)?.compute(|_, host| !host)).into())),

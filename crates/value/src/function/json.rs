@@ -59,7 +59,9 @@ pub const TABLE: Table = &[
         Json::Array(items) => Ok((items.len() as i64).into()),
         _ => failure(b"22023", "cannot get array length of a non-array"),
     }),
-    ("to_json(any) json; to_jsonb(any) jsonb; array_to_json(T[]) json", |c| built(c, argument(c, 0))),
+    ("to_json(any) json; to_jsonb(any) jsonb; array_to_json(T[]) json; row_to_json(record) json", |c| {
+        built(c, argument(c, 0))
+    }),
     (
         "json_build_array() json; json_build_array(any..) json lax; jsonb_build_array() jsonb; jsonb_build_array(any..) jsonb lax",
         |c| {

@@ -1,7 +1,8 @@
 //! The built-in functions and operators: tables of signatures with their code, and the choice among overloads.
 //!
 //! A signature reads `name(argument, ..) result`. Besides type names it may use `T` for one type that the
-//! call decides, `any` for a value of any type, `scalar` for any but an array, and `..` after a last argument
+//! call decides, `any` for a value of any type, `scalar` for any but an array, `record` for any row,
+//! and `..` after a last argument
 //! that repeats. It ends with `lax` if the function sees NULL arguments, `volatile` if equal calls may
 //! differ, and `enums` if `T` must be an enum.
 
@@ -10,7 +11,9 @@ mod enums;
 mod hash;
 mod inet;
 mod json;
+mod json_parts;
 mod number;
+mod number_pattern;
 mod pattern;
 mod string;
 mod time;
@@ -64,6 +67,7 @@ enum Slot {
     Element,
     Array,
     Scalar,
+    Record,
     Any,
 }
 
@@ -79,6 +83,8 @@ static DEFINITIONS: LazyLock<Vec<Definition>> = LazyLock::new(|| {
         pattern::TABLE,
         time::TABLE,
         json::TABLE,
+        json_parts::TABLE,
+        number_pattern::TABLE,
         array::TABLE,
         enums::TABLE,
         inet::TABLE,
@@ -110,6 +116,7 @@ impl Definition {
             "T[]" => Some(Slot::Array),
             "scalar" => Some(Slot::Scalar),
             "any" => Some(Slot::Any),
+            "record" => Some(Slot::Record),
             _ => Type::from_name(name).map(Slot::Exact),
         };
         let (name, rest) = signature.split_once('(')?;
@@ -126,7 +133,7 @@ impl Definition {
             lax: rest.contains(" lax"),
             volatile: rest.contains(" volatile"),
             enums: rest.contains(" enums"),
-            prints: ["any", "scalar", "T[]"].iter().any(|slot| params.contains(slot))
+            prints: ["any", "scalar", "record", "T[]"].iter().any(|slot| params.contains(slot))
                 && ["text", "json"].iter().any(|result| rest.starts_with(result)),
             code,
         })
@@ -159,6 +166,7 @@ impl Definition {
             Slot::Scalar if arg.element().is_some() => None,
             Slot::Scalar | Slot::Any => Some(if *arg == Type::Unknown { Type::Text } else { arg.clone() }),
             Slot::Element => Some(element.clone()),
+            Slot::Record => matches!(arg, Type::Record(_)).then(|| arg.clone()),
             Slot::Array => {
                 (element.element().is_none() && !elements.is_empty()).then(|| element.clone().array())
             }

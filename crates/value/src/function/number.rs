@@ -86,6 +86,17 @@ pub const TABLE: Table = &[
     ("spread(text, numeric[]) numeric; spread(text, float8[]) float8", |c| {
         moments::spread(c.text(0)?, c.array(1)?)
     }),
+    ("regression(text, float8[]) float8", |c| moments::regression(c.text(0)?, c.array(1)?)),
+    (
+        "width_bucket(float8, float8, float8, int4) int4; width_bucket(numeric, numeric, numeric, int4) int4",
+        width_bucket,
+    ),
+    ("width_bucket(T, T[]) int4", |c| match c.array(1)? {
+        bounds if bounds.contains(&Value::Null) => {
+            failure(b"22004", "thresholds array must not contain NULLs")
+        }
+        bounds => Ok((bounds.partition_point(|bound| bound.compare(c.args[0]).is_le()) as i64).into()),
+    }),
     ("pi() float8", |_| Ok(std::f64::consts::PI.into())),
     ("degrees(float8) float8", |c| {
         c.float(0).and_then(|x| float(x / 1f64.to_radians(), &Type::Float8, x.is_infinite(), true))
@@ -118,6 +129,34 @@ pub const TABLE: Table = &[
         Ok(format!("{} {}", (halves + halves.signum()) / 2, units[0]).into())
     }),
 ];
+
+fn width_bucket(call: &Call) -> Result<Value> {
+    let ([value, first, last], count) = ([0, 1, 2].map(|at| &call.args[at]), call.int(3)?);
+    let (direction, is) = (
+        first.compare(last),
+        |at: usize, test: fn(f64) -> bool| matches!(*call.args[at], Value::Float(x) if test(x)),
+    );
+    if count <= 0 || direction.is_eq() || is(0, f64::is_nan) || (1..3).any(|at| is(at, |x| !x.is_finite())) {
+        return failure(
+            b"2201G",
+            "width_bucket needs a number, two finite bounds that differ, and a count above zero",
+        );
+    }
+    let passed = match (value, first, last) {
+        _ if value.compare(first) == direction => -1,
+        _ if value.compare(last) != direction => count,
+        // Halves cannot overflow.
+        (Value::Float(x), Value::Float(a), Value::Float(b)) => {
+            ((count as f64 * ((x / 2.0 - a / 2.0) / (b / 2.0 - a / 2.0))) as i64).min(count - 1)
+        }
+        _ => {
+            let [part, whole] = [call.numeric(0)? - call.numeric(1)?, call.numeric(2)? - call.numeric(1)?];
+            let (part, whole, _) = numeric::aligned(part, whole);
+            (part * count / whole).try_into().unwrap_or(count)
+        }
+    };
+    integer(Some(passed + 1), &Type::Int4)
+}
 
 /// Shifts wrap, as they do in C on x86.
 fn shift(call: &Call) -> Result<Value> {

@@ -92,11 +92,21 @@ impl Executor<'_> {
             let state = self.session.transaction.deferred.state();
             (state.all, state.named) = (Some(is_deferred), BTreeMap::new());
         }
-        for name in names {
-            let name = name.relation()?;
+        for Name { qualifier, name, .. } in names {
+            let search = self.session.search();
             let named = self.session.in_catalog(|catalog| {
-                let all = catalog.tables().flat_map(|table| table.constraint_names());
-                let named = Vec::from_iter(all.filter(|own| own.1 == name).map(|(oid, _)| oid));
+                let named_in = |schema| {
+                    let all = catalog
+                        .contents(schema)
+                        .filter_map(|entry| entry.table())
+                        .flat_map(|table| table.constraint_names());
+                    Vec::from_iter(all.filter(|own| own.1 == name).map(|(oid, _)| oid))
+                };
+                let named = catalog
+                    .schemas_for(&search, qualifier)?
+                    .map(named_in)
+                    .find(|own| !own.is_empty())
+                    .unwrap_or_default();
                 let can_wait = |&oid: &_| {
                     catalog.foreign_key(oid).is_some_and(|(_, key)| key.rules.timing.is_deferrable())
                 };

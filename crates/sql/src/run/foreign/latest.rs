@@ -1,6 +1,6 @@
 //! The queries of foreign keys. They see the latest rows, whatever the transaction's level and its role's privileges.
 
-use lg_catalog::{Catalog, SCHEMA, Table, type_sql};
+use lg_catalog::{Catalog, Table, type_sql};
 use lg_query::{Effort, Namespace};
 use lg_syntax::ast::{Command, Isolation};
 use lg_types::{Error, HashSet, Key, Result};
@@ -47,8 +47,8 @@ impl Params {
     }
 }
 
-fn from(table: &Table, alias: &str) -> String {
-    format!("FROM {SCHEMA}.{} {alias}", quote_identifier(&table.name))
+fn from(session: &Session, table: &Table, alias: &str) -> String {
+    format!("FROM {} {alias}", session.catalog().qualified_sql(&table.name))
 }
 
 fn names(table: &Table, alias: &str, columns: &[usize]) -> Vec<String> {
@@ -154,7 +154,7 @@ impl<'a> Latest<'a> {
             let mut params = Params::default();
             let text = format!(
                 "SELECT {columns} {} WHERE {}",
-                from(child, "c"),
+                from(self.session, child, "c"),
                 link.may_refer_to(some, &mut params)
             );
             let keep = |row: Values| {
@@ -193,9 +193,9 @@ impl Executor<'_> {
         let text = format!(
             "SELECT {} {} WHERE ({}) AND NOT EXISTS (SELECT {} WHERE {}) LIMIT 1",
             columns.join(", "),
-            from(child, "c"),
+            from(self.session, child, "c"),
             given.join(if key.rules.is_full { " OR " } else { " AND " }),
-            from(parent, "p"),
+            from(self.session, parent, "p"),
             equal.join(" AND "),
         );
         let mut orphan = None;

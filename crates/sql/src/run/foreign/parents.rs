@@ -17,6 +17,10 @@ fn many_parents() -> usize {
 impl Executor<'_> {
     /// Whether a large write should call [`Executor::find_parents_early`].
     pub(in crate::run) fn needs_many_parents(&self) -> bool {
+        // A later write of the statement may bring them.
+        if self.session.txn.hides_writes() {
+            return false;
+        }
         self.attempt.duties.queue.iter().any(|duty| duty.keys.len() > many_parents())
             && self.only_needs_other_tables()
     }

@@ -1,0 +1,110 @@
+//! Makes, renames and drops databases. All are in the one catalog, so each is only a set of schemas.
+
+use std::time::Duration;
+
+use lg_catalog::{DATABASE_OID, Database, Entry, Presets, Privilege, Schema};
+use lg_syntax::ast::{Name, ObjectKind, Preset};
+use lg_types::{Error, Result, SqlState, error};
+use tokio::time::{Instant, sleep};
+
+use super::{Editor, check_name};
+use crate::activity::signal_backend;
+use crate::settings::{self, Settings};
+use crate::syntax::refuse;
+use crate::system::Viewer;
+
+/// How long a database's sessions have to end, as in PostgreSQL. A client does not wait for that when it hangs up.
+const LEAVING_TIME: Duration = Duration::from_secs(5);
+
+impl Editor<'_> {
+    /// That is the session's own.
+    pub(super) fn check_on_database(&self, privilege: Privilege) -> Result<()> {
+        let Database { name, access, .. } = &**self.catalog.database(self.catalog.database_name())?;
+        match self.catalog.allows(&self.session.role, access, privilege) {
+            true => Ok(()),
+            false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for database {name}")),
+        }
+    }
+
+    pub(super) fn create_database(&mut self, name: &str, owner: &Option<String>) -> Result<()> {
+        let owner = self.role_or_own(owner);
+        self.check_may_give_to(&owner)?;
+        self.check_database_name(name)?;
+        let database = Database::new(self.new_oid(), name.into(), &owner);
+        let public = Schema::public(self.new_oid(), &database);
+        self.catalog.put(public);
+        self.catalog.put(database);
+        Ok(())
+    }
+
+    fn check_database_name(&self, name: &str) -> Result<()> {
+        if !self.catalog.role(&self.session.role).is_some_and(|own| own.superuser || own.creates_databases) {
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to create database"));
+        } else if self.catalog.database(name).is_ok() || ["template0", "template1"].contains(&name) {
+            return Err(Error::new(SqlState(*b"42P04"), format!("database \"{name}\" already exists")));
+        }
+        check_name(name)
+    }
+
+    pub(super) async fn rename_database(&mut self, database: &Database, to: &str) -> Result<()> {
+        self.check_database_name(to)?;
+        refuse([(database.oid == self.session.database, "renaming the current database")])?;
+        self.await_departures(database, false).await?;
+        self.catalog.put(Database { name: to.into(), ..database.clone() });
+        Ok(())
+    }
+
+    pub(super) fn configure_database(&mut self, name: &str, preset: &Preset) -> Result<()> {
+        self.own_object(ObjectKind::Database, &Name::new(name))?;
+        let mut database = Database::clone(self.catalog.database(name)?);
+        apply_preset(&mut database.settings, preset).map(|()| self.catalog.put(database))
+    }
+
+    pub(super) async fn empty_database(&mut self, database: &Database, force: bool) -> Result<()> {
+        if database.oid == self.session.database {
+            return Err(error!(OBJECT_IN_USE, "cannot drop the currently open database"));
+        }
+        self.await_departures(database, force).await?;
+        for schema in Vec::from_iter(self.catalog.contents(database.oid).map(Entry::oid)) {
+            self.empty_schema(schema).await?;
+            self.catalog.remove(schema);
+        }
+        Ok(())
+    }
+
+    /// A session that this misses fails from its next statement on.
+    async fn await_departures(&mut self, Database { oid, name, .. }: &Database, force: bool) -> Result<()> {
+        refuse([(*oid == DATABASE_OID, "dropping or renaming the first database")])?;
+        let deadline = Instant::now() + LEAVING_TIME;
+        loop {
+            let sessions = Viewer::of(self.session).sessions_in(name).await?;
+            if sessions.is_empty() {
+                return Ok(());
+            } else if Instant::now() > deadline {
+                return Err(error!(OBJECT_IN_USE, "database \"{name}\" is being accessed by other users")
+                    .with_detail(format!("Sessions that use it: {}.", sessions.len())));
+            }
+            for pid in if force { sessions } else { Vec::new() } {
+                signal_backend(self.session, pid, true).await?;
+            }
+            sleep(LEAVING_TIME / 50).await;
+        }
+    }
+}
+
+/// Fails unless a session could start with it.
+pub(super) fn apply_preset(presets: &mut Presets, Preset { name, value }: &Preset) -> Result<()> {
+    match (name.as_deref().map(settings::heading), value) {
+        (Some(name), Some(value)) => {
+            refuse([(
+                matches!(name, "leasegrid.restoring" | "leasegrid.database"),
+                "starting sessions with this setting",
+            )])?;
+            presets.insert(name.into(), value.clone());
+            Settings::default().set_all(presets)?;
+        }
+        (Some(name), None) => drop(presets.remove(name)),
+        (None, _) => presets.clear(),
+    }
+    Ok(())
+}

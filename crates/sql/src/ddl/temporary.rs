@@ -1,0 +1,177 @@
+//! Temporary tables, views and sequences (journal/temporary-tables.md).
+//!
+//! They are ordinary entries, in a schema that only one session can name. So changing them needs no lease on the
+//! catalog's definitions: the draft follows the others' changes until it commits.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use lg_catalog::{ADMIN, Catalog, Entry, Oid, OnCommit, Privilege, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA};
+use lg_syntax::ast::{self, Define, Name, RelationKind};
+use lg_txn::Wait;
+use lg_types::{Result, error};
+use tokio::time::{Instant, sleep};
+
+use super::{Editor, ahead, destroy};
+use crate::driver::Attempt;
+use crate::server::Node;
+use crate::session::Session;
+use crate::store;
+
+/// For one session. Any role may make them, and every node holds their definitions.
+const MAX_OBJECTS: usize = 1000;
+const SWEEP_PERIOD: Duration = Duration::from_millis(250);
+/// A node that was only paused may still have its sessions.
+const PATIENCE_WITH_NODES: Duration = Duration::from_secs(15);
+
+struct NamesTemporary<'a>(&'a Catalog, bool);
+
+impl ast::Visitor for NamesTemporary<'_> {
+    fn item(&mut self, item: &ast::FromItem) {
+        self.1 |= matches!(&item.source, ast::Source::Relation(name) if names_temporary(self.0, name));
+    }
+}
+
+fn names_temporary(catalog: &Catalog, name: &Name) -> bool {
+    name.relation(catalog).is_ok_and(|name| catalog.is_temporary_schema(name.schema))
+}
+
+impl Editor<'_> {
+    /// Whether it concerns only what is temporary.
+    pub(super) fn is_private_change(&self, statement: &Define) -> bool {
+        match statement {
+            Define::DiscardTemporary => true,
+            Define::CreateView(view) if self.reads_temporary(&view.query) => true,
+            Define::CreateTable(ast::CreateTable { name, .. })
+            | Define::CreateView(ast::CreateView { name, .. })
+            | Define::CreateSequence { name, .. } => self.catalog.search.makes_temporary(&name.qualifier),
+            _ => {
+                let names = ahead::changed_by(statement);
+                !names.is_empty() && names.iter().all(|name| names_temporary(&self.catalog, name))
+            }
+        }
+    }
+
+    pub(super) fn reads_temporary(&self, query: &str) -> bool {
+        let mut found = NamesTemporary(&self.catalog, false);
+        lg_syntax::query(query).iter().for_each(|query| ast::Walk::walk(query, &mut found));
+        found.1
+    }
+
+    /// Two sessions that happen to draw the same number find out when the second commits.
+    pub(super) fn temporary_oid(&self) -> Oid {
+        let draw =
+            || TEMPORARY_OIDS.start + self.session.node.host.random() as Oid % TEMPORARY_OIDS.len() as Oid;
+        std::iter::repeat_with(draw).find(|oid| self.catalog.entry_with(*oid).is_none()).unwrap_or_default()
+    }
+
+    /// Makes it, unless the session has one.
+    pub(super) fn temporary_schema(&mut self) -> Result<Oid> {
+        self.check_on_database(Privilege::Temporary)?;
+        let oid = self.session.temporary.unwrap_or_else(|| self.temporary_oid());
+        (self.session.temporary, self.catalog.search.temporary) = (Some(oid), Some(oid));
+        if self.catalog.entry(oid).is_none() {
+            let (name, access) = (format!("{TEMPORARY_SCHEMA}_{oid}"), self.own_access());
+            let (database, session) = (self.session.database, Some(self.session.activity.id()));
+            self.catalog.put(Schema { oid, database, name, access, session, ..Schema::default() });
+        } else if self.catalog.contents(oid).count() >= MAX_OBJECTS {
+            return Err(error!(LIMIT_EXCEEDED, "a session can have at most {MAX_OBJECTS} temporary objects"));
+        }
+        Ok(oid)
+    }
+
+    pub(super) async fn discard_temporary(&mut self) -> Result<()> {
+        let Some(schema) = self.session.temporary else { return Ok(()) };
+        self.empty_schema(schema).await
+    }
+
+    /// Nothing that lasts may need what a session takes along when it ends.
+    pub(super) fn check_lifetimes(&self) -> Result<()> {
+        let (catalog, Some(schema)) = (&self.catalog, self.session.temporary) else { return Ok(()) };
+        for own in catalog.contents(schema) {
+            let parents = own.table().into_iter().flat_map(|table| &table.foreign_keys);
+            let mut tied =
+                catalog.dependents(own.oid()).chain(parents.filter_map(|key| catalog.entry(key.parent)));
+            if let Some(other) = tied.find(|other| !catalog.is_temporary(other)) {
+                let [own, other] = [own, other].map(|entry| format!("{} \"{}\"", entry.kind(), entry.name()));
+                return Err(error!(
+                    INVALID_TABLE_DEFINITION,
+                    "the temporary {own} cannot be tied to the permanent {other}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Carries out `ON COMMIT`. Call just before the commit.
+pub async fn end_temporary_tables(session: &mut Session) -> Result<()> {
+    let catalog = session.searched_catalog();
+    let [dropped, emptied] = [OnCommit::Drop, OnCommit::DeleteRows].map(|action| {
+        let tables = catalog.contents(session.temporary.unwrap_or_default()).filter_map(Entry::table);
+        Vec::from_iter(tables.filter(|table| table.on_commit == action))
+    });
+    let (transaction, made) =
+        (&session.transaction, session.transaction.draft.iter().flat_map(|draft| &draft.created));
+    let is_written = |id| transaction.rows_written > 0 && session.txn.has_touched(id);
+    let has_rows = emptied.iter().any(|table| is_written(table.id) || made.clone().any(|id| *id == table.id));
+    if dropped.is_empty() && !has_rows {
+        return Ok(());
+    }
+    let [dropped, emptied] =
+        [dropped, emptied].map(|all| Vec::from_iter(all.iter().map(|own| Name::full(&own.name, &catalog))));
+    session.txn.take_owed(session.patience()).await?;
+    let mut attempt = Attempt::default();
+    let mut editor = Editor { is_first: true, is_private: true, ..Editor::new(session, &mut attempt) };
+    editor.lease_catalog().await?;
+    editor.drop_all(RelationKind::Table, &dropped, false, true).await?;
+    editor.truncate(if has_rows { &emptied } else { &[] }, false, false).await?;
+    editor.publish();
+    Ok(())
+}
+
+/// Drops what sessions have left behind: those of this node once they end, and those of a node that stays away.
+pub async fn sweep_temporary_schemas(node: Weak<Node>) {
+    let mut away_since = BTreeMap::new();
+    loop {
+        sleep(SWEEP_PERIOD).await;
+        let Some(node) = node.upgrade() else { return };
+        let (catalog, map) = (node.store.known().catalog.clone(), node.control.map());
+        let is_away = |id| map.nodes.get(&id).is_none_or(|own| !own.state.is_live());
+        away_since.retain(|id, _| is_away(*id));
+        let mut has_ended = |session @ (pid, _)| match crate::activity::node_of(pid) {
+            id if id == node.host.node => node.sessions.get(pid).is_none_or(|own| own.id() != session),
+            id => {
+                is_away(id)
+                    && away_since.entry(id).or_insert_with(Instant::now).elapsed() > PATIENCE_WITH_NODES
+            }
+        };
+        let left = Vec::from_iter(
+            catalog.schemas().filter(|own| own.session.is_some_and(&mut has_ended)).map(|own| own.oid),
+        );
+        if !left.is_empty()
+            && let Err(error) = drop_schemas(&node, &left).await
+        {
+            tracing::debug!(%error, "temporary tables could not be dropped yet");
+        }
+    }
+}
+
+/// Nobody else can be using their tables, so it leases none.
+async fn drop_schemas(node: &Arc<Node>, schemas: &[Oid]) -> Result<()> {
+    let mut txn = node.gateway.session(ADMIN);
+    let old = node.store.lock_version(&mut txn, Wait::Forever).await?;
+    let dropped =
+        Vec::from_iter(schemas.iter().flat_map(|&schema| old.contents(schema).chain(old.entry(schema))));
+    if !dropped.is_empty() {
+        let mut new = Catalog::clone(&old);
+        dropped.iter().for_each(|entry| new.remove(entry.oid()));
+        new.version += 1;
+        node.spare.intents.declare(new.version, store::save(&mut txn, &old, &new).await?).await?;
+        txn.commit().await?;
+        node.announce(&old, &new).await;
+        destroy(node, dropped.into_iter().flat_map(Entry::storage).collect());
+    }
+    Ok(())
+}
