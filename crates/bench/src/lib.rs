@@ -1,7 +1,9 @@
 //! Load generators and their answer checkers. They use only SQL, as any client would.
 
+mod closed_loop;
 pub mod main_job;
 mod orders;
+mod tpcc;
 
 use clap::Subcommand;
 use lg_types::say;
@@ -12,6 +14,8 @@ pub enum Workload {
     MainJob(main_job::Options),
     /// An order service's other work: serial keys, indexes, small joins and a queue.
     Orders(orders::Options),
+    /// The five transactions of TPC-C without think time, and its checks of consistency.
+    Tpcc(tpcc::Options),
 }
 
 impl Workload {
@@ -19,7 +23,8 @@ impl Workload {
     pub async fn run(self) -> anyhow::Result<()> {
         let options = match self {
             Workload::MainJob(options) => options,
-            Workload::Orders(options) => return orders::run(options).await,
+            Workload::Orders(options) => return closed_loop::on_own_threads(orders::run(options)).await,
+            Workload::Tpcc(options) => return closed_loop::on_own_threads(tpcc::run(options)).await,
         };
         if let Some(lead) = &options.assist {
             return main_job::assist(&options, lead).await;

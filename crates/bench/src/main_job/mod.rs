@@ -264,7 +264,7 @@ impl Shared {
 }
 
 /// Drawn only on a terminal.
-fn progress_bar(what: impl Into<String>, steps: u64) -> ProgressBar {
+pub(crate) fn progress_bar(what: impl Into<String>, steps: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg:28} {wide_bar} {elapsed}").expect("a valid template");
     ProgressBar::new(steps).with_style(style).with_message(what.into())
 }

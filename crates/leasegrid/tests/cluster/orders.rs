@@ -28,6 +28,23 @@ async fn every_kind_of_work_passes_its_checks_until_a_row_is_spoilt() {
     assert!(!spoilt.status.success() && complaint.contains("shipments were"), "{complaint}");
 }
 
+#[tokio::test]
+async fn tpcc_leaves_its_tables_consistent_and_notices_a_lost_line() {
+    let cluster = Cluster::start();
+    let tpcc = |flag: &str| {
+        let mut bench = std::process::Command::new(env!("CARGO_BIN_EXE_leasegrid"));
+        bench.args(["bench", "tpcc", "--url", &cluster.urls().join(","), flag]);
+        let output = bench.args(["--clients=8", "--seconds=2", "--warmup=0"]).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (is_sound, complaint) = tpcc("--warehouses=1");
+    assert!(is_sound, "{complaint}");
+    let spoil = "DELETE FROM tpcc_order_line WHERE (ol_w_id, ol_d_id, ol_o_id, ol_number) = (1, 1, 1, 1)";
+    cluster.connect(1).await.batch_execute(spoil).await.unwrap();
+    let (is_sound, complaint) = tpcc("--reuse");
+    assert!(!is_sound && complaint.contains("lines"), "{complaint}");
+}
+
 /// Each client inserts the same rows at the same moments, alone or in a block.
 #[tokio::test(flavor = "multi_thread")]
 async fn racing_inserts_of_one_row_have_one_winner_and_no_deadlock() {
