@@ -1,6 +1,7 @@
 //! One execution of a query at its gateway: finds the data, sizes and plans the work, and tries again
 //! if a worker is lost before any row has left.
 
+mod extremes;
 mod growth;
 mod rehearse;
 
@@ -209,6 +210,7 @@ impl Statement {
 
     /// Finishes planning, now that the snapshot tells where the rows are and how many.
     pub async fn stage(self: &Arc<Self>, mut root: Rooted, mut names: Names) -> Result<Staged> {
+        self.bound_range_joins(&mut root.plan).await?;
         let (mut scans, mut sources) = (Vec::new(), Vec::new());
         root.plan.each_node(&mut |node| match &mut node.op {
             Op::Scan(scan) => {

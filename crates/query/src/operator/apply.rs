@@ -11,12 +11,13 @@ use arrow::array::{Array, AsArray, UInt32Array};
 use arrow::datatypes::{Int32Type, SchemaRef};
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use lg_types::{Error, HashMap, Result, SqlState, shrunk};
-use lg_value::{Expr, RowWriter, Type, Value};
+use lg_types::{Error, Result, SqlState, shrunk};
+use lg_value::{Expr, Type, Value};
 
 use super::{Worker, choices, positions};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
-use crate::optimize::unnest;
+use crate::eval::Evaluator;
+use crate::optimize::{distinct, unnest};
 use crate::plan::{Column, Id, JoinKind, Names, Plan, Rooted, expr};
 use crate::statement::Statement;
 
@@ -26,9 +27,13 @@ const START_ROWS: u64 = 2000;
 const FEW_ROWS: usize = 8;
 /// Of the outer rows that are answered at once, and of their answers. Past the second they are run one by one.
 const MOST_BYTES: [usize; 2] = [8 << 20, 64 << 20];
+/// What an outer row takes while it is answered, as values, as a case and in joins.
+const CASE_BYTES: usize = 512;
+/// Those answered at once take no more than one of this many shares of the free memory.
+const SHARES: usize = 16;
 
 /// Makes a subquery answer for a table of cases.
-type Rewrite = fn(Plan, &[Column], Batch, &mut Names) -> Option<Plan>;
+type Rewrite = fn(Plan, &[Column], Batch, &mut Names, &Evaluator) -> Option<Plan>;
 
 struct Apply {
     statement: Arc<Statement>,
@@ -101,6 +106,7 @@ async fn gather(input: &mut Batches, wanted: usize, schema: &SchemaRef) -> Resul
     let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
     while rows < wanted
         && bytes < MOST_BYTES[0]
+        && (rows == 0 || lg_memory::has_room(SHARES * CASE_BYTES * rows))
         && let Some(batch) = input.try_next().await?
     {
         (rows, bytes) = (rows + batch.rows, bytes + batch.bytes() + 8 * batch.rows);
@@ -166,7 +172,13 @@ impl Apply {
         let number = names.column("case", Type::Int4);
         let columns = [std::slice::from_ref(&number), &self.params].concat();
         let table = Batch::from_rows(batch::types(&columns), &cases)?;
-        let Some(mut plan) = rewrite(self.inner.plan.clone(), &columns, table, &mut names) else {
+        let Some(mut plan) = rewrite(
+            self.inner.plan.clone(),
+            &columns,
+            table,
+            &mut names,
+            &self.statement.request.evaluator(),
+        ) else {
             return Ok(None);
         };
         if !self.kind.shows()[1] {
@@ -205,21 +217,6 @@ impl Apply {
 /// Another way to the same answer may not meet it.
 fn is_avoidable(error: &Error) -> bool {
     error.state == SqlState::OUT_OF_MEMORY || lg_value::catch(error.clone()).is_ok()
-}
-
-/// The rows that differ, even if only as `1.0` and `1.00` do, each after its number. Then each row's number.
-fn distinct(rows: &[Vec<Value>]) -> (Vec<Vec<Value>>, Vec<usize>) {
-    let (mut cases, mut numbers) = (Vec::new(), HashMap::default());
-    let number = |row: &Vec<Value>| {
-        let mut writer = RowWriter::default();
-        row.iter().for_each(|value| writer.push(value));
-        *numbers.entry(writer.into_row().0).or_insert_with(|| {
-            cases.push([&[Value::Int(cases.len() as i64)], &row[..]].concat());
-            cases.len() - 1
-        })
-    };
-    let case_of = rows.iter().map(number).collect();
-    (cases, case_of)
 }
 
 /// The subquery's rows for many outer rows.

@@ -3,6 +3,8 @@
 //! The right rows form a k-d tree, with a dimension for each key and inequality. One tree serves a point in a range,
 //! a range around a point, overlaps and boxes. It only proposes pairs: the join still tests its whole condition.
 
+mod alternatives;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -11,6 +13,7 @@ use arrow::datatypes::Int64Type;
 use lg_types::{HashMap, Result};
 use lg_value::{Comparison, Expr, Kind, Type, Value};
 
+use self::alternatives::Alternatives;
 use crate::batch::{BATCH_ROWS, Batch};
 use crate::eval::Evaluator;
 use crate::hash::Keys;
@@ -31,6 +34,8 @@ pub struct Limits {
     sides: [Vec<Expr>; 2],
     /// The position of the right column in whose order a row wants its partners.
     rank: Option<usize>,
+    /// Only one of them need hold.
+    are_alternatives: bool,
 }
 
 impl Limits {
@@ -55,6 +60,16 @@ impl Limits {
                 _ => {}
             }
         }
+        let is_choice =
+            |test: &&Expr| matches!(test.kind, Kind::Or | Kind::Quantified { .. } | Kind::Call(_));
+        let mut choices = join.on.iter().filter(is_choice).filter(|test| alternatives::equates(test, &ids));
+        // One inequality rules out only about half of the pairs.
+        let has_no_better_way =
+            join.keys.is_empty() && found.len() < 2 && !matches!(join.kind, JoinKind::Best { .. });
+        let choice = choices.find_map(|test| alternatives::of(test, &ids)).filter(|_| has_no_better_way);
+        if let Some(pairs) = &choice {
+            found = pairs.iter().map(|pair| (Comparison::Eq, pair.each_ref())).collect();
+        }
         let rank = match &join.kind {
             JoinKind::Best { rank, .. } => expr::position(rank.id, inputs[1]).ok(),
             _ => None,
@@ -64,8 +79,11 @@ impl Limits {
             return Ok(None);
         }
         found.extend(found.is_empty().then_some((Comparison::Eq, [&truth; 2])));
-        let mut limits = Limits { rank, ..Limits::default() };
-        for (op, pair) in found.into_iter().take(join.keys.len() + MAX_INEQUALITIES) {
+        let mut limits = Limits { rank, are_alternatives: choice.is_some(), ..Limits::default() };
+        if choice.is_none() {
+            found.truncate(join.keys.len() + MAX_INEQUALITIES);
+        }
+        for (op, pair) in found {
             limits.ops.push(op);
             for side in 0..2 {
                 limits.sides[side].push(expr::positioned(pair[side], inputs[side])?);
@@ -116,6 +134,7 @@ pub fn are_crowded(keys: &Keys) -> bool {
     keys.0.columns.is_empty() || pairs * stride * stride >= CROWD * keys.0.rows
 }
 
+#[derive(Default)]
 pub struct Tree {
     ops: Vec<Comparison>,
     columns: Vec<Vec<Value>>,
@@ -125,10 +144,15 @@ pub struct Tree {
     extremes: Vec<[u32; 2]>,
     /// The rows of each key are in the order of their ranks, so a walk meets the best first.
     pub is_ranked: bool,
+    /// In place of all the above.
+    alternatives: Option<Alternatives>,
 }
 
 impl Tree {
     pub fn new(limits: &Limits, right: &Batch, columns: Vec<Vec<Value>>) -> Result<Tree> {
+        if limits.are_alternatives {
+            return Ok(Tree { alternatives: Some(Alternatives::new(&columns)?), ..Tree::default() });
+        }
         let is_whole = |&row: &u32| columns.iter().all(|column| !column[row as usize].is_null());
         let mut rows: Vec<u32> = (0..columns[0].len() as u32).filter(is_whole).collect();
         if let Some(rank) = limits.rank {
@@ -146,6 +170,7 @@ impl Tree {
             extremes: vec![[0; 2]; nodes * columns.len()],
             columns,
             rows,
+            alternatives: None,
         };
         if !tree.rows.is_empty() {
             tree.divide(1, 0..tree.rows.len())?;
@@ -188,7 +213,9 @@ impl Tree {
         most: usize,
         found: &mut Vec<u32>,
     ) -> Option<usize> {
-        if left.iter().any(|column| column[row].is_null()) {
+        if let Some(alternatives) = &self.alternatives {
+            return alternatives.search(left, row, from, most, found);
+        } else if left.iter().any(|column| column[row].is_null()) {
             return None;
         }
         let before = found.len();

@@ -323,7 +323,7 @@ fn group_by_correlation(mut plan: Plan, outer: &Ids, names: &mut Names) -> Optio
     plan.inputs[0] = input;
     let Op::Aggregate(Aggregate { keys, .. }) = &mut plan.op else { return None };
     let mut on = Vec::new();
-    for condition in conditions {
+    for condition in super::predicate::split(conditions) {
         if !expr::reads(&condition, &own) {
             on.push(condition);
             continue;

@@ -20,6 +20,8 @@ const LEAST_SIEVED_BYTES: f64 = 8e6;
 const TABLE_BYTES: f64 = 24.0;
 /// Only a probing side's hot keys can be spread out, so a side that has some is the worse one to build.
 const HOT_BUILD_PENALTY: f64 = 8.0;
+/// How many times more rows one side of a keyless outer join must have, to be the one that probes at any price.
+const FAR_LARGER: f64 = 20.0;
 /// The gateway sorts fewer rows sooner than every worker could open a stream to it.
 const MIN_SPREAD_SORT: f64 = 20_000.0;
 /// A sort that keeps only its first rows holds them in a heap, which cannot spill.
@@ -242,10 +244,17 @@ impl Distributor<'_> {
             let is_hot = matches!(&pairs[..], [only] if !self.estimator.hot_keys(only[side]).is_empty());
             if is_hot && size > MAX_BROADCAST_BYTES { size * HOT_BUILD_PENALTY } else { size }
         };
-        // The smaller side is built. Tracking its matches rules out a broadcast, which a keyless join needs.
+        let is_far_smaller = |side: usize| {
+            join.kind.shows() == [true, true]
+                && inputs[1 - side].rows > shrunk(MIN_SPREAD_SORT, 2.0).max(FAR_LARGER * inputs[side].rows)
+        };
+        // The smaller side is built. Tracking its matches rules out a broadcast, without which a keyless join runs at
+        // the gateway. That is still better than to build a large table on every node.
         if let Some(swapped) = join.kind.swapped()
             && if is_keyed || swapped.tracks_right() == join.kind.tracks_right() {
                 table(0) < table(1)
+            } else if let Some(small) = (0..2).find(|&side| is_far_smaller(side)) {
+                small == 0
             } else {
                 join.kind.tracks_right()
             }

@@ -28,7 +28,7 @@ pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
 pub use sink::sink_subqueries;
-pub use unnest::{over_cases, unnest};
+pub use unnest::{distinct, over_cases, unnest};
 
 use crate::bind::drop_from_dead_branches;
 use crate::eval::Evaluator;

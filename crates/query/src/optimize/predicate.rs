@@ -1,6 +1,6 @@
 //! What can be learned from a condition.
 
-use lg_value::{Expr, Kind, Type, Value};
+use lg_value::{Comparison, Expr, Kind, Type, Value};
 
 use super::doubt::computes;
 use crate::plan::{Ids, Op, Plan, expr};
@@ -23,6 +23,7 @@ fn split_into(mut condition: Expr, parts: &mut Vec<Expr>) {
         (Kind::Not, Some(Kind::Or)) => {
             condition.args.remove(0).args.into_iter().for_each(|arg| split_into(expr::not(arg), parts))
         }
+        _ if let Some(plain) = plainer(&condition) => split_into(plain, parts),
         (Kind::Or, _) if !expr::is_volatile(&condition) => {
             // (a AND b) OR (a AND c) is a AND (b OR c), and `a` may be a join key.
             let mut branches = branches(&condition);
@@ -36,6 +37,45 @@ fn split_into(mut condition: Expr, parts: &mut Vec<Expr>) {
         }
         _ => add(condition, parts),
     }
+}
+
+/// The test inside what query builders wrap around one, such as `= true`, `IS TRUE` or `CASE .. THEN 1 ELSE 0 END = 1`.
+/// It passes the same rows, though it may be NULL where `condition` is false.
+fn plainer(condition: &Expr) -> Option<Expr> {
+    let truth = Value::Bool(true);
+    let against_constant = |a: &Expr, b: &Expr, is_equal: bool| {
+        [(a, b), (b, a)].into_iter().find_map(|(own, other)| match (expr::as_constant(other)?, is_equal) {
+            (Value::Bool(wanted), _) => Some(own.clone().negated_if(*wanted != is_equal)),
+            (wanted, true) => condition_of(own, wanted),
+            _ => None,
+        })
+    };
+    match (&condition.kind, &condition.args[..]) {
+        (Kind::Compare(op @ (Comparison::Eq | Comparison::Ne)), [a, b]) => {
+            // An index serves a boolean column as it is written.
+            against_constant(a, b, *op == Comparison::Eq)
+                .filter(|_| !(a.args.is_empty() && b.args.is_empty()))
+        }
+        (Kind::Not, [Expr { kind: Kind::Distinct, args, .. }]) => against_constant(&args[0], &args[1], true),
+        (Kind::Not, [Expr { kind: Kind::Compare(Comparison::Ne), args, .. }]) => {
+            Some(expr::test(Kind::Compare(Comparison::Eq), args.clone()))
+        }
+        (Kind::Coalesce, [test, otherwise]) => {
+            (expr::as_constant(otherwise) == Some(&Value::Bool(false))).then(|| test.clone())
+        }
+        _ => condition_of(condition, &truth),
+    }
+    // Its parts may then be tested in any order, so none may rely on another to spare it a failure.
+    .filter(|plain| {
+        !plain.any(&mut |part| matches!(part.kind, Kind::And | Kind::Or)) || !plain.any(&mut computes)
+    })
+}
+
+/// If `case` chooses between `wanted` and another constant, what it chooses by.
+fn condition_of(case: &Expr, wanted: &Value) -> Option<Expr> {
+    let (Kind::Case, [test, then, otherwise]) = (&case.kind, &case.args[..]) else { return None };
+    let is_wanted = |result| Some(Comparison::Eq.test(expr::as_constant(result)?, wanted) == Some(true));
+    (is_wanted(then)? && !is_wanted(otherwise)?).then(|| test.clone())
 }
 
 pub fn add(condition: Expr, parts: &mut Vec<Expr>) {

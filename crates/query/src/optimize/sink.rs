@@ -1,6 +1,6 @@
-//! Moves a subquery in a branch beneath the inner join whose condition reads it, so that the condition can be a key.
+//! Moves a subquery beneath the inner join whose condition reads it, so that the condition can be a key.
 //!
-//! It may then run for more rows, which is safe as its errors are values.
+//! It may then run for more rows. In a branch its errors are values, and elsewhere no row is promised to be spared it.
 
 use lg_value::{Expr, Kind};
 
@@ -19,29 +19,40 @@ pub fn sink_subqueries(plan: &mut Plan) {
 fn sink_chain(plan: &mut Plan, conditions: &[&Expr]) {
     let Op::Apply { kind, inner } = &plan.op else { return };
     sink_chain(&mut plan.inputs[0], conditions);
-    let (JoinKind::Try(failure), Some(subquery)) = (kind, inner.op.nested()) else { return };
-    let (own, mut tested, mut beside) = (Ids::from_iter([failure.id]), Ids::default(), Ids::default());
+    let (subquery, own, guard) = match (kind, inner.op.nested()) {
+        (JoinKind::Try(failure), Some(subquery)) => {
+            (subquery, Ids::from_iter([failure.id]), expr::ids(inner.inputs[0].op.exprs()))
+        }
+        (JoinKind::Inner, _)
+            if inner.has_one_row() && !inner.stands_alone() && !inner.any_expr(expr::is_volatile) =>
+        {
+            (&**inner, inner.ids(), Ids::default())
+        }
+        _ => return,
+    };
+    let (mut tested, mut beside) = (Ids::default(), Ids::default());
     for condition in conditions.iter().filter(|condition| expr::reads(condition, &own)) {
         tested.extend(expr::ids([*condition]));
         if let Kind::Compare(_) = condition.kind {
             beside.extend(expr::ids(condition.args.iter().filter(|operand| expr::reads(operand, &own))));
         }
     }
-    let guard = expr::ids(inner.inputs[0].op.exprs());
     let (read, mut joined) = (subquery.outer_ids(), Joined::default());
     if !read.is_empty() {
         joined.conditions.extend(conditions.iter().copied().cloned());
         joined.add(&plan.inputs[0]);
     }
-    let sinking = Sinking { op: &plan.op, read, guard, tested, beside, joined: &joined };
+    let sinking = Sinking { op: &plan.op, own: &own, read, guard, tested, beside, joined: &joined };
     if !sinking.tested.is_empty() && sinking.place(&mut plan.inputs[0], false) {
         *plan = plan.take_input(0);
     }
 }
 
-/// A [`JoinKind::Try`], and the columns that bear on its place.
+/// An `Apply` that adds one row, and the columns that bear on its place.
 struct Sinking<'a> {
     op: &'a Op,
+    /// What a condition reads if it reads the answer.
+    own: &'a Ids,
     read: Ids,
     guard: Ids,
     /// What the conditions that read it read, and what their operands that read it do.
@@ -76,8 +87,7 @@ impl Sinking<'_> {
                 if let Some(inner) = op.nested_mut().filter(|_| !self.guard.is_disjoint(&rest)) {
                     inner.inputs[0] = Plan::unit();
                 }
-                let guard =
-                    op.nested().map(|inner| expr::ids(inner.inputs[0].op.exprs())).unwrap_or_default();
+                let guard = if self.guard.is_disjoint(&rest) { self.guard.clone() } else { Ids::default() };
                 let (read, tested, beside) = (self.read.clone(), self.tested.clone(), self.beside.clone());
                 if (Sinking { op: &op, read, guard, tested, beside, ..*self })
                     .place(&mut plan.inputs[side], spans)
@@ -94,7 +104,7 @@ impl Sinking<'_> {
 
     /// One that reads the row will run for all of `side`'s rows, which is worth it only to spare a join every pair.
     fn gives_only_key(&self, side: &Plan, rest: &Ids) -> bool {
-        let own = Ids::from_iter(self.op.defined().iter().map(|column| column.id));
+        let own = self.own.clone();
         let near = &side.ids() | &own;
         let (keys, others): (Vec<&Expr>, Vec<&Expr>) =
             self.joined.conditions.iter().partition(|test| expr::reads(test, &own));

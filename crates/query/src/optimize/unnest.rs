@@ -4,14 +4,17 @@
 //! them, and every group, window, sort and limit above is done for each number apart. Its conditions then become the
 //! conditions of joins. This is Neumann and Kemper's unnesting, with the cases known before it is planned.
 
+mod cases;
+
 use std::ops::Range;
-use std::sync::Arc;
 
 use lg_value::{Comparison, Expr, Type};
 
+pub use self::cases::distinct;
 use super::decorrelate::{as_lists, pull_up};
 use super::predicate::split;
 use crate::batch::Batch;
+use crate::eval::Evaluator;
 use crate::plan::{
     Call, Column, Edge, Held, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, SortKey, Source, Window,
     WindowCall, WindowFunction, expr, zero_counts,
@@ -19,21 +22,33 @@ use crate::plan::{
 
 /// `plan` with the `columns` of `cases` added. The first is a case's number, and the others are what `plan` reads from
 /// outside. `None` if that could change an answer, or be slower by more than a constant.
-pub fn unnest(plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -> Option<Plan> {
+pub fn unnest(
+    plan: Plan,
+    columns: &[Column],
+    cases: Batch,
+    names: &mut Names,
+    eval: &Evaluator,
+) -> Option<Plan> {
     // A recursion may have no end, and a row's own run stops when it has enough.
     if plan.ops().iter().any(|op| matches!(op, Op::Recursive(_))) {
         return None;
     }
     match plan.op {
         Op::Apply { kind: JoinKind::Inner, inner } if plan.inputs[0].is_unit() => {
-            unnest(*inner, columns, cases, names)
+            unnest(*inner, columns, cases, names, eval)
         }
-        _ => over_cases(plan, columns, cases, names),
+        _ => over_cases(plan, columns, cases, names, eval),
     }
 }
 
 /// As [`unnest`]. But an `Apply` of a unit stays one, of the cases, and so becomes the joins that it would anywhere.
-pub fn over_cases(mut plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -> Option<Plan> {
+pub fn over_cases(
+    mut plan: Plan,
+    columns: &[Column],
+    cases: Batch,
+    names: &mut Names,
+    eval: &Evaluator,
+) -> Option<Plan> {
     if plan.any_expr(expr::is_volatile) {
         return None;
     }
@@ -46,11 +61,12 @@ pub fn over_cases(mut plan: Plan, columns: &[Column], cases: Batch, names: &mut 
             *node = Plan::unit().then(lists);
         }
     });
-    Unnester { cases: Arc::new(vec![cases]), names }.lower(plan, columns)
+    Unnester { cases, names, eval }.lower(plan, columns)
 }
 
 struct Unnester<'a> {
-    cases: Arc<Vec<Batch>>,
+    cases: Batch,
+    eval: &'a Evaluator,
     names: &'a mut Names,
 }
 
@@ -62,6 +78,13 @@ impl Unnester<'_> {
             return Some(self.table(case));
         } else if !is_correlated(&plan) && !is_sorted(&plan) {
             return Some(self.table(case).join(JoinKind::Inner, plan, Vec::new()));
+        }
+        compute_after_limit(&mut plan, &ids);
+        if matches!(plan.op, Op::Aggregate(_) | Op::Limit { .. })
+            && scans(&plan)
+            && let Some(narrowed) = self.narrowed(&plan, case)
+        {
+            return self.share(narrowed, case);
         }
         match &mut plan.op {
             Op::Filter(_) | Op::Compute(_) | Op::Expand { .. } | Op::Apply { .. } => {}
@@ -103,11 +126,7 @@ impl Unnester<'_> {
     }
 
     fn table(&self, case: &[Column]) -> Plan {
-        let columns = case.iter().cloned().zip(0..).collect();
-        Plan::new(
-            Op::Held(Held { source: Source::Cases, columns, batches: Some(self.cases.clone()) }),
-            Vec::new(),
-        )
+        cases::table(self.cases.clone(), case)
     }
 
     /// Makes `plan` read a copy of the cases, whose columns it returns.
@@ -181,8 +200,11 @@ impl Unnester<'_> {
         }
         let rows = match self.best(&input, case, &mut order, read) {
             Some(best) => best,
-            // Numbering all of a case's rows is worth it only if they are few.
-            None if is_own_list || input.ops().into_iter().any(|op| has_equality(op, case)) => {
+            // Numbering all of a case's rows is worth it only if they are few, or it is done once.
+            None if is_own_list
+                || self.cases.rows == 1
+                || input.ops().into_iter().any(|op| has_equality(op, case)) =>
+            {
                 self.lower(input, case)?
             }
             None => return None,
@@ -256,6 +278,21 @@ impl Unnester<'_> {
         columns.extend_from_slice(case);
         Some(Plan::new(Op::Union { columns, sources }, inputs))
     }
+}
+
+/// Moves a select list above its limit where that reads `outer`, so that choosing the rows depends on less of it.
+fn compute_after_limit(plan: &mut Plan, outer: &Ids) {
+    let Op::Limit { .. } = plan.op else { return };
+    let (mut input, mut sorted_by) = (&mut plan.inputs[0], Ids::default());
+    if let Op::Sort { .. } = input.op {
+        sorted_by = expr::ids(input.op.exprs());
+        input = &mut input.inputs[0];
+    }
+    let Op::Compute(columns) = &mut input.op else { return };
+    let can_wait =
+        |(column, value): &mut (Column, Expr)| expr::reads(value, outer) && !sorted_by.contains(&column.id);
+    let later = columns.extract_if(.., can_wait).collect();
+    *plan = std::mem::replace(plan, Plan::unit()).compute(later);
 }
 
 /// Its rows leave in the order of a sort.

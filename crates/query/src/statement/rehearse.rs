@@ -124,7 +124,7 @@ impl Statement {
     }
 
     /// How many rows these operators read.
-    async fn rows_of(&self, ops: Vec<&Op>) -> Result<u64> {
+    pub(super) async fn rows_of(&self, ops: Vec<&Op>) -> Result<u64> {
         let mut rows = 0_u64;
         for op in ops {
             rows = rows.saturating_add(match op {
@@ -138,7 +138,7 @@ impl Statement {
 }
 
 /// It comes from the cluster or the client, and not from anything that the subquery computes.
-fn is_interruption(error: &Error) -> bool {
+pub(super) fn is_interruption(error: &Error) -> bool {
     matches!(&error.state.as_str()[..2], "08" | "40" | "57" | "58" | "72")
 }
 
