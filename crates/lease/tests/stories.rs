@@ -145,6 +145,18 @@ fn a_pinned_holder_outlives_its_term() {
     assert_eq!(s.table.pinned_in(&row(9)).count(), 0);
 }
 
+#[test]
+fn pinned_holders_are_found_once_each_among_very_many_claims() {
+    let mut s = Story::default();
+    assert!((100..10_000).all(|n| s.lock(1, row(n), Exclusive)));
+    assert!(s.lock(2, row(5), Exclusive) && s.lock(3, row(6), Shared) && s.lock(4, row(7), Exclusive));
+    (1..4).for_each(|n| s.table.set_term(txn(n), Term::Pinned { at: Timestamp(n), prepared: false }));
+    let pinned = |span| Vec::from_iter(s.table.pinned_in(&span).map(|(holder, ..)| holder));
+    assert_eq!(pinned(range(0, 100)), [txn(2)]);
+    assert_eq!(pinned(range(6, 100)), []);
+    assert!(pinned(range(6, 10_000)) == [txn(1)]);
+}
+
 /// Holder 0 has 10,000 rows and stops for eight seconds. A waiter for each row keeps renewing.
 #[test]
 fn the_eight_second_pause() {

@@ -1,23 +1,18 @@
 //! Counts what the sessions' thread allocates for each of the main job's statements.
 
+mod in_process;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use futures::future::join_all;
 use lg_client::{Answer, Client, Param};
-use lg_mux::MemoryNetwork;
-use lg_node::Node;
-use lg_shard::MemoryDisk;
 use lg_threads::busy;
 use lg_threads::crowd::Home;
-use lg_types::{Host, NodeId, Result};
+use lg_types::Result;
 use tikv_jemallocator::Jemalloc;
-use tokio::net::TcpListener;
 
 const CREATE: &str =
     "CREATE TABLE IF NOT EXISTS shipments (id bigint PRIMARY KEY, version bigint, status text)";
@@ -69,41 +64,6 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-async fn start_node(network: &MemoryNetwork, id: u16) -> (Node, Arc<MemoryDisk>) {
-    let control = lg_control::Config {
-        zone: None,
-        machine: format!("machine-{id}"),
-        peer_addr: format!("node-{id}"),
-        sql_addr: String::new(),
-        http_addr: String::new(),
-        seeds: (1..=6).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
-        remove_after: Duration::from_secs(3600),
-    };
-    let (rows, tablet) = Default::default();
-    let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
-    let (config, disk) = (lg_node::Config { control, store, rows, tablet }, MemoryDisk::new(id.into()));
-    let host = Host::simulated(NodeId(id), Duration::from_secs(1_800_000_000), id.into());
-    let node = Node::start(host, network.start(NodeId(id)), disk.clone(), config);
-    let node = node.await.unwrap();
-    node.join().await.unwrap();
-    (node, disk)
-}
-
-async fn serve_sql((node, disk): &(Node, Arc<MemoryDisk>), home: Home) -> (lg_sql::Server, String) {
-    let (host, net, control) = (node.host.clone(), node.net.clone(), node.plane.clone());
-    let queries = lg_query::Config { memory_bytes: 1 << 30, spill_dir: "/nonexistent".into() };
-    let engine =
-        lg_query::Engine::start(host.clone(), net.clone(), control.clone(), node.storage.clone(), queries);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("postgresql://leasegrid:secret@{}/leasegrid", listener.local_addr().unwrap());
-    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    let tls =
-        lg_tls::certificate::server_config(&made.cert.pem(), &made.signing_key.serialize_pem()).unwrap();
-    let access = lg_sql::Access::new(lg_sql::Tls::new(tls, &made.cert.pem()).unwrap(), "secret".into());
-    let (gateway, disk) = (node.gateway.clone(), disk.clone());
-    (lg_sql::start(lg_sql::Config { host, net, control, gateway, engine, disk, listener, home, access }), url)
-}
-
 /// Keeps each step's least count, since some runs also fill a cache, wait in line or follow a tablet.
 struct Meter {
     client: Client,
@@ -141,10 +101,10 @@ impl Meter {
 
 async fn measure(home: Home) -> BTreeMap<&'static str, usize> {
     home.spawn(async { IS_COUNTED.set(true) }, Vec::new());
-    let network = MemoryNetwork::new(1);
-    let nodes = join_all((1..=6).map(|id| start_node(&network, id))).await;
-    let servers = join_all(nodes.iter().map(|node| serve_sql(node, home.clone()))).await;
-    let client = Client::connect(&servers[0].1.parse().unwrap()).await.unwrap();
+    in_process::with_cluster(home, async |client, _| least_counts(client).await).await
+}
+
+async fn least_counts(client: Client) -> BTreeMap<&'static str, usize> {
     let (mut meter, mut whole_rounds) = (Meter { client, least: BTreeMap::new() }, 0);
     for id in 0..100 {
         match meter.run_all(id).await {

@@ -286,6 +286,7 @@ impl Gateway {
         retry.first_sent.get_or_insert_with(Instant::now);
         let request =
             Request { layout: table.version, waited, ..Request::to(tablet, self.host.clock.now(), op) };
+        self.host.meters.owner_requests.add(1);
         let reply = match lane {
             Lane::Lease => Either::Left(Box::pin(self.call_renewal(tablet, request))),
             _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),

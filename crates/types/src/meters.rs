@@ -13,6 +13,8 @@ use crate::NodeId;
 pub struct Meters {
     /// Transactions and single statements whose writes this node's gateway saw saved.
     pub commits: Counter,
+    /// Requests to owners whose answers this node's gateway has waited for.
+    pub owner_requests: Counter,
     /// Calls that renew explicit leases, as this node's gateway timed them.
     pub renewals: Latencies,
     /// Leases that ran out, at tablets that this node owns.

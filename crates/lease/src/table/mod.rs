@@ -28,6 +28,9 @@ const SWEEP_SLICE: usize = 16_384;
 /// Room for this many claims and holders is kept when there are none.
 const SPARE_ROOM: usize = 1024;
 
+/// With more than this for each holder, a search of a range goes through the holders.
+const MANY_CLAIMS_EACH: usize = 16;
+
 #[derive(Default)]
 pub struct LockTable {
     held: Held,
@@ -342,11 +345,22 @@ impl LockTable {
         span: &'a Span,
         mode: Mode,
     ) -> impl Iterator<Item = (Holder, Timestamp, bool)> {
-        self.held.conflicting(span, mode).filter_map(|claim| {
-            let holding = self.holding_of(claim);
-            let Term::Pinned { at, prepared } = holding.term else { return None };
-            Some((holding.holder, at, prepared))
-        })
+        // A range may hold a million claims of one large transaction, which reads that range in each statement.
+        let by_holder =
+            matches!(span, Span::Range(_)) && self.claims.len() > MANY_CLAIMS_EACH * self.holdings.len();
+        let by_claim =
+            (!by_holder).then(|| self.held.conflicting(span, mode).map(|claim| self.holding_of(claim)));
+        let is_rival = move |claim: &Claim| mode.rivals().contains(&claim.mode);
+        let pinned = by_holder.then(|| self.live.values()).into_iter().flatten().filter(move |&&holding| {
+            matches!(self.holdings[holding].term, Term::Pinned { .. })
+                && self.find_held(holding, span, is_rival).is_some()
+        });
+        by_claim.into_iter().flatten().chain(pinned.map(|&holding| &self.holdings[holding])).filter_map(
+            |holding| {
+                let Term::Pinned { at, prepared } = holding.term else { return None };
+                Some((holding.holder, at, prepared))
+            },
+        )
     }
 
     /// The granted claims that conflict with one on `span`.

@@ -110,15 +110,34 @@ impl Limits {
     }
 }
 
-/// `IS NOT DISTINCT FROM` is the equality of two rows of one field, which are never NULL themselves.
+/// `IS NOT DISTINCT FROM` is the equality of two rows of one field, which are never NULL themselves. A comparison of
+/// longer rows is put together again.
 fn as_comparison(condition: &Expr) -> Expr {
-    let row =
-        |field: &Expr| Expr::new(Kind::List, Type::Record([field.ty.clone()].into()), vec![field.clone()]);
+    let (op, fields) = match (&condition.kind, &condition.args[..]) {
+        (Kind::Not, [Expr { kind: Kind::Distinct, args, .. }]) => (Comparison::Eq, vec![&args[..]]),
+        (Kind::Or, _) if let Some(compared) = compared_fields(condition) => compared,
+        _ => return condition.clone(),
+    };
+    let [left, right] = [0, 1].map(|side| {
+        let ty = Type::Record(fields.iter().map(|pair| pair[side].ty.clone()).collect());
+        Expr::new(Kind::List, ty, fields.iter().map(|pair| pair[side].clone()).collect())
+    });
+    expr::compare(op, left, right)
+}
+
+/// For `a < x OR a = x AND b <= y`: `<=`, and the pairs of fields of `(a, b) <= (x, y)`.
+fn compared_fields(condition: &Expr) -> Option<(Comparison, Vec<&[Expr]>)> {
+    use Comparison::*;
     match (&condition.kind, &condition.args[..]) {
-        (Kind::Not, [Expr { kind: Kind::Distinct, args, .. }]) => {
-            expr::compare(Comparison::Eq, row(&args[0]), row(&args[1]))
+        (&Kind::Compare(op), pair) => Some((op, vec![pair])),
+        (Kind::Or, [first, Expr { kind: Kind::And, args, .. }]) if let [tie, rest] = &args[..] => {
+            let (op, rest) = compared_fields(rest)?;
+            let agrees =
+                matches!((&first.kind, op), (Kind::Compare(Lt), Lt | Le) | (Kind::Compare(Gt), Gt | Ge));
+            (agrees && tie.kind == Kind::Compare(Eq) && tie.args == first.args)
+                .then(|| (op, [vec![&first.args[..]], rest].concat()))
         }
-        _ => condition.clone(),
+        _ => None,
     }
 }
 

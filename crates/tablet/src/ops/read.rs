@@ -133,7 +133,8 @@ impl Serve for Read {
         if has_range && self.at.is_none() && !leased && tablet.issue().is_err() {
             page.newest = tablet.host.clock.now();
         }
-        Ok((page, After::Confirmed))
+        // No successor writes at or below a snapshot that is fixed, so even a deposed owner has its rows.
+        Ok((page, if self.at.is_some() && !leased { After::Nothing } else { After::Confirmed }))
     }
 
     fn key(&self) -> Option<&Key> {
@@ -150,7 +151,8 @@ impl Serve for FreshRead {
         for span in &self.0.spans {
             tablet.await_writes(span, |at, prepared| prepared && at <= arrived)?;
         }
-        self.0.step(tablet, progress)
+        // Only a true owner can tell that nothing is newer.
+        self.0.step(tablet, progress).map(|(page, _)| (page, After::Confirmed))
     }
 
     fn key(&self) -> Option<&Key> {

@@ -11,6 +11,8 @@ use lg_types::{Host, Mode, NodeId, Span, SqlState};
 use lg_value::Change;
 use tokio::time::sleep;
 
+use tokio::time::timeout;
+
 use crate::cluster::*;
 
 #[tokio::test(start_paused = true)]
@@ -47,6 +49,26 @@ async fn an_owner_that_was_deposed_unawares_answers_nothing() {
     assert!(read.is_none() && lock.is_none() && renew.is_none() && commit.is_none());
     c.kill(c.owner());
     assert_eq!(c.get(TABLE, 1).await, Some(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unconfirmed_owner_reads_only_snapshots_that_no_successor_can_change() {
+    let c = Cluster::start().await;
+    let (hold, old) = (c.acquire(1).await.unwrap(), c.tablet(TABLE, 1));
+    let before = c.write_under(&hold, 1, 10).await.unwrap();
+    c.control.cut_off(old.owner.node, true);
+    // Its stores stop answering, as they do once they are sealed.
+    let stores = old.group.iter().copied().filter(|&node| node != old.owner.node);
+    stores.for_each(|node| c.kill(node));
+
+    let (fixed, fresh, leased) = tokio::join!(
+        timeout(SECOND, c.send(&old, read(1, Some(before)))),
+        timeout(SECOND, c.send(&old, FreshRead(read(1, Some(before))))),
+        timeout(SECOND, c.send(&old, Read { under: vec![hold.clone()], ..read(1, Some(before)) })),
+    );
+    assert_eq!(fixed.unwrap().unwrap().unwrap().rows.len(), 1);
+    let above_ceiling = timeout(SECOND, c.send(&old, read(1, Some(before.plus(60 * SECOND))))).await;
+    assert!(fresh.is_err() && leased.is_err() && above_ceiling.is_err());
 }
 
 #[tokio::test(start_paused = true)]
