@@ -1,5 +1,7 @@
-# A guarded list exhausts the gateway (open)
+# A guarded list exhausts the gateway
 
-This is what the fix in [list_behind_or_exhausts_gateway](list_behind_or_exhausts_gateway.md) left. That file says who found it, what causes it and why it stays.
+This is what the fix in [list_behind_or_exhausts_gateway](list_behind_or_exhausts_gateway.md) left.
 
-- **Test:** `tests/faults/open/guarded_list_exhausts_gateway.py`.
+- **Cause:** outer rows were gathered up to 8 MiB as columns. That is 700,000 integers, and each then took hundreds of bytes as a case.
+- **Fix:** a batch of cases takes at most a sixteenth of the memory that is free. The rows still pass through the gateway.
+- **Test:** `tests/faults/long/guarded_list_exhausts_gateway.py`.

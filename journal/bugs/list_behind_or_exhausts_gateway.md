@@ -8,5 +8,5 @@
 - **Cost:** the subquery's tables are read twice as often, and are read even if no row reaches the branch. So it is done only for 1,000 outer rows or more, and 20 rows read for each.
 - **What stays guarded:** a subquery that fails on some row, is volatile or recursive, reads a materialized query, has a `LIMIT` without an order, [may pair many rows with many](rare_branch_is_joined_for_every_pair.md), or is correlated
   and computes from both rows or from its aggregates, as `avg` does. So does one over sorted or listed rows, or within a subquery that runs for each row.
-  Its outer rows still pass through the gateway, as `tests/faults/open/guarded_list_exhausts_gateway.py` shows.
+  Its outer rows still pass through the gateway, as `tests/faults/long/guarded_list_exhausts_gateway.py` shows.
 - **Test:** `tests/faults/long/list_behind_or_exhausts_gateway.py` and `tests/clients/test_differential_branches.py`.

@@ -3,7 +3,8 @@
 //! A tablet's owner is both its lock manager and the only writer of its log. Three rules keep it safe:
 //!
 //! - **Every answer has authority.** It leaves only after an append is saved, or stores have confirmed
-//!   the epoch, since the request arrived. So a deposed owner cannot answer at all.
+//!   the epoch, since the request arrived. So a deposed owner can only read a snapshot that no successor
+//!   could change, which needs none.
 //! - **Fence, settle, then grant.** A key stays locked until its holder's admitted writes, and the end of
 //!   its explicit lease, are saved. The next holder therefore reads them, and tokens reach stores in order.
 //! - **Time never goes back.** Tokens and timestamps are issued under a ceiling that is already saved, and

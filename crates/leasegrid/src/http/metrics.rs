@@ -104,6 +104,7 @@ struct Scrape {
 fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
     let all = [
         ("commits", "Writing transactions saved through this node.", &meters.commits),
+        ("owner_requests", "Requests that this node's sessions sent to owners.", &meters.owner_requests),
         ("leases_expired", "Leases that ran out at this node's tablets.", &meters.leases_expired),
         ("tablets_opened", "Takeovers, moves and changes of group onto this node.", &meters.tablets_opened),
         ("cold_lookups", "Lookups that went to segments.", &meters.cold_lookups),
