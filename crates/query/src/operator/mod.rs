@@ -159,10 +159,14 @@ impl Worker {
             (self.site.clone(), plan.number, batch::schema(batch::types(&plan.output)));
         let (mut input, mut turn, mut resting) = (input.fuse(), Turn::new(), false);
         let looks_ahead = shrunk(!may_start_a_side(plan), false);
+        let (is_small, mut put_back) =
+            (|rows, bytes| rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32, None);
         let poll = move |cx: &mut std::task::Context| {
             let (mut ready, mut rows, mut bytes) = (Vec::new(), 0, 0);
-            while ready.is_empty() || looks_ahead && rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32 {
-                let next = if ready.is_empty() && std::mem::take(&mut resting) {
+            while ready.is_empty() || looks_ahead && is_small(rows, bytes) {
+                let next = if put_back.is_some() {
+                    Poll::Ready(put_back.take())
+                } else if ready.is_empty() && std::mem::take(&mut resting) {
                     cx.waker().wake_by_ref();
                     Poll::Pending
                 } else if resting {
@@ -172,9 +176,14 @@ impl Worker {
                 };
                 lg_memory::check()?;
                 // Resting only after a batch ensures progress, however many operators are stacked.
-                resting = next.is_ready() && turn.is_over();
+                resting |= next.is_ready() && turn.is_over();
                 match next {
                     Poll::Ready(Some(batch)) if batch.rows == 0 => {}
+                    // Joining a large batch to a few rows would copy it, and perhaps decode it.
+                    Poll::Ready(Some(batch)) if rows > 0 && !is_small(batch.rows, batch.bytes()) => {
+                        put_back = Some(batch);
+                        break;
+                    }
                     Poll::Ready(Some(batch)) => {
                         (rows, bytes) = (rows + batch.rows, bytes + batch.bytes());
                         ready.push(batch);
