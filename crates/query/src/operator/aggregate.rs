@@ -91,7 +91,7 @@ fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, r
             }
             return;
         }
-        match spill::gather(site, input, shape, round, |batch| cost(aggregate, batch)).await? {
+        match spill::gather(site, input, shape, round, 0, |batch| cost(aggregate, batch)).await? {
             Gathered::Memory(batches, _memory) => {
                 let (mut groups, mut turn) = (Groups::new(aggregate, &site.eval, true)?, Turn::new());
                 for batch in batches {

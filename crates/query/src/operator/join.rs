@@ -79,8 +79,9 @@ pub fn build(
 ) -> Result<impl Future<Output = Result<Arc<Built>>> + use<>> {
     let (joiner, right) = (Joiner::new(worker, join, plan)?, worker.start(&plan.inputs[1])?);
     let promise = join.sieve.map(|sieve| Promise::new(worker, sieve, join.broadcast || !plan.spread));
+    let expected_rows = plan.inputs[1].rows as usize / joiner.shares;
     Ok(async move {
-        let built = joiner.build(right, 1).await?;
+        let built = joiner.build(right, 1, expected_rows).await?;
         if let (Some(promise), Built::Table(Indexed { table, .. })) = (promise, &*built) {
             promise.keep(Summary::new(&table.keys, table.rows_with_every_key(), joiner.shares));
         }
@@ -120,10 +121,10 @@ impl Joiner {
         })
     }
 
-    async fn build(&self, right: Batches, round: u64) -> Result<Arc<Built>> {
+    async fn build(&self, right: Batches, round: u64, expected_rows: usize) -> Result<Arc<Built>> {
         let (site, shape) = (&self.worker.site, &self.sides[1]);
         let cost = |batch: &Batch| 2 * batch.bytes() + Table::ROW_BYTES * batch.rows;
-        Ok(Arc::new(match spill::gather(site, right, shape, round, cost).await? {
+        Ok(Arc::new(match spill::gather(site, right, shape, round, expected_rows, cost).await? {
             Gathered::Disk(spill) => Built::Disk(spill),
             Gathered::Memory(batches, memory) => {
                 let rows = Batch::concat(batches, &shape.schema)?;
@@ -170,7 +171,7 @@ impl Joiner {
                 Built::Disk(right) => {
                     let left = Spill::write(&self.worker.site, map(left, Batch::plain), &self.sides[0], round).await?;
                     for share in 0..spill::SHARES {
-                        let built = self.build(right.read(share), round + 1).await?;
+                        let built = self.build(right.read(share), round + 1, 0).await?;
                         for await batch in self.clone().run(built, left.read(share), round + 1) {
                             yield batch?;
                         }

@@ -1,5 +1,7 @@
 //! Holds an operator's input: in memory if it fits, and otherwise on disk, split into shares by key.
 
+mod held;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,8 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lg_types::Result;
 use lg_value::{Expr, Type};
 
+use self::held::Held;
 use super::Turn;
-use crate::batch::{self, Batch, Batches};
+use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::Evaluator;
 use crate::exchange::codec;
 use crate::exchange::split::Splitter;
@@ -54,23 +57,27 @@ pub enum Gathered {
 }
 
 /// `cost` is the memory that the operator will need for a batch. `round` counts splits, from 1.
+/// An operator that will join up the batches gives its `expected_rows`, and any other zero.
 pub async fn gather(
     site: &Site,
     mut input: Batches,
     shape: &Shape,
     round: u64,
+    expected_rows: usize,
     cost: impl Fn(&Batch) -> usize,
 ) -> Result<Gathered> {
-    let (mut batches, memory, mut turn) = (Vec::new(), site.budget.reservation(), Turn::new());
+    let (mut held, memory, mut turn) =
+        (Held::new(shape.schema.clone(), expected_rows), site.budget.reservation(), Turn::new());
     while let Some(batch) = input.try_next().await? {
         let (bytes, total) = (cost(&batch), memory.size() + cost(&batch));
-        batches.push(batch);
+        held.push(batch)?;
         if total <= ALWAYS_FITS {
             memory.grow(bytes);
         } else if total > MAX_IN_MEMORY || memory.try_grow(bytes).is_err() {
             if round > MAX_ROUNDS || shape.keys.is_empty() {
                 return Err(memory::exhausted("the set of rows that share one join or group key"));
             }
+            let batches = held.finish()?.into_iter().flat_map(|batch| batch.chunks(BATCH_ROWS, BATCH_BYTES));
             let held = stream::iter(batches).map(move |batch| {
                 let _until_all_are_written = &memory;
                 Ok(batch)
@@ -79,7 +86,7 @@ pub async fn gather(
         }
         turn.share().await;
     }
-    Ok(Gathered::Memory(batches, memory))
+    Ok(Gathered::Memory(held.finish()?, memory))
 }
 
 pub struct Spill {
