@@ -13,6 +13,7 @@ use arrow::compute::{self, FilterBuilder};
 use arrow::datatypes::DataType;
 use lg_types::{Error, Result, error};
 
+use crate::strings::{SHORT, append_bytes, pick_offsets, pick_strings};
 use crate::symbols::Symbols;
 
 #[derive(Debug)]
@@ -123,7 +124,7 @@ impl CodedBuilder {
             offsets.push(0);
             offsets
         });
-        let codes = Vec::with_capacity(like.codes().len() * rows / like.len().max(1) + crate::SHORT);
+        let codes = Vec::with_capacity(like.codes().len() * rows / like.len().max(1) + SHORT);
         CodedBuilder { symbols: like.symbols.clone(), codes, offsets, nulls: NullBufferBuilder::new(rows) }
     }
 
@@ -134,7 +135,18 @@ impl CodedBuilder {
             own.extend(theirs[rows.start + 1..][..rows.len()].iter().map(|end| end.wrapping_add(shift)));
         }
         let codes = from.code_offsets[rows.start] as usize..from.code_offsets[rows.end] as usize;
-        crate::append_bytes(&mut self.codes, &from.codes, codes);
+        append_bytes(&mut self.codes, &from.codes, codes);
+        self.append_nulls(from, rows);
+    }
+
+    pub fn pick(&mut self, from: &Coded, rows: &[u32]) {
+        let [code_offsets, text_offsets] = &mut self.offsets;
+        pick_strings(&from.code_offsets, &from.codes, rows, code_offsets, &mut self.codes);
+        pick_offsets(&from.text_offsets, rows, text_offsets);
+        self.append_nulls(from, rows.iter().map(|&row| row as usize));
+    }
+
+    fn append_nulls(&mut self, from: &Coded, rows: impl ExactSizeIterator<Item = usize>) {
         match &from.nulls {
             None => self.nulls.append_n_non_nulls(rows.len()),
             Some(nulls) => rows.for_each(|row| self.nulls.append(nulls.is_valid(row))),

@@ -14,9 +14,9 @@
 mod builder;
 mod coded;
 mod reader;
+mod strings;
 pub mod symbols;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, StringArray};
@@ -28,9 +28,8 @@ use lg_value::{Layout, Row, RowWriter, Type, Value, key};
 pub use builder::Builder;
 pub use coded::{Coded, CodedBuilder, concat, filter, plain};
 pub use reader::Reader;
-
-/// A string this short is copied as a whole block, which is quicker than a call to copy just its bytes.
-pub const SHORT: usize = 32;
+use strings::append_bytes;
+pub use strings::{SHORT, pick_strings};
 
 pub fn data_type(ty: &Type) -> DataType {
     match *ty {
@@ -102,18 +101,6 @@ fn assemble(
     } else {
         Arc::new(binary)
     })
-}
-
-/// Appends `bytes[range]`, which is usually [`SHORT`].
-#[inline]
-pub fn append_bytes(out: &mut Vec<u8>, bytes: &[u8], range: Range<usize>) {
-    match bytes[range.start..].first_chunk::<SHORT>().filter(|_| range.len() <= SHORT) {
-        Some(block) => {
-            out.extend_from_slice(block);
-            out.truncate(out.len() - SHORT + range.len());
-        }
-        None => out.extend_from_slice(&bytes[range]),
-    }
 }
 
 pub fn to_values(ty: &Type, array: &dyn Array) -> Result<Vec<Value>> {

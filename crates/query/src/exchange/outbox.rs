@@ -181,10 +181,13 @@ impl Producer {
                 plain.push((consumer, batch.compacted()?));
                 continue;
             }
+            if open.rows == 0 {
+                // Growing would copy it. A small query takes little room all the same.
+                open.bytes.reserve(batch.bytes() / 2 + MESSAGE_BYTES.min(8 * batch.bytes()));
+            }
             open.add(consumer, &batch, &self.outbox.coders);
             if open.bytes.len() >= MESSAGE_BYTES {
                 full.push(open.take());
-                open.bytes.reserve(2 * MESSAGE_BYTES);
             }
         }
         Ok(())

@@ -37,9 +37,7 @@ impl Pile {
     pub fn add(&mut self, source: &Source, rows: &[u32]) {
         match (self, source) {
             (Pile::Plain(pile), Source::Plain(data)) => pile.add(data, rows),
-            (Pile::Coded(pile), Source::Coded(coded)) => {
-                rows.iter().for_each(|&row| pile.append(coded, row as usize..row as usize + 1))
-            }
+            (Pile::Coded(pile), Source::Coded(coded)) => pile.pick(coded, rows),
             _ => unreachable!("a pile's sources are alike"),
         }
     }
@@ -115,11 +113,7 @@ impl Plain {
                 positions.for_each(|row| out.extend_from_slice(&bytes[row * *width..][..*width]));
             }
             Values::Strings(ends, out) => {
-                let (offsets, bytes) = (data.buffer::<i32>(0), data.buffers()[1].as_slice());
-                ends.extend(positions.map(|row| {
-                    lg_columns::append_bytes(out, bytes, offsets[row] as usize..offsets[row + 1] as usize);
-                    out.len() as i32
-                }));
+                lg_columns::pick_strings(data.buffer(0), &data.buffers()[1], rows, ends, out)
             }
         }
     }

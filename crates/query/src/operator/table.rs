@@ -84,21 +84,18 @@ impl Spread {
         if span < (4 * rows).max(DIRECT_BUCKETS) {
             return (Spread::Direct { least, last: span + 1 }, span + 2);
         }
-        let pages =
-            (span / PAGE < rows).then(|| Spread::pages(integers.iter().flatten(), least, span, 3 * rows));
+        let pages = (span / PAGE < rows).then(|| Spread::pages(integers.values(), least, span, 3 * rows));
         pages.flatten().unwrap_or((Spread::Stretches { mask: hashed - 1 }, hashed))
     }
 
     /// `None` if that would take over `most` buckets.
-    fn pages(
-        keys: impl Iterator<Item = i64>,
-        least: u64,
-        span: usize,
-        most: usize,
-    ) -> Option<(Spread, usize)> {
+    fn pages(keys: &[i64], least: u64, span: usize, most: usize) -> Option<(Spread, usize)> {
         let (mut starts, mut buckets) = (vec![0; span / PAGE + 2], PAGE);
-        for key in keys {
-            let start = &mut starts[(key as u64).wrapping_sub(least) as usize / PAGE];
+        // What lies beneath a NULL may be out of range.
+        for place in
+            keys.iter().map(|&key| (key as u64).wrapping_sub(least) as usize).filter(|&place| place <= span)
+        {
+            let start = &mut starts[place / PAGE];
             if *start == 0 {
                 (*start, buckets) =
                     (buckets as u32, Some(buckets + PAGE).filter(|&buckets| buckets <= most)?);
