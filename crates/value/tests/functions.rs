@@ -8,6 +8,9 @@ use lg_value::{Coercion, Context, Enum, Expr, Function, Inputs, Labels, Type, Va
 fn extremes(ty: &Type) -> Vec<Value> {
     let near_one = format!("1.{}1", "0".repeat(2500));
     let texts = match ty {
+        Type::Record(fields) => {
+            return extremes(&fields[0]).into_iter().map(|own| vec![own].into()).collect();
+        }
         Type::Bool => "t|f",
         Type::Int2 => "0|-1|32767|-32768",
         Type::Int4 => "0|1|-1|13|2147483647|-2147483648",
