@@ -71,6 +71,7 @@ pub struct Node {
     pub engine: Arc<Engine>,
     pub store: Arc<Store<Plans>>,
     pub hints: Hints,
+    pub token_limit: Arc<crate::store::TokenLimit>,
     pub spare: Arc<Spare>,
     pub sessions: Sessions,
     /// For sessions and logins together.
@@ -99,6 +100,7 @@ pub fn start(config: Config) -> Server {
         .map_or(usize::MAX, |limit| limit as usize);
     let max_sockets = files - RESERVED_FILES.min(files / 4);
     let node = Arc::new(Node {
+        token_limit: crate::store::TokenLimit::start(gateway.clone()),
         host,
         net,
         control,

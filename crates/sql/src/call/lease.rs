@@ -243,6 +243,7 @@ impl Executor<'_> {
         let (table, terms, mut row) = (lg_txn::Table::new(leased.id, leased.version), first.terms()?, None);
         let wanted_row = self.session.granted.is_followed.then_some(&mut row);
         let tokens = self.session.txn.acquire_with_row(table, &spans, &terms, wanted_row).await?;
+        self.session.node.token_limit.check(&tokens).await?;
         if let Some(row) = row {
             self.session.granted.keep(table, spans[0].start().clone(), row);
         }

@@ -1,18 +1,16 @@
 //! What a change to the catalog means for feeds.
 //!
 //! A transaction that changes a table's shape also deletes the empty key, which no row has. Readers meet that *marker*
-//! among the table's changes, at the very time of the commit. Storage that it replaces stays until the marker expires.
+//! among the table's changes, at the very time of the commit.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lg_catalog::{Entry, Feed, Table};
-use lg_types::{Key, Result, TableId, error};
+use lg_types::{Key, Result, error};
 use lg_value::{Type, Value};
 
-use super::{Draft, Editor};
-use crate::server::Node;
+use super::Draft;
 use crate::session::Session;
 
 const LONGEST_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -36,22 +34,13 @@ pub(super) fn set_retention(table: &mut Table, value: Option<&str>) -> Result<()
     Ok(())
 }
 
-impl Editor<'_> {
-    /// Call before anything is written to a table's new storage.
-    pub(super) async fn keep_changes_from_start(&mut self, table: &Table) -> Result<()> {
-        let Some(feed) = &table.feed else { return Ok(()) };
-        self.session.node.gateway.keep_changes(table.id, Some(feed.retention), true).await
-    }
-}
-
-pub(super) async fn before_commit(session: &mut Session, draft: &mut Draft) -> Result<()> {
+pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Result<()> {
     let (base, current) = (draft.base.clone(), draft.current.clone());
     for edit in base.edits(&current) {
         let (old, new) = (edit.old.and_then(Entry::table), edit.new.and_then(Entry::table));
         // Only then does the transaction hold the whole table.
         let Some(new) = new.filter(|new| old.is_none_or(|old| old.version != new.version)) else { continue };
         let Some(retention) = new.feed.as_ref().map(|feed| feed.retention) else { continue };
-        session.node.gateway.keep_changes(new.id, Some(retention), false).await?;
         let mut feed = Feed { retention, since: new.version, past: Vec::new() };
         if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(&base), old.feed.as_ref()?))) {
             let now = session.node.host.clock.now();
@@ -68,29 +57,4 @@ pub(super) async fn before_commit(session: &mut Session, draft: &mut Draft) -> R
         Arc::make_mut(&mut draft.current).put(Table { feed: Some(feed), ..Table::clone(new) });
     }
     Ok(())
-}
-
-/// Takes out of `unused` the storage that feeds may still read.
-pub(super) async fn after_commit(
-    node: &Node,
-    Draft { base, current, .. }: &Draft,
-    unused: &mut Vec<TableId>,
-) {
-    let mut outcomes = Vec::new();
-    for edit in base.edits(current) {
-        if let Some((old, new)) = edit.old.and_then(Entry::table).zip(edit.new.and_then(Entry::table))
-            && old.feed.is_some()
-            && new.feed.is_none()
-        {
-            outcomes.push(node.gateway.keep_changes(new.id, None, false).await);
-        }
-    }
-    let feeds = current.tables().take_while(|_| !unused.is_empty()).filter_map(|table| table.feed.as_ref());
-    let past = BTreeSet::from_iter(feeds.flat_map(|feed| &feed.past).map(|(shape, _)| shape.storage));
-    for id in Vec::from_iter(unused.extract_if(.., |id| past.contains(id))) {
-        outcomes.push(node.gateway.retire_table(id).await.map(drop));
-    }
-    for error in outcomes.into_iter().filter_map(Result::err) {
-        tracing::warn!(%error, "some tablets could not be told that they may free room");
-    }
 }

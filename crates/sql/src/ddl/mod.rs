@@ -29,6 +29,7 @@ mod index;
 mod materialized;
 mod rebase;
 mod rename;
+pub mod retention;
 mod role;
 mod schema;
 mod sequence;
@@ -101,16 +102,21 @@ impl Draft {
     }
 }
 
-/// What this misses, the next change to the catalog sweeps up.
+/// For storage that no committed catalog has named, or whose changes nobody reads.
 fn destroy(node: &Arc<Node>, storage: Vec<TableId>) {
     for id in storage {
         let gateway = node.gateway.clone();
-        tokio::spawn(async move {
-            if let Err(error) = gateway.drop_table(id).await {
-                tracing::warn!(%id, %error, "unused storage could not be dropped yet");
-            }
-        });
+        drop_later(id, async move { gateway.drop_table(id).await });
     }
+}
+
+/// What this misses, the next change to the catalog sweeps up.
+fn drop_later(id: TableId, dropping: impl Future<Output = Result<()>> + Send + 'static) {
+    tokio::spawn(async move {
+        if let Err(error) = dropping.await {
+            tracing::warn!(%id, %error, "unused storage could not be dropped yet");
+        }
+    });
 }
 
 /// One statement's edit of the catalog.
@@ -262,21 +268,20 @@ pub async fn save_password(session: &mut Session, changed: &Role) -> Result<()> 
 }
 
 pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()> {
-    let mut result = match save_draft(session, &mut draft).await {
+    let result = match save_draft(session, &mut draft).await {
         Ok(unused) => session.txn.commit().await.map(|()| unused),
         Err(error) => {
             session.txn.rollback().await;
             Err(error)
         }
     };
-    match &mut result {
+    match &result {
         Ok(unused) => {
             if session.temporary.is_some_and(|schema| draft.current.entry(schema).is_some()) {
                 session.temporary_since.get_or_insert(draft.current.version);
             }
             session.node.announce(&draft.base, &draft.current).await;
-            feed::after_commit(&session.node, &draft, unused).await;
-            destroy(&session.node, unused.clone());
+            retention::after_commit(&session.node, &draft, unused);
         }
         Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
             session.node.announce(&draft.base, &draft.current).await
@@ -318,7 +323,8 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
         Arc::make_mut(&mut draft.current).version += 1;
     }
     let unused = unused_storage(session, draft).await;
-    feed::before_commit(session, draft).await?;
+    retention::before_commit(&session.node, draft).await?;
+    feed::mark_new_shapes(session, draft)?;
     if !matches!(session.is_restoring(), Ok(true)) {
         store::check_size(&draft.base, &draft.current)?;
     }

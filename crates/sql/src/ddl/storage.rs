@@ -87,6 +87,7 @@ impl Editor<'_> {
         }
         let id = node.gateway.create_table().await?;
         draft.iter_mut().for_each(|draft| draft.created.push(id));
+        self.keep_changes_from_start(id, None).await?;
         Ok((id, guard))
     }
 
@@ -161,7 +162,7 @@ impl Editor<'_> {
 
     pub(super) async fn new_storage_for(&mut self, table: &mut Table) -> Result<()> {
         table.id = self.storage_to_fill(table, None).await?;
-        self.keep_changes_from_start(table).await?;
+        self.keep_changes_from_start(table.id, Some(table)).await?;
         for position in 0..table.indexes.len() {
             table.indexes[position].id = self.storage_to_fill(table, Some(&table.indexes[position])).await?;
         }

@@ -72,6 +72,7 @@ impl Viewer {
             Ok(health) => (health.problems, health.notes),
             Err(_) => (vec![self.node.control.diagnose().await], Vec::new()),
         };
+        let notes = notes.into_iter().chain(crate::Archiving::note(&self.node.gateway).await);
         let (problems, notes) = (repeat("problem").zip(problems), repeat("note").zip(notes));
         Ok(problems.chain(notes).map(|(kind, message)| vec![text(kind), text(message)]).collect())
     }

@@ -1,0 +1,125 @@
+//! How long each storage keeps its changes: for its table's feeds, or for the cluster's archive if that is longer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lg_catalog::{Catalog, Entry, Table};
+use lg_rows::{Cutoff, Position};
+use lg_txn::Wait;
+use lg_types::{KeyRange, Result, TableId, Timestamp, error};
+
+use super::{Draft, Editor};
+use crate::server::Node;
+use crate::store::Archiving;
+
+const TOLD_AT_ONCE: usize = 32;
+
+async fn for_archive(node: &Node) -> Result<Option<Duration>> {
+    Ok(Archiving::read(&node.gateway).await?.map(|archiving| archiving.retention))
+}
+
+fn for_feeds(table: &Table, storage: TableId) -> Option<Duration> {
+    table.feed.as_ref().filter(|_| storage == table.id).map(|feed| feed.retention)
+}
+
+/// Of a table and of each of its indexes.
+fn retentions(
+    catalog: &Catalog,
+    entry: &Entry,
+    archive: Option<Duration>,
+) -> Vec<(TableId, Option<Duration>)> {
+    let archive = archive.filter(|_| !catalog.is_temporary(entry));
+    entry
+        .storage()
+        .map(|id| (id, entry.table().and_then(|table| for_feeds(table, id)).max(archive)))
+        .collect()
+}
+
+/// Tells some storage what it is now. Call it for all once archiving has begun or ended.
+pub async fn apply(node: &Node, is_wanted: impl Fn(&TableId) -> bool) -> Result<()> {
+    // Commits of the catalog choose under this lease too, so the latest choice is the right one.
+    let mut txn = node.gateway.session(crate::ADMIN);
+    let (catalog, archive) =
+        (node.store.lock_version(&mut txn, Wait::Forever).await?, for_archive(node).await?);
+    let all = catalog.entries().flat_map(|entry| retentions(&catalog, entry, archive));
+    let wanted = all.chain([(TableId::CATALOG, archive)]).filter(|(id, _)| is_wanted(id));
+    let calls = Vec::from_iter(wanted.map(|(id, retention)| node.gateway.keep_changes(id, retention, false)));
+    stream::iter(calls).buffer_unordered(TOLD_AT_ONCE).try_collect::<()>().await?;
+    txn.commit().await
+}
+
+impl Editor<'_> {
+    /// Call before anything is written to new storage, and again if it is for the rows of `table`.
+    pub(super) async fn keep_changes_from_start(&mut self, id: TableId, table: Option<&Table>) -> Result<()> {
+        let node = &self.session.node;
+        let archive = if self.is_private { None } else { for_archive(node).await? };
+        match table.and_then(|table| for_feeds(table, id)).max(archive) {
+            None => Ok(()),
+            retention => node.gateway.keep_changes(id, retention, true).await,
+        }
+    }
+}
+
+/// Tells the tables that it changes, which also mends any whose log `accept-loss` has given up.
+pub(super) async fn before_commit(node: &Node, Draft { base, current, created, .. }: &Draft) -> Result<()> {
+    let version = |entry: Option<&Entry>| Some(entry?.table()?.version);
+    let changed = base.edits(current).filter(|edit| version(edit.old) != version(edit.new));
+    for entry in Vec::from_iter(changed.filter_map(|edit| edit.new)) {
+        let archive = for_archive(node).await?.filter(|_| !current.is_temporary(entry));
+        for (id, retention) in retentions(current, entry, archive) {
+            if archive.is_some() && created.contains(&id) {
+                check_kept_from_start(node, id).await?;
+            }
+            if retention.is_some() {
+                node.gateway.keep_changes(id, retention, false).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
+    let start = Position::after(Timestamp::MIN);
+    match node
+        .gateway
+        .changes(&node.engine.storage, id, KeyRange::default(), start.clone())
+        .peek(start.at)
+        .await
+    {
+        Err(gone) if gone.detail.as_deref() == Some(Cutoff::Start.detail()) => Err(error!(
+            SERIALIZATION_FAILURE,
+            "archiving began while this transaction was making a table or an index"
+        )),
+        // Whatever else has cost those changes must fail the archive, and no writer.
+        _ => Ok(()),
+    }
+}
+
+/// Frees what no feed needs any more, and destroys `unused` storage as soon as its readers allow.
+pub(super) fn after_commit(node: &Arc<Node>, Draft { base, current, .. }: &Draft, unused: &[TableId]) {
+    let fed =
+        |entry: Option<&Entry>| entry?.table().filter(|table| table.feed.is_some()).map(|table| table.id);
+    let reset = base.edits(current).filter(|edit| edit.new.is_some() && fed(edit.new).is_none());
+    let reset = Vec::from_iter(
+        reset.filter(|edit| fed(edit.old).is_some()).flat_map(|edit| edit.new).flat_map(Entry::storage),
+    );
+    if !reset.is_empty() {
+        let node = node.clone();
+        tokio::spawn(async move {
+            if let Err(error) = apply(&node, |id| reset.contains(id)).await {
+                tracing::warn!(%error, "a table may go on keeping its changes");
+            }
+        });
+    }
+    let feeds = current.tables().take_while(|_| !unused.is_empty()).filter_map(|table| table.feed.as_ref());
+    let past = BTreeSet::from_iter(feeds.flat_map(|feed| &feed.past).map(|(shape, _)| shape.storage));
+    for &id in unused {
+        let (gateway, is_past) = (node.gateway.clone(), past.contains(&id));
+        super::drop_later(id, async move {
+            let archived = Archiving::read(&gateway).await?.map_or(Timestamp::MAX, |own| own.archived);
+            gateway.drop_table_once_read(id, if is_past { Timestamp::MIN } else { archived }).await
+        });
+    }
+}
