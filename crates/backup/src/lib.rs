@@ -26,6 +26,7 @@ use lg_value::Type;
 pub use backup::backup;
 pub use import::{Dialect, Import};
 pub use restore::restore;
+pub use source::Source;
 pub use tokens::Tokens;
 
 /// A table's columns as its files hold them. What Parquet has no exact type for is kept as text.

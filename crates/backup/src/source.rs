@@ -35,8 +35,13 @@ impl Source {
         Ok(Source { cluster, urls, patience: FIRST_PATIENCE })
     }
 
-    pub fn alone(url: &Url) -> Source {
-        Source { cluster: String::new(), urls: vec![url.clone()], patience: FIRST_PATIENCE }
+    pub async fn of_any_role(url: &Url) -> Result<Source> {
+        match Source::find(url).await {
+            Err(error) if state_of(&error) == Some(SqlState::INSUFFICIENT_PRIVILEGE) => {
+                Ok(Source { cluster: String::new(), urls: vec![url.clone()], patience: FIRST_PATIENCE })
+            }
+            found => found,
+        }
     }
 
     pub fn nodes(&self) -> usize {

@@ -3,6 +3,7 @@
 mod admin;
 mod backup;
 mod demo;
+mod feed;
 mod http;
 mod import;
 mod local;
@@ -81,6 +82,8 @@ enum Command {
     Restore(backup::RestoreArgs),
     /// Load CSV or Parquet files into a table, on all nodes at once. Each file is all or nothing
     Import(import::ImportArgs),
+    /// Print the changes of some tables as they commit, as lines of JSON
+    Feed(feed::FeedArgs),
     /// Generate load through SQL, and check the answers
     #[command(subcommand)]
     Bench(lg_bench::Workload),
@@ -108,6 +111,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(args) => block_on(backup::backup(args))?,
         Command::Restore(args) => block_on(backup::restore(args))?,
         Command::Import(args) => block_on(import::import(args))?,
+        Command::Feed(args) => block_on(feed::feed(args))?,
         Command::Bench(workload) => block_on(workload.run())?,
         Command::Up(args) => local::up(&args)?,
         Command::Down(at) => say(format!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?))?,

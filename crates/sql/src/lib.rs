@@ -13,6 +13,7 @@ mod call;
 mod connection;
 mod ddl;
 mod driver;
+mod feed;
 mod heading;
 mod heavy;
 mod last_run;

@@ -11,13 +11,12 @@ use futures::StreamExt;
 use indicatif::ProgressStyle;
 use lg_client::{Client, Url};
 use lg_copy::plain_name;
-use lg_types::SqlState;
 use lg_value::{quote_identifier, quote_literal};
 
 pub use self::csv::Dialect;
 use crate::feed::Feeder;
+use crate::progress_bar;
 use crate::source::Source;
-use crate::{progress_bar, state_of};
 
 const PROGRESS: &str = "{prefix:10} {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
 
@@ -42,10 +41,7 @@ impl Import {
     pub async fn run(&self, url: &Url, mut report: impl FnMut(&Path, Result<u64>)) -> Result<()> {
         let files = files_in(&self.paths)?;
         let table = &Table::find(&mut Client::connect_to_cluster(url).await?, &self.table).await?;
-        let source = &match Source::find(url).await {
-            Err(error) if state_of(&error) == Some(SqlState::INSUFFICIENT_PRIVILEGE) => Source::alone(url),
-            found => found?.reachable().await,
-        };
+        let source = &Source::of_any_role(url).await?.reachable().await;
         let bar = &progress_bar("Importing", files.iter().map(|(_, bytes)| bytes).sum());
         bar.set_style(ProgressStyle::with_template(PROGRESS)?);
         let load = async |(nth, (path, _)): (usize, (PathBuf, u64))| {

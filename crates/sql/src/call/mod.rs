@@ -8,6 +8,7 @@ mod backup;
 mod clock;
 mod counter;
 mod facts;
+mod feed;
 mod lease;
 mod sequence;
 mod signature;
@@ -53,6 +54,7 @@ pub enum Call {
     Storage,
     ExportSnapshot,
     ScanPiece,
+    Feed,
     RowId,
     TransactionId,
     TransactionIdIfAssigned,
@@ -175,6 +177,9 @@ impl Executor<'_> {
             }
             (Call::FirstBackup, [note]) => backup::first_backup(self.session, note.as_str()).await,
             (Call::KeepSnapshot, [earlier]) => backup::keep_snapshot(self.session, earlier).await,
+            (Call::Feed, args) if let Some(args) = args.first_chunk() => {
+                feed::next_page(self.session, args).await
+            }
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Call::NextValue, [Value::Text(name)]) => {
                 sequence::next_value(self.session, name, rows_left).await.map(Value::Int)

@@ -70,6 +70,8 @@ macro_rules! with_terms {
 }
 
 const NAMED_LEASE: &[(&str, Takes)] = &[("table", Takes::Text), ("key", Takes::Key), ("token", Takes::Int)];
+const FEED: &[(&str, Takes)] =
+    &[("tables", Takes::Text), ("cursor", Takes::Text), ("snapshot", Takes::Bool), ("wait", Takes::Interval)];
 const TEXT: (&str, Takes) = ("", Takes::Text);
 const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
@@ -111,6 +113,7 @@ static FUNCTIONS: &[Signature] = &[
     function("leasegrid_storage", Call::Storage, &[TEXT], Type::Text),
     function("leasegrid_scan_piece", Call::ScanPiece, &[TEXT, TEXT, INT], Type::Bytea),
     function("leasegrid_forget_aborts", Call::ForgetAborts, &[], Type::Void),
+    Signature { name: "leasegrid_feed", call: Call::Feed, takes: FEED, required: 0, returns: Type::Text },
     function("pg_current_xact_id", Call::TransactionId, &[], Type::Int8),
     function("pg_export_snapshot", Call::ExportSnapshot, &[], Type::Text),
     function("txid_current", Call::TransactionId, &[], Type::Int8),

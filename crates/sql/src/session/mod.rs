@@ -58,6 +58,8 @@ pub struct Session {
     pub leased: leased::LeasedTables,
     pub statements: prepared::Prepared,
     pub portals: Portals,
+    /// The one that it last read.
+    pub feed: Option<Box<crate::feed::Feed>>,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
 }
@@ -87,6 +89,7 @@ impl Session {
             leased: Default::default(),
             statements: Default::default(),
             portals: Portals::default(),
+            feed: None,
             notices: Vec::new(),
         }
     }

@@ -1,0 +1,98 @@
+//! The `feed` command, which prints what `leasegrid_feed` returns, and goes on through another node if one fails.
+
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use lg_backup::Source;
+use lg_client::{Client, Param};
+use lg_types::SqlState;
+use serde::Deserialize;
+
+use crate::backup::Target;
+use crate::secrets::write_private;
+
+/// It gives up once no node has answered for this long.
+const PATIENCE: Duration = Duration::from_secs(300);
+const BETWEEN_TRIES: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct FeedArgs {
+    /// Tables that have the option keep_changes
+    #[arg(required_unless_present_any = ["cursor", "cursor_file"])]
+    tables: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+    /// Begin with all the tables' rows, unless there is a cursor to go on from
+    #[arg(long)]
+    snapshot: bool,
+    /// Go on after the line that had this cursor
+    #[arg(long)]
+    cursor: Option<String>,
+    /// Go on from the cursor in this file, if it exists, and save each one there once it is printed
+    #[arg(long, value_name = "FILE", conflicts_with = "cursor")]
+    cursor_file: Option<PathBuf>,
+    /// Stop once the feed has caught up
+    #[arg(long)]
+    once: bool,
+}
+
+/// A page's last line.
+#[derive(Deserialize)]
+struct Mark {
+    cursor: String,
+    caught_up: bool,
+}
+
+pub async fn feed(mut args: FeedArgs) -> Result<()> {
+    if let Some(path) = &args.cursor_file {
+        args.cursor = match std::fs::read_to_string(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            text => Some(text.with_context(|| format!("cannot read {}", path.display()))?.trim().into()),
+        };
+    }
+    let (mut source, mut last_page) = (Source::of_any_role(&args.target.url().await?).await?, Instant::now());
+    loop {
+        let Err(error) = follow(&mut args, &mut source, &mut last_page).await else { return Ok(()) };
+        match error.downcast_ref::<lg_types::Error>() {
+            Some(cause) if may_pass(cause.state) && last_page.elapsed() < PATIENCE => {}
+            Some(lg_types::Error { detail: Some(detail), .. }) => return Err(anyhow!("{error:#}\n{detail}")),
+            _ => return Err(error),
+        }
+        eprintln!("{error:#}; trying again");
+        source.note_broken_connection(&error);
+        tokio::time::sleep(BETWEEN_TRIES.max(last_page.elapsed() / 20)).await;
+    }
+}
+
+/// Failures of a connection, a node or a tablet's owner.
+fn may_pass(state: SqlState) -> bool {
+    ["08", "40", "53", "57P", "58"].iter().any(|class| state.as_str().starts_with(class))
+}
+
+async fn follow(args: &mut FeedArgs, source: &mut Source, last_page: &mut Instant) -> Result<()> {
+    let mut client = source.connect().await?;
+    loop {
+        let page = source.while_it_answers(next_page(&mut client, args)).await?;
+        let Mark { cursor, caught_up } = serde_json::from_str(page.rsplit('\n').next().unwrap_or_default())?;
+        writeln!(std::io::stdout(), "{page}").context("cannot print the feed")?;
+        if let Some(path) = &args.cursor_file {
+            write_private(path, &cursor)?;
+        }
+        // The tables may be renamed from now on.
+        (args.tables, args.cursor, *last_page) = (Vec::new(), Some(cursor), Instant::now());
+        source.note_progress();
+        if args.once && caught_up {
+            return Ok(());
+        }
+    }
+}
+
+async fn next_page(client: &mut Client, args: &FeedArgs) -> Result<String> {
+    let sql = "SELECT leasegrid_feed(nullif($1, ''), CASE WHEN $2 THEN $3 END, $4, $5)";
+    let (tables, wait) = (args.tables.join(","), if args.once { "0" } else { "1 second" });
+    let (has_cursor, cursor) = (args.cursor.is_some(), args.cursor.as_deref().unwrap_or_default());
+    let params: [Param; 5] = [&tables, &has_cursor, &cursor, &args.snapshot, &wait];
+    Ok(client.query(sql, &params).await?.only_row()?.get(0)?)
+}

@@ -1,0 +1,125 @@
+//! A feed's lines of JSON (docs/feed.md). Changes are in Debezium's envelope.
+
+use std::fmt::Write;
+
+use lg_catalog::{DATABASE, Shape, type_sql};
+use lg_rows::RowChange;
+use lg_types::{Result, Timestamp};
+use lg_value::json::{from_value, quote};
+use lg_value::{Context, Row, Type, Value, key};
+
+use crate::session::micros_since_1970;
+
+/// A table's shape, with the text that all its lines share.
+pub struct Envelope {
+    pub shape: Shape,
+    names: Vec<String>,
+    source: String,
+}
+
+pub struct Lines {
+    pub text: String,
+    /// One moment in the cluster's time, and in milliseconds since 1970.
+    now: (Timestamp, i64),
+}
+
+impl Envelope {
+    pub fn new(shape: Shape) -> Envelope {
+        let (schema, table) = (quote(&shape.schema), quote(&shape.name));
+        Envelope {
+            names: shape.columns.iter().map(|column| quote(&column.name)).collect(),
+            source: format!(r#""connector":"leasegrid","db":"{DATABASE}","schema":{schema},"table":{table}"#),
+            shape,
+        }
+    }
+}
+
+/// As `to_json` has it under the default settings, but on one line.
+fn json(value: &Value, ty: &Type) -> String {
+    let text = from_value(value, ty, &Context::default());
+    if ty.holds(&Type::Json) { text.replace(['\n', '\r'], " ") } else { text }
+}
+
+impl Lines {
+    pub fn new(now: Timestamp) -> Lines {
+        Lines { text: String::new(), now: (now, micros_since_1970() / 1000) }
+    }
+
+    pub fn snapshot_row(&mut self, of: &Envelope, row: &Row, at: Timestamp) -> Result<()> {
+        self.new_row(of, 'r', row).map(|()| self.end_event(of, at, true))
+    }
+
+    pub fn change(&mut self, of: &Envelope, change: &RowChange, at: Timestamp) -> Result<()> {
+        match (&change.row, change.had_row) {
+            // Its transaction inserted it too.
+            (None, Some(false)) => return Ok(()),
+            (None, _) => {
+                self.text += r#"{"op":"d","before":"#;
+                self.object(of, of.shape.key.iter().copied().zip(&key::decode(&change.position.key)?));
+                self.text += r#","after":null"#;
+            }
+            (Some(row), Some(false)) => self.new_row(of, 'c', row)?,
+            (Some(row), _) => self.new_row(of, 'u', row)?,
+        }
+        self.end_event(of, at, false);
+        Ok(())
+    }
+
+    pub fn truncation(&mut self, of: &Envelope, at: Timestamp) {
+        self.text += r#"{"op":"t","before":null,"after":null"#;
+        self.end_event(of, at, false);
+    }
+
+    pub fn definition(&mut self, of: &Envelope, at: Timestamp) {
+        let shown = of.shape.columns.iter().enumerate().filter(|(_, column)| !column.hidden);
+        let columns = shown.map(|(id, column)| {
+            let (name, ty, missing) =
+                (&of.names[id], quote(&type_sql(&column.ty)), json(&column.missing, &column.ty));
+            let labels = column.ty.enumeration().map_or(String::new(), |own| {
+                let labels = Vec::from_iter(own.labels.names().map(quote));
+                format!(r#","labels":[{}]"#, labels.join(","))
+            });
+            format!(r#"{{"id":{id},"name":{name},"type":{ty},"missing":{missing}{labels}}}"#)
+        });
+        let columns = Vec::from_iter(columns).join(",");
+        let key = Vec::from_iter(of.shape.key.iter().map(|&column| &*of.names[column])).join(",");
+        let _ = write!(self.text, r#"{{"definition":{{"columns":[{columns}],"key":[{key}]}}"#);
+        self.end_event(of, at, false);
+    }
+
+    pub fn mark(&mut self, resolved: Option<Timestamp>, is_caught_up: bool, cursor: &str) {
+        let resolved = resolved.map_or(String::new(), |at| format!(r#""resolved":"{at}","#));
+        let _ = write!(self.text, r#"{{{resolved}"caught_up":{is_caught_up},"cursor":"{cursor}"}}"#);
+    }
+
+    fn new_row(&mut self, of: &Envelope, op: char, row: &Row) -> Result<()> {
+        let _ = write!(self.text, r#"{{"op":"{op}","before":null,"after":"#);
+        let values = row.decode()?;
+        let shown = of.shape.columns.iter().enumerate().filter(|(_, column)| !column.hidden);
+        self.object(of, shown.map(|(nth, column)| (nth, values.get(nth).unwrap_or(&column.missing))));
+        Ok(())
+    }
+
+    fn object<'a>(&mut self, of: &Envelope, values: impl Iterator<Item = (usize, &'a Value)>) {
+        self.text.push('{');
+        for (count, (column, value)) in values.enumerate() {
+            let comma = if count > 0 { "," } else { "" };
+            self.text.extend([comma, &of.names[column], ":", &json(value, &of.shape.columns[column].ty)]);
+        }
+        self.text.push('}');
+    }
+
+    /// Times are strings, since many readers of JSON round numbers of that size.
+    fn end_event(&mut self, Envelope { source, .. }: &Envelope, at: Timestamp, is_snapshot: bool) {
+        let (clock, now) = self.now;
+        let then = now - clock.since(at).as_millis() as i64;
+        let _ = writeln!(
+            self.text,
+            r#","source":{{{source},"snapshot":"{is_snapshot}","commit":"{at}","ts_ms":{then}}},"ts_ms":{now}}}"#
+        );
+    }
+
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.now = Lines::new(now).now;
+    }
+}

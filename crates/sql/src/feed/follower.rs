@@ -1,0 +1,79 @@
+//! One table's changes, from each of its shapes to the next. `ddl/feed.rs` marks where those begin.
+
+use lg_catalog::{Catalog, Oid, Table};
+use lg_rows::{Position, changes_are_gone};
+use lg_txn::ChangeReader;
+use lg_types::{KeyRange, Result, Timestamp, error};
+
+use super::cursor::Place;
+use super::envelope::{Envelope, Lines};
+use crate::server::Node;
+
+pub struct Follower {
+    pub oid: Oid,
+    pub envelope: Envelope,
+    /// As [`Place::moved_at`].
+    moved_at: Timestamp,
+    reader: ChangeReader,
+}
+
+pub fn followed(catalog: &Catalog, oid: Oid) -> Result<&Table> {
+    let table = catalog.entry(oid).and_then(|entry| entry.table()).map(|table| &**table);
+    table.ok_or_else(|| {
+        error!(UNDEFINED_TABLE, "a table of this feed has been dropped, or is in another cluster")
+    })
+}
+
+impl Follower {
+    pub fn resume(node: &Node, catalog: &Catalog, place: Place) -> Result<Follower> {
+        let Place { oid, since, storage, moved_at, position } = place;
+        let shape =
+            followed(catalog, oid)?.shapes(catalog).find(|own| (own.since, own.storage) == (since, storage));
+        let reader = node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), position);
+        Ok(Follower { oid, envelope: Envelope::new(shape.ok_or_else(changes_are_gone)?), moved_at, reader })
+    }
+
+    pub fn place(&self) -> Place {
+        let (shape, position) = (&self.envelope.shape, self.reader.position().clone());
+        Place { oid: self.oid, since: shape.since, storage: shape.storage, moved_at: self.moved_at, position }
+    }
+
+    /// Nothing that it has yet to send is older.
+    pub fn time(&self) -> Timestamp {
+        self.reader.position().at.max(self.moved_at)
+    }
+
+    /// Afterwards its time is past `until`, or that of its next change.
+    pub async fn look_ahead(&mut self, until: Timestamp) -> Result<()> {
+        self.reader.peek(until).await.map(drop)
+    }
+
+    /// Sends that change.
+    pub async fn advance(&mut self, node: &Node, lines: &mut Lines) -> Result<()> {
+        let at = self.time();
+        match self.reader.pop() {
+            Some(change) if change.position.key.is_empty() => {
+                Box::pin(self.enter_next_shape(node, at, lines)).await
+            }
+            Some(change) => lines.change(&self.envelope, &change, at),
+            None => Ok(()),
+        }
+    }
+
+    async fn enter_next_shape(&mut self, node: &Node, at: Timestamp, lines: &mut Lines) -> Result<()> {
+        let (catalog, old) = (node.store.refresh().await?, self.envelope.shape.clone());
+        let mut from_old =
+            followed(&catalog, self.oid)?.shapes(&catalog).skip_while(|own| own.since != old.since);
+        let new = from_old.nth(1).ok_or_else(changes_are_gone)?;
+        let mut place = Place { since: new.since, storage: new.storage, ..self.place() };
+        if new.storage != old.storage {
+            lines.truncation(&self.envelope, at);
+            (place.moved_at, place.position) = (at, Position::after(Timestamp::MIN));
+        }
+        *self = Follower::resume(node, &catalog, place)?;
+        if (new.schema, new.name, new.columns, new.key) != (old.schema, old.name, old.columns, old.key) {
+            lines.definition(&self.envelope, at);
+        }
+        Ok(())
+    }
+}
