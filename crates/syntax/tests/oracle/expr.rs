@@ -80,9 +80,9 @@ fn symbol(mut parts: Vec<String>) -> Read<String> {
 pub fn expr(node: &mut Node) -> Read<Expr> {
     Ok(match node.kind().as_str() {
         "A_Const" => Expr::literal(literal(node)?),
-        "ColumnRef" => {
-            Expr::Column(name(node.all("fields", |part| part.optional_text("sval").ok_or("*".into()))?))
-        }
+        "ColumnRef" => Expr::Column(name(
+            node.all("fields", |part| Ok(part.optional_text("sval").unwrap_or("*".into())))?,
+        )),
         "ParamRef" => Expr::Param(node.number("number") as usize),
         "MergeSupportFunc" => {
             node.skip(&["msftype"]);
@@ -123,10 +123,10 @@ pub fn expr(node: &mut Node) -> Read<Expr> {
         "GroupingFunc" => call("grouping", node.all("args", expr)?),
         "MinMaxExpr" => call(&node.text("op")["IS_".len()..].to_lowercase(), node.all("args", expr)?),
         "SQLValueFunction" => {
-            if matches!(node.number("typmod"), 0..6) {
-                return node.unknown();
-            }
-            call(&node.text("op")["SVFOP_".len()..].trim_end_matches("_N").to_lowercase(), Vec::new())
+            let digits = Some(node.number("typmod")).filter(|digits| (0..6).contains(digits));
+            let args =
+                Vec::from_iter(digits.map(|digits| Expr::literal(Literal::Number(digits.to_string()))));
+            call(&node.text("op")["SVFOP_".len()..].trim_end_matches("_N").to_lowercase(), args)
         }
         "JsonParseExpr" => {
             let value = node.one("expr", |value| {

@@ -71,7 +71,7 @@ fn with_trees_for_text(mut command: Command) -> Command {
 
 fn follows_time_word(text: &str, position: u32) -> bool {
     static BEFORE: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"(?is)(extract|^set\b.*time[\Wé]+zone)[\Wé]*$").unwrap());
+        LazyLock::new(|| Regex::new(r"(?is)(extract|^(set|alter)\b.*time[\Wé]+zone)[\Wé]*$").unwrap());
     BEFORE.is_match(&String::from_iter(text.chars().take(position as usize - 1)))
 }
 

@@ -3,7 +3,7 @@
 use lg_syntax::ast::*;
 
 use crate::define::unordered;
-use crate::expr::{expr, items, name, sort_by, window};
+use crate::expr::{expr, items, name, sort_by, type_name, window};
 use crate::postgres::{Node, Read};
 
 pub fn relation(node: &mut Node) -> Read<Name> {
@@ -232,7 +232,11 @@ fn from_item(node: &mut Node) -> Read<FromItem> {
             let Expr::Call(call) = node.nodes("functions")[0].nodes("items").remove(0).read(expr)? else {
                 return node.unknown();
             };
-            Source::Function { call, ordinality: node.flag("ordinality") }
+            let columns = node.all("coldeflist", |column| {
+                column.skip(&["is_local"]);
+                Ok((column.text("colname"), column.one("typeName", type_name)?))
+            })?;
+            Source::Function { call, ordinality: node.flag("ordinality"), columns }
         }
         "JoinExpr" => Source::Join(Box::new(join(node)?)),
         _ => return node.unknown(),
