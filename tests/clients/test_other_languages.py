@@ -1,15 +1,21 @@
-"""Runs the node-postgres and JDBC programs, which check their own answers."""
+"""Runs the node-postgres, Kysely and JDBC programs, which check their own answers."""
 
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from conftest import run
+from twins import new_database
 
 HERE = Path(__file__).parent
 
 
 def test_node_postgres(url):
     assert run("node", HERE / "node.mjs", url) == "ok\n"
+
+
+def test_kysely(url):
+    with new_database(url) as own:
+        run("node", HERE / "kysely.mjs", own)
 
 
 def test_jdbc(url):
