@@ -17,6 +17,7 @@ mod eval;
 mod exchange;
 mod explain;
 mod hash;
+mod held;
 mod memory;
 mod operator;
 mod optimize;

@@ -8,7 +8,7 @@ use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::batch::Batch;
+use crate::held::HeldRows;
 use crate::plan::{Names, Plan, Rooted, Source};
 use crate::shortcut::{Bypasses, Shortcut};
 
@@ -53,8 +53,7 @@ impl Common {
     }
 }
 
-pub(crate) type HeldRows = Arc<Vec<Batch>>;
-pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<Result<HeldRows>>>>>;
+pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<Result<Arc<HeldRows>>>>>>;
 
 /// The results that all parts share in one execution of their statement.
 #[derive(Clone, Default)]

@@ -101,7 +101,7 @@ impl Run {
             },
             outcome = self.output.try_next() => outcome,
             () = self.site.0.engine.spill_disk.until_hung(|| self.site.0.budget.has_run_out()) => {
-                Err(error!(IO_ERROR, "the query must spill, and this node's disk does not answer; use another node"))
+                Err(crate::spill_disk::hung())
             }
         }
     }

@@ -67,6 +67,15 @@ impl SpillDisk {
         result
     }
 
+    /// For the gateway, whose work no other node can take over.
+    pub async fn unless_hung<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = self.until_hung(|| true) => Err(hung()),
+        }
+    }
+
     /// Returns once it has hung while it `is_needed`.
     pub async fn until_hung(&self, is_needed: impl Fn() -> bool) {
         loop {
@@ -101,6 +110,10 @@ impl Spilled {
         let (file, mut bytes) = (self.file.clone(), vec![0; (end - start) as usize]);
         self.disk.clone().run(move |_| file.read_exact_at(&mut bytes, start).map(|()| bytes))
     }
+}
+
+pub fn hung() -> Error {
+    error!(IO_ERROR, "the query must spill, and this node's disk does not answer; use another node")
 }
 
 fn failed(cause: io::Error) -> Error {

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
-use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ScanOptions, ScanPart};
 use lg_types::{Error, NodeId, Result, SqlState, shrunk};
@@ -19,9 +18,10 @@ use parking_lot::Mutex;
 
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
-use crate::memory::{self, Budget};
+use crate::held::HeldRows;
+use crate::memory::Budget;
 use crate::optimize::{self, Doubt, Doubts, Estimator, ScanFacts, Width, bounds};
-use crate::part::{HeldRows, Holds};
+use crate::part::Holds;
 use crate::placement::{self, Located};
 use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
@@ -280,7 +280,7 @@ impl Statement {
     }
 
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
-    async fn hold(self: &Arc<Self>, source: Source) -> Result<HeldRows> {
+    async fn hold(self: &Arc<Self>, source: Source) -> Result<Arc<HeldRows>> {
         if let Source::Shared(index) = &source
             && let Some(error) = self.request.results.failed.get(index)
         {
@@ -312,20 +312,18 @@ impl Statement {
                 }
                 Source::Shared(index) => {
                     let late = || self.request.results.shared_late.lock()[usize::MAX - index].clone();
-                    let mut rows =
-                        self.nested_once(self.part.common.shared.get(*index).cloned().unwrap_or_else(late));
-                    while let Some(batch) = rows.try_next().await? {
-                        self.held_memory
-                            .try_grow(batch.bytes())
-                            .map_err(|_| memory::exhausted("a WITH query's result"))?;
-                        batches.push(batch);
-                    }
+                    let query = self.part.common.shared.get(*index).cloned().unwrap_or_else(late);
+                    let (schema, disk) =
+                        (batch::schema(batch::types(&query.columns)), &self.engine.spill_disk);
+                    return HeldRows::collect(self.nested_once(query), schema, &self.held_memory, disk)
+                        .await
+                        .map(Arc::new);
                 }
                 Source::Working(_) | Source::Cases => {
                     return Err(Error::unsupported("this use of a recursive query's own name"));
                 }
             }
-            Ok(Arc::new(batches))
+            Ok(Arc::new(HeldRows::Memory(batches)))
         };
         // An error about a value is its result too, which later readers must meet again.
         let outcome = async || match read().await {

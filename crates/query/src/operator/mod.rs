@@ -74,9 +74,7 @@ impl Worker {
             }
             Op::Held(held) => {
                 let kept: Vec<_> = held.columns.iter().map(|(_, position)| *position).collect();
-                let batches =
-                    held.batches.iter().flat_map(|all| all.iter()).map(|batch| Ok(batch.select(&kept)));
-                stream::iter(batches.collect::<Vec<_>>()).boxed()
+                held.batches.as_ref().map_or_else(|| stream::empty().boxed(), |rows| rows.read(kept))
             }
             Op::Values { columns, rows } => {
                 let (columns, rows) = (columns.clone(), rows.clone());

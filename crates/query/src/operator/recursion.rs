@@ -9,6 +9,7 @@ use lg_value::{Value, key};
 
 use super::Worker;
 use crate::batch::{self, Batch, Batches};
+use crate::held::HeldRows;
 use crate::memory;
 use crate::plan::{Column, Op, Plan, Recursive, Rooted, Source};
 
@@ -40,7 +41,7 @@ pub fn recursive(worker: &Worker, recursive: &Recursive, plan: &Plan) -> Result<
             if !distinct {
                 memory.resize(working.iter().map(Batch::bytes).sum());
             }
-            let (mut query, working) = (step.clone(), Arc::new(working));
+            let (mut query, working) = (step.clone(), Arc::new(HeldRows::Memory(working)));
             query.plan.each_op(&mut |op| match op {
                 Op::Held(held) if held.source == Source::Working(table) => held.batches = Some(working.clone()),
                 _ => {}

@@ -63,9 +63,7 @@ impl Estimator {
         let input = plan.inputs.first().map_or(1.0, |input| input.rows);
         let rows = match &plan.op {
             Op::Scan(scan) => self.scan(scan),
-            Op::Held(held) => {
-                held.batches.iter().flat_map(|all| all.iter()).map(|batch| batch.rows as f64).sum()
-            }
+            Op::Held(held) => held.batches.as_ref().map_or(0.0, |rows| rows.count() as f64),
             Op::Values { rows, .. } => rows.len() as f64,
             Op::Series { count, .. } => *count as f64,
             // A test of groups' totals usually looks for the few that stand out.

@@ -7,7 +7,7 @@ use lg_value::{Expr, Kind, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Action, Column, Locked, Plan, Write};
-use crate::batch::Batch;
+use crate::held::HeldRows;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Op {
@@ -96,14 +96,14 @@ pub struct Scan {
     pub sieves: Vec<(usize, Vec<Expr>)>,
 }
 
-/// Rows that the gateway holds in memory.
+/// Rows that the gateway holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Held {
     pub source: Source,
     /// With their positions in `batches`.
     pub columns: Vec<(Column, usize)>,
     #[serde(skip)]
-    pub(crate) batches: Option<Arc<Vec<Batch>>>,
+    pub(crate) batches: Option<Arc<HeldRows>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

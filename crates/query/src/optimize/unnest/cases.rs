@@ -7,7 +7,8 @@ use lg_value::{Comparison, Expr, RowWriter, Type, Value};
 
 use super::{Unnester, ids_of};
 use crate::batch::{self, Batch};
-use crate::plan::{Column, Ids, JoinKind, Names, Op, Plan, SortKey, expr};
+use crate::held::HeldRows;
+use crate::plan::{Column, Ids, JoinKind, Names, Op, Plan, SortKey, Source, expr};
 
 /// A part of a subquery, which reads fewer cases than the whole.
 pub(super) struct Narrowed {
@@ -59,9 +60,9 @@ impl Unnester<'_> {
 }
 
 pub(super) fn table(cases: Batch, columns: &[Column]) -> Plan {
-    let mut table = Plan::held(crate::plan::Source::Cases, columns);
+    let mut table = Plan::held(Source::Cases, columns);
     if let Op::Held(held) = &mut table.op {
-        held.batches = Some(Arc::new(vec![cases]));
+        held.batches = Some(Arc::new(HeldRows::Memory(vec![cases])));
     }
     table
 }
