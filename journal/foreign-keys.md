@@ -39,3 +39,13 @@ The lease is on the parent's row, also for a reference to a unique key. Leasing 
 `check_outcome` does them in PostgreSQL's order, but for all rows at once. A deferred check keeps values and not rows: if a parent is missing, it asks whether any child still wants it.
 
 Children are found by an ordinary query, planned each time. So the planner picks an index or a distributed scan, and later kinds of index need no code here. Validation is one anti-join.
+
+## Deep cascades
+
+A delete down a chain of 5,000 rows took 12 to 20 s, in a lightly optimized build on a busy machine. Each level is a query and a lease, and nothing but waiting showed in the profile.
+A recursive query has a round for each level too. So at depths 16, 32 and so on, the cascade scans up to 512 rows of the table for each level so far, and leases the descendants that it finds. The rows that
+come with those leases say which really are. They are deleted together, and their ordinary duty finds any child that was missed, so the argument above is unchanged. That chain now takes 0.2 s.
+
+The prices: a row that someone moves away at that moment may be leased for nothing, and a table that is referred to twice by one table is left out, since the order of its deletions can decide a `RESTRICT`.
+
+A wide cascade is linear, and was left. A million children took 17 s in that build, where deleting them directly took 11, and PostgreSQL 1.4. Each row needs its lease.

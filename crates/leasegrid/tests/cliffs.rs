@@ -111,6 +111,12 @@ const AFTER_WRITES: [Case; 4] = [
     ),
 ];
 
+const CHAIN: &str = "
+    DROP TABLE IF EXISTS legs;
+    CREATE TABLE legs (id int PRIMARY KEY, after int REFERENCES legs ON DELETE CASCADE);
+    CREATE INDEX ON legs (after);
+    INSERT INTO legs SELECT g, nullif(g - 1, 0) FROM generate_series(1, 2000) g";
+
 #[derive(Clone, Copy, Debug)]
 struct Cost {
     bytes: u64,
@@ -204,6 +210,11 @@ impl Scales {
         self.patiently(async |own| own.client.run(events).await).await;
         let cost = self.cost("SET LOCAL leasegrid.fast_paths = off", (calendar, |_| 1000), 0).await;
         self.check(calendar, "bytes an event", cost.bytes / 100_000, 50);
+
+        self.patiently(async |own| own.client.run(CHAIN).await).await;
+        let cascade = "SAVEPOINT s; DELETE FROM legs WHERE id = 4; SELECT max(id) FROM legs; ROLLBACK TO s";
+        let cost = self.cost("", (cascade, |_| 3), 0).await;
+        self.check(cascade, "requests", cost.requests, 600);
         self.faults
     }
 }

@@ -140,6 +140,18 @@ impl<'a> Latest<'a> {
         }
     }
 
+    /// As [`Latest::query`], for these columns of any rows.
+    pub async fn scan(
+        &mut self,
+        table: &Table,
+        columns: &[usize],
+        wants_more: impl FnMut(Values) -> Result<bool> + Send,
+    ) -> Result<()> {
+        let text =
+            format!("SELECT {} {}", names(table, "c", columns).join(", "), from(self.session, table, "c"));
+        self.query(table, &text, Params::default(), wants_more).await
+    }
+
     /// The keys of up to `most` rows that refer to one of `parents`, apart from those that are `known`.
     pub async fn children(
         &mut self,

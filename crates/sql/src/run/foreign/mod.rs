@@ -6,6 +6,7 @@
 
 mod children;
 mod deferred;
+mod descendants;
 mod latest;
 mod link;
 mod parents;
@@ -164,7 +165,7 @@ impl Executor<'_> {
         if self.attempt.duties.may_wait && self.only_needs_other_tables() {
             return Ok(());
         }
-        let (mut queue, mut has_acted) = (VecDeque::new(), false);
+        let (mut queue, mut has_acted, mut depth) = (VecDeque::new(), false, 0);
         loop {
             let Duties { queue: new, changed, .. } = std::mem::take(&mut self.attempt.duties);
             queue.extend(new);
@@ -178,6 +179,10 @@ impl Executor<'_> {
             {
                 self.session.transaction.deferred.push(duty);
             } else {
+                if duty.event == Event::ParentDeleted && link.is_chain(&self.session.catalog()) {
+                    depth += 1;
+                    has_acted |= Box::pin(self.delete_ahead(&link, &duty.keys, depth)).await?;
+                }
                 has_acted |= self.discharge(&duty, has_acted).await?;
             }
         }
