@@ -1,14 +1,14 @@
 //! Offers orders at their planned times, whether or not earlier ones have been answered.
 //!
-//! Each thread has its own arrivals and its own pool of connections. Latency runs from the planned
-//! arrival to the acknowledgement, so time in the queue and in retries counts.
+//! Each thread has its own connections, and takes the orders that are due while some of those are free. Latency runs
+//! from the planned arrival to the acknowledgement, so time in the queue and in retries counts.
+
+mod arrivals;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,10 +21,11 @@ use lg_threads::crowd::Crowd;
 use lg_types::SqlState;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use self::arrivals::Arrivals;
 use super::Shared;
 use super::orders::{Attempt, saved_nothing};
 use super::report::Timings;
@@ -98,7 +99,18 @@ impl Outcomes {
 #[derive(Default)]
 struct Signals {
     measuring_since: OnceLock<Instant>,
-    stopped: AtomicBool,
+    stopped_at: OnceLock<Instant>,
+    arrivals: Arrivals,
+}
+
+impl Signals {
+    fn stop(&self) {
+        self.stopped_at.get_or_init(Instant::now);
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.stopped_at.get().is_some()
+    }
 }
 
 pub struct Traffic {
@@ -111,7 +123,6 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let (first, connections) = (job.connections.start, job.connections.len() as u32);
     let threads = job.options.threads.unwrap_or(cores.div_ceil(4)).min(connections);
-    let pace = pace.shared_by(threads as usize);
     let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new() };
     let mut connected = Vec::new();
     for thread in 0..threads {
@@ -158,7 +169,7 @@ impl Traffic {
 
     /// Ends the arrivals, and waits for the orders that are under way.
     pub async fn stop(mut self) -> Result<Outcomes> {
-        self.signals.stopped.store(true, Relaxed);
+        self.signals.stop();
         let elapsed = self.signals.measuring_since.get().map_or(Duration::ZERO, Instant::elapsed);
         let mut all = Outcomes { elapsed, ..Outcomes::default() };
         for thread in self.threads.drain(..) {
@@ -179,7 +190,7 @@ impl Traffic {
 
 impl Drop for Traffic {
     fn drop(&mut self) {
-        self.signals.stopped.store(true, Relaxed);
+        self.signals.stop();
     }
 }
 
@@ -198,6 +209,9 @@ struct Pool {
     queue: RefCell<VecDeque<(Instant, Order)>>,
     /// One permit for each queued order. It is fair, so all connections take turns.
     queued: Semaphore,
+    /// Connections that wait, and for which no order is queued.
+    free: Cell<usize>,
+    freed: Notify,
     outcomes: RefCell<Outcomes>,
 }
 
@@ -205,8 +219,8 @@ impl Pool {
     fn new(job: Arc<Shared>, signals: Arc<Signals>, thread: u32) -> Rc<Pool> {
         // Each trial draws new keys.
         let rng = Rng::with_seed(job.data.seed ^ job.ledger.newest() << 8 ^ u64::from(thread) << 44).into();
-        let (queue, outcomes) = Default::default();
-        Rc::new(Pool { job, signals, rng, queue, queued: Semaphore::new(0), outcomes })
+        let (queue, free, freed, outcomes) = Default::default();
+        Rc::new(Pool { job, signals, rng, queue, queued: Semaphore::new(0), free, freed, outcomes })
     }
 
     async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
@@ -217,8 +231,11 @@ impl Pool {
         }
         let serving = spawn_local(async move { crowd.run().await });
         if let Pace::Open(updates) = pace {
-            self.offer(updates * REQUESTS_PER_UPDATE).await;
-            self.queued.add_permits(connections);
+            let pool = self.clone();
+            spawn_local(async move {
+                pool.offer(updates * REQUESTS_PER_UPDATE).await;
+                pool.queued.add_permits(connections);
+            });
         }
         serving.await?;
         Ok(self.outcomes.take())
@@ -228,24 +245,31 @@ impl Pool {
         Order::draw(&mut self.rng.borrow_mut(), self.job.ledger.newest())
     }
 
+    /// Returns once all that arrived before the stop are taken.
     async fn offer(&self, per_second: f64) {
-        let mut arrival = Instant::now();
-        while !self.signals.stopped.load(Relaxed) {
-            sleep_until(arrival).await;
-            let (now, mut due) = (Instant::now(), 0);
-            while arrival <= now {
-                self.queue.borrow_mut().push_back((arrival, self.draw()));
-                due += 1;
-                arrival += Duration::from_secs_f64(-(1.0 - self.rng.borrow_mut().f64()).ln() / per_second);
+        let Signals { arrivals, stopped_at, .. } = &*self.signals;
+        while stopped_at.get().is_none_or(|&end| arrivals.next() <= end) {
+            tokio::select! {
+                biased;
+                () = self.freed.notified() => {}
+                () = sleep_until(arrivals.next()), if self.free.get() > 0 => {}
             }
-            self.queued.add_permits(due);
+            let until = stopped_at.get().copied().unwrap_or_else(Instant::now);
+            let due = std::iter::from_fn(|| arrivals.take(until, per_second, &mut self.rng.borrow_mut()));
+            for arrival in due.take(self.free.get()) {
+                self.queue.borrow_mut().push_back((arrival, self.draw()));
+                self.free.update(|free| free - 1);
+                self.queued.add_permits(1);
+            }
         }
     }
 
     async fn next(&self, pace: Pace) -> Option<(Instant, Order)> {
         match pace {
-            Pace::Closed => (!self.signals.stopped.load(Relaxed)).then(|| (Instant::now(), self.draw())),
+            Pace::Closed => (!self.signals.has_stopped()).then(|| (Instant::now(), self.draw())),
             Pace::Open(_) => {
+                self.free.update(|free| free + 1);
+                self.freed.notify_one();
                 self.queued.acquire().await.ok()?.forget();
                 self.queue.borrow_mut().pop_front()
             }
@@ -322,7 +346,7 @@ impl Pool {
         let acknowledged = fate == Fate::Acknowledged;
         let Some(&since) = self.signals.measuring_since.get() else { return };
         let outcomes = &mut *self.outcomes.borrow_mut();
-        let in_time = acknowledged && order.is_leased_update() && !self.signals.stopped.load(Relaxed);
+        let in_time = acknowledged && order.is_leased_update() && !self.signals.has_stopped();
         outcomes.updates_in_time += u64::from(in_time);
         let Some(offset) = arrival.checked_duration_since(since) else { return };
         let latency = acknowledged.then(|| arrival.elapsed());
