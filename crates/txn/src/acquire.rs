@@ -1,4 +1,4 @@
-//! Acquires explicit leases: one key in one request, and more in two steps, so that it is all or none.
+//! Acquires explicit leases: one key, or a range of one tablet, in one request, and more in two steps, so that it is all or none.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
 use lg_types::{
-    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, TableId, Token, TxnId, error,
+    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId, error,
 };
 use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -93,10 +93,10 @@ impl Session {
         };
         let tokens = match (&*sorted, deadline.overdue_at()) {
             ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row {
-                None => request.one_key(key, |acquire| acquire).await?,
+                None => request.at_once(key, |acquire| acquire).await?,
                 Some(row) => {
                     let tokens;
-                    (tokens, *row) = Box::pin(request.one_key(key, AcquireRow)).await?;
+                    (tokens, *row) = Box::pin(request.at_once(key, AcquireRow)).await?;
                     tokens
                 }
             },
@@ -202,7 +202,7 @@ pub(crate) struct Acquiring<'a> {
 
 /// What an owner may have granted, though the caller has not heard.
 enum Unanswered<'a> {
-    Key(TxnId, &'a Span),
+    AtOnce(TxnId, &'a Span),
     Leases(TxnId, Vec<(Span, Token)>),
 }
 
@@ -214,8 +214,8 @@ impl Drop for Acquiring<'_> {
         let session = self.session.gateway.session(&self.session.role);
         let (table, terms, deadline) = (Table::system(self.table.id), self.terms.clone(), self.deadline);
         let identity = std::mem::replace(&mut self.identity, Identity::new(&session.gateway));
-        let (txn, mut leases, is_key) = match unanswered {
-            Unanswered::Key(txn, key) => (txn, self.with_new_tokens(std::slice::from_ref(key)), true),
+        let (txn, mut leases, was_at_once) = match unanswered {
+            Unanswered::AtOnce(txn, key) => (txn, self.with_new_tokens(std::slice::from_ref(key)), true),
             Unanswered::Leases(txn, leases) => (txn, leases, false),
         };
         self.session.gateway.runtime.spawn(async move {
@@ -231,7 +231,7 @@ impl Drop for Acquiring<'_> {
             };
             // A grant that is waiting to be saved takes effect when its tablet is back, however late that is.
             let mut outwait = Outwait::default();
-            while request.undo(txn, &mut leases, is_key).await.is_err_and(|error| is_outage(&error))
+            while request.undo(txn, &mut leases, was_at_once).await.is_err_and(|error| is_outage(&error))
                 && outwait.pause().await
             {}
         });
@@ -272,18 +272,27 @@ impl<'a> Acquiring<'a> {
     async fn in_steps(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
         self.session.refuse_own_leases(self.table.id, spans, self.terms).await?;
         if let [key @ Span::Key(_)] = spans {
-            return self.one_key(key, |acquire| acquire).await;
+            return self.at_once(key, |acquire| acquire).await;
+        }
+        if let ([range], None) = (spans, &self.terms.name)
+            && self.session.gateway.sole_tablet(self.table.id, range).is_some()
+        {
+            match self.at_once(range, |acquire| acquire).await {
+                // The tablet has split.
+                Err(error) if error.state == SqlState::CONTENDED => {}
+                answer => return answer,
+            }
         }
         self.hold_then_convert(spans).await
     }
 
-    async fn one_key<O: Op<Output: HasTokens>>(
+    async fn at_once<O: Op<Output: HasTokens>>(
         &mut self,
         span: &'a Span,
         op: impl Fn(Acquire) -> O,
     ) -> Result<O::Output> {
         let (holder, deadline, copies) = (self.holder(), self.deadline, AtomicUsize::new(0));
-        self.unanswered = Some(Unanswered::Key(holder.id, span));
+        self.unanswered = Some(Unanswered::AtOnce(holder.id, span));
         let acquire = |tablet: &_| {
             holder.visit(tablet);
             copies.fetch_add(1, Relaxed);
@@ -369,10 +378,10 @@ impl<'a> Acquiring<'a> {
         converted.map(|tokens| spans.iter().map(|span| tokens[span.start()]).collect())
     }
 
-    /// With `is_key`, the owner chose the token, and must be asked for it first.
-    async fn undo(&self, txn: TxnId, leases: &mut [(Span, Token)], is_key: bool) -> Result<()> {
+    /// With `was_at_once`, the owner chose the token, and must be asked for it first.
+    async fn undo(&self, txn: TxnId, leases: &mut [(Span, Token)], was_at_once: bool) -> Result<()> {
         // The same request again gets the same answer. As a conversion, it takes nothing anew.
-        if is_key {
+        if was_at_once {
             let again =
                 |_: &Leg<_>| self.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], AT_ONCE);
             let token = self.session.gateway.each(Route::saving(self.table), leases, again).await?[0].1[0];

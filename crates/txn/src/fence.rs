@@ -2,7 +2,7 @@
 
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Hold, Read, Use, Used};
-use lg_types::{Error, Key, KeyRange, RequestId, Result, Span, SqlState, TableId, Token};
+use lg_types::{Error, Key, KeyRange, RequestId, Result, Span, SqlState, TableId, TabletId, Token};
 use tokio::task::yield_now;
 
 use crate::explicit::{Errand, NO_ROWS, SIDE_BY_SIDE, references};
@@ -10,7 +10,7 @@ use crate::footprint::clip;
 use crate::leases::{Lease, State, lost};
 use crate::once::Identity;
 use crate::route::{Leg, Route, reaching};
-use crate::{Session, Table};
+use crate::{Gateway, Session, Table};
 
 fn says_ended(error: &Error) -> bool {
     matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN)
@@ -21,6 +21,14 @@ fn says_ended(error: &Error) -> bool {
 async fn notice_hang_up() {
     yield_now().await;
     yield_now().await;
+}
+
+impl Gateway {
+    /// The tablet that has all of `span`, by a map that may be old. A tablet never changes its keys.
+    pub(crate) fn sole_tablet(&self, table: TableId, span: &Span) -> Option<TabletId> {
+        let tablet = self.atlas.tablet_at(table, span.start())?;
+        tablet.range.covers(&span.to_range()).then_some(tablet.id)
+    }
 }
 
 impl Session {

@@ -126,6 +126,10 @@ impl Acquire {
         if self.spans.iter().any(|(span, _)| span.clip(&tablet.range).is_none()) {
             return Err(Error::internal("a lease was sent to the wrong tablet").into());
         }
+        let is_cut = |span: &Span| matches!(span, Span::Range(range) if !tablet.range.covers(range));
+        if self.spans.iter().any(|(span, brought)| brought.is_none() && is_cut(span)) {
+            return Err(error!(CONTENDED, "a range over several tablets must bring its token").into());
+        }
         self.spans
             .iter()
             .filter_map(|(_, brought)| *brought)
