@@ -20,6 +20,8 @@ pub(crate) struct Footprint {
     pub keys: FewMap<Key, HeldKey>,
     /// By mode and first key. None covers another of its mode.
     pub ranges: BTreeMap<(Mode, Key), (KeyRange, Token)>,
+    /// The saved rows that the last grant of a short range brought, in key order.
+    pub range_rows: Vec<(Key, Option<Row>)>,
     /// The explicit leases that the transaction has acted under.
     pub explicit: FewMap<Token, Hold>,
     pub writes: Unsaved,
@@ -109,9 +111,9 @@ impl Footprint {
 
     /// The row as this transaction sees it, if no owner need be asked.
     pub fn known(&self, key: &Key) -> Option<&Option<Row>> {
-        self.writes.get(key).or_else(|| {
-            self.keys.get(key).filter(|held| held.mode.keeps_row() && self.loads.is_empty())?.saved.as_ref()
-        })
+        let by_itself = || self.keys.get(key).filter(|held| held.mode.keeps_row())?.saved.as_ref();
+        let in_range = || Some(&self.range_rows[self.range_rows.binary_search_by(|(own, _)| own.cmp(key)).ok()?].1);
+        self.writes.get(key).or_else(|| by_itself().or_else(in_range).filter(|_| self.loads.is_empty()))
     }
 
     pub fn has_writes(&self) -> bool {

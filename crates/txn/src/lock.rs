@@ -16,6 +16,8 @@ use crate::{Isolation, Reading, Session, Table};
 const MANY_SPANS: usize = 16;
 /// See [`Locking::may_leave_rest`].
 const MOST_BYTES: usize = 16 << 20;
+/// A transaction keeps this much of a range that it has locked for update, so that its writes need not read it again.
+const KEPT_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Locking {
@@ -128,10 +130,7 @@ impl Session {
                 && rest.is_none()
                 && let Some(page) = Box::pin(scan.next(usize::MAX)).await?
             {
-                bytes += page
-                    .iter()
-                    .map(|(key, row)| size_of::<(Key, Row)>() + key.len() + row.0.len())
-                    .sum::<usize>();
+                bytes += bytes_of(&page);
                 *rest = page
                     .last()
                     .filter(|_| locking.may_leave_rest && bytes > MOST_BYTES)
@@ -323,8 +322,19 @@ impl Session {
             }
             progress.unread.extend(unread);
         }
+        if locking.mode.covers(Mode::Exclusive)
+            && matches!((leg.items, &skipped[..]), ([Span::Range(_)], []))
+            && !progress.met_conflict()
+            && bytes_of(&page.rows) <= KEPT_BYTES
+        {
+            footprint.range_rows = page.rows.iter().cloned().map(|(key, row)| (key, Some(row))).collect();
+        }
         progress.locked.rows.extend(overlay(page.rows, own_writes.into_iter(), false));
     }
+}
+
+fn bytes_of(rows: &[(Key, Row)]) -> usize {
+    rows.iter().map(|(key, row)| size_of::<(Key, Row)>() + key.len() + row.0.len()).sum()
 }
 
 pub(crate) fn write_under_shared_lease() -> Error {
