@@ -42,6 +42,34 @@ impl Session {
         Ok(())
     }
 
+    /// [`Session::check_fences`] for a caller that is sure to read `spans` from their owner. Where their range lease
+    /// lies in one tablet, that read checks all of it. Pass the result to [`Session::check_after_read`].
+    pub(crate) async fn check_before_read(&mut self, table: TableId, spans: &[Span]) -> Result<Option<TabletId>> {
+        if self.leases.are_plain() {
+            return Ok(None);
+        }
+        Box::pin(self.settle(table)).await?;
+        match self.tablet_of_lease(table, spans) {
+            Some(tablet) => self.leases.check_not_lost(table, spans).map(|()| Some(tablet)),
+            None => self.check_fences(table, spans).await.map(|()| None),
+        }
+    }
+
+    /// If the tablet has split, the read may have gone to one part.
+    pub(crate) async fn check_after_read(&self, table: TableId, spans: &[Span], tablet: Option<TabletId>) -> Result<()> {
+        if tablet.is_some() && tablet != self.tablet_of_lease(table, spans) {
+            Box::pin(self.check_whole(table, spans)).await?;
+        }
+        Ok(())
+    }
+
+    /// If one lease has all of `spans`, and one tablet all of that.
+    fn tablet_of_lease(&self, table: TableId, spans: &[Span]) -> Option<TabletId> {
+        let ([span], true) = (spans, self.leases.beside.is_empty()) else { return None };
+        let lease = self.leases.at(table, span.start()).filter(|lease| lease.span.covers(span))?;
+        self.gateway.sole_tablet(table, &lease.span)
+    }
+
     /// Each tablet ends its part of a range by itself. The map cannot say that there is just one, as it may be old.
     async fn check_whole(&self, table: TableId, spans: &[Span]) -> Result<()> {
         let leases = spans.iter().flat_map(|span| self.leases.overlapping(table, span));

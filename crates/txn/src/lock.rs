@@ -105,9 +105,22 @@ impl Session {
         mut locking: Locking,
     ) -> Result<Locked> {
         let _place = self.admit_within(table, spans.first().map(Span::start), &mut locking.wait).await?;
-        let (isolation, spans, mut progress) =
-            (self.isolation_for(table), normalize(spans), Progress::default());
-        self.check_fences(table.id, &spans).await?;
+        let spans = normalize(spans);
+        let holds_any = |own: &Footprint| spans.iter().any(|span| own.holds(span, locking.mode));
+        let reads_leased = locking.fetch
+            && locking.mode != Mode::KeyChange
+            && spans.len() == 1
+            && !self.txn.tables.get(&table.id).is_some_and(holds_any);
+        let unchecked = match reads_leased {
+            true => self.check_before_read(table.id, &spans).await?,
+            false => self.check_fences(table.id, &spans).await.map(|()| None)?,
+        };
+        let locked = self.lock_checked(table, &spans, locking).await;
+        self.check_after_read(table.id, &spans, unchecked).await.and(locked)
+    }
+
+    async fn lock_checked(&mut self, table: Table, spans: &[Span], locking: Locking) -> Result<Locked> {
+        let (isolation, mut progress) = (self.isolation_for(table), Progress::default());
         if isolation == Isolation::RepeatableRead && locking.fetch {
             progress.snapshot = Some(self.transaction_snapshot().await?.at());
             if !locking.to_fill {
@@ -115,10 +128,10 @@ impl Session {
             }
         }
         let table = self.as_saved(table)?;
-        if let Some(range) = self.range_to_escalate(table, &spans, locking) {
+        if let Some(range) = self.range_to_escalate(table, spans, locking) {
             Box::pin(self.ask_for_gaps(table, range, true, None)).await?;
         }
-        let wanted = self.not_yet_held(table, &spans, locking, &mut progress)?;
+        let wanted = self.not_yet_held(table, spans, locking, &mut progress)?;
         if !wanted.is_empty() {
             self.take_leases(table, &wanted, locking, &mut progress).await?;
         }
