@@ -52,6 +52,11 @@ impl Load {
         self.requests == 0 && self.per_second == 0.0
     }
 
+    /// When its window can end, if that has all the samples that it needs. A sudden load queues up until it is cut.
+    pub fn early_end(&self) -> Option<Instant> {
+        (self.requests >= SAMPLES).then(|| self.since + LEAST_WINDOW)
+    }
+
     pub fn count(&mut self, key: &Key, now: Instant) {
         if self.is_idle() {
             self.since = now;

@@ -489,7 +489,8 @@ impl Tablet {
             return self.last_tick + BUSY_TICK / 25;
         }
         let busy = !self.locks.is_empty() || !self.load.is_idle() || self.keeps_ceiling_ahead();
-        self.last_tick + if busy { BUSY_TICK } else { IDLE_TICK }
+        let usual = self.last_tick + if busy { BUSY_TICK } else { IDLE_TICK };
+        self.load.early_end().map_or(usual, |early| early.min(usual))
     }
 
     fn check_under_ceiling(&self, issued: Timestamp) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lg_mux::Lane;
 use lg_types::cluster::{ClusterMap, NodeState, Service, TabletInfo};
 use lg_types::{Epoch, HashMap, NodeId, TabletId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::shape::Shaper;
 use super::{Event, Leader};
@@ -18,6 +18,8 @@ use crate::placement::Ring;
 use crate::protocol::{Reports, Wished};
 use crate::{GROUP_SIZE, MIN_NODES};
 
+/// The time between rounds when the pieces of a busy tablet are waiting to be moved, and otherwise.
+const ROUND: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(200)];
 /// A node sheds tablets only while it has this much more than the average, in percent.
 const TOLERANCE: u64 = 15;
 /// Below this many requests a second, a node is not worth relieving, and a tablet counts as quiet.
@@ -252,6 +254,12 @@ pub fn hand_over(tablet: &TabletInfo, to: NodeId, reason: &'static str) -> Move 
     Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::HandOver(to, reason) }
 }
 
+/// Whether an owner's report has several busy tablets that its last one lacked.
+pub fn shows_busy_pieces(last: &Reports, report: &Reports) -> bool {
+    let new = report.iter().filter(|(id, _)| !last.contains_key(id));
+    new.filter(|(_, piece)| piece.requests_per_second as u64 >= BUSY_NODE).count() > 1
+}
+
 fn is_full(tablet: &TabletInfo, accounts: &Accounts) -> bool {
     let report = accounts.get(&tablet.owner.node).and_then(|reports| reports.get(&tablet.id));
     report.is_some_and(|report| report.service == Service::Full)
@@ -325,7 +333,8 @@ impl Leader {
         let (mut balancer, mut full) = (Balancer::default(), BTreeMap::new());
         loop {
             let tablets: usize = self.feed.map().tables.values().map(|tablets| tablets.len()).sum();
-            sleep(Duration::from_millis(200) + Duration::from_micros(10) * tablets as u32).await;
+            sleep(ROUND[0] + Duration::from_micros(10) * tablets as u32).await;
+            let _ = timeout(ROUND[1] - ROUND[0], self.busy_tablet_split.notified()).await;
             self.review_full_disks(&mut full).await;
             if !full.keys().eq(&balancer.full_disks) {
                 balancer.full_disks = full.keys().copied().collect();

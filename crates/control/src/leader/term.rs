@@ -186,7 +186,10 @@ impl Term {
                 return responder.reply(&Outcome { reign, version: 0, answer });
             }
             Request::Report(report) => {
-                self.leader.accounts.lock().insert(from, report);
+                let last = self.leader.accounts.lock().insert(from, report.clone());
+                if last.is_some_and(|last| super::balance::shows_busy_pieces(&last, &report)) {
+                    self.leader.busy_tablet_split.notify_one();
+                }
                 return self.answer_at_once(responder, Answer::Done);
             }
             Request::Weigh(disk, holdings) => {

@@ -253,6 +253,10 @@ impl Node {
                 }
                 Some(ended) = tasks.join_next() => match ended {
                     Ok(heirs) => {
+                        // Control moves no piece before it has heard of its load.
+                        if !heirs.is_empty() {
+                            reports.reset_immediately();
+                        }
                         for heir in heirs {
                             tasks.spawn(lifecycle::serve(self.clone(), heir));
                         }
