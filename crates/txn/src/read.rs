@@ -77,10 +77,14 @@ impl Session {
         }
         let _place = if locks { None } else { self.admit(table, spans.first().map(Span::start)).await? };
         let spans = normalize(spans);
-        let snapshot = self.prepare_to_read(table, &spans, reading.snapshot, true).await?;
+        let (snapshot, unchecked) = match (self.isolation_for(table), reading.snapshot) {
+            (Isolation::ReadCommitted, None) => (None, self.check_before_read(table.id, &spans).await?),
+            (_, given) => (self.prepare_to_read(table, &spans, given, true).await?, None),
+        };
         let mut scan = self.start_read(table, spans, Reading { snapshot, ..reading })?;
         if scan.snapshot.is_none() {
-            scan.read_at_once_or_take_snapshot().await?;
+            let read = scan.read_at_once_or_take_snapshot().await;
+            self.check_after_read(table.id, &scan.spans, unchecked).await.and(read)?;
         } else {
             scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
         }
