@@ -3,6 +3,7 @@
 mod nodes;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use lg_mux::MemoryNetwork;
@@ -14,8 +15,8 @@ use lg_value::Change;
 use nodes::{ROWS, SECOND, TABLE, create_table, key, start};
 use tokio::time::{Instant, sleep};
 
-/// The share of the rows that the fullest owner has, two seconds after `clients` have begun to use them evenly.
-async fn busiest_share(nodes: u16, clients: usize, split_rate: f32) -> f64 {
+/// The share of the rows that the fullest owner has, some `time` after `clients` have begun to use them evenly.
+async fn busiest_share(nodes: u16, clients: usize, split_rate: f32, time: Duration) -> f64 {
     let network = MemoryNetwork::new(1);
     network.set_delay(SECOND / 1000, SECOND / 500);
     let nodes =
@@ -30,7 +31,7 @@ async fn busiest_share(nodes: u16, clients: usize, split_rate: f32) -> f64 {
         let mut rng = fastrand::Rng::with_seed(number as u64);
         let (mut session, table) =
             (nodes[number % nodes.len()].gateway.session("test"), Table::system(TABLE));
-        while began.elapsed() < 2 * SECOND {
+        while began.elapsed() < time {
             let (key, add) = (key(rng.i64(0..ROWS)), Change::add(1, 1));
             session.apply(table, key, &add, Wait::Forever, std::future::pending()).await.unwrap();
         }
@@ -45,12 +46,18 @@ async fn busiest_share(nodes: u16, clients: usize, split_rate: f32) -> f64 {
 
 #[tokio::test(start_paused = true)]
 async fn a_sudden_load_on_one_tablet_reaches_all_of_eight_nodes_within_two_seconds() {
-    let share = busiest_share(8, 64, 300.0).await;
+    let share = busiest_share(8, 64, 300.0, 2 * SECOND).await;
     assert!(share < 1.5 / 8.0, "{share}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sudden_load_on_one_tablet_reaches_most_of_fifty_nodes_within_two_seconds() {
-    let share = busiest_share(50, 100, 200.0).await;
+    let share = busiest_share(50, 100, 200.0, 2 * SECOND).await;
     assert!(share < 2.5 / 50.0, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_heavy_load_has_left_its_first_node_within_half_a_second() {
+    let share = busiest_share(8, 256, 1000.0, SECOND / 2).await;
+    assert!(share < 0.3, "{share}");
 }

@@ -12,7 +12,8 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
 use lg_types::{
-    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId, error,
+    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId,
+    error,
 };
 use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};

@@ -44,7 +44,11 @@ impl Session {
 
     /// [`Session::check_fences`] for a caller that is sure to read `spans` from their owner. Where their range lease
     /// lies in one tablet, that read checks all of it. Pass the result to [`Session::check_after_read`].
-    pub(crate) async fn check_before_read(&mut self, table: TableId, spans: &[Span]) -> Result<Option<TabletId>> {
+    pub(crate) async fn check_before_read(
+        &mut self,
+        table: TableId,
+        spans: &[Span],
+    ) -> Result<Option<TabletId>> {
         if self.leases.are_plain() {
             return Ok(None);
         }
@@ -56,7 +60,12 @@ impl Session {
     }
 
     /// If the tablet has split, the read may have gone to one part.
-    pub(crate) async fn check_after_read(&self, table: TableId, spans: &[Span], tablet: Option<TabletId>) -> Result<()> {
+    pub(crate) async fn check_after_read(
+        &self,
+        table: TableId,
+        spans: &[Span],
+        tablet: Option<TabletId>,
+    ) -> Result<()> {
         if tablet.is_some() && tablet != self.tablet_of_lease(table, spans) {
             Box::pin(self.check_whole(table, spans)).await?;
         }

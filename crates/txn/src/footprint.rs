@@ -112,7 +112,8 @@ impl Footprint {
     /// The row as this transaction sees it, if no owner need be asked.
     pub fn known(&self, key: &Key) -> Option<&Option<Row>> {
         let by_itself = || self.keys.get(key).filter(|held| held.mode.keeps_row())?.saved.as_ref();
-        let in_range = || Some(&self.range_rows[self.range_rows.binary_search_by(|(own, _)| own.cmp(key)).ok()?].1);
+        let in_range =
+            || Some(&self.range_rows[self.range_rows.binary_search_by(|(own, _)| own.cmp(key)).ok()?].1);
         self.writes.get(key).or_else(|| by_itself().or_else(in_range).filter(|_| self.loads.is_empty()))
     }
 

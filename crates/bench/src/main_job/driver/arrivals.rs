@@ -40,7 +40,8 @@ impl Arrivals {
 fn threads_together_take_each_arrival_once_at_the_whole_rate() {
     let arrivals = &Arrivals::default();
     let until = arrivals.next() + Duration::from_secs(100);
-    let take_all = move |mut rng| Vec::from_iter(std::iter::from_fn(|| arrivals.take(until, 1000.0, &mut rng)));
+    let take_all =
+        move |mut rng| Vec::from_iter(std::iter::from_fn(|| arrivals.take(until, 1000.0, &mut rng)));
     let mut taken = std::thread::scope(|scope| {
         let threads = [1, 2, 3].map(|seed| scope.spawn(move || take_all(Rng::with_seed(seed))));
         threads.map(|thread| thread.join().unwrap()).concat()
