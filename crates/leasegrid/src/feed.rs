@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use lg_backup::Source;
-use lg_client::{Client, Param};
+use lg_client::{Client, Param, Url};
 use lg_types::SqlState;
 use serde::Deserialize;
 
@@ -52,16 +52,18 @@ pub async fn feed(mut args: FeedArgs) -> Result<()> {
             text => Some(text.with_context(|| format!("cannot read {}", path.display()))?.trim().into()),
         };
     }
-    let (mut source, mut last_page) = (Source::of_any_role(&args.target.url().await?).await?, Instant::now());
+    let (url, mut source, mut last_page) = (args.target.url().await?, None, Instant::now());
     loop {
-        let Err(error) = follow(&mut args, &mut source, &mut last_page).await else { return Ok(()) };
+        let Err(error) = follow(&mut args, &url, &mut source, &mut last_page).await else { return Ok(()) };
+        // A new feed that reaches no node more likely has a wrong address.
+        let has_begun = source.is_some() || args.cursor.is_some();
         match error.downcast_ref::<lg_types::Error>() {
-            Some(cause) if may_pass(cause.state) && last_page.elapsed() < PATIENCE => {}
+            Some(cause) if has_begun && may_pass(cause.state) && last_page.elapsed() < PATIENCE => {}
             Some(lg_types::Error { detail: Some(detail), .. }) => return Err(anyhow!("{error:#}\n{detail}")),
             _ => return Err(error),
         }
         eprintln!("{error:#}; trying again");
-        source.note_broken_connection(&error);
+        source.iter_mut().for_each(|source| source.note_broken_connection(&error));
         tokio::time::sleep(BETWEEN_TRIES.max(last_page.elapsed() / 20)).await;
     }
 }
@@ -71,7 +73,16 @@ fn may_pass(state: SqlState) -> bool {
     ["08", "40", "53", "57P", "58"].iter().any(|class| state.as_str().starts_with(class))
 }
 
-async fn follow(args: &mut FeedArgs, source: &mut Source, last_page: &mut Instant) -> Result<()> {
+async fn follow(
+    args: &mut FeedArgs,
+    url: &Url,
+    source: &mut Option<Source>,
+    last_page: &mut Instant,
+) -> Result<()> {
+    let source = match source {
+        Some(source) => source,
+        None => source.insert(Source::of_any_role(url).await?),
+    };
     let mut client = source.connect().await?;
     loop {
         let page = source.while_it_answers(next_page(&mut client, args)).await?;
