@@ -59,3 +59,14 @@ machines, which eight nodes and their clients nearly fill, in a build that left 
 Runs differ far more than a fault does, and no run was under 50 ms without one, so this neither meets nor refutes the goal. Rebuilding at once showed no gain, and was removed.
 The slowest healthy updates often took 2 to 3 s, the term of a lease held by one of the failed node's clients. Ending that node's transactions at its verdict would free
 only the rows without explicit leases, and would make a false alarm dearer; we did not build it.
+
+## At 70% of the highest good rate
+
+One run of `lab run failover --size 1000000 --updates 14000 --seconds 6`, with joins, on an idle 32-core machine, at `63e6a895`. Each fault strikes a node, and then the leader.
+
+| Milliseconds | Goal | No fault | Killed | Paused | Cut off |
+|---|--:|--:|--:|--:|--:|
+| Healthy p99 | 50 | 32 | 34; 31 | 43; 42 | 36; **53** |
+| Slowest update of the failed owner's rows | 1,000 | | 208; 227 | 632; 658 | **1,716**; 636 |
+
+We did not trace the 1.7 s. It may be a row that a client of the failed node had leased, as [with zones](zones.md#why-some-leased-updates-took-3-to-46-s).

@@ -41,3 +41,16 @@ Lateness must now last for 5 s.
 ## What the simulator found
 
 In a cluster of six with a hung disk, no handover can be saved. The balancer now leaves the tablets where they are, and there the ordeal demands only that the node is named and taken back.
+
+## Measurements
+
+This is one run of `leasegrid lab run slow-node --size 1000000 --updates 10000 --seconds 5`, on a release build and an idle 32-core machine. Clients use the seven sound nodes, and one join runs throughout.
+
+| | Before | With the node set aside |
+|---|--:|--:|
+| Update p99 at 10,000 a second, ms | 50 | 34 |
+| Peak, updates a second | 26,800 | 31,300 |
+| A join, s | 0.39 | 0.60 |
+
+The node had no tablets after 6.1 s, and p99 was 1.5 s until then. It had some back 21 s after it recovered.
+The higher peak is no gain of this design. We infer that the others took the cores that the slow node and the slower join left, so on separate machines expect seven eighths. **Joins miss the goal of 90%,** perhaps since they rebuild an eighth of their reads.

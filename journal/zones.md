@@ -55,3 +55,16 @@ These are single runs on a 32-core machine with a load average near 100, so they
 | No fault | | 277 |
 
 That was `leasegrid lab run zone-loss --size 100000 --updates 500 --connections 256 --seconds 15`. No healthy holder lost a lease.
+
+## Why some leased updates took 3 to 4.6 s
+
+The main job's clients in the lost zone hold leases on hot rows, for a term of 3 s that a takeover begins again. To test that, we ran the job's clients only in the zone that never fails
+(`--size 200000 --updates 2000 --seconds 9`, once, on an idle machine). The slowest update of all six faults then took 716 ms.
+
+| Zone | Slowest leased update of its own rows, ms | Of other rows, ms |
+|---|--:|--:|
+| Killed | 124; 153 | 95; 119 |
+| Paused | 604; 609 | 448; 403 |
+| Cut off | 623; 646 | 403; 399 |
+
+The matching run with clients everywhere ended early, since the spared zone owned every probe's table. An explicit lease must last its term, as its holder may renew it through another node, so that wait stays.

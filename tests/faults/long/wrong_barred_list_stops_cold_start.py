@@ -1,5 +1,5 @@
-"""All nodes start with a `barred.toml` that names three voters, which the map does not call removed. The file only
-copies the map, so the cluster must start, but no leader is elected to correct it. In the control it names nobody."""
+"""All nodes start with a `barred.toml` that names three voters, which the map does not call removed. Only the map
+decides that, so the cluster must start. In the control it names nobody."""
 
 import os
 import sys

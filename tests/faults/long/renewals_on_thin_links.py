@@ -1,5 +1,5 @@
 """On links of 500 kbit/s, a few packets are a long queue. Renewals must keep their p99 under 200 ms while the cluster
-saves 100 kB of rows there. It often misses that. Needs root, for `leasegrid lab`."""
+saves 100 kB of rows there. Needs root, for `leasegrid lab`."""
 
 import asyncio
 import sys
