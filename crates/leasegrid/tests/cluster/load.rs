@@ -160,6 +160,44 @@ async fn a_large_update_hides_the_old_rows_from_a_filter(client: &Client) {
     client.batch_execute("ROLLBACK").await.unwrap();
 }
 
+async fn all_nodes_change_every_row_of_a_large_range(client: &Client, other: &Client) {
+    let all = 4 * ROWS;
+    let fill = format!(
+        "ALTER TABLE t ADD CONSTRAINT small CHECK (code < {all}); CREATE INDEX ON t (abs(code)) WHERE id % 2 = 0;
+         INSERT INTO t SELECT n, -n FROM generate_series(0, {all} - 1) n"
+    );
+    client.batch_execute(&fill).await.unwrap();
+    client.batch_execute("DELETE FROM t WHERE id IN (50000, 450000)").await.unwrap();
+    let broken = client.execute("UPDATE t SET code = id + 1", &[]).await.unwrap_err();
+    assert_eq!(broken.as_db_error().unwrap().constraint(), Some("small"));
+    assert_eq!(state(client, "UPDATE t SET code = code - 1 WHERE id < 470000").await, "23505");
+    assert_eq!(state(client, "UPDATE t SET code = least(id, 470000)").await, "23505");
+
+    client.batch_execute("BEGIN").await.unwrap();
+    assert_eq!(client.execute("DELETE FROM t", &[]).await.unwrap() as i64, all - 2);
+    assert_eq!((rows(client).await.len(), id_with_code(client, -9).await), (0, None));
+    let beyond = "SET LOCAL lock_timeout = '100ms'; INSERT INTO t VALUES (-5, 5)";
+    assert_eq!(state(other, beyond).await, "55P03", "it holds the whole range");
+    client.batch_execute("ROLLBACK").await.unwrap();
+
+    // It waits for this writer, and then changes that one's row.
+    other.batch_execute("BEGIN; UPDATE t SET code = 1 WHERE id = 460000").await.unwrap();
+    let commit = async {
+        while number(other, "SELECT count(*) FROM leasegrid.leases WHERE NOT granted").await == 0 {}
+        other.batch_execute("COMMIT").await.unwrap();
+    };
+    let (count, ()) = tokio::join!(client.execute("UPDATE t SET code = code * $1", &[&-1_i64]), commit);
+    assert_eq!(count.unwrap() as i64, all - 2);
+    assert_eq!(client.execute("DELETE FROM t WHERE id < 440000", &[]).await.unwrap(), 439_999);
+    let left = (440_000..all).filter(|&id| id != 450_000);
+    assert!(rows(other).await.into_iter().eq(left.map(|id| (id, if id == 460_000 { -1 } else { id }))));
+    for (code, id) in [(9, None), (-1, Some(460_000)), (1, None), (-470_000, None), (470_000, Some(470_000))]
+    {
+        assert_eq!(id_with_code(other, code).await, id);
+    }
+    assert_eq!(number(other, "SELECT count(*) FROM t WHERE abs(code) < 20 AND id % 2 = 0").await, 1);
+}
+
 async fn of_rival_loads_with_one_key_in_common_one_commits(cluster: &Cluster) {
     let load = async |node: u16| {
         let own = (0..ROWS).map(|nth| 4 * nth + i64::from(node)).map(|id| (id, -id));
@@ -196,6 +234,8 @@ async fn loads_mix_with_other_writes_loads_and_leases() {
     client.batch_execute(create).await.unwrap();
     large_changes_replace_rows_and_entries_round_a_lease(&client, &other).await;
     a_large_update_hides_the_old_rows_from_a_filter(&client).await;
+    client.batch_execute(create).await.unwrap();
+    all_nodes_change_every_row_of_a_large_range(&client, &other).await;
     client.batch_execute(create).await.unwrap();
     of_rival_loads_with_one_key_in_common_one_commits(&cluster).await;
     client.batch_execute(create).await.unwrap();

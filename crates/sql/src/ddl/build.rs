@@ -18,9 +18,8 @@ use lg_value::{Layout, Row};
 use tokio::time::Instant;
 
 use super::Editor;
-use super::entries::Shares;
 use super::fill::Fill;
-use crate::run::{Loads, check_key_size};
+use crate::run::{Fate, Loads, Product, Shares, check_key_size};
 use crate::system::Vocabulary;
 
 /// A round of mending that is this short leaves little for the last.
@@ -70,11 +69,14 @@ impl Build {
     }
 
     async fn read_table(&mut self) -> Result<()> {
-        let shares = Shares::of(&self.gateway, self.table.id, &self.snapshot, &self.crew).await?;
+        let shares =
+            Shares::of(&self.gateway, (self.table.id, &KeyRange::default()), &self.snapshot, &self.crew)
+                .await?;
         self.is_small = shares.rows < FEW_ROWS as u64;
         if !self.is_small {
             for (_, index, fill) in &mut self.fills {
-                shares.sort_entries(&self.layout, index, fill.sorter().await?).await?;
+                let sorters = vec![(Product::FilledEntries(index.clone()), fill.sorter().await?)];
+                shares.rework(&self.snapshot, (&self.layout, &Fate::Added), sorters).await?;
             }
             return self.save().await;
         }

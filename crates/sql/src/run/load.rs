@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_catalog::{FullName, Index, Table};
-use lg_rows::{Load, LoadKind, RowNumber};
+use lg_rows::{Load, LoadKind, RowNumber, Sorter};
 use lg_txn::{Loading, Rivalry};
 use lg_types::{Error, Key, Result};
 use lg_value::{Row, Value, key};
@@ -36,6 +36,11 @@ impl Loads {
 
     pub fn gate(table: &FullName) -> Key {
         key::encode(&[Value::Int(Section::Gates as i64), Value::Text(table.to_string()), table.schema.into()])
+    }
+
+    /// In the order in which they began.
+    pub(super) fn sorters(&mut self) -> impl Iterator<Item = &mut Sorter> {
+        self.all.iter_mut().map(|loading| &mut loading.sorter)
     }
 
     pub fn is_due(table: &Table, rows: &[Values], bytes: usize) -> bool {
@@ -112,7 +117,7 @@ impl Executor<'_> {
     }
 
     /// Begins it if need be, with the key `first`.
-    async fn loading<'a>(
+    pub(super) async fn loading<'a>(
         &mut self,
         Loads { all: loads, .. }: &'a mut Loads,
         writing: &Writing,

@@ -7,6 +7,7 @@ use lg_types::{HashSet, Result};
 use lg_value::{Expr, Value};
 use smallvec::SmallVec;
 
+use super::sweep::SAMPLE_ROWS;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Loads, Output, Values};
 use crate::driver::Executor;
 use crate::program::{Modify, Source, Writing};
@@ -95,6 +96,11 @@ impl Executor<'_> {
                 let mut unloaded = batches.len();
                 if loads.is_none() {
                     held.add(changes.bytes())?;
+                    if (batches.len() + 1) * BATCH_ROWS == SAMPLE_ROWS
+                        && let Some(count) = Box::pin(self.sweep(modify, execution, (writes, held.0))).await?
+                    {
+                        return Ok(Written { count, ..written }.output(modify.command()));
+                    }
                     // Foreign keys look for a parent's deletion among the buffered writes.
                     let is_due = Loads::is_due_to_change(writes, held.0)
                         && !self.session.txn.hides_writes()

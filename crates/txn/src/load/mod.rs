@@ -90,6 +90,10 @@ impl Session {
         self.txn.tables.get(&table).is_some_and(|own| own.writes.contains_key(key))
     }
 
+    pub fn has_written_in(&self, table: TableId) -> bool {
+        self.txn.tables.get(&table).is_some_and(Footprint::has_writes)
+    }
+
     pub async fn load(
         &mut self,
         loading: &mut Loading,
