@@ -99,4 +99,36 @@ A large update still asks its owners twice for each 256 rows, one request at a t
 
 A release build of `8e09a34f` on an idle machine [agreed](../docs/loading.md#figures), once each: 29 s and 3.0 bytes for one `COPY`, at 176 MB/s, and 59 s and 4.7 for eight, at 481 MB/s. The indexes took less, 2.0 and 2.4 µs a row.
 Those nodes had `--memory-mib 2048 --row-cache-mib 64`. With default settings, the main job ran for 10 s on a million shipments, alone and then beside four loads of 2 million rows in turn, each with an index build.
-Its p99 went from 27 to 234 ms, which misses the goal of twice. We have not looked for what it waits for.
+Its p99 went from 27 to 234 ms, which misses the goal of twice.
+
+## Pacing the stores' writes
+
+We suspected that journals wait behind shards: a store has 16 writers with 2 MB unsynced each. These are three runs of 6 s at `7f12b684`, on 32 cores with one disk. The main job ran at 10,000 a second,
+beside loads of a million rows and their index builds. The host took up to a core away, and the settings came in this order in each run.
+
+| A store's syncs | Updates' p99, ms | Loads, MB/s |
+|---|--:|--:|
+| No loads | 51, 40, 34 | |
+| As they are | 70, 63, 119 | 93 to 191 |
+| One at a time, each 512 kB | 79, 57, 50 | 102 to 180 |
+| One at a time, each 1 MB, and then a rest as long as it took | 60, 52, 54 | 102 to 161 |
+| The same, with a rest four times as long | 65, 66, 178 | 56 to 118 |
+| None, to see the most that pacing could gain | 59, 53, 52 | 118 to 219 |
+
+Syncs cost about 10 ms in two runs, and 67 in one. The fourth row may be a gain, but the fifth had the worst run of all, so three runs cannot tell. It would also halve a rebuild on an idle disk. Nothing was changed,
+and what makes the occasional bad run is still unknown.
+
+## Whole ranges
+
+Dropping a month took as long as any other change of its rows, through one gateway.
+
+| Option | Why, or why not |
+|---|---|
+| Range tombstones in the list of segments | Constant time, but a new case in every read, merge, split and change feed. The count of rows and the index entries need a scan anyway. Argued only |
+| Empty the tablets that lie inside the range | The same, but for reads. Argued only |
+| **Lease the range, and let the tasks of an index build write the deletions** | No new format, and it does updates too. Its time grows with the rows on each node, and not with the cluster's |
+
+One run, with a lightly optimized build on a machine at a load near 100, on 6 million rows of 150 bytes with no index: `UPDATE` of all took 5.1 s and 2.9 µs of CPU a row, against the 35 above for rows twice as wide.
+`DELETE` of 5 million took 1.4 s and 1.0 µs a row. Within 45 s the shards went from 574 MB to 67. So a month that is a thirty-sixth of 40 TB would take each of 200 nodes about 18 CPU seconds. That is a sum, not a run.
+
+A statement asks for the size of its range only after 8,192 rows, so small ones pay nothing. It has buffered nothing by then, and simply starts again.
