@@ -117,6 +117,14 @@ def test_loads_and_shared_builds_make_the_same_entries(both):
         assert index in str(answer(both[0], f"EXPLAIN {sql}"))
 
 
+def test_a_load_names_the_line_that_clashes_in_a_falling_index(both):
+    both[0].execute("CREATE TABLE ik_x (id int PRIMARY KEY, n int); CREATE UNIQUE INDEX ON ik_x (n DESC)")
+    both[0].execute("INSERT INTO ik_x VALUES (0, 70000)")
+    with pytest.raises(psycopg.errors.UniqueViolation) as raised, both[0].cursor().copy("COPY ik_x FROM STDIN") as copy:
+        copy.write("".join(f"{n}\t{n}\n" for n in range(1, 120_000)))
+    assert "line 70000" in str(raised.value)
+
+
 def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
     def described(url):
         with psycopg.connect(url, autocommit=True) as db:

@@ -66,6 +66,13 @@ pub fn encode_ordered<'a>(values: impl IntoIterator<Item = (&'a Value, Order)>) 
     out[..].into()
 }
 
+/// How a stretch of a `bytea` is spelt in a key, at its start or further on.
+pub fn within_bytes(stretch: &[u8], is_start: bool) -> Key {
+    let mut out = Buffer::new();
+    write_bytes(BYTES, stretch, &mut out);
+    out[usize::from(!is_start)..out.len() - 1].into()
+}
+
 fn write(value: &Value, out: &mut Buffer) {
     let mut tagged = |tag: u8, payload: &[u8]| {
         out.push(tag);

@@ -17,8 +17,10 @@ const TABLES: &str = r"
     CREATE INDEX ON jobs (mail DESC NULLS LAST);
     CREATE UNIQUE INDEX ON jobs (phone) INCLUDE (state) WHERE phone IS NOT NULL;
     CREATE INDEX ON jobs (error);
+    CREATE INDEX ON jobs ((queue % 2));
     CREATE TABLE stock (shop int, item int, count int, PRIMARY KEY (shop, item));
     INSERT INTO stock SELECT n % 2, n, n FROM generate_series(1, 20000) n;
+    CREATE INDEX ON stock ((item % 8), count);
     CREATE TABLE lines (ord int, line int, count int, PRIMARY KEY (ord, line));
     INSERT INTO lines SELECT n / 2, n % 2, n / 2 % 5 FROM generate_series(1, 20000) n";
 
@@ -55,11 +57,21 @@ const CASES: &str = r"
      5   10 SELECT id FROM jobs WHERE queue = 1 OR queue = 2 ORDER BY due LIMIT 5
     10   10 SELECT id FROM jobs WHERE state = $1
      1   64 SELECT id FROM jobs ORDER BY priority DESC, due LIMIT 1 FOR UPDATE SKIP LOCKED
+     1   64 SELECT id FROM jobs WHERE queue = 1 AND id > 5 ORDER BY due DESC LIMIT 1 FOR UPDATE SKIP LOCKED
      1   10 SELECT id FROM jobs WHERE state = 'new' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
      1  250 SELECT id FROM jobs WHERE state = $1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
     10  600 SELECT ord FROM lines GROUP BY 1 HAVING sum(count) = 2 ORDER BY 1 LIMIT 10
     10  150 SELECT DISTINCT ord FROM lines LIMIT 10
     10  150 SELECT DISTINCT ON (ord) * FROM lines ORDER BY ord, line DESC LIMIT 10
+     5   10 SELECT * FROM jobs WHERE (queue % 2, id) > (0, 19000) ORDER BY queue % 2, id LIMIT 5
+     1    2 SELECT * FROM jobs WHERE 'tel7' IN (mail, phone)
+     3    5 SELECT * FROM jobs WHERE id = 1 OR state = 'done' AND (mail = 'Mail_2' OR phone = 'tel3')
+     5    5 SELECT * FROM (SELECT * FROM jobs ORDER BY due) j ORDER BY id LIMIT 5
+     5   10 SELECT lead(due, 2) OVER w, sum(due) OVER w FROM jobs WINDOW w AS (ORDER BY id) ORDER BY id LIMIT 5
+     5   11 SELECT * FROM (SELECT rank() OVER (ORDER BY id DESC) n FROM jobs) j WHERE n BETWEEN 6 AND 10
+     5  600 SELECT * FROM stock ORDER BY shop, item DESC LIMIT 5
+     3  900 SELECT * FROM stock WHERE count > 19997
+     5  900 SELECT * FROM stock ORDER BY count DESC LIMIT 5
      1  600 SELECT * FROM stock WHERE item = 7
      5  600 SELECT * FROM stock ORDER BY item DESC LIMIT 5
      4  600 SELECT DISTINCT queue FROM jobs

@@ -30,10 +30,10 @@ async fn lookups_take_the_cheapest_way_and_see_whole_transactions() {
         CREATE INDEX by_day ON orders (day); CREATE INDEX by_order ON lines (ord)";
     client.batch_execute(create).await.unwrap();
 
-    let either = "SELECT * FROM orders WHERE state = $1 AND id BETWEEN 1 AND $2";
-    assert_eq!(ways(&client, either, &[&"done", &50]).await, "orders_pkey");
-    assert_eq!(ways(&client, either, &[&"new", &12000]).await, "by_state");
-    assert_eq!(ways(&client, either, &[&"done", &12000]).await, "");
+    let either = "SELECT * FROM orders WHERE state = $1 AND day BETWEEN 0 AND $2";
+    assert_eq!(ways(&client, either, &[&"done", &5]).await, "by_day");
+    assert_eq!(ways(&client, either, &[&"new", &1200]).await, "by_state");
+    assert_eq!(ways(&client, either, &[&"done", &1200]).await, "");
     for (query, expected) in [
         ("SELECT * FROM orders WHERE buyer = 7 ORDER BY day DESC LIMIT 3", "by_buyer"),
         ("SELECT * FROM orders WHERE buyer IN (7, 8) ORDER BY day, total LIMIT 3", "by_buyer"),

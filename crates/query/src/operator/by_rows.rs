@@ -3,12 +3,13 @@
 use lg_types::Result;
 use lg_value::{Context, Expr, Type, Value};
 
-use super::accumulator;
 use super::expand::Set;
 pub use super::fold::compare;
+use super::frame::Partition;
+use super::{accumulator, window};
 use crate::batch::Batch;
 use crate::eval::Evaluator;
-use crate::plan::{Call, SetCall};
+use crate::plan::{Call, Op, SetCall};
 
 /// What a call reads of each row.
 pub fn inputs(call: &Call) -> impl Iterator<Item = &Expr> {
@@ -26,6 +27,22 @@ pub fn reduce(
     let mut accumulator = accumulator::new(call, ty, &Evaluator { context, system: None })?;
     accumulator.add(groups, count, &Batch::from_rows(inputs(call).map(|input| &input.ty), rows)?.columns)?;
     lg_columns::to_values(ty, &accumulator.finish(count)?)
+}
+
+/// For each row, the values of a window's calls. `rows` have those of the operator's expressions, and come sorted.
+pub fn window(mut op: Op, rows: &[Vec<Value>], context: Context) -> Result<Vec<Vec<Value>>> {
+    for (position, expr) in op.exprs_mut().into_iter().enumerate() {
+        *expr = Expr::column(position, expr.ty.clone());
+    }
+    let Op::Window(window) = &op else { unreachable!("the caller saw a window") };
+    let eval = &Evaluator { context, system: None };
+    let (mut aggregates, mut all) = (window::aggregates(window, eval)?, Vec::new());
+    for rows in rows.chunk_by(|a, b| (0..window.partition.len()).all(|key| a[key].compare(&b[key]).is_eq())) {
+        for results in Partition::new(&window.order, rows, eval).results(window, &mut aggregates) {
+            all.push(lg_memory::check().and(results)?);
+        }
+    }
+    Ok(all)
 }
 
 /// The first `most` items of a set, whose arguments `value` computes.

@@ -123,7 +123,7 @@ fn narrow(sifter: &Sifter, options: &mut Arc<ScanOptions>, range: &mut Option<Ke
         *range = None;
     } else if key.ty.is_integer() && options.layout.key.first() == Some(&column) {
         for (op, limit) in [(Comparison::Ge, min), (Comparison::Le, max)] {
-            *range = range.as_ref().zip(passing(&[], op, &limit.into())).and_then(|(a, b)| a.intersect(&b));
+            *range = range.as_ref().zip(passing(op, &limit.into())).and_then(|(a, b)| a.intersect(&b));
         }
     }
 }

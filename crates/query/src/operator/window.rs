@@ -12,8 +12,9 @@ use super::frame::{self, Partition};
 use super::sliding::Sliding;
 use super::{Turn, Worker, at, flatten, sort};
 use crate::batch::{self, BATCH_BYTES, Batch, Batches};
+use crate::eval::Evaluator;
 use crate::memory;
-use crate::plan::{Op, Plan, SortKey, Window, WindowCall, WindowFunction};
+use crate::plan::{Column, Op, Plan, SortKey, Window, WindowCall, WindowFunction};
 
 /// Room for the batches that small partitions lie in, even if the sorts beneath have taken all that the query may have.
 const ASSURED_BYTES: usize = 8 << 20;
@@ -33,13 +34,7 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
     let all_types = types.iter().chain(batch::types(&plan.inputs[0].output)).cloned().collect();
     let mut sorted = sort::sort(worker, input, all_types, keys, None)?;
     Ok(Box::pin(try_stream! {
-        let mut aggregates = Vec::new();
-        for (column, call) in &window.calls {
-            aggregates.push(match call.function {
-                WindowFunction::Reduce(reduce) => Some(Sliding::new(reduce, call, &column.ty, &site.eval)?),
-                _ => None,
-            });
-        }
+        let mut aggregates = aggregates(&window, &site.eval)?;
         let (mut output, mut held) = (Output::new(&window), Vec::<Vec<Value>>::new());
         let (mut ended, mut turn) = (false, Turn::new());
         let pool = site.budget.assuring(ASSURED_BYTES);
@@ -60,16 +55,8 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
                 let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].is_same(&held[0][at(key)], &key.ty));
                 if !held.is_empty() && !next.as_ref().is_some_and(continues) {
                     let partition = Partition::new(&window.order, &held, &site.eval);
-                    let blanks: Vec<_> = window.calls.iter().map(|(_, call)| partition.blank_rows(call)).collect();
-                    aggregates.iter_mut().flatten().for_each(|aggregate| aggregate.start_at(0));
-                    for row in 0..held.len() {
-                        let calls = window.calls.iter().zip(&mut aggregates).zip(&blanks);
-                        let results = calls.map(|(((_, call), aggregate), &blank)| match aggregate {
-                            Some(aggregate) => aggregate.over(&held, partition.frame(&call.frame, row)?)?.checked(),
-                            None if row < blank => Ok(Value::Null),
-                            None => partition.position_function(call, row, blank)?.checked(),
-                        });
-                        if let Some(batch) = output.push(results.collect::<Result<_>>()?)? {
+                    for results in partition.results(&window, &mut aggregates) {
+                        if let Some(batch) = output.push(results?)? {
                             yield batch;
                         }
                         turn.share().await;
@@ -80,6 +67,15 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
             }
         }
     }))
+}
+
+/// For each call that is an aggregate, its state.
+pub fn aggregates<'a>(window: &'a Window, eval: &'a Evaluator) -> Result<Vec<Option<Sliding<'a>>>> {
+    let of = |(column, call): &'a (Column, WindowCall)| match call.function {
+        WindowFunction::Reduce(reduce) => Sliding::new(reduce, call, &column.ty, eval).map(Some),
+        _ => Ok(None),
+    };
+    window.calls.iter().map(of).collect()
 }
 
 /// Puts results beside their rows. They leave as they are made, since each may be as large as its partition.
@@ -113,6 +109,25 @@ impl Output {
 }
 
 impl Partition<'_> {
+    /// For each row, the values of all calls.
+    pub fn results(
+        &self,
+        window: &Window,
+        aggregates: &mut [Option<Sliding>],
+    ) -> impl Iterator<Item = Result<Vec<Value>>> {
+        let blanks: Vec<_> = window.calls.iter().map(|(_, call)| self.blank_rows(call)).collect();
+        aggregates.iter_mut().flatten().for_each(|aggregate| aggregate.start_at(0));
+        (0..self.rows.len()).map(move |row| {
+            let calls = window.calls.iter().zip(&mut *aggregates).zip(&blanks);
+            let results = calls.map(|(((_, call), aggregate), &blank)| match aggregate {
+                Some(aggregate) => aggregate.over(self.rows, self.frame(&call.frame, row)?)?.checked(),
+                None if row < blank => Ok(Value::Null),
+                None => self.position_function(call, row, blank)?.checked(),
+            });
+            results.collect()
+        })
+    }
+
     /// `ntile` starts at the first row that says how many tiles there are.
     fn blank_rows(&self, call: &WindowCall) -> usize {
         let is_blank =

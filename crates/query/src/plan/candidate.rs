@@ -34,8 +34,19 @@ struct Known<'a> {
     facts: Facts<'a>,
 }
 
-fn alternatives(expr: &Expr) -> Vec<&Expr> {
-    if expr.kind == Kind::Or { expr.args.iter().flat_map(alternatives).collect() } else { vec![expr] }
+/// Conditions of which a row passes any just if it passes `condition`.
+fn alternatives(condition: &Expr, own: &Ids) -> Vec<Expr> {
+    match (&condition.kind, &condition.args[..]) {
+        (Kind::Or, sides) => sides.iter().flat_map(|side| alternatives(side, own)).collect(),
+        (Kind::Not, [Expr { kind: Kind::And, args, .. }]) => args.iter().cloned().map(expr::not).collect(),
+        // `$1 IN (sender, recipient)`
+        (&Kind::Quantified { op, any: true }, [value, list])
+            if list.kind == Kind::List && expr::reads(list, own) =>
+        {
+            list.args.iter().map(|item| expr::compare(op, value.clone(), item.clone())).collect()
+        }
+        _ => vec![condition.clone()],
+    }
 }
 
 impl Known<'_> {
@@ -44,8 +55,14 @@ impl Known<'_> {
         let Facts { conditions, own } = self.facts;
         let predicate = index.and_then(|own| own.predicate.as_ref()).map(|own| self.scan.numbered(own));
         let provisos = predicate.as_ref().map_or(Some(Vec::new()), |own| self.facts.prove(own))?;
-        let (parts, is_unique) = (&self.scan.parts(self.table, index), index.is_none_or(|own| own.is_unique));
-        let Paths { all: paths, unserved } = Keys { parts, own, is_unique, multiplies }.paths(conditions);
+        let (mut parts, is_unique) =
+            (self.scan.parts(self.table, index), index.is_none_or(|own| own.is_unique));
+        let ties = parts.len();
+        if !is_unique {
+            parts.extend(self.scan.parts(self.table, None));
+        }
+        let Paths { all: paths, unserved } =
+            Keys { parts: &parts, ties, own, is_unique, multiplies }.paths(conditions);
         let listed = predicate.as_ref().map(Expr::conjuncts);
         let is_implied = |place: usize| {
             let proof =
@@ -220,14 +237,15 @@ impl Scan {
     pub fn splits(&self) -> impl Iterator<Item = Vec<Scan>> {
         let split = |(at, condition): (usize, &Expr)| {
             let (own, mut groups) = (self.ids(), Vec::<(Ids, Vec<Expr>)>::new());
-            for side in alternatives(condition) {
-                let read = &expr::ids([side]) & &own;
+            for side in alternatives(condition, &own) {
+                let read = &expr::ids([&side]) & &own;
                 match groups.iter().position(|(columns, _)| *columns == read) {
-                    Some(group) => groups[group].1.push(side.clone()),
+                    Some(group) => groups[group].1.push(side),
                     None if groups.len() == MAX_SPLIT => return None,
-                    None => groups.push((read, vec![side.clone()])),
+                    None => groups.push((read, vec![side])),
                 }
             }
+            groups.get(1)?;
             let (mut others, mut scans) = ([&self.filter[..at], &self.filter[at + 1..]].concat(), Vec::new());
             for side in groups.into_iter().map(|(_, sides)| expr::any(sides)) {
                 let filter = side.conjuncts().into_iter().chain(&others).cloned().collect();
@@ -235,8 +253,8 @@ impl Scan {
                 let otherwise = Expr::constant(false, side.ty.clone());
                 others.push(expr::not(expr::test(Kind::Coalesce, vec![side, otherwise])));
             }
-            (scans.len() > 1).then_some(scans)
+            Some(scans)
         };
-        self.filter.iter().enumerate().filter(|(_, condition)| condition.kind == Kind::Or).filter_map(split)
+        self.filter.iter().enumerate().filter_map(split)
     }
 }

@@ -60,7 +60,7 @@ impl Facts<'_> {
     /// What they ask of `subject` alone.
     fn about(&self, subject: &Expr) -> Paths {
         let parts = &[SortKey::ascending(subject.clone())];
-        Keys { parts, own: self.own, is_unique: false, multiplies: false }.paths(self.conditions)
+        Keys { parts, ties: 1, own: self.own, is_unique: false, multiplies: false }.paths(self.conditions)
     }
 
     /// The test that leaves `subject` one value.

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use lg_types::{Key, KeyRange, Result, Span};
-use lg_value::key::Order;
+use lg_value::key::{self, Order};
 use lg_value::{Comparison, Env, Expr, Kind, Type, Value};
 use smallvec::SmallVec;
 
 use super::test::{Form, Test};
-use super::values::{Interval, ValueSet, joined};
+use super::values::{Interval, ValueSet};
 use super::{Ids, Reach, SortKey};
 
 /// Lists and `OR`s are multiplied until they make so many keys or tests, or else so many times their own size.
@@ -24,6 +24,8 @@ const LONG_LIST: usize = 64;
 #[derive(Clone, Copy)]
 pub(super) struct Keys<'a> {
     pub parts: &'a [SortKey],
+    /// From this part on they are those of the row's key, which an index's entry holds as one value.
+    pub ties: usize,
     /// All columns of the scanned row.
     pub own: &'a Ids,
     pub is_unique: bool,
@@ -55,6 +57,8 @@ pub(super) struct Path {
 pub(super) struct Part {
     pub tests: Vec<Arc<Test>>,
     order: Order,
+    /// Its place in the row's key, if it is among an entry's [`Keys::ties`].
+    tie: Option<usize>,
 }
 
 /// A test, with the places of its part and of the condition that it came from.
@@ -162,6 +166,7 @@ impl Keys<'_> {
             path.parts.push(Part {
                 tests: kept.iter().map(|term| term.test.clone()).collect(),
                 order: key.order(),
+                tie: path.parts.len().checked_sub(self.ties),
             });
         }
         all.push(path);
@@ -208,6 +213,12 @@ fn multiplied(mut factors: Vec<Alternatives>, unserved: &mut Vec<usize>) -> Alte
     all
 }
 
+fn joined(prefix: &[u8], rest: &[u8]) -> Key {
+    let mut bytes = SmallVec::<[u8; 64]>::from_slice(prefix);
+    bytes.extend_from_slice(rest);
+    bytes[..].into()
+}
+
 /// Where the keys begin and end whose parts lie in `first` and then in each of `later`, if there can be any.
 fn ends(first: &Interval, later: &[ValueSet]) -> Option<[Key; 2]> {
     let [next, rest @ ..] = later else { return Some([first.start.clone(), first.end.clone()]) };
@@ -221,7 +232,13 @@ fn ends(first: &Interval, later: &[ValueSet]) -> Option<[Key; 2]> {
 impl Part {
     pub fn values(&self, env: &dyn Env) -> Result<ValueSet> {
         let first = self.tests[0].values(self.order, env)?;
-        self.tests[1..].iter().try_fold(first, |all, test| Ok(all.intersect(&test.values(self.order, env)?)))
+        let all = self.tests[1..]
+            .iter()
+            .try_fold(first, |all, test| test.values(self.order, env).map(|own| all.intersect(&own)))?;
+        Ok(match self.tie {
+            Some(place) => all.respelt(|bytes| key::within_bytes(bytes, place == 0)),
+            None => all,
+        })
     }
 }
 

@@ -103,20 +103,22 @@ impl ValueSet {
         both
     }
 
+    /// `spell` must keep the order of bytes, and which begin with which.
+    pub fn respelt(mut self, spell: impl Fn(&[u8]) -> Key) -> ValueSet {
+        for Interval { start, end, last, .. } in &mut self.0 {
+            [start, end].into_iter().chain(last).for_each(|key| *key = spell(key));
+        }
+        self
+    }
+
     /// With all values between its own.
     pub fn hull(&self) -> Option<Interval> {
         Some(Interval::spanning(self.0.first()?, self.0.last()?))
     }
 }
 
-/// A range that has all of a table's keys that start with `prefix`, and whose next column passes this test.
-pub fn passing(prefix: &[u8], op: Comparison, value: &Value) -> Option<KeyRange> {
+/// A range that has all of a table's keys whose first column passes this test.
+pub fn passing(op: Comparison, value: &Value) -> Option<KeyRange> {
     let Interval { start, end, .. } = ValueSet::compared(op, value, Order::default()).hull()?;
-    Some(KeyRange { start: joined(prefix, &start), end: Some(joined(prefix, &end)) })
-}
-
-pub(super) fn joined(prefix: &[u8], rest: &[u8]) -> Key {
-    let mut bytes = SmallVec::<[u8; 64]>::from_slice(prefix);
-    bytes.extend_from_slice(rest);
-    bytes[..].into()
+    Some(KeyRange { start, end: Some(end) })
 }

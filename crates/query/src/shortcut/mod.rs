@@ -14,6 +14,7 @@ mod display;
 mod order;
 mod relation;
 mod skip;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use lg_value::{Comparison, Expr, Kind, Type, Value};
+use lg_value::{Expr, Type};
 
 use super::order::{Demand, Planner, Way};
 use super::{Enough, Step, Walk, walks};
 use crate::optimize::push;
 use crate::plan::{
-    Aggregate, Candidate, Column, Held, Ids, Op, Plan, Reach, Recursive, Reduce, Scan, SortKey, Source,
-    Window, WindowFunction, expr,
+    Aggregate, Candidate, Column, Held, Ids, Op, Plan, Reach, Recursive, Reduce, Scan, SortKey, Source, expr,
 };
+
+/// How many of a scan's `OR`s are tried side by side, and how many levels further within their sides.
+const MAX_SPLITS: usize = 3;
+const MAX_NESTING: usize = 1;
 
 impl Planner<'_> {
     /// The ways to those of its rows that pass `conditions`. With `all_count`, what follows drops none.
@@ -33,29 +36,14 @@ impl Planner<'_> {
             after.append(conditions);
             plan = plan.take_input(0);
         }
-        let (everything, most) = (Demand::default(), rows_kept(&plan.op, &after));
-        if all_count && after.is_empty() && !demand.order.is_empty() {
-            return Some(vec![self.operator(plan, known, demand)?]);
-        }
+        let all_count = all_count && (after.is_empty() || matches!(plan.op, Op::Window(_)));
+        let passed = if all_count { demand } else { &Demand::default() };
         Some(vec![match &plan.op {
-            Op::Window(_) => {
-                let keeps_groups =
-                    all_count && after.len() == 1 && most.as_ref().is_some_and(|(_, has_first)| *has_first);
-                let way = self.numbered(
-                    plan,
-                    most.map(|(most, _)| most),
-                    known,
-                    if keeps_groups { demand } else { &everything },
-                )?;
-                way.then(Way::unless(after))
-            }
-            Op::Aggregate(own) if !own.keys.is_empty() => {
+            Op::Window(_) => self.windowed(plan, &after, known, passed)?.then(Way::unless(after)),
+            Op::Aggregate(own) if !own.keys.is_empty() && passed.order.is_empty() => {
                 self.refilled(plan, Way::unless(after), known, demand)?
             }
-            _ => {
-                let demand = if all_count && after.is_empty() { demand } else { &everything };
-                self.operator(plan, known, demand)?.then(Way::unless(after))
-            }
+            _ => self.operator(plan, known, passed)?.then(Way::unless(after)),
         }])
     }
 
@@ -87,28 +75,6 @@ impl Planner<'_> {
         })
     }
 
-    /// A window that only numbers the rows of each group, as for `DISTINCT ON`. Only the first `most` need be right.
-    fn numbered(&mut self, mut plan: Plan, most: Option<Expr>, known: &Ids, demand: &Demand) -> Option<Way> {
-        let (input, (window, _)) = (plan.take_input(0), as_numbering(&plan.op)?);
-        let groups = first_groups(demand, |key| window.partition.contains(key));
-        let all = self.plan(input.clone(), known, &groups)?;
-        let first = Demand {
-            order: window.order.clone(),
-            limit: most.map(|most| [expr::int(0), most]),
-            grouped: false,
-        };
-        let way = self.or_group_by_group(
-            all,
-            &input,
-            &window.partition,
-            known,
-            &groups,
-            |planner, group, known| first.limit.as_ref().and_then(|_| planner.plan(group, known, &first)),
-        )?;
-        let rows = way.rows;
-        Some(way.over(plan.op, rows))
-    }
-
     fn operator(&mut self, mut plan: Plan, known: &Ids, demand: &Demand) -> Option<Way> {
         let everything = Demand::default();
         Some(match plan.op.clone() {
@@ -119,9 +85,16 @@ impl Planner<'_> {
             Op::Held(Held { source: Source::System { .. }, .. }) => return None,
             Op::Held(Held { source, columns, .. }) => Way::of(Step::Held { source, columns }, 2.0),
             Op::Sort { keys, .. } => {
-                let limit = demand.limit.clone().filter(|_| demand.order.is_empty() && !demand.grouped);
-                let order = if limit.is_some() { keys } else { Vec::new() };
-                let way = self.plan(plan.take_input(0), known, &Demand { order, limit, grouped: false })?;
+                // A later sort overrules it, but would not put the needless rows of a window last again.
+                let mixes =
+                    !demand.order.is_empty() && plan.ops().iter().any(|op| matches!(op, Op::Window(_)));
+                let order = if demand.order.is_empty() { keys } else { demand.order.clone() };
+                let first = demand
+                    .limit
+                    .as_ref()
+                    .filter(|_| !demand.grouped && !mixes)
+                    .map(|_| Demand { order, ..demand.clone() });
+                let way = self.plan(plan.take_input(0), known, &first.unwrap_or(everything))?;
                 let rows = way.rows;
                 way.over(plan.op, rows)
             }
@@ -155,7 +128,6 @@ impl Planner<'_> {
                 let rows = if aggregate.keys.is_empty() { 1.0 } else { way.rows };
                 way.over(plan.op, rows)
             }
-            Op::Window(_) => self.numbered(plan, None, known, demand)?,
             Op::Union { columns, sources } => {
                 let side = |(input, source): (_, Vec<_>)| {
                     let definitions: Vec<_> = columns.iter().cloned().zip(source.iter().cloned()).collect();
@@ -195,21 +167,35 @@ impl Planner<'_> {
     }
 
     fn table(&mut self, scan: Scan, demand: &Demand) -> Vec<Way> {
-        let candidates =
-            |scan: &Scan| scan.candidates(&self.tables[scan.table], &demand.order, self.unreadable);
-        let (all, mut ways) = (candidates(&scan), Vec::new());
-        // Each side of an `OR` may have an index of its own.
-        for sides in scan.splits().filter(|_| !all[0].access.is_one_key()) {
-            let best = |side: &Scan| {
-                let is_new =
-                    |own: &Candidate| all.iter().all(|other| !other.access.narrows_as_much_as(&own.access));
-                Some(self.walk(side, candidates(side).into_iter().find(is_new)?, demand))
-            };
-            ways.extend(sides.iter().map(best).collect::<Option<_>>().map(Way::union));
-        }
+        let all = scan.candidates(&self.tables[scan.table], &demand.order, self.unreadable);
+        let splits = scan.splits().take(if all[0].access.is_one_key() { 0 } else { MAX_SPLITS });
+        let mut ways =
+            Vec::from_iter(splits.filter_map(|sides| self.side_by_side(&sides, &all, demand, MAX_NESTING)));
         ways.extend(self.skipping(&scan, &all, demand));
         ways.extend(all.into_iter().map(|candidate| self.walk(&scan, candidate, demand)));
         ways
+    }
+
+    /// Takes each of the `sides` of an `OR` by a way of its own, which is narrower than the `plain` ones.
+    fn side_by_side(
+        &self,
+        sides: &[Scan],
+        plain: &[Candidate],
+        demand: &Demand,
+        nesting: usize,
+    ) -> Option<Way> {
+        let is_new =
+            |own: &Candidate| plain.iter().all(|other| !other.access.narrows_as_much_as(&own.access));
+        let best = |side: &Scan| {
+            let all = side.candidates(&self.tables[side.table], &demand.order, self.unreadable);
+            let inner = side
+                .splits()
+                .take(nesting.min(1))
+                .find_map(|inner| self.side_by_side(&inner, &all, demand, nesting - 1));
+            let whole = all.into_iter().find(is_new).map(|own| self.walk(side, own, demand));
+            whole.into_iter().chain(inner).min_by(|a, b| a.cost.total_cmp(&b.cost))
+        };
+        sides.iter().map(best).collect::<Option<_>>().map(Way::union)
     }
 
     pub(super) fn walk(
@@ -247,33 +233,12 @@ impl Planner<'_> {
 }
 
 /// What the rows of some groups must give, if those are wanted in the order of some of their keys.
-fn first_groups(demand: &Demand, is_key: impl Fn(&Expr) -> bool) -> Demand {
+pub(super) fn first_groups(demand: &Demand, is_key: impl Fn(&Expr) -> bool) -> Demand {
     let order: Vec<_> = demand.order.iter().take_while(|key| is_key(&key.expr)).cloned().collect();
     match demand.limit.clone().filter(|_| !order.is_empty()) {
         None => Demand::default(),
         limit => Demand { order, limit, grouped: true },
     }
-}
-
-/// If `op` only numbers the rows of each group: its window, and the column of that number.
-fn as_numbering(op: &Op) -> Option<(&Window, &Column)> {
-    let Op::Window(window) = op else { return None };
-    let [(number, call)] = &window.calls[..] else { return None };
-    let has_groups = !window.partition.is_empty() && window.partition.iter().all(|key| key.ty.is_ordered());
-    (matches!(call.function, WindowFunction::RowNumber) && has_groups).then_some((window, number))
-}
-
-/// The highest such number that `conditions` may keep, and whether the one that says so surely keeps the first.
-fn rows_kept(op: &Op, conditions: &[Expr]) -> Option<(Expr, bool)> {
-    use Comparison::*;
-    let number = as_numbering(op)?.1.expr();
-    conditions.iter().find_map(|condition| match (&condition.kind, &condition.args[..]) {
-        (&Kind::Compare(op @ (Eq | Le | Lt)), [tested, most]) if *tested == number && most.is_stable() => {
-            let has_first = expr::as_constant(most).and_then(|most| op.test(&Value::Int(1), most));
-            Some((most.clone(), has_first == Some(true)))
-        }
-        _ => None,
-    })
 }
 
 /// Gives `columns` the values of `source`.

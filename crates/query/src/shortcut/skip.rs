@@ -29,8 +29,8 @@ impl Leading {
 impl Planner<'_> {
     /// The ways along keys that `scan` tests, or wants the order of, only after a part that it leaves open.
     pub(super) fn skipping(&mut self, scan: &Scan, plain: &[Candidate], demand: &Demand) -> Vec<Way> {
-        let wants_order =
-            demand.limit.is_some() && !demand.order.is_empty() && plain.iter().all(|own| own.sorted == 0);
+        let sorted = plain.iter().map(|own| own.sorted).max().unwrap_or(0);
+        let wants_order = demand.limit.is_some() && sorted < demand.order.len();
         let wants_tests = plain.iter().all(|own| !own.access.exact);
         if !wants_order && !wants_tests || plain.iter().any(|own| own.access.reach() == Reach::Rows) {
             return Vec::new();
@@ -50,7 +50,8 @@ impl Planner<'_> {
             let under =
                 Scan { filter: leading.conditions().chain(scan.filter.clone()).collect(), ..scan.clone() };
             let inner = under.through(table, index, &demand.order)?;
-            (wants_tests && inner.access.depth() > leading.0.len() || wants_order && inner.directed)
+            (wants_tests && inner.access.depth() > leading.0.len()
+                || wants_order && inner.directed && inner.sorted > sorted)
                 .then_some(())?;
             Some(
                 self.leaps(scan, outer, &leading, &Demand::default(), Vec::new())

@@ -37,9 +37,10 @@ impl Task for Merge {
         let picks = match merge::all_in_order(&layers, self.last_wins) {
             Ok(picks) => picks,
             Err(again) => {
-                let row = lg_columns::to_rows(layout, &merge::gather(&layers, vec![again])?.columns)?.pop();
-                return row
-                    .map(|row| Err((row, RowNumber::NONE)))
+                let again = merge::gather(&layers, vec![again])?;
+                return lg_columns::to_rows(layout, &again.columns)?
+                    .pop()
+                    .map(|row| Err((again.keys.value(0).into(), row, RowNumber::NONE)))
                     .ok_or_else(|| Error::internal("a row has no columns"));
             }
         };
@@ -93,7 +94,7 @@ impl Load {
             let merged = persist(|| {
                 self.crew.assign(Merge { stack: stack.clone(), target: self.target(), last_wins })
             });
-            let merged = Run(merged.await?.map_err(|(row, number)| self.clash(&row, number))?);
+            let merged = Run(merged.await?.map_err(|(key, row, number)| self.clash(key, &row, number))?);
             self.wrote(&merged);
             self.advance(merged.rows());
             Ok(merged.0)

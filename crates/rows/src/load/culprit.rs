@@ -30,9 +30,8 @@ pub(super) struct Evidence {
 
 impl Load {
     /// The error for a key that is taken. `number` is that of the later row, if it is at hand.
-    pub fn clash(&self, row: &Row, number: RowNumber) -> Error {
-        self.evidence.lock().clash =
-            self.layout.decode(row).ok().map(|row| (self.layout.key_of(&row), number));
+    pub fn clash(&self, key: Key, row: &Row, number: RowNumber) -> Error {
+        self.evidence.lock().clash = Some((key, number));
         (self.duplicate)(row)
     }
 

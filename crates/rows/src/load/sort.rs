@@ -44,7 +44,7 @@ pub struct SortedRun {
 }
 
 /// The error is a row whose key came twice.
-pub type Sorted<T = SortedRun> = Result<T, (Row, RowNumber)>;
+pub type Sorted<T = SortedRun> = Result<T, (Key, Row, RowNumber)>;
 
 impl Unsorted {
     pub fn push(&mut self, key: Key, row: Option<&Row>, number: RowNumber) {
@@ -64,8 +64,8 @@ impl Unsorted {
         let (mut keys, rows) = (self.keys, Bytes::from(self.rows));
         let row = |place: &Range<u32>| Row(rows.slice(place.start as usize..place.end as usize));
         keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        if let Some([(.., one), (_, again, other)]) = keys.array_windows().find(|[a, b]| a.0 == b.0) {
-            return Ok(Err((row(again), *one.max(other))));
+        if let Some([(.., one), (key, again, other)]) = keys.array_windows().find(|[a, b]| a.0 == b.0) {
+            return Ok(Err((key.clone(), row(again), *one.max(other))));
         }
         let write = || async {
             let (target, sent) = (target(), storage.segments.begin_writing());
@@ -123,7 +123,7 @@ impl Sorter {
 
     /// Takes rows that a task has sorted.
     pub fn add_run(&mut self, sorted: Sorted) -> Result<()> {
-        let mut sorted = sorted.map_err(|(row, number)| self.load.clash(&row, number))?;
+        let mut sorted = sorted.map_err(|(key, row, number)| self.load.clash(key, &row, number))?;
         self.load.evidence.lock().runs.push((sorted.run.clone(), std::mem::take(&mut sorted.numbers)));
         self.load.wrote(&sorted.run);
         self.runs.push(sorted);

@@ -2,15 +2,19 @@
 
 use std::vec;
 
-use lg_query::plan::RowLock;
+use lg_query::plan::{Reach, RowLock};
 use lg_txn::{Locked, Locking, Reading, Scan};
-use lg_types::{Key, KeyRange, Result, Span};
+use lg_types::{Key, KeyRange, Result, Span, SqlState};
 use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
 use super::{ALL, Arguments, Execution, Held, Values};
 use crate::driver::Executor;
 use crate::program::{Lock, Lookup};
+
+/// More are read a page at a time.
+const MAX_GATHERED_KEYS: usize = 4096;
+const MAX_GATHERED_BYTES: usize = 8 << 20;
 
 /// The stored rows that a lookup reaches, before its filter.
 pub(super) struct Cursor {
@@ -61,9 +65,58 @@ impl Executor<'_> {
             limit: (wanted < ALL && filter.is_none()).then_some(wanted),
             snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
         };
+        if (2..=MAX_GATHERED_KEYS.min(wanted)).contains(&spans.len())
+            && access.reach() == Reach::Rows
+            && self.attempt.lookups.is_none()
+            && let Some(rows) = Box::pin(self.gather(stored.storage(), &spans, &reading)).await?
+        {
+            return Ok(Cursor::of_rows(rows));
+        }
         let scan = self.session.txn.scan(stored.storage(), spans, reading).await?;
         self.attempt.lookups.iter_mut().for_each(|lookups| lookups.extend(scan.read_without_snapshot()));
         Ok(Cursor::of_pages(Pages::Table(scan)))
+    }
+
+    /// Reads `keys` in one round, where a scan would take a snapshot and then ask their tablets in turn.
+    async fn gather(
+        &mut self,
+        table: lg_txn::Table,
+        keys: &[Span],
+        reading: &Reading,
+    ) -> Result<Option<Vec<(Key, Row)>>> {
+        let (gateway, keys) =
+            (&self.session.node.gateway, Vec::from_iter(keys.iter().map(Span::start).cloned()));
+        let hull = KeyRange { start: keys[0].clone(), end: keys.last().map(Key::next) };
+        if gateway.by_tablet(table.id, &hull).len() == 1 {
+            return Ok(None);
+        }
+        let snapshot = reading.snapshot.clone().unwrap_or_else(|| gateway.guess_snapshot());
+        let mut rows =
+            match self.session.txn.get_within(table, keys, Some(snapshot), MAX_GATHERED_BYTES).await {
+                Ok(Some(rows)) => rows,
+                Err(error) if error.state != SqlState::SNAPSHOT_TOO_OLD => return Err(error),
+                _ => return Ok(None),
+            };
+        if reading.reverse {
+            rows.reverse();
+        }
+        self.attempt.rows_read += rows.len();
+        self.session.venue.heavy_if_page(&rows).await;
+        Ok(Some(rows))
+    }
+
+    /// Whether its first rows all pass the filter. Then no other way to them is likely to be shorter.
+    pub(super) async fn starts_well(
+        &mut self,
+        lookup: &Lookup,
+        cursor: &mut Cursor,
+        arguments: &Arguments,
+    ) -> Result<bool> {
+        cursor.read = self.next_page(cursor).await?.unwrap_or_default().into_iter();
+        Ok(cursor.read.as_slice().iter().all(|(_, row)| {
+            let row = lookup.stored.layout.decode(row);
+            row.and_then(|row| self.passes(lookup.filter.as_ref(), &row, arguments)).unwrap_or(false)
+        }))
     }
 
     /// Leases the lookup's keys and ranges, whose grants bring their latest rows.

@@ -153,7 +153,7 @@ impl Trial<'_> {
                 Step::Join { kind, .. } => joined(kind, row, found),
                 Step::Over { op: Op::Aggregate(aggregate), .. } => self.aggregate(aggregate, &row, found)?,
                 Step::Over { op: Op::Sort { keys, .. }, .. } => self.sort(keys, found)?,
-                Step::Over { op: Op::Window(window), .. } => self.number(window, found)?,
+                Step::Over { op: op @ Op::Window(window), .. } => self.over_window(op, window, found)?,
                 Step::Refill { length, limit, source, then } => {
                     self.refill(*length, limit, source, then, row).await?
                 }
@@ -199,15 +199,16 @@ impl Trial<'_> {
         Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 
-    /// For a window whose one call is `row_number`.
-    fn number(&self, Window { partition, order, calls }: &Window, rows: Vec<Values>) -> Result<Vec<Values>> {
+    fn over_window(&self, op: &Op, window: &Window, rows: Vec<Values>) -> Result<Vec<Values>> {
+        let Window { partition, order, calls } = window;
         let keys =
             Vec::from_iter(partition.iter().cloned().map(SortKey::ascending).chain(order.iter().cloned()));
-        let (mut rows, mut counts) = (self.sort(&keys, rows)?, HashMap::<Key, i64>::default());
-        for row in &mut rows {
-            let count = counts.entry(key::encode(&self.values(partition, row)?)).or_default();
-            *count += 1;
-            row[calls[0].0.id] = Value::Int(*count);
+        let (mut rows, exprs) = (self.sort(&keys, rows)?, op.exprs());
+        let inputs =
+            rows.iter().map(|row| self.values(exprs.iter().copied(), row)).collect::<Result<Vec<_>>>()?;
+        let context = self.session.by_present_settings(&self.execution.arguments.context);
+        for (row, values) in rows.iter_mut().zip(by_rows::window(op.clone(), &inputs, context)?) {
+            calls.iter().zip(values).for_each(|((column, _), value)| row[column.id] = value);
         }
         Ok(rows)
     }

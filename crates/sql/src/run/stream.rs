@@ -18,7 +18,7 @@ use super::skip::SPARE_CANDIDATES;
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::driver::Executor;
 use crate::heavy::LIGHT_ROWS;
-use crate::program::{Pipeline, Recheck, Source, Step, Target};
+use crate::program::{Lookup, Pipeline, Recheck, Source, Step, Target};
 use crate::session::{Meanings, State};
 
 /// A demand for every row.
@@ -214,20 +214,17 @@ impl Executor<'_> {
                 let drops = |step: &Step| matches!(step, Step::Filter(_) | Step::Lock(_));
                 let certain = pipeline.steps.iter().position(drops).unwrap_or(pipeline.steps.len());
                 progress.leased = outright.is_some();
-                progress.origin = match (outright, &lookup.rival) {
+                let claim = outright
+                    .is_none()
+                    .then(|| Claim::of(self, pipeline, lookup, demand, execution))
+                    .flatten();
+                progress.met = claim.as_ref().filter(|claim| claim.is_checked).map(|_| HashSet::default());
+                progress.origin = match (outright, claim) {
                     (Some((_, lock)), _) => {
                         Origin::Lookup(self.lease_outright(lookup, lock, &execution.arguments).await?)
                     }
-                    (_, Some(rival))
-                        if !self.session.settings.skips_fast_paths
-                            && let Some(rows) = Box::pin(self.try_rival(rival, execution)).await? =>
-                    {
-                        Origin::Found(rows.into_iter())
-                    }
-                    _ if let Some(claim) = Claim::of(self, pipeline, lookup, demand, execution) => {
-                        progress.met = claim.is_checked.then(HashSet::default);
-                        Origin::Lookup(Box::pin(self.open_claim(lookup, claim, execution)).await?)
-                    }
+                    (_, Some(claim)) => Box::pin(self.claim_or_rival(lookup, claim, execution)).await?,
+                    _ if let Some(found) = self.by_rival(lookup, execution).await? => found,
                     _ => {
                         Origin::Lookup(self.open(lookup, progress.demand(0..certain, ALL), execution).await?)
                     }
@@ -261,6 +258,36 @@ impl Executor<'_> {
             self.confirm_meanings().await?;
         }
         Ok(progress)
+    }
+
+    async fn by_rival(&mut self, lookup: &Lookup, execution: &Execution) -> Result<Option<Origin>> {
+        let Some(rival) = lookup.rival.as_ref().filter(|_| !self.session.settings.skips_fast_paths) else {
+            return Ok(None);
+        };
+        Ok(Box::pin(self.try_rival(rival, execution)).await?.map(|rows| Origin::Found(rows.into_iter())))
+    }
+
+    /// A rival reads a thousand rows before it gives up, as it always would in a long queue.
+    async fn claim_or_rival(
+        &mut self,
+        lookup: &Lookup,
+        claim: Claim,
+        execution: &Execution,
+    ) -> Result<Origin> {
+        // There a look would lease what it passes.
+        let may_look = self.session.transaction.isolation() != lg_txn::Isolation::Serializable;
+        let looks_first = may_look && lookup.rival.is_some() && lookup.access.narrows();
+        if !looks_first && let Some(found) = self.by_rival(lookup, execution).await? {
+            return Ok(found);
+        }
+        let mut cursor = self.open_claim(lookup, claim, execution).await?;
+        if looks_first
+            && !self.starts_well(lookup, &mut cursor, &execution.arguments).await?
+            && let Some(found) = self.by_rival(lookup, execution).await?
+        {
+            return Ok(found);
+        }
+        Ok(Origin::Lookup(cursor))
     }
 
     fn window(&self, offset: &Expr, count: &Expr, execution: &Execution) -> Result<Window> {

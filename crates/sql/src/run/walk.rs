@@ -12,7 +12,7 @@ use lg_value::{Row, key};
 use super::lookup::find;
 use super::shortcut::Tagged;
 use super::trial::{Stop, Trial, Tried};
-use super::{Values, index};
+use super::{Values, hints, index};
 
 /// The most rows of a table that is read whole.
 const TINY_TABLE: usize = 256;
@@ -59,6 +59,7 @@ impl Trial<'_> {
             return self.run(&walk.then, joined).await;
         }
         let (pages, places) = match &walk.too_large {
+            None if walk.distinct.is_some() => self.read_distinct(walk, each).await?,
             None => self.read_whole(walk, each).await?,
             Some(too_large) if too_large.load(Relaxed) => return Err(Stop::Hopeless),
             Some(too_large) => {
@@ -110,6 +111,16 @@ impl Trial<'_> {
         let page = self.stored_rows(walk, entries).await?.pop().unwrap_or_default();
         self.session.node.hints.set(index, entry, page.first().map(|(key, _)| key));
         Ok(page)
+    }
+
+    async fn read_distinct(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
+        let (name, allowance) = (hints::hash((storage(walk).id, walk.distinct, &each)), self.too_many());
+        (!self.session.node.hints.has_outrun(name, allowance)).then_some(()).ok_or(Stop::Spent)?;
+        let read = self.read_whole(walk, each).await;
+        if matches!(read, Err(Stop::Spent)) {
+            self.session.node.hints.note_outrun(name, allowance);
+        }
+        read
     }
 
     /// Every row or entry in each list of spans. Equal lists share a page, so it also says which page each has.

@@ -78,10 +78,10 @@ impl Staged {
             let own = Vec::from_iter(self.find(suspects).await?.into_iter().map(|(key, _)| key));
             let (earlier, rest) = find_among(&self.earlier, own).await?;
             let saved = gateway.session("").get_all(Table::system(self.table.id), rest, None).await?;
-            if let Some(row) =
-                earlier.iter().flat_map(|(_, row)| row).chain(saved.iter().map(|(_, row)| row)).next()
+            if let Some((key, row)) =
+                earlier.into_iter().filter_map(|(key, row)| Some((key, row?))).chain(saved).next()
             {
-                return Err(self.notice.load.clash(row, RowNumber::NONE));
+                return Err(self.notice.load.clash(key, &row, RowNumber::NONE));
             }
         }
         Ok(())

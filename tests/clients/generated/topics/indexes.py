@@ -103,6 +103,7 @@ class Author:
             )
         return self.pick(
             self.test(keys[0]),
+            self.pick(self.test(keys[0]), f"{self.value('state')} IN (state, code, coalesce(state, note))"),
             self.test(self.pick(*keys)),
             " AND ".join(map(self.test, keys[:2])),
             f"({', '.join(keys)}) " + self.pick(f"{self.pick('<', '<=', '>', '>=')} {row()}", f"IN ({row()}, {row()})"),
@@ -111,6 +112,8 @@ class Author:
     def on_items(self):
         keys, orders, predicate = self.pick((KEY, [""] * 3, ""), *self.indexes)
         subject = re.search(r"state|rank|open|price|lower\(code\)", predicate)
+        ties = [column for column in KEY[: self.pick(0, 0, 1, 3)] if column not in keys]
+        keys, orders = keys + ties, orders + [""] * len(ties)
         listed = self.pick(predicate, predicate, self.test(subject[0])) if subject else "true"
         where = self.pick(listed, *[f"{listed} AND {self.condition(keys)}"] * 4)
         orders = self.pick(orders, orders, [BACKWARDS[own] for own in orders], [self.pick(*ORDERS) for _ in keys])
@@ -134,9 +137,21 @@ class Author:
                 f"SELECT no, n FROM (SELECT no, row_number() OVER (PARTITION BY {keys[0]}"
                 f" ORDER BY {', '.join(sorted_by[1:])}) n {items}) s WHERE n {self.pick('= 1', '<= 2', '< 3', '= 2')}",
             ),
+            self.windowed(items, keys[0], sorted_by, limit),
             f"SELECT {group}, count(*) {items} GROUP BY 1 HAVING sum(no) % 3 > 0 ORDER BY 1{orders[0]} {limit}",
             self.pick(f"UPDATE ix_item SET {change} WHERE {where} RETURNING no", f"DELETE {items} AND no % 9 = 0"),
         )
+
+    def windowed(self, items, first, sorted_by, limit):
+        """Only an order without ties gives a row's neighbours one right answer."""
+        has_ties, has_groups = self.pick(True, False), self.pick(True, False)
+        order = sorted_by[has_groups : has_groups + 1 if has_ties else None]
+        over = f"{f'PARTITION BY {first}' * has_groups} ORDER BY {', '.join(order)}"
+        frame = self.pick("", f"{'GROUPS' if has_ties else 'ROWS'} BETWEEN 1 PRECEDING AND 2 FOLLOWING")
+        call = self.pick("sum(no)", "sum(no)", "cume_dist()", *["lag(no)", "lead(no, 3)"] * (not has_ties))
+        rank = self.pick("rank", "dense_rank" if has_ties else "row_number")
+        query = f"SELECT no, {rank}() OVER ({over}) n, {call} OVER ({over} {frame}) v {items}"
+        return self.pick(f"{query} ORDER BY {', '.join(sorted_by)} {limit}", f"SELECT * FROM ({query}) s WHERE n < 4")
 
     def on_users(self):
         id, team = self.rng.randrange(1, 12), self.pick(0, 1, 2, "NULL")
