@@ -6,7 +6,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::ffi::{CStr, c_uint, c_void};
+use std::ffi::{CStr, CString, c_uint, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize};
@@ -21,6 +21,9 @@ use tikv_jemallocator::Jemalloc;
 const REGION_BYTES: usize = 2 << 20;
 /// Lowered threads take these in turn.
 const ARENAS: usize = 64;
+/// Over this time a lowered arena gives its freed memory back, unless the node is short of it. A query's tables land on
+/// other threads each time, so with the usual 10 s, queries that ran back to back took half their pages afresh.
+const KEPT_MS: isize = 60_000;
 /// Strays gather for this long, so that few of them cost a wake-up.
 const GATHER: Duration = Duration::from_millis(2);
 
@@ -132,7 +135,12 @@ fn use_lowered_arena() {
         LazyLock::new(|| extent_hooks_t { alloc: Some(map_regions), dalloc: None, ..*usual_hooks() });
     // SAFETY: these are the types that jemalloc's manual gives, and the hooks last for good.
     unsafe {
-        let create = || control(c"arenas.create", Some(&raw const *HOOKS));
+        let create = || {
+            let arena = control(c"arenas.create", Some(&raw const *HOOKS));
+            let decay = CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("it has no zero byte");
+            control::<isize, isize>(&decay, Some(KEPT_MS));
+            arena
+        };
         control::<c_uint, c_uint>(
             c"thread.arena",
             Some(*CREATED[TURN.fetch_add(1, Relaxed) % ARENAS].get_or_init(create)),
