@@ -96,7 +96,7 @@ fn write_value(ty: &Type, page: &Page, row: usize, scratch: &mut Scratch, out: &
         _ => {
             let mut decoder = Decoder::new(lg_columns::data_type(ty), 1);
             decoder.append(page, std::slice::from_ref(&(row..row + 1)), scratch)?;
-            out.push_ref(&lg_columns::Reader::new(ty, &decoder.finish()?)?.get(0)?);
+            out.push_ref(&lg_columns::Reader::new(ty, &lg_columns::plain(&decoder.finish()?)?)?.get(0)?);
             return Ok(());
         }
     };

@@ -20,7 +20,7 @@ fn layout() -> Layout {
     let columns = types
         .into_iter()
         .chain(numerics)
-        .chain([Text])
+        .chain([Text, Json])
         .map(|ty| Column { ty, missing: Value::Null })
         .collect();
     Layout { version: 1, columns, key: vec![3], require_lease: false }
@@ -53,6 +53,7 @@ fn random_row(rng: &mut fastrand::Rng, null_percent: u8, bits: u32) -> Row {
         numeric(rng.i128(..) >> 32),
         numeric(rng.i128(..)),
         Value::Text(address(rng)),
+        Value::Text(format!("{:?}", address(rng))),
     ];
     Row::encode(&values.map(|value| if rng.u8(..100) < null_percent { Value::Null } else { value }))
 }
@@ -111,7 +112,7 @@ fn an_independent_parquet_reader_finds_the_same_values() {
         let Batch { keys, deleted, columns } = to_batch(&entries);
         let ours =
             [std::sync::Arc::new(keys) as ArrayRef, std::sync::Arc::new(deleted)].into_iter().chain(columns);
-        assert_eq!(theirs.num_columns(), 19);
+        assert_eq!(theirs.num_columns(), 20);
         for ((ours, theirs), symbols) in ours.zip(theirs.columns()).zip(&index.symbols) {
             if let Some(symbols) = symbols {
                 let decode = |codes| {
