@@ -46,20 +46,27 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
             Ok(manifest) => return manifest.save(dir).map(|()| manifest.summary()),
             Err(error) => error,
         };
-        match state_of(&error) {
-            _ if reads.are_spent() => return Err(error),
-            Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(&error),
-            Some(state) if is_fault(&error) || END_A_SNAPSHOT.contains(&state) => {}
-            _ => return Err(error),
+        if reads.are_spent() {
+            return Err(error);
         }
-        starts.pause("Starting again", error).await?;
+        start_again(&mut source, &mut starts, error).await?;
         // The directory was empty, so all that it holds is ours.
         fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
     }
 }
 
+/// Gets ready for a new snapshot, or fails with `error` if that cannot help.
+pub(crate) async fn start_again(source: &mut Source, starts: &mut Tries, error: anyhow::Error) -> Result<()> {
+    match state_of(&error) {
+        Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(&error),
+        Some(state) if is_fault(&error) || END_A_SNAPSHOT.contains(&state) => {}
+        _ => return Err(error),
+    }
+    starts.pause("Starting again", error).await
+}
+
 /// Waits for a node that answers but is not ready. An address that does not answer is more likely wrong.
-async fn find_source(url: &Url) -> Result<Source> {
+pub(crate) async fn find_source(url: &Url) -> Result<Source> {
     let mut tries = Tries::default();
     loop {
         match Source::find(url).await {

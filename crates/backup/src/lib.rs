@@ -3,6 +3,7 @@
 //! All are ordinary SQL clients. A backup reads one REPEATABLE READ snapshot, so it
 //! takes no lease and blocks no writer.
 
+pub mod archive;
 mod backup;
 mod feed;
 mod import;

@@ -60,7 +60,11 @@ impl Moment {
         }
     }
 
-    fn time(self) -> Timestamp {
+    pub fn dated(time: Timestamp, date: u64) -> Moment {
+        Moment { clock: time.0 as i64, taken: date, taken_on_node: date }
+    }
+
+    pub fn time(self) -> Timestamp {
         Timestamp(self.clock as u64)
     }
 

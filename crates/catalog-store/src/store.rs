@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::changes::{Update, read_since, read_version, save};
 use crate::format::{self, FORMAT};
 use crate::older::Upgrade;
-use crate::rows::{Definitions, TABLE, header, layout, number_in, version_in};
+use crate::rows::{Definitions, Section, TABLE, header, layout, number_in, start_of, version_in};
 use crate::trust::Trust;
 
 const RECHECK: Duration = Duration::from_secs(1);
@@ -128,7 +128,9 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
         catalog.map(Arc::new)
     }
 
-    pub(crate) async fn decode(&self, rows: Definitions) -> Result<Catalog> {
+    /// It passes over counters, and all that follows them.
+    pub async fn decode(&self, mut rows: Definitions) -> Result<Catalog> {
+        rows.split_off(&start_of(Section::Counters));
         let upgrade = self.upgrade;
         self.gateway.host.blocking(move || format::decode(rows, upgrade)).await
     }

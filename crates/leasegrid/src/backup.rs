@@ -1,6 +1,6 @@
 //! The `backup` and `restore` commands.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use lg_backup::Tokens;
@@ -30,12 +30,38 @@ pub struct Target {
 pub struct RestoreArgs {
     #[command(flatten)]
     backup: BackupArgs,
+    #[command(flatten)]
+    tokens: TokenArgs,
+}
+
+#[derive(clap::Args)]
+pub struct TokenArgs {
     /// Let new tokens be lower than the backup's, for a cluster that ran out of them
     #[arg(long)]
     restart_tokens: bool,
     /// The highest token that was handed out, also after the backup. New ones pass it, whatever the dates say
     #[arg(long, value_name = "TOKEN", conflicts_with = "restart_tokens")]
     highest_token: Option<u64>,
+}
+
+impl BackupArgs {
+    fn directory(&self) -> Result<&Path> {
+        ensure!(
+            !self.path.starts_with("s3:"),
+            "this command needs a directory: for S3, use `leasegrid archive`"
+        );
+        Ok(&self.path)
+    }
+}
+
+impl TokenArgs {
+    pub fn choice(&self) -> Tokens {
+        if self.restart_tokens {
+            Tokens::Restart
+        } else {
+            self.highest_token.map_or(Tokens::Rise, Tokens::RiseAbove)
+        }
+    }
 }
 
 impl Target {
@@ -55,15 +81,15 @@ impl Target {
 }
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
-    let summary = lg_backup::backup(&args.target.url().await?, &args.path).await?;
+    let dir = args.directory()?;
+    let summary = lg_backup::backup(&args.target.url().await?, dir).await?;
     say(format!("Backed up {summary} to {}.", args.path.display()))?;
     Ok(())
 }
 
-pub async fn restore(RestoreArgs { backup, restart_tokens, highest_token }: RestoreArgs) -> Result<()> {
-    let tokens =
-        if restart_tokens { Tokens::Restart } else { highest_token.map_or(Tokens::Rise, Tokens::RiseAbove) };
-    let summary = lg_backup::restore(&backup.target.url().await?, &backup.path, tokens).await?;
+pub async fn restore(RestoreArgs { backup, tokens }: RestoreArgs) -> Result<()> {
+    let dir = backup.directory()?;
+    let summary = lg_backup::restore(&backup.target.url().await?, dir, tokens.choice()).await?;
     say(format!("Restored {summary}."))?;
     ensure!(
         summary.left_out == 0,

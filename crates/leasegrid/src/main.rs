@@ -1,6 +1,7 @@
 //! The `leasegrid` program: a node, and the commands that run and look after a cluster.
 
 mod admin;
+mod archive;
 mod backup;
 mod demo;
 mod feed;
@@ -80,6 +81,9 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Check a backup, and load it into a cluster that has none of its tables
     Restore(backup::RestoreArgs),
+    /// Back up and restore on all nodes at once, to a shared directory or S3
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Load CSV or Parquet files into a table, on all nodes at once. Each file is all or nothing
     Import(import::ImportArgs),
     /// Print the changes of some tables as they commit, as lines of JSON
@@ -110,6 +114,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Demo(args) => block_on(demo::demo(args))?,
         Command::Backup(args) => block_on(backup::backup(args))?,
         Command::Restore(args) => block_on(backup::restore(args))?,
+        Command::Archive(command) => block_on(archive::run(command))?,
         Command::Import(args) => block_on(import::import(args))?,
         Command::Feed(args) => block_on(feed::feed(args))?,
         Command::Bench(workload) => block_on(workload.run())?,

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-pub use self::crew::{Crew, Task, persist};
+pub use self::crew::{Crew, Errand, Task, persist};
 pub use self::culprit::RowNumber;
 pub use self::files::{Layers, Unflushed};
 pub use self::loaded::Loaded;

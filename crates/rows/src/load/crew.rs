@@ -30,10 +30,21 @@ pub trait Task: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn run(self, storage: &Arc<Storage>) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
+/// A task as its sender sees it. One that needs more than storage is run by what [`Storage::serve_with`] was given.
+pub trait Errand: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+}
+
+impl<T: Task> Errand for T {
+    const METHOD: u16 = <T as Task>::METHOD;
+    type Output = <T as Task>::Output;
+}
+
 #[derive(Serialize, Deserialize)]
 struct Assign<T>(T);
 
-impl<T: Task> Call for Assign<T> {
+impl<T: Errand> Call for Assign<T> {
     const METHOD: u16 = T::METHOD;
     type Reply = Result<T::Output>;
 }
@@ -41,13 +52,21 @@ impl<T: Task> Call for Assign<T> {
 impl Storage {
     /// Has this node take such tasks from any other.
     pub fn serve<T: Task>(self: &Arc<Self>) {
+        self.serve_with(|task: T, storage| async move { task.run(&storage).await });
+    }
+
+    pub fn serve_with<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
+        self: &Arc<Self>,
+        run: impl Fn(T, Arc<Storage>) -> F + Send + Sync + 'static,
+    ) {
         let storage = Arc::downgrade(self);
         self.loads.net.serve(move |_, Assign(task): Assign<T>, responder| {
             let Some(storage) = storage.upgrade() else { return };
+            let work = run(task, storage.clone());
             storage.host.clone().spawn_upkeep(async move {
                 let _turn = storage.loads.turns.acquire().await;
                 if responder.is_connected() {
-                    responder.reply(&task.run(&storage).await);
+                    responder.reply(&work.await);
                 }
             });
         });
@@ -74,7 +93,7 @@ impl Crew {
     }
 
     /// The same, but on the `preferred` node if that is up.
-    pub async fn assign_to<T: Task>(&self, preferred: Option<NodeId>, task: T) -> Result<T::Output> {
+    pub async fn assign_to<T: Errand>(&self, preferred: Option<NodeId>, task: T) -> Result<T::Output> {
         let (_place, Storage { host, control, loads, .. }) = (self.places.acquire().await, &*self.storage);
         let (node, boot) = {
             let (map, mut burdens) = (control.map(), self.burdens.lock());

@@ -15,7 +15,7 @@ fn first_backup_row(note: &str) -> (Key, Row) {
     (key::encode(&values[..store::DEFINITION]), Row::encode(&values))
 }
 
-fn check_may_back_up(session: &Session) -> Result<()> {
+pub(super) fn check_may_back_up(session: &Session) -> Result<()> {
     match session.catalog().is_superuser(&session.role) {
         true => Ok(()),
         false => Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may back up or restore a cluster")),

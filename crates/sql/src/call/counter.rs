@@ -204,7 +204,7 @@ async fn hold_counter(
 }
 
 /// Any other write would leave its row ahead, and skip values.
-async fn save_true_count(session: &Session, sequence: &Sequence) -> Result<()> {
+pub(super) async fn save_true_count(session: &Session, sequence: &Sequence) -> Result<()> {
     session.node.gateway.count(store::TABLE, Count { unit: 0, ..counting(sequence, 0) }).await.map(drop)
 }
 

@@ -4,11 +4,13 @@
 //! how often they run: the session makes those itself, once for each row of a result or a write.
 
 mod advisory;
+mod archive;
 mod backup;
 mod clock;
 mod counter;
 mod facts;
 mod feed;
+mod follow;
 mod lease;
 mod sequence;
 mod signature;
@@ -55,6 +57,9 @@ pub enum Call {
     ExportSnapshot,
     ScanPiece,
     Feed,
+    CopyOut,
+    CopyIn,
+    CopyChanges,
     RowId,
     TransactionId,
     TransactionIdIfAssigned,
@@ -205,6 +210,9 @@ impl Executor<'_> {
             (Call::ScanPiece, [Value::Text(name), Value::Text(start), Value::Int(bytes)]) => {
                 backup::scan_piece(self.session, name, start, *bytes).await
             }
+            (Call::CopyOut, [Value::Text(request)]) => Box::pin(self.copy_out(request)).await,
+            (Call::CopyIn, [Value::Text(request)]) => Box::pin(self.copy_in(request)).await,
+            (Call::CopyChanges, [Value::Text(request)]) => Box::pin(self.follow(request)).await,
             (Call::Advisory(call), args) => Box::pin(self.call_advisory(call, args)).await,
             (Call::ExportSnapshot, _) => self.session.export_snapshot().await.map(Value::Text),
             (Call::ClusterId, _) => backup::cluster_id(self.session),

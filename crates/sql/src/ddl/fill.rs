@@ -4,6 +4,8 @@
 //! that never happens. So its rows need not wait for that commit. They are saved by transactions of their own:
 //! a few in an ordinary one, and more in a load.
 
+mod restore;
+
 use std::sync::Arc;
 
 use lg_rows::{Load, RowNumber, Sorter};

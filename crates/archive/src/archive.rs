@@ -1,0 +1,121 @@
+//! Reads and writes an archive's files, each of which is there whole or not at all.
+
+use std::fmt::Display;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use lg_types::{Error, Result, error};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Location;
+use crate::location::PATIENCE;
+
+pub struct Archive {
+    pub location: Location,
+    store: Box<dyn ObjectStore>,
+}
+
+/// Names a file, and tells it from any other.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Stored {
+    pub path: String,
+    pub bytes: u64,
+    pub crc: u32,
+}
+
+impl Stored {
+    pub fn missing(&self) -> Error {
+        error!(DATA_CORRUPTED, "the archive lacks the file {}", self.path)
+    }
+
+    pub fn damaged(&self) -> Error {
+        damaged(&self.path)
+    }
+}
+
+impl Archive {
+    pub fn open(location: &Location) -> Result<Archive> {
+        let store = location.connect().map_err(|cause| failure(location, cause))?;
+        Ok(Archive { location: location.clone(), store })
+    }
+
+    /// `None` if the file is missing.
+    async fn ask<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<Option<T>> {
+        match tokio::time::timeout(3 * PATIENCE, request).await {
+            Ok(Ok(answer)) => Ok(Some(answer)),
+            Ok(Err(object_store::Error::NotFound { .. })) => Ok(None),
+            Ok(Err(cause)) => Err(failure(&self.location, cause)),
+            Err(_) => Err(failure(&self.location, "it does not answer")),
+        }
+    }
+
+    async fn change<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+        self.ask(request).await?.ok_or_else(|| failure(&self.location, "it does not exist"))
+    }
+
+    pub async fn size(&self, path: &str) -> Result<Option<u64>> {
+        Ok(self.ask(self.store.head(&path.into())).await?.map(|file| file.size))
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+        self.ask(async { self.store.get(&path.into()).await?.bytes().await }).await
+    }
+
+    pub async fn read(&self, file: &Stored) -> Result<Bytes> {
+        let bytes = self.get(&file.path).await?.ok_or_else(|| file.missing())?;
+        let is_sound = bytes.len() as u64 == file.bytes && crc32fast::hash(&bytes) == file.crc;
+        if is_sound { Ok(bytes) } else { Err(file.damaged()) }
+    }
+
+    pub async fn decode<T: DeserializeOwned>(&self, file: &Stored) -> Result<T> {
+        postcard::from_bytes(&self.read(file).await?).map_err(|_| file.damaged())
+    }
+
+    /// Returns once it is durable.
+    pub async fn write(&self, path: String, bytes: Bytes) -> Result<Stored> {
+        let file = Stored { path, bytes: bytes.len() as u64, crc: crc32fast::hash(&bytes) };
+        self.change(self.store.put(&file.path.as_str().into(), bytes.into())).await.map(|_| file)
+    }
+
+    pub async fn encode(&self, path: String, value: &impl Serialize) -> Result<Stored> {
+        self.write(path, postcard::to_stdvec(value).map_err(Error::internal)?.into()).await
+    }
+
+    /// As [`Archive::write`], but returns `false` if another file has that name.
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Result<bool> {
+        let put = async {
+            match self.store.put_opts(&path.into(), bytes.clone().into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                put => put.map(|_| true),
+            }
+        };
+        // A retry may have met its own first try.
+        Ok(self.change(put).await? || self.get(path).await? == Some(bytes))
+    }
+
+    /// The path and size of each file in or beneath `folder`, in any order.
+    pub fn list(&self, folder: &str) -> BoxStream<'_, Result<(String, u64)>> {
+        let files = self.store.list(Some(&folder.into())).map_ok(|file| (file.location.into(), file.size));
+        files.map_err(|cause| failure(&self.location, cause)).boxed()
+    }
+
+    /// Some may be gone already.
+    pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
+        let mut outcomes =
+            self.store.delete_stream(stream::iter(paths).map(|path| Ok(Path::parse(path)?)).boxed());
+        while self.ask(outcomes.try_next()).await? != Some(None) {}
+        Ok(())
+    }
+}
+
+pub(crate) fn damaged(path: &str) -> Error {
+    error!(DATA_CORRUPTED, "the archive's file {path} is damaged, or has been replaced")
+}
+
+fn failure(location: &Location, cause: impl Display) -> Error {
+    error!(IO_ERROR, "cannot use the archive {location}: {}", location.without_secrets(cause.to_string()))
+}

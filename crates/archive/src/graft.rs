@@ -1,0 +1,234 @@
+//! Adds a backup's definitions to a cluster's catalog, as they were stored, since its files fit nothing else.
+//!
+//! Objects keep their numbers where those are free. One that many share, such as a role or a type, gives way to its namesake.
+
+use std::collections::BTreeMap;
+
+use lg_catalog::{
+    Access, Catalog, DATABASE, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, SCHEMA, Sequence, Space,
+    Table, UserType, Values,
+};
+use lg_types::{Error, Result, error};
+use lg_value::{Type, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::Restore;
+use crate::renumber::Renumbering;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OneTable {
+    pub database: Option<String>,
+    pub schema: Option<String>,
+    pub name: String,
+    /// In the same schema.
+    pub new_name: String,
+}
+
+pub struct Graft {
+    /// They still name the backup's storage and counters, which may be in use.
+    pub added: Vec<Entry>,
+    /// The catalog's from now on, as later numbers are drawn from it.
+    pub version: u64,
+}
+
+impl Graft {
+    /// A single table comes to belong to `role`.
+    pub fn plan(saved: &Catalog, present: &Catalog, restore: &Restore, role: &str) -> Result<Graft> {
+        let (own, mut shared) = match &restore.only {
+            None => saved.entries().cloned().partition(|entry| entry.place().0 == Space::Relations),
+            Some(only) => only.entries(saved, role)?,
+        };
+        shared.sort_by_key(|entry| (entry.database().is_none(), entry.schema().is_none()));
+        let (mut numbers, mut version) = (BTreeMap::new(), present.version.max(saved.version));
+        let (mut new, mut matched) = (Vec::new(), Vec::new());
+        for (entry, is_shared) in
+            shared.iter().map(|entry| (entry, true)).chain(own.iter().map(|entry| (entry, false)))
+        {
+            let (space, within) = entry.place();
+            let name = FullName::new(*numbers.get(&within).unwrap_or(&within), entry.name());
+            if let Some(other) =
+                find(present, space, &name).filter(|other| is_shared && other.kind() == entry.kind())
+            {
+                numbers.extend(numbers_of(entry).zip(numbers_of(other)));
+                matched.push((entry, other));
+                continue;
+            }
+            let comes_along = matches!(entry, Entry::Sequence(_) | Entry::UserType(_) | Entry::Extension(_));
+            if is_shared && restore.only.is_some() && !comes_along {
+                return Err(error!(
+                    UNDEFINED_OBJECT,
+                    "the table needs the {} \"{name}\": create it first",
+                    entry.kind()
+                ));
+            }
+            let moves = numbers_of(entry)
+                .any(|oid| present.entry_with(oid).is_some() || present.type_numbered(oid - 1).is_some());
+            for oid in numbers_of(entry).filter(|_| moves) {
+                version += 1;
+                numbers.insert(oid, FIRST_OID.wrapping_add(version as Oid));
+            }
+            new.push(entry);
+        }
+        if !restore.is_in_place && (restore.only.is_some() || numbers.iter().any(|(old, new)| old != new)) {
+            own.iter().filter_map(Entry::table).try_for_each(|table| check_holds_no_numbers(table))?;
+        }
+
+        let number = &mut |oid| numbers.get(&oid).copied().unwrap_or(oid);
+        let mut renumbering = Renumbering { number, refresh: &|ty| present.refreshed(ty) };
+        let (mut added, mut merged, initial) = (Vec::new(), present.clone(), Catalog::initial());
+        for (entry, other) in matched {
+            let entry = renumbering.entry(entry.clone());
+            if let Some((own, other)) = entry.user_type().zip(other.user_type()) {
+                check_means_the_same(own, other)?;
+            }
+            // Every cluster has the first database and its schema, so those are only its own once it has changed them.
+            let is_untouched = initial.entry(other.oid()).is_some_and(|first| first.is_like(other));
+            added.extend((is_untouched && restore.only.is_none() && !entry.is_like(other)).then_some(entry));
+        }
+        for entry in new {
+            let entry = added.push_mut(renumbering.entry(entry.clone()));
+            check_names_are_free(&merged, entry)?;
+            merged.put(entry.clone());
+        }
+        Ok(Graft { added, version })
+    }
+}
+
+impl OneTable {
+    fn find(&self, saved: &Catalog) -> Option<Table> {
+        let database = saved.database(self.database.as_deref().unwrap_or(DATABASE)).ok()?;
+        let schema = saved.schema(database.oid, self.schema.as_deref().unwrap_or(SCHEMA))?;
+        Some(Table::clone(saved.table(&FullName::new(schema.oid, &self.name)).ok()?))
+    }
+
+    /// The table with its own sequences, and all else that those need.
+    fn entries(&self, saved: &Catalog, role: &str) -> Result<(Vec<Entry>, Vec<Entry>)> {
+        let OneTable { name, new_name, .. } = self;
+        let mut table = self
+            .find(saved)
+            .ok_or_else(|| error!(UNDEFINED_TABLE, "there was no table \"{name}\" at that moment"))?;
+        if !(1..=MAX_NAME_BYTES).contains(&new_name.len()) {
+            return Err(error!(NAME_TOO_LONG, "a name must have 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        // Other tables' rows are not of the same moment.
+        (table.foreign_keys, table.disabled_keys, table.materialized) = Default::default();
+        table.name.local.clone_from(new_name);
+        let renamed = |part: &str, oid: Oid| name_of_part(part, oid, name, new_name);
+        table.primary_key.iter_mut().for_each(|key| key.name = renamed(&key.name, key.oid));
+        table.indexes.iter_mut().for_each(|index| index.name = renamed(&index.name, index.oid));
+        let sequences = saved.dependents(table.oid).filter(|entry| entry.sequence().is_some());
+        let mut own = Vec::from_iter(
+            sequences.map(|own| own.clone().with_name(table.name.sibling(&renamed(own.name(), own.oid())))),
+        );
+        own.push(table.with_live_comments().into());
+
+        let (mut all, mut next) = (own.clone(), 0);
+        while let Some(entry) = all.get(next).cloned() {
+            let number = &mut |oid: Oid| {
+                let array_of = || saved.entry(oid.checked_sub(1)?).filter(|own| own.user_type().is_some());
+                let needed = saved
+                    .entry(oid)
+                    .or_else(array_of)
+                    .filter(|own| all.iter().all(|known| known.oid() != own.oid()));
+                all.extend(needed.map(|needed| match needed.sequence() {
+                    Some(sequence) => Sequence { owned_by: None, ..Sequence::clone(sequence) }.into(),
+                    None => needed.clone(),
+                }));
+                oid
+            };
+            Renumbering { number, refresh: &Type::clone }.entry(entry);
+            next += 1;
+        }
+        // Rights may have been taken away since.
+        let mut all = Vec::from_iter(all.iter().map(|entry| entry.with_access(Access::owned_by(role))));
+        let shared = all.split_off(own.len());
+        Ok((all, shared))
+    }
+}
+
+/// `orders_pkey` becomes `copy_pkey`, and `by_day` becomes `copy_by_day`.
+fn name_of_part(part: &str, oid: Oid, old_table: &str, new_table: &str) -> String {
+    let name = match part.strip_prefix(old_table) {
+        _ if old_table == new_table => part.into(),
+        Some(rest) => format!("{new_table}{rest}"),
+        None => format!("{new_table}_{part}"),
+    };
+    if name.len() <= MAX_NAME_BYTES {
+        return name;
+    }
+    let suffix = format!("_{oid}");
+    format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())])
+}
+
+/// A type's array has the number after its own.
+fn numbers_of(entry: &Entry) -> impl Iterator<Item = Oid> {
+    [entry.oid()].into_iter().chain(entry.user_type().map(|own| own.oid + 1)).chain(entry.parts())
+}
+
+/// In `name`, a schema has its database in the place of a schema.
+fn find<'a>(catalog: &'a Catalog, space: Space, name: &FullName) -> Option<&'a Entry> {
+    catalog.entry_with(match space {
+        Space::Relations => catalog.oid(name)?,
+        Space::Types => catalog.user_type(name)?.oid,
+        Space::Extensions => {
+            let database = |schema| catalog.schema_numbered(schema).map(|own| own.database);
+            let mut all = catalog.entries().filter_map(Entry::extension);
+            all.find(|own| {
+                own.name.local == name.local && database(own.name.schema) == database(name.schema)
+            })?
+            .oid
+        }
+        Space::Schemas => catalog.schema(name.schema, name)?.oid,
+        Space::Databases => catalog.database(name).ok()?.oid,
+        Space::Roles => catalog.role(name)?.oid,
+    })
+}
+
+fn check_names_are_free(catalog: &Catalog, entry: &Entry) -> Result<()> {
+    let (Space::Relations | Space::Types, schema) = entry.place() else { return Ok(()) };
+    let mut names = [entry.name()]
+        .into_iter()
+        .chain(entry.names().map(|own| own.1))
+        .map(|name| FullName::new(schema, name));
+    let taken = names.find(|name| catalog.has_relation(name) || catalog.user_type(name).is_some());
+    taken.map_or(Ok(()), |name| Err(already_there(&name, "")))
+}
+
+fn already_there(name: &str, what: &str) -> Error {
+    error!(
+        DUPLICATE_OBJECT,
+        "the cluster already has {what}\"{name}\": drop or rename it, or restore into a new cluster"
+    )
+}
+
+/// An enum's stored values must have the same labels, and a domain's must have passed the same checks.
+fn check_means_the_same(saved: &UserType, present: &UserType) -> Result<()> {
+    let is_same = match (&saved.values, &present.values) {
+        (Values::Enum(labels), Values::Enum(_)) => {
+            let value = |label, own: &UserType| Value::parse(label, &own.ty(), &Default::default()).ok();
+            labels.names().all(|label| value(label, saved) == value(label, present))
+        }
+        (Values::Domain(saved), Values::Domain(present)) => {
+            let [own, other] = [saved, present].map(|domain| {
+                let (value, checks) = (&domain.value, domain.checks.iter().map(|check| &check.condition));
+                (&value.ty, value.time_precision, value.domain, value.not_null, Vec::from_iter(checks))
+            });
+            own == other
+        }
+        _ => false,
+    };
+    if is_same { Ok(()) } else { Err(already_there(&present.name, "another type ")) }
+}
+
+/// Its rows are not decoded, so the numbers in them would come to mean other objects.
+fn check_holds_no_numbers(table: &Table) -> Result<()> {
+    match table.visible().find(|(_, own)| own.ty.element().unwrap_or(&own.ty).is_reference()) {
+        Some((_, column)) => Err(error!(
+            FEATURE_NOT_SUPPORTED,
+            "the column \"{}\" of \"{}\" holds objects' numbers, which mean others here: restore all into a new cluster, or use `leasegrid backup`",
+            column.name,
+            table.name
+        )),
+        None => Ok(()),
+    }
+}

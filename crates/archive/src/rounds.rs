@@ -1,0 +1,194 @@
+//! The record of archived changes: a chain of *rounds*, each with all commits of a few seconds.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use lg_types::release::Version;
+use lg_types::{Error, Result, TableId, Timestamp, error};
+use serde::{Deserialize, Serialize};
+
+use crate::{Archive, Stored};
+
+pub const ROUNDS: &str = "rounds";
+pub const CHANGES: &str = "changes";
+const ROUNDS_AT_ONCE: usize = 32;
+
+/// The cluster's time is not the date, so the archive keeps pairs of both.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Mark {
+    pub at: Timestamp,
+    /// In microseconds since 1970.
+    pub date: i64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Round {
+    /// The archive's id.
+    pub archive: String,
+    /// The cluster's active version.
+    pub version: Version,
+    /// Where its chain starts. Changes before that may be lost.
+    pub began: Timestamp,
+    pub after: Mark,
+    pub until: Mark,
+    /// What each entry of the catalog has at its end, by the name of the entry's row.
+    pub storage: BTreeMap<String, Vec<TableId>>,
+    pub files: Changes,
+}
+
+/// For each storage. Of two files that have the same key, the one with the earlier changes comes first.
+pub type Changes = BTreeMap<TableId, Vec<ChangeFile>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChangeFile {
+    pub stored: Stored,
+    pub(crate) plain_bytes: usize,
+}
+
+impl Round {
+    pub fn path(after: Timestamp) -> String {
+        format!("{ROUNDS}/{:016x}.json", after.0)
+    }
+
+    /// That of the round which a file in [`ROUNDS`] or [`CHANGES`] belongs to.
+    pub fn start_of(path: &str) -> Option<Timestamp> {
+        u64::from_str_radix(path.split_once('/')?.1.get(..16)?, 16).ok().map(Timestamp)
+    }
+
+    /// Fails unless it has all that follows the time that was `reached`.
+    pub fn check_follows(&self, reached: Timestamp) -> Result<()> {
+        if self.began > reached {
+            Err(error!(
+                SNAPSHOT_TOO_OLD,
+                "some changes before {} were never archived: restore an earlier moment, or one after a later backup",
+                self.after
+            ))
+        } else if self.after.at > reached {
+            Err(error!(DATA_CORRUPTED, "the archive lacks the file before {}", Round::path(self.after.at)))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Should the cluster's time have leapt meanwhile, this errs on the early side.
+    fn time_at(&self, date: i64) -> Timestamp {
+        let Round { after, until, .. } = self;
+        let between = |early: i64, late: i64| {
+            std::time::Duration::from_micros(late.saturating_sub(early).max(0) as u64)
+        };
+        after.at.plus(between(after.date, date)).min(until.at.minus(between(date, until.date))).max(after.at)
+    }
+}
+
+/// Those that an archive had when it was listed.
+pub struct Rounds<'a> {
+    archive: &'a Archive,
+    id: &'a str,
+    starts: Vec<Timestamp>,
+}
+
+impl<'a> Rounds<'a> {
+    pub async fn list(archive: &'a Archive, id: &'a str) -> Result<Rounds<'a>> {
+        let (mut files, mut starts) = (archive.list(ROUNDS), Vec::new());
+        while let Some((path, _)) = files.try_next().await? {
+            starts.extend(Round::start_of(&path).filter(|&start| Round::path(start) == path));
+        }
+        starts.sort();
+        Ok(Rounds { archive, id, starts })
+    }
+
+    async fn read(&self, nth: usize) -> Result<Round> {
+        self.archive.round(self.id, self.starts[nth]).await
+    }
+
+    pub async fn last(&self) -> Result<Option<Round>> {
+        let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
+        self.read(last).await.map(Some)
+    }
+
+    fn first_needed(&self, at: Timestamp) -> usize {
+        self.starts.partition_point(|&start| start <= at).saturating_sub(1)
+    }
+
+    /// Rounds that start before this have nothing after `at`.
+    pub fn start_for(&self, at: Timestamp) -> Timestamp {
+        self.starts.get(self.first_needed(at)).copied().unwrap_or_default()
+    }
+
+    /// From the last that starts by `at`.
+    pub fn since(&self, at: Timestamp) -> impl Stream<Item = Result<Round>> + Send {
+        stream::iter(self.first_needed(at)..self.starts.len())
+            .map(|nth| self.read(nth))
+            .buffered(ROUNDS_AT_ONCE)
+    }
+
+    /// Every change between two times, and some on either side. Also returns the highest version that they have.
+    pub(crate) async fn changes(&self, after: Timestamp, until: Timestamp) -> Result<(Changes, Version)> {
+        let (mut all, mut version, mut reached, mut rounds) = (Changes::new(), 0, after, self.since(after));
+        while reached < until {
+            let Some(round) = rounds.try_next().await? else { return Err(self.not_reached().await) };
+            if round.until.at > reached {
+                round.check_follows(reached)?;
+                (reached, version) = (round.until.at, round.version.max(version));
+                round.files.into_iter().for_each(|(id, files)| all.entry(id).or_default().extend(files));
+            }
+        }
+        Ok((all, version))
+    }
+
+    /// The cluster's time at a date, in microseconds since 1970.
+    pub async fn time_at(&self, date: i64) -> Result<Timestamp> {
+        let (mut rest, mut found) = (0..self.starts.len(), None);
+        while !rest.is_empty() {
+            let middle = rest.start.midpoint(rest.end);
+            match self.read(middle).await? {
+                round if round.until.date < date => rest.start = middle + 1,
+                round => (rest.end, found) = (middle, Some(round)),
+            }
+        }
+        match found {
+            None => Err(self.not_reached().await),
+            Some(round) if date < round.after.date => Err(error!(
+                SNAPSHOT_TOO_OLD,
+                "the archive has no changes of that moment: the next are of {}", round.after
+            )),
+            Some(round) => Ok(round.time_at(date)),
+        }
+    }
+
+    async fn not_reached(&self) -> Error {
+        match self.last().await {
+            Ok(Some(last)) => {
+                error!(INVALID_PARAMETER_VALUE, "the archive has changes only up to {}", last.until)
+            }
+            Ok(None) => error!(
+                INVALID_PARAMETER_VALUE,
+                "the archive has only backups: changes need `leasegrid archive follow`"
+            ),
+            Err(flaw) => flaw,
+        }
+    }
+}
+
+impl Archive {
+    pub(crate) async fn round(&self, id: &str, after: Timestamp) -> Result<Round> {
+        let path = Round::path(after);
+        let round: Round = crate::unseal(&path, &self.get(&path).await?.unwrap_or_default())?;
+        if round.archive != id || round.after.at != after {
+            return Err(error!(DATA_CORRUPTED, "the archive's file {path} belongs elsewhere"));
+        }
+        Ok(round)
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} (clock {})",
+            chrono::DateTime::from_timestamp_micros(self.date).unwrap_or_default(),
+            self.at
+        )
+    }
+}

@@ -1,0 +1,35 @@
+//! The files that no other file vouches for. They are JSON, with the format's version and a checksum.
+
+use bytes::Bytes;
+use lg_types::release::formats;
+use lg_types::{Error, Result, error};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::archive::damaged;
+
+const FORMAT: u8 = formats::ARCHIVE.fixed();
+
+fn checksum(mut value: Value) -> u32 {
+    value.sort_all_objects();
+    crc32fast::hash(value.to_string().as_bytes())
+}
+
+pub fn seal(value: &impl Serialize) -> Result<Bytes> {
+    let value = serde_json::to_value(value).map_err(Error::internal)?;
+    Ok(format!("{}\n", json!({ "format": FORMAT, "crc": checksum(value.clone()), "value": value })).into())
+}
+
+pub fn unseal<T: DeserializeOwned>(path: &str, bytes: &[u8]) -> Result<T> {
+    let file: Value = serde_json::from_slice(bytes).map_err(|_| damaged(path))?;
+    let format = file["format"].as_u64().ok_or_else(|| damaged(path))?;
+    if format != u64::from(FORMAT) {
+        return Err(error!(
+            FEATURE_NOT_SUPPORTED,
+            "the archive's file {path} has format {format}, and this program reads {FORMAT}"
+        ));
+    }
+    let value = T::deserialize(&file["value"]).ok();
+    value.filter(|_| file["crc"] == checksum(file["value"].clone())).ok_or_else(|| damaged(path))
+}

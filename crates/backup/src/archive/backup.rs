@@ -1,0 +1,106 @@
+//! Has the cluster add a backup to an archive.
+
+use std::fs::{self, Permissions};
+use std::num::NonZeroU32;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use lg_archive::{Archive, Backup, Location, folder, seal};
+use lg_client::Url;
+
+use super::manifest::{Backups, LABEL, Label, Manifest, path_of};
+use crate::backup::{find_source, start_again};
+use crate::reader::Tries;
+use crate::source::Source;
+use crate::tokens::Moment;
+
+/// Each command leaves a file here, by which the nodes know that they have found its archive.
+pub(super) const LANDMARKS: &str = "running";
+
+pub(super) fn random_name() -> String {
+    format!("{:016x}", fastrand::u64(..))
+}
+
+pub async fn backup(url: &Url, location: &Location, mib_a_second: NonZeroU32) -> Result<Manifest> {
+    backup_through(&mut find_source(url).await?, location, mib_a_second).await
+}
+
+pub(super) async fn open_for(source: &Source, location: &Location) -> Result<Backups> {
+    found(location, &source.cluster).await?;
+    let backups = Backups::open(location).await?;
+    ensure!(
+        backups.label.cluster == source.cluster,
+        "{location} is the archive of another cluster: give this one its own"
+    );
+    Ok(backups)
+}
+
+pub(super) async fn backup_through(
+    source: &mut Source,
+    location: &Location,
+    mib_a_second: NonZeroU32,
+) -> Result<Manifest> {
+    let backups @ Backups { archive, label, numbers } = &open_for(source, location).await?;
+    let (mut previous, last) = (None, numbers.last().copied());
+    if let Some(last) = last {
+        previous = backups
+            .read(last)
+            .await
+            .inspect_err(|cause| eprintln!("Copying everything again: {cause:#}"))
+            .ok();
+    }
+    let number = last.unwrap_or(0).checked_add(1).context("the archive has no number left")?;
+    let landmark = format!("{}/{}", folder(LANDMARKS, number), random_name());
+    let landmark = archive.write(landmark, Default::default()).await?.path;
+    let job = super::job(format!("backup {number}"), archive, landmark, mib_a_second);
+    let (request, mut starts) =
+        (Backup { job, number, previous: previous.map(|own| own.contents) }, Tries::default());
+    let manifest = loop {
+        match copy(source, &request, label).await {
+            Ok(manifest) => break manifest,
+            Err(error) => start_again(source, &mut starts, error).await?,
+        }
+    };
+    // Were that allowed, the files that this one relies on might have been pruned.
+    ensure!(
+        archive.create(&path_of(number), seal(&manifest)?).await?,
+        "another command has completed backup {number} meanwhile: run this one again for a later one"
+    );
+    Ok(manifest)
+}
+
+/// Makes an archive of a place that is new or empty.
+async fn found(location: &Location, cluster: &str) -> Result<()> {
+    if let Location::Directory(dir) = location {
+        lg_types::directory::create(dir).with_context(|| format!("cannot create {location}"))?;
+    }
+    let archive = Archive::open(location)?;
+    if archive.size(LABEL).await?.is_some() {
+        return Ok(());
+    }
+    let other = archive.list("").try_next().await?;
+    ensure!(
+        other.is_none() || archive.size(LABEL).await?.is_some(),
+        "{location} is no archive, and is not empty"
+    );
+    if let Location::Directory(dir) = location {
+        fs::set_permissions(dir, Permissions::from_mode(0o700))
+            .with_context(|| format!("cannot make {location} private"))?;
+    }
+    archive.create(LABEL, seal(&Label { id: random_name(), cluster: cluster.into() })?).await?;
+    Ok(())
+}
+
+async fn copy(source: &mut Source, request: &Backup, label: &Label) -> Result<Manifest> {
+    let rows = request.previous.as_ref().map_or(0, |previous| previous.stored_rows);
+    let began = chrono::Utc::now().timestamp();
+    let outcome = super::run(source, "SELECT leasegrid_copy_out($1)", request, &request.job, rows).await?;
+    let ((contents, copied), mut client): ((lg_archive::Contents, _), _) =
+        (serde_json::from_str(&outcome)?, source.connect().await?);
+    let mut moment = Moment::now(&mut client).await?;
+    // This may be another node.
+    moment.clock = moment.clock.max(contents.at.0 as i64);
+    let first = moment.first(&mut client).await?;
+    Ok(Manifest { number: request.number, archive: label.clone(), began, moment, first, contents, copied })
+}

@@ -1,0 +1,111 @@
+//! Keeps a cluster archiving its changes. The command only holds the keys and asks for each round.
+
+use std::convert::Infallible;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use anyhow::Result;
+use lg_archive::{Follow, Job, Location, Round};
+use lg_client::Url;
+use lg_types::{SqlState, Timestamp, say};
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::backup::{backup_through, open_for, random_name};
+use super::manifest::Backups;
+use crate::backup::find_source;
+use crate::source::Source;
+use crate::state_of;
+
+const CALL: &str = "SELECT leasegrid_copy_changes($1)";
+/// So a round may take twice as long again before 10 s of commits are missing.
+const ROUND: Duration = Duration::from_secs(3);
+const BACKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// Goes on through any failure, until the cluster is told to [`stop`].
+pub async fn follow(
+    url: &Url,
+    location: &Location,
+    retention: Duration,
+    mib_a_second: NonZeroU32,
+) -> Result<Infallible> {
+    let mut source = find_source(url).await?;
+    let backups @ Backups { archive, label, .. } = &open_for(&source, location).await?;
+    let landmark = archive.write(format!("followers/{}", random_name()), Default::default()).await?.path;
+    let job = super::job("archiving".into(), archive, landmark, mib_a_second);
+    let start = |last| Follow::Start { archive: label.id.clone(), retention, last };
+    let mut last = ask(&mut source, &start(backups.rounds().await?.last().await?)).await?;
+    say(format!("Archiving all changes since {}.", last.until))?;
+
+    let (began, chains) = watch::channel(last.began);
+    let backing_up = back_up_each_chain(source.clone(), &job, chains);
+    let following = async {
+        let (mut ticks, mut is_broken) = (interval(ROUND), false);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let request =
+                if is_broken { start(None) } else { Follow::Next { job: job.clone(), last: last.clone() } };
+            match ask(&mut source, &request).await {
+                Ok(round) => {
+                    began.send_if_modified(|began| std::mem::replace(began, round.began) != round.began);
+                    (last, is_broken) = (round, false);
+                }
+                Err(cause) if state_of(&cause) == Some(SqlState::NOT_IN_PREREQUISITE_STATE) => {
+                    return Err(cause);
+                }
+                Err(cause) if state_of(&cause) == Some(SqlState::SNAPSHOT_TOO_OLD) => {
+                    eprintln!(
+                        "No moment between {} and the next backup can be restored: {cause:#}",
+                        last.until
+                    );
+                    is_broken = true;
+                }
+                Err(cause) => {
+                    eprintln!("Trying again: {cause:#}");
+                    source.note_broken_connection(&cause);
+                }
+            }
+        }
+    };
+    tokio::select! {
+        ended = following => ended,
+        ended = backing_up => ended,
+    }
+}
+
+async fn ask(source: &mut Source, request: &Follow) -> Result<Round> {
+    let round = super::call(source, CALL, request).await?;
+    source.note_progress();
+    Ok(serde_json::from_str(&round)?)
+}
+
+/// Changes are of no use without a backup from after the start of their chain.
+async fn back_up_each_chain(
+    mut source: Source,
+    job: &Job,
+    mut began: watch::Receiver<Timestamp>,
+) -> Result<Infallible> {
+    let mut ensure_backup = async |began: Timestamp| {
+        let (backups, location) = (Backups::open(&job.way.location).await?, &job.way.location);
+        let newest = async { backups.read(backups.newest()?).await };
+        if !newest.await.is_ok_and(|newest| newest.contents.at >= began) {
+            say(format!("Saved {}.", backup_through(&mut source, location, job.mib_a_second).await?))?;
+        }
+        anyhow::Ok(())
+    };
+    loop {
+        let chain = *began.borrow_and_update();
+        match ensure_backup(chain).await {
+            Ok(()) => began.changed().await?,
+            Err(cause) => {
+                eprintln!("The changes still need a backup: {cause:#}");
+                sleep(BACKUP_AGAIN_AFTER).await;
+            }
+        }
+    }
+}
+
+pub async fn stop(url: &Url) -> Result<()> {
+    super::call(&mut Source::find(url).await?, CALL, &Follow::Stop).await.map(drop)
+}

@@ -1,0 +1,133 @@
+//! The file that completes a backup. Backups are numbered from 1, and no number is ever free again.
+
+use std::fmt;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::TryStreamExt;
+use indicatif::HumanBytes;
+use lg_archive::{Archive, Contents, Location, Rounds, folder, unseal};
+use serde::{Deserialize, Serialize};
+
+use crate::tokens::Moment;
+
+pub(super) const LABEL: &str = "archive.json";
+const BACKUPS: &str = "backups";
+/// Takes the place of a manifest.
+pub(super) const PRUNED: &str = "pruned\n";
+
+/// Says that a place is an archive, and whose.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Label {
+    pub id: String,
+    pub cluster: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub number: u32,
+    pub(super) archive: Label,
+    /// The date just before its snapshot, in seconds since 1970.
+    pub(super) began: i64,
+    pub(super) moment: Moment,
+    /// That of the cluster's first backup since its last restore.
+    pub(super) first: Moment,
+    pub(super) contents: Contents,
+    /// How many of its bytes the try that completed it had to copy.
+    pub(super) copied: u64,
+}
+
+pub(super) fn path_of(number: u32) -> String {
+    format!("{}.json", folder(BACKUPS, number))
+}
+
+/// An archive, and which backups it had when it was opened.
+pub(super) struct Backups {
+    pub archive: Archive,
+    pub label: Label,
+    /// Those that have not been pruned, oldest first. The manifest of one may be missing.
+    pub numbers: Vec<u32>,
+}
+
+impl Backups {
+    pub async fn open(location: &Location) -> Result<Backups> {
+        let archive = Archive::open(location)?;
+        let label = archive
+            .get(LABEL)
+            .await?
+            .with_context(|| format!("{location} is no archive: it lacks {LABEL}"))?;
+        let (label, mut found) = (unseal(LABEL, &label)?, std::collections::BTreeMap::new());
+        for (path, size) in archive.list(BACKUPS).try_collect::<Vec<_>>().await? {
+            let digits = path.strip_suffix(".json").and_then(|stem| stem.rsplit('/').next());
+            let number =
+                digits.and_then(|digits| digits.parse().ok()).filter(|&number| path_of(number) == path);
+            found.extend(number.map(|number| (number, size == PRUNED.len() as u64)));
+        }
+        // One that is missing shows by the one after it.
+        let mut numbers = Vec::from_iter(found.keys().flat_map(|&number| [number.saturating_sub(1), number]));
+        numbers.dedup();
+        let newest = numbers.last().copied();
+        numbers.retain(|&number| number > 0 && (found.get(&number) != Some(&true) || Some(number) == newest));
+        Ok(Backups { archive, label, numbers })
+    }
+
+    pub async fn rounds(&self) -> Result<Rounds<'_>> {
+        Ok(Rounds::list(&self.archive, &self.label.id).await?)
+    }
+
+    pub fn newest(&self) -> Result<u32> {
+        self.numbers
+            .last()
+            .copied()
+            .with_context(|| format!("{} has no complete backup", self.archive.location))
+    }
+
+    pub async fn read(&self, number: u32) -> Result<Manifest> {
+        let path = path_of(number);
+        let manifest: Manifest = match self.archive.get(&path).await? {
+            None => bail!("the archive has no backup {number}: it lacks the file {path}"),
+            Some(bytes) if bytes == PRUNED => bail!("backup {number} has been pruned"),
+            Some(bytes) => unseal(&path, &bytes)?,
+        };
+        ensure!(manifest.archive == self.label, "the file {path} is of another archive than {LABEL}");
+        ensure!(manifest.number == number, "the archive's file {path} is that of backup {}", manifest.number);
+        Ok(manifest)
+    }
+}
+
+/// A line for each backup, oldest first, and one for the changes.
+pub async fn list(location: &Location) -> Result<Vec<Result<String>>> {
+    let (backups, mut lines, mut first) = (Backups::open(location).await?, Vec::new(), None);
+    let last = backups.rounds().await?.last().await.transpose();
+    for &number in &backups.numbers {
+        let manifest = backups.read(number).await;
+        if let (Ok(manifest), Some(Ok(last))) = (&manifest, &last)
+            && (last.began..last.until.at).contains(&manifest.contents.at)
+        {
+            first.get_or_insert(number);
+        }
+        lines.push(manifest.map(|manifest| manifest.to_string()));
+    }
+    lines.extend(last.map(|last| match first {
+        Some(first) => Ok(format!("any moment from backup {first} to {}", last?.until)),
+        None => Ok(format!("changes up to {}, which follow no backup", last?.until)),
+    }));
+    Ok(lines)
+}
+
+impl Manifest {
+    pub fn title(&self) -> String {
+        format!(
+            "backup {} of {}",
+            self.number,
+            chrono::DateTime::from_timestamp(self.began, 0).unwrap_or_default()
+        )
+    }
+}
+
+impl fmt::Display for Manifest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Manifest { contents: Contents { tables, bytes, .. }, copied, .. } = self;
+        let (title, bytes, copied) = (self.title(), HumanBytes(*bytes), HumanBytes(*copied));
+        write!(f, "{title}: {tables} tables, {bytes}, {copied} copied")
+    }
+}

@@ -1,0 +1,70 @@
+//! Deletes old backups, and every file that the others do not need.
+//!
+//! It needs no lock and no clock. A running backup uses only the newest one's files and a later folder, and both stay.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use lg_archive::{CHANGES, DATA, Location, ROUNDS, Round, folder};
+
+use super::backup::LANDMARKS;
+use super::manifest::{Backups, PRUNED, path_of};
+use super::verify::Needed;
+
+/// Keeps the newest, and `older` more. Returns how many backups and bytes it has deleted.
+pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
+    let backups @ Backups { archive, numbers, .. } = &Backups::open(location).await?;
+    let newest = backups.newest()?;
+    let (old, kept) = numbers.split_at((numbers.len() - 1).saturating_sub(older));
+    let Needed { mut files, since, flaws } = Needed::by(backups, kept).await;
+    let (mut unneeded, mut bytes) = (Vec::new(), 0);
+    let first_round = backups.rounds().await?.start_for(since.unwrap_or_default());
+    for top in [ROUNDS, CHANGES, DATA, LANDMARKS] {
+        let mut found = archive.list(top);
+        while let Some((path, size)) = found.try_next().await? {
+            let is_past = Round::start_of(&path).is_some_and(|start| start < first_round)
+                || path.rsplit_once('/').is_some_and(|(own, _)| is_complete(top, own, newest));
+            match files.get(&path) {
+                Some(file) if file.bytes == size => drop(files.remove(&path)),
+                None if is_past => {
+                    unneeded.push(path);
+                    bytes += size;
+                }
+                _ => {}
+            }
+        }
+    }
+    // The old ones may be all that can still be restored.
+    let missing = files.into_values().map(|file| anyhow::anyhow!("{} is missing or damaged", file.path));
+    if let Some(flaw) = flaws.into_iter().chain(missing).next() {
+        return Err(flaw.context("nothing was pruned, since a backup that would stay is not whole"));
+    }
+    for &number in old {
+        archive.write(path_of(number), PRUNED.into()).await?;
+    }
+    archive.delete(unneeded).await?;
+    if let Location::Directory(root) = location {
+        [DATA, LANDMARKS].into_iter().for_each(|top| tidy(root, top, newest));
+    }
+    Ok((old.len(), bytes))
+}
+
+/// Whether `path` is the folder of a backup up to the `newest`.
+fn is_complete(top: &str, path: &str, newest: u32) -> bool {
+    let number = path.rsplit('/').next().and_then(|digits| digits.parse().ok());
+    number.is_some_and(|number| number <= newest && folder(top, number) == path)
+}
+
+/// Removes what listings hide: empty folders, and the `NAME#1` that a node leaves if it dies in a write.
+fn tidy(root: &Path, top: &str, newest: u32) {
+    let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
+    for own in entries(&root.join(top))
+        .filter(|own| is_complete(top, &format!("{top}/{}", own.file_name().display()), newest))
+    {
+        let drafts = entries(&own.path()).filter(|file| file.file_name().as_encoded_bytes().contains(&b'#'));
+        drafts.for_each(|draft| drop(fs::remove_file(draft.path())));
+        let _not_empty = fs::remove_dir(own.path());
+    }
+}

@@ -1,0 +1,163 @@
+//! Has a cluster take a backup from an archive, and perhaps the changes that followed it.
+
+use std::num::NonZeroU32;
+
+use anyhow::{Context, Result, bail, ensure};
+use lg_archive::{Location, OneTable, Restore};
+use lg_catalog_store::TOKEN_LEAD;
+use lg_client::{Client, Url};
+use lg_types::{SqlState, Timestamp};
+use lg_value::{Type, Value};
+
+use super::manifest::{Backups, Manifest, path_of};
+use crate::source::Source;
+use crate::state_of;
+use crate::tokens::{self, Moment, Tokens};
+
+const CALL: &str = "SELECT leasegrid_copy_in($1)";
+/// Each follows the death of an owner just as the restore committed, or a change to the catalog after one.
+const TRIES: usize = 5;
+
+pub struct Choice {
+    pub point: Point,
+    pub only: Option<OneTable>,
+    pub tokens: Tokens,
+}
+
+pub enum Point {
+    Latest,
+    Backup(u32),
+    /// A date as SQL writes it, in UTC unless it has a zone.
+    Date(String),
+    Clock(Timestamp),
+}
+
+/// From names as SQL writes them.
+pub fn one_table(name: &str, new_name: Option<&str>) -> Result<OneTable> {
+    let parse = |name| lg_syntax::qualified_name(name).with_context(|| format!("{name} is no name"));
+    let (mut old, new) = (parse(name)?, new_name.map(parse).transpose()?);
+    let stays = new.as_ref().is_none_or(|new| new.qualifier.is_empty() || new.qualifier == old.qualifier);
+    ensure!(stays, "the table stays in its schema, so --as takes only a name");
+    let (schema, database) = (old.qualifier.pop(), old.qualifier.pop());
+    ensure!(old.qualifier.is_empty(), "{name} has too many parts");
+    Ok(OneTable { database, schema, new_name: new.map_or(old.name.clone(), |new| new.name), name: old.name })
+}
+
+impl Point {
+    /// The backup to start from, the time to reach, and what to say of that.
+    async fn find(self, backups: &Backups) -> Result<(Manifest, Timestamp, String)> {
+        let alone = |manifest: Manifest| (manifest.contents.at, manifest);
+        let (until, said) = match self {
+            Point::Backup(number) => {
+                return backups.read(number).await.map(alone).map(|(at, own)| (own, at, "".into()));
+            }
+            Point::Clock(time) => (time, format!("clock {time}")),
+            Point::Date(text) => {
+                let Value::Timestamp(date) = Value::parse(&text, &Type::TimestampTz, &Default::default())?
+                else {
+                    bail!("{text} is no date")
+                };
+                let time = backups.rounds().await?.time_at(date).await?;
+                (time, lg_archive::Mark { at: time, date }.to_string())
+            }
+            Point::Latest => {
+                let newest = backups.read(backups.newest()?).await?.contents.at;
+                let last = backups.rounds().await?.last().await?.filter(|last| last.until.at > newest);
+                last.map_or((newest, "".into()), |last| (last.until.at, last.until.to_string()))
+            }
+        };
+        for &number in backups.numbers.iter().rev() {
+            match alone(backups.read(number).await?) {
+                (at, manifest) if at == until => return Ok((manifest, until, "".into())),
+                (at, manifest) if at < until => {
+                    return Ok((manifest, until, format!(", and its changes up to {said}")));
+                }
+                _ => {}
+            }
+        }
+        bail!("the archive has no backup from before {said}")
+    }
+}
+
+/// Returns what it has restored, in words.
+pub async fn restore(
+    url: &Url,
+    location: &Location,
+    choice: Choice,
+    mib_a_second: NonZeroU32,
+) -> Result<String> {
+    let backups @ Backups { archive, label, .. } = &Backups::open(location).await?;
+    let ((manifest, until, later), mut source) =
+        (choice.point.find(backups).await?, Source::find(url).await?);
+    let job = super::job(
+        format!("restore of backup {}", manifest.number),
+        archive,
+        path_of(manifest.number),
+        mib_a_second,
+    );
+    let (archive, contents, is_in_place) =
+        (label.id.clone(), manifest.contents.clone(), label.cluster == source.cluster);
+    let mut request =
+        Restore { job, archive, contents, until, only: choice.only, is_in_place, is_trial: true };
+    super::call(&mut source, CALL, &request).await?;
+
+    let mut client = source.connect().await?;
+    if is_in_place && request.only.as_ref().is_some_and(|only| only.new_name != only.name) {
+        // No token has been issued for that table, but its row ids come from the clock too.
+        client.run(&format!("SELECT leasegrid_clock({until})")).await?;
+    } else {
+        pass_old_tokens(&mut client, backups, &manifest, choice.tokens, is_in_place).await?;
+    }
+    if !is_in_place && request.only.is_none() {
+        client.run("SELECT leasegrid_forget_aborts()").await?;
+    }
+    request.is_trial = false;
+    let (rows, mut tries) = (if request.only.is_some() { 0 } else { request.contents.stored_rows }, 1);
+    while let Err(cause) = super::run(&mut source, CALL, &request, &request.job, rows).await {
+        match state_of(&cause) {
+            Some(SqlState::SERIALIZATION_FAILURE) if tries < TRIES => eprintln!("Starting again: {cause:#}"),
+            Some(SqlState::CONNECTION_FAILURE | SqlState::OUTCOME_UNKNOWN) => {
+                return Err(cause.context("the restore has left either all its tables or none"));
+            }
+            _ => return Err(cause.context("nothing was restored")),
+        }
+        tries += 1;
+    }
+    Ok(format!("{}{later}", manifest.title()))
+}
+
+/// Whichever moment is restored, the archive's newest files know best how far tokens have got.
+async fn pass_old_tokens(
+    client: &mut Client,
+    backups: &Backups,
+    restored: &Manifest,
+    tokens: Tokens,
+    is_in_place: bool,
+) -> Result<()> {
+    let newest = async {
+        anyhow::Ok((Some(backups.read(backups.newest()?).await?), backups.rounds().await?.last().await?))
+    };
+    let (newest, last) = match newest.await {
+        Err(_) if tokens != Tokens::Rise => (None, None),
+        newest => newest.context("the archive cannot tell how far tokens have got: give --highest-token")?,
+    };
+    let Manifest { moment, first, .. } = newest.as_ref().unwrap_or(restored);
+    let own_time = Moment::now(client).await?.time();
+    // The cluster that issued them knows its own, unless it is on old disks.
+    let is_needed = |last: &lg_archive::Mark| {
+        last.at.plus(TOKEN_LEAD) > moment.time() && !(is_in_place && own_time > last.at)
+    };
+    match last.map(|last| last.until).filter(is_needed) {
+        Some(last) => {
+            let ceiling = Moment::dated(last.at.plus(TOKEN_LEAD), last.date.unsigned_abs() / 1_000_000);
+            tokens::leap(
+                client,
+                ceiling,
+                None,
+                if tokens == Tokens::Rise { Tokens::RiseAbove(0) } else { tokens },
+            )
+            .await
+        }
+        None => tokens::leap(client, *moment, Some(*first), tokens).await,
+    }
+}

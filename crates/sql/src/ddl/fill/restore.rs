@@ -1,0 +1,78 @@
+//! A restore from an archive: one change to the catalog, which names storage that was filled ahead.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lg_archive::{CopyIn, Graft, Restore};
+use lg_catalog::{Entry, Sequence, Table};
+use lg_txn::Locking;
+use lg_types::{Key, Mode, Result, Span};
+use lg_value::Row;
+
+use crate::ddl::Editor;
+use crate::driver::Executor;
+use crate::store::{self, Section};
+
+const TABLES_AT_ONCE: usize = 8;
+
+impl Executor<'_> {
+    pub async fn restore(&mut self, restore: &Restore, copy: CopyIn<'_>) -> Result<()> {
+        let (rows, role) = (BTreeMap::from_iter(copy.catalog().await?), self.session.role.clone());
+        let saved = self.session.node.store.decode(rows.clone()).await?.lasting();
+        let mut editor = self.begin_edit().await?;
+        editor.read_catalog().await?;
+        let Graft { added, .. } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        if restore.is_trial {
+            return Ok(());
+        }
+        let (mut storage, mut copies) = (BTreeMap::new(), Vec::new());
+        for table in added.iter().filter_map(Entry::table) {
+            for of in table.indexes.iter().map(Some).chain([None]) {
+                let (mut kind, fill) =
+                    (editor.executor().load_kind(table, of), editor.start_fill(table, of).await?);
+                let from = std::mem::replace(&mut kind.table, fill.id);
+                storage.insert(from, fill.id);
+                editor.session.transaction.fills.push(fill);
+                copies.push(copy.fill(kind, from));
+            }
+        }
+        stream::iter(copies).buffer_unordered(TABLES_AT_ONCE).try_collect::<()>().await?;
+        editor.finish_fills().await?;
+
+        // The catalog may have changed meanwhile.
+        let Graft { added, version } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        editor.catalog.version = version;
+        for entry in added {
+            if let Some(mut table) = entry.table().map(|table| Table::clone(table)) {
+                let indexes = table.indexes.iter_mut().map(|index| &mut index.id);
+                indexes.chain([&mut table.id]).for_each(|id| *id = storage[id]);
+                editor.put_table(&table);
+            } else if let Some(sequence) = entry.sequence() {
+                editor.restore_counter(sequence, &rows).await?;
+            } else {
+                editor.catalog.put(entry);
+            }
+        }
+        editor.publish();
+        Ok(())
+    }
+}
+
+impl Editor<'_> {
+    /// It gets a new one, since the sequence that it is a copy of may still count with the old.
+    async fn restore_counter(&mut self, saved: &Sequence, rows: &BTreeMap<Key, Row>) -> Result<()> {
+        let (counter, txn) = (self.session.node.host.random(), &mut self.session.txn);
+        let both = |counter| {
+            [store::numbered_row(Section::Counters, counter, 0), store::setting_row(counter, 0, false)]
+        };
+        for ((old, _), (key, blank)) in both(saved.counter).into_iter().zip(both(counter)) {
+            let Some(mut values) = rows.get(&old).map(Row::decode).transpose()? else { continue };
+            values.splice(..store::DEFINITION, blank.decode()?.into_iter().take(store::DEFINITION));
+            txn.lock(store::INTACT, vec![Span::Key(key.clone())], Locking::without_rows(Mode::Exclusive))
+                .await?;
+            txn.write(store::TABLE.id, key, Some(Row::encode(&values)))?;
+        }
+        self.catalog.put(Sequence { counter, ..saved.clone() });
+        Ok(())
+    }
+}

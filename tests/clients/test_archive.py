@@ -1,0 +1,406 @@
+"""`leasegrid archive` restores exactly what it saved, or says why not and changes nothing."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import time
+import urllib.request
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+from conftest import PROGRAM, free_ports, new_cluster, run
+
+WEED = shutil.which("weed", path=f"/opt/seaweedfs/bin:{os.environ['PATH']}")
+SECRET = "a-secret-that-must-never-show"
+# So that no test could reach another machine.
+S3 = {"AWS_ENDPOINT_URL": "http://127.0.0.1:9", "AWS_ACCESS_KEY_ID": "tests", "AWS_SECRET_ACCESS_KEY": SECRET}
+ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")} | {"NO_PROXY": "*"}
+TIMEOUT = 200
+
+SCHEMA = """
+    CREATE EXTENSION "uuid-ossp";
+    CREATE TYPE mood AS ENUM ('low', 'high');
+    CREATE DOMAIN weight AS int CHECK (VALUE >= 0);
+    CREATE SEQUENCE tickets START 100;
+    CREATE TABLE hubs (id int PRIMARY KEY);
+    CREATE TABLE parcels (id serial PRIMARY KEY, gone int, hub int REFERENCES hubs, mood mood DEFAULT 'low',
+        weight weight, ticket int UNIQUE DEFAULT nextval('tickets'), tag uuid DEFAULT uuid_generate_v4(), note text);
+    CREATE INDEX by_mood ON parcels (mood, weight);
+    CREATE INDEX ON parcels ((coalesce(mood, 'low'))) WHERE mood <> 'low';
+    CREATE SCHEMA attic;
+    CREATE TABLE attic.keyless (n int);
+    CREATE VIEW lively AS SELECT id, mood FROM parcels WHERE mood = 'high';
+    COMMENT ON INDEX by_mood IS 'for moods';
+    CREATE ROLE clerk;
+    GRANT SELECT ON parcels TO clerk;
+    INSERT INTO hubs VALUES (1);
+    INSERT INTO attic.keyless VALUES (1), (1);
+    CREATE MATERIALIZED VIEW attic.total AS SELECT sum(n) FROM attic.keyless;
+    GRANT CREATE ON SCHEMA public TO clerk;
+    INSERT INTO parcels (hub, weight, note) SELECT 1, g, md5(g::text) FROM generate_series(1, 40000) g;
+    ALTER TYPE mood ADD VALUE 'middling' BEFORE 'high';
+    ALTER TABLE parcels DROP gone, ADD later text DEFAULT 'implied';
+    UPDATE parcels SET mood = 'middling', later = 'given' WHERE id % 70 = 0;
+    UPDATE parcels SET mood = 'high' WHERE id % 110 = 0;
+    DELETE FROM parcels WHERE id % 130 = 0
+"""
+DROP = """DROP TABLE IF EXISTS parcels, hubs, t, copy CASCADE; DROP SEQUENCE IF EXISTS tickets;
+    DROP TYPE IF EXISTS mood; DROP DOMAIN IF EXISTS weight; DROP EXTENSION IF EXISTS "uuid-ossp";
+    DROP SCHEMA IF EXISTS attic CASCADE"""
+
+
+def until(condition):
+    deadline = time.monotonic() + TIMEOUT
+    while not (met := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    return met
+
+
+class Archive:
+    def __init__(self, place, **environment):
+        self.place, self.environment = place, ENVIRONMENT | S3 | environment
+
+    def start(self, verb, *args, cluster=None):
+        command = [PROGRAM, "archive", verb, self.place, *args, *(["--dir", cluster.dir] if cluster else [])]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        return subprocess.Popen(list(map(str, command)), env=self.environment, text=True, **pipes)
+
+    def __call__(self, *args, cluster=None, code=0):
+        command = self.start(*args, cluster=cluster)
+        said = command.communicate(timeout=TIMEOUT)[0]
+        assert command.returncode == code and SECRET not in said, said
+        return said
+
+    def refuses(self, *args, cluster=None):
+        return self(*args, cluster=cluster, code=1)
+
+    def files(self, pattern="*/*.rows"):
+        """Largest first."""
+        return sorted(self.place.glob(f"data/{pattern}"), key=lambda path: -path.stat().st_size)
+
+
+def connect(cluster):
+    return psycopg.connect(cluster.urls[0], autocommit=True)
+
+
+def each(db, script):
+    for statement in script.split(";"):
+        db.execute(statement)
+
+
+def digest(db, rows):
+    columns = ", ".join(column.name for column in db.execute(f"SELECT * FROM {rows} r LIMIT 0").description)
+    lines = f"SELECT concat_ws(',', {columns}) line FROM {rows} r"
+    return db.execute(
+        f"SELECT count(*), md5(string_agg(left(md5(line), 8), '' ORDER BY line)) FROM ({lines}) l"
+    ).fetchone()
+
+
+def definitions(db):
+    """Without their order, which follows the objects' numbers."""
+    script = json.loads(db.execute("SELECT leasegrid_definitions()::text").fetchone()[0])
+    return sorted(script["before_rows"] + script["after_rows"]), sorted(script["roles"])
+
+
+def load(db, rows=100_000):
+    db.execute(f"CREATE TABLE t AS SELECT g, md5(g::text) a, md5((-g)::text) b FROM generate_series(1, {rows}) g")
+    return digest(db, "t")
+
+
+@pytest.fixture(scope="module")
+def shared():
+    """Its tablets split early, and so come to share segments."""
+    with new_cluster(NO_PROXY="*", LEASEGRID_SEGMENT_KIB="1024", LEASEGRID_SPLIT_KIB="8192") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def db(shared):
+    with connect(shared) as db:
+        yield db
+        each(db, DROP)
+        with suppress(psycopg.errors.UndefinedObject):
+            each(db, "REVOKE CREATE ON SCHEMA public FROM clerk; DROP ROLE clerk")
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return Archive(tmp_path / "archive")
+
+
+@pytest.fixture
+def endpoint(tmp_path):
+    """Of a SeaweedFS server, which has the bucket `bucket`."""
+    assert WEED, "SeaweedFS is missing: see scripts/install-test-tools"
+    keys = [{"accessKey": "tests", "secretKey": SECRET}]
+    config = tmp_path / "s3.json"
+    config.write_text(json.dumps({"identities": [{"name": "tests", "credentials": keys, "actions": ["Admin"]}]}))
+    first = free_ports()
+    flags = f"""-dir={tmp_path} -ip=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=32
+        -volume.minFreeSpace=0 -s3 -s3.config={config} -s3.port.iceberg=0
+        -s3.localSocket=s3.sock -filer.localSocket=filer.sock""".split()
+    for nth, part in enumerate(["s3", "filer", "master", "volume"]):
+        flags += [f"-{part}.port={first + nth}", f"-{part}.port.grpc={first + nth + 10}"]
+
+    def is_ready():
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with suppress(OSError):
+            direct.open(f"http://127.0.0.1:{first}/status")
+            file = f"http://127.0.0.1:{first + 1}/buckets/bucket/other"
+            return direct.open(urllib.request.Request(file, b"not ours", method="PUT"))
+
+    with (
+        open(tmp_path / "log", "w") as log,
+        subprocess.Popen([WEED, "-logtostderr", "server", *flags], cwd=tmp_path, stdout=log, stderr=log) as server,
+    ):
+        try:
+            until(lambda: server.poll() is not None or is_ready())
+            assert server.poll() is None, (tmp_path / "log").read_text()
+            yield f"http://127.0.0.1:{first}"
+        finally:
+            server.kill()
+
+
+def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive, own_cluster):
+    each(db, SCHEMA)
+    by_index = "(SELECT * FROM parcels WHERE mood = 'middling' AND weight < 10000)"
+
+    def contents(db):
+        return [
+            digest(db, rows) for rows in ("parcels", "attic.keyless", "attic.total", "lively", by_index)
+        ], definitions(db)
+
+    before = contents(db)
+    db.execute("CREATE TEMPORARY TABLE passing AS SELECT 1")
+    archive("backup", cluster=shared)
+    with connect(own_cluster) as other:
+        other.execute(f"CREATE TABLE t (n int {'CHECK (n > 0) ' * 400})")
+        archive("restore", cluster=own_cluster)
+        other.execute("DROP TABLE t")
+        assert contents(other) == before
+        insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id, ticket, mood::text, later"
+        assert other.execute(insert, (1, 1)).fetchone() == db.execute(insert, (1, 1)).fetchone()
+        for values, refusal in [((2, 1), psycopg.errors.ForeignKeyViolation), ((1, -1), psycopg.errors.CheckViolation)]:
+            with pytest.raises(refusal):
+                other.execute(insert, values)
+        token = "SELECT lease_acquire('hubs', 7)"
+        assert other.execute(token).fetchone() > db.execute(token).fetchone()
+        db.execute("SELECT lease_release()")
+    assert "of another cluster" in archive.refuses("backup", cluster=own_cluster)
+
+
+def test_one_table_comes_back_beside_itself(shared, db, archive):
+    each(db, SCHEMA.replace("40000", "400"))
+    before = digest(db, "parcels")
+    archive("backup", cluster=shared)
+    each(db, "DELETE FROM parcels WHERE id > 3; ALTER TYPE mood ADD VALUE 'new'")
+    assert "already has" in archive.refuses("restore", cluster=shared)
+    assert "already has" in archive.refuses("restore", "--table", "parcels", cluster=shared)
+    assert 'no table "nothing"' in archive.refuses("restore", "--table", "nothing", cluster=shared)
+    archive("restore", "--table", "parcels", "--as", "copy", cluster=shared)
+    assert digest(db, "copy") == before
+    db.execute("INSERT INTO parcels SELECT * FROM copy ON CONFLICT DO NOTHING")
+    assert digest(db, "parcels") == before
+    ids = [
+        db.execute(f"INSERT INTO {own} (mood) VALUES ('new') RETURNING id").fetchone() for own in ("copy", "parcels")
+    ]
+    assert ids[0] == ids[1] and ids[0][0] > 400
+    assert not db.execute("SELECT has_table_privilege('clerk', 'copy', 'select')").fetchone()[0]
+
+
+def test_later_backups_share_files_and_pruning_keeps_those(shared, db, archive):
+    first = load(db)
+    archive("backup", cluster=shared)
+    db.execute("DELETE FROM t WHERE g = 5")
+    second = digest(db, "t")
+    archive("backup", cluster=shared)
+    old, new = ({file.name for file in archive.files(f"00000{number}/*.rows")} for number in (1, 2))
+    assert old and new and not old & new
+    archive("restore", "--backup", 1, "--table", "t", "--as", "copy", cluster=shared)
+    assert digest(db, "copy") == first
+    assert "Pruned 1 backups" in archive("prune", "--keep", 1)
+    assert [line.split(" of ")[0] for line in archive("list").splitlines()] == ["backup 2"]
+    assert "has been pruned" in archive.refuses("restore", "--backup", 1, cluster=shared)
+    db.execute("DROP TABLE t, copy")
+    archive("restore", cluster=shared)
+    assert digest(db, "t") == second
+    db.execute("DROP TABLE t")
+    archive("backup", cluster=shared)
+    archive("prune", "--keep", 1)
+    assert archive.files() == []
+
+
+def test_a_cancelled_backup_resumes_whatever_is_pruned_meanwhile(shared, db, archive):
+    archive("backup", cluster=shared)
+    before = load(db, 400_000)
+    command = archive.start("backup", "--mib-per-second", 1, cluster=shared)
+    until(archive.files)
+    command.kill()
+    command.communicate()
+    until(lambda: not db.execute("SELECT FROM leasegrid.loads").rowcount)
+    copied = {file: file.stat().st_ino for file in archive.files()}
+    command = archive.start("backup", cluster=shared)
+    while command.poll() is None:
+        archive("prune", "--keep", 2)
+    assert command.returncode == 0, command.communicate()
+    assert all(file.stat().st_ino == inode for file, inode in copied.items() if file.exists())
+    assert len({file.name for file in archive.files()}) == len(archive.files())
+    db.execute("DROP TABLE t")
+    archive("restore", cluster=shared)
+    assert digest(db, "t") == before
+
+
+def test_a_damaged_missing_or_foreign_file_is_named_and_changes_nothing(shared, db, archive, tmp_path):
+    foreign = Archive(tmp_path / "foreign")
+    for own, rows in [(foreign, 20), (archive, 10)]:
+        own("backup", cluster=shared)
+        before = load(db, rows)
+        own("backup", cluster=shared)
+        db.execute("DROP TABLE t")
+    empty = definitions(db)
+    for pattern in "data/*2/*.rows", "data/*2/*.list", "data/*2/*.catalog", "backups/*2.json", "archive.json":
+        file, other = (next(own.place.glob(pattern)) for own in (archive, foreign))
+        sound = file.read_bytes()
+        middle = sound.find(b'"cluster": "') + 13
+        for wrong in sound[:middle] + bytes([sound[middle] ^ 1]) + sound[middle + 1 :], b"", other.read_bytes(), None:
+            file.unlink() if wrong is None else file.write_bytes(wrong)
+            assert file.name in archive.refuses("verify", "--backup", 2)
+            assert file.name in archive.refuses("restore", "--backup", 2, cluster=shared)
+            assert definitions(db) == empty
+        if pattern.startswith("data"):
+            assert file.name in archive.refuses("prune", "--keep", 1)
+        file.write_bytes(sound)
+    assert "Checked 2 backups" in archive("verify")
+    archive("restore", cluster=shared)
+    assert digest(db, "t") == before
+    assert "not empty" in Archive(tmp_path).refuses("backup", cluster=shared)
+
+
+def test_only_a_superuser_may_have_nodes_copy(shared, db):
+    db.execute("CREATE ROLE clerk LOGIN PASSWORD 'clerk'")
+    with psycopg.connect(shared.urls[0], user="clerk", password="clerk", autocommit=True) as clerk:
+        for function in "leasegrid_copy_out", "leasegrid_copy_in":
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                clerk.execute(f"SELECT {function}('')")
+
+
+def test_s3(shared, db, endpoint):
+    archive = Archive("s3://bucket/deep/er", AWS_ENDPOINT_URL=endpoint)
+    load(db, 10)
+    archive("backup", cluster=shared)
+    db.execute("DROP TABLE t")
+    before = load(db)
+    archive("backup", cluster=shared)
+    assert "Pruned 1 backups" in archive("prune", "--keep", 1)
+    assert "freed 0 B" in archive("prune", "--keep", 1)
+    assert "Checked 1 backups" in archive("verify")
+    db.execute("DROP TABLE t")
+    archive("restore", cluster=shared)
+    assert digest(db, "t") == before
+    for place, secret, why in [
+        ("bucket/deep/er", "wrong", "403"),
+        ("bucket/x", "", "needs keys"),
+        ("bucket", SECRET, "not empty"),
+    ]:
+        wrong = Archive(f"s3://{place}", AWS_ENDPOINT_URL=endpoint, AWS_SECRET_ACCESS_KEY=secret)
+        assert why in wrong.refuses("backup", cluster=shared)
+    assert not any(SECRET in log.read_text() for log in Path(shared.dir).glob("run/*.log"))
+
+
+@pytest.fixture
+def follower(shared, archive):
+    with archive.start("follow", cluster=shared) as command:
+        try:
+            until(lambda: command.poll() is not None or (archive.place / "backups/000001.json").exists())
+            yield command
+        finally:
+            command.kill()
+            run(PROGRAM, "archive", "stop", "--dir", shared.dir)
+
+
+def clock(db, floor=0):
+    return db.execute("SELECT leasegrid_clock(%s)", (floor,)).fetchone()[0]
+
+
+def await_archived(archive, db):
+    now = clock(db)
+    until(lambda: any(int(at) > now for at in re.findall(r"clock (\d+)", archive("list"))))
+
+
+def test_any_moment_comes_back(shared, db, archive, follower):
+    """Also those of a table that is made, filled, rewritten and dropped between two backups."""
+    moments = []
+    for step in [
+        "CREATE TABLE t (id serial PRIMARY KEY, n int UNIQUE); INSERT INTO t (n) VALUES (0), (-1)",
+        "INSERT INTO t (n) SELECT generate_series(1, 60000); UPDATE t SET n = -n WHERE n BETWEEN 2 AND 9",
+        "ALTER TABLE t ADD more text DEFAULT 'implied'; DELETE FROM t WHERE n < -5 OR n > 59000",
+        "TRUNCATE t; INSERT INTO t (n) VALUES (-3)",
+    ]:
+        each(db, step)
+        moments.append((clock(db), [digest(db, rows) for rows in ("t", "(SELECT * FROM t WHERE n IN (-3, -7, 7))")]))
+    db.execute("DROP TABLE t")
+    await_archived(archive, db)
+    for at, before in moments:
+        archive("restore", "--to-clock", at, "--table", "t", "--as", "copy", cluster=shared)
+        assert [digest(db, rows) for rows in ("copy", "(SELECT * FROM copy WHERE n IN (-3, -7, 7))")] == before
+        each(db, "INSERT INTO copy DEFAULT VALUES; DROP TABLE copy")
+    assert "no table" in archive.refuses("restore", "--table", "t", cluster=shared)
+    assert "only up to" in archive.refuses("restore", "--to", "2999-01-01", cluster=shared)
+    assert "no changes of that moment" in archive.refuses("restore", "--to", "2001-01-01", cluster=shared)
+
+
+def test_a_bad_delete_is_undone_by_its_date_and_flaws_in_changes_are_named(shared, db, archive, follower):
+    before = load(db, 10)
+    await_archived(archive, db)
+    date = db.execute("SELECT now()::text").fetchone()[0]
+    await_archived(archive, db)
+    db.execute("DELETE FROM t")
+    await_archived(archive, db)
+    run(PROGRAM, "archive", "stop", "--dir", shared.dir)
+    assert "no longer keeps changes" in follower.communicate(timeout=TIMEOUT)[0]
+    restore = "restore", "--table", "t", "--as", "copy"
+    backed_up = json.loads((archive.place / "backups/000001.json").read_text())["value"]["contents"]["at"]
+    ends = {own: json.loads(own.read_text())["value"]["until"]["at"] for own in archive.place.glob("rounds/*")}
+    first, *_ = rounds = sorted(own for own, end in ends.items() if end > backed_up)
+    changes = [archive.place / path for own in rounds for path in re.findall(r'changes/[^"]+', own.read_text())]
+    for file in first, *changes:
+        sound = file.read_bytes()
+        for wrong in sound[:-2], rounds[-1].read_bytes(), None:
+            file.unlink() if wrong is None else file.write_bytes(wrong)
+            for said in archive.refuses("verify"), archive.refuses(*restore, cluster=shared):
+                assert file.name in said or (file == first and "lacks the file before" in said), said
+        file.write_bytes(sound)
+    archive("verify")
+    archive(*restore, "--to", date, cluster=shared)
+    assert digest(db, "copy") == before
+    archive("backup", cluster=shared)
+    archive("prune", "--keep", 1)
+    assert not first.exists()
+    archive("verify")
+
+
+def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive, own_cluster):
+    day, acquire = 86400 * 10**6 << 12, "SELECT lease_acquire('t', %s)"
+    with new_cluster() as old, connect(old) as db:
+        db.execute("CREATE TABLE t (id int PRIMARY KEY)")
+        with archive.start("follow", cluster=old) as command:
+            try:
+                until((archive.place / "backups/000001.json").exists)
+                await_archived(archive, db)
+            finally:
+                command.kill()
+        until(lambda: not db.execute("SELECT FROM pg_stat_activity WHERE query ~ 'copy_change[s]'").rowcount)
+        clock(db, clock(db) + 28 * day)
+        highest = db.execute(acquire, (1,)).fetchone()
+        until(lambda: db.execute("SELECT FROM leasegrid.health WHERE message LIKE 'the archive lags%'").rowcount)
+        clock(db, clock(db) + 5 * day)
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            db.execute(acquire, (2,))
+    archive("restore", "--backup", 1, cluster=own_cluster)
+    with connect(own_cluster) as db:
+        assert db.execute(acquire, (1,)).fetchone() > highest
