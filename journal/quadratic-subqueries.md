@@ -2,7 +2,7 @@
 
 ## The problem
 
-Four reported statements took quadratic time. We wrote 48 variations on them, over 10,000 to a million rows, and ran each here and on PostgreSQL. On 0.3.0, 20 that PostgreSQL
+Four reported statements took quadratic time. We wrote 48 variations on them, over 10,000 to a million rows, and ran each here and on PostgreSQL. On 0.3.0, 22 that PostgreSQL
 answers in under 0.2 s passed 3 s. The fixes are by kind, and none adds a way to run a subquery.
 
 | Kind | Fix | Bytes for 8 times the rows: before, now |
@@ -28,5 +28,5 @@ Those counts are from `crates/leasegrid/tests/cliffs.rs`; the earlier ones are a
 
 ## What is left
 
-Three of the 48 still test every pair, or copy an array for each: [queries.md](../docs/queries.md#known-gaps) lists them. The engine uses no index, so a calendar over a column that
+Three of the 48 still test every pair: [queries.md](../docs/queries.md#known-gaps) lists them. The engine uses no index, so a calendar over a column that
 does not follow the key scans that column.

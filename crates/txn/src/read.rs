@@ -20,6 +20,8 @@ const SHORT_SCAN: usize = 4096;
 const PAGE_UNDER_LOAD: usize = 1024;
 /// A scan asks for this many rows more, in case its transaction has deleted some, and multiplies by it while pages come short.
 const SPARE_ROWS: usize = 16;
+/// The most rows that a transaction's inserts add to a page, so that each of its cursors does not hold them all.
+const OWN_ROWS_A_PAGE: usize = 1024;
 
 #[derive(Clone, Default)]
 pub struct Reading {
@@ -486,7 +488,7 @@ impl Scan {
     /// The next rows, as the transaction sees them. The page's `rest` reaches to the end of the whole scan.
     async fn fetch(&self, max_rows: usize) -> Result<Page> {
         let (Some(within), reverse) = (&self.rest, self.route.reverse) else { return Ok(Page::default()) };
-        let wanted = max_rows.min(self.rows_left).max(1);
+        let mut wanted = max_rows.min(self.rows_left).max(1);
         let asked = wanted.saturating_add(self.spare_rows.min(self.own_writes.len()));
         let least = if self.own_loads.iter().any(|own| own.loaded.replaces) { PAGE_UNDER_LOAD } else { 1 };
         let window = Window { max_rows: asked.clamp(least, u32::MAX as usize) as u32, reverse };
@@ -526,7 +528,8 @@ impl Scan {
             Box::pin(staged.lay_over(&mut page, &self.spans, within, limit)).await?;
         }
         if !self.own_writes.is_empty() {
-            self.lay_writes_over(&mut page, wanted.saturating_add(1))?;
+            wanted = wanted.min(page.rows.len() + OWN_ROWS_A_PAGE);
+            self.lay_writes_over(&mut page, wanted + 1)?;
         }
         if page.rows.len() > wanted {
             page.rows.truncate(wanted);

@@ -145,3 +145,15 @@ WAITS
 a> COMMIT
 b resumes
 ERROR 23503
+
+# A deep cascade reads ahead. It spares the rows that were moved away meanwhile, and takes those that were added.
+a> CREATE TABLE replies (id int PRIMARY KEY, reply_to int REFERENCES replies ON DELETE CASCADE);
+  INSERT INTO replies SELECT i, nullif(i - 1, 0) FROM generate_series(1, 60) i
+b> BEGIN; UPDATE replies SET reply_to = NULL WHERE id = 41; INSERT INTO replies VALUES (100, 30), (101, 100)
+a> DELETE FROM replies WHERE id = 1
+WAITS
+b> COMMIT
+a resumes
+AFFECTS 1
+b> SELECT count(*), min(id), max(id) FROM replies
+20|41|60
