@@ -575,6 +575,7 @@ pub struct Acquire {
     /// Spans come whole, and the owner leases its part of each.
     /// A range over several tablets brings its token, chosen once `txn` held all of them. If `txn` no
     /// longer holds the span since a lower token, the request fails with `SERIALIZATION_FAILURE`.
+    /// If such a range brings none, it fails with `CONTENDED`.
     pub spans: Vec<(Span, Option<Token>)>,
     pub mode: Mode,
     pub ttl: Duration,
