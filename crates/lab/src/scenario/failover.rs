@@ -63,7 +63,11 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
         for (round, (fault, leader)) in (1..).zip(plan) {
             sleep_until(began + round * options.phase()).await;
             let (owners, is_leader) = (watch.owners().await?, block_in_place(|| leader_of(cluster))?);
-            let mut choices = owners.into_iter().map(with_its_zone).filter(|nodes| !nodes.contains(&GATEWAY));
+            let mut choices = owners
+                .into_iter()
+                .chain(cluster.all().filter(|_| options.layout.zones.is_some()))
+                .map(with_its_zone)
+                .filter(|nodes| !nodes.contains(&GATEWAY));
             let wanted = choices.clone().find(|nodes| nodes.contains(&is_leader) == leader);
             let victims = wanted.or(choices.next()).context("the gateway owns every table")?;
             let who =
