@@ -28,6 +28,7 @@ mod protocol;
 mod queries;
 mod retries;
 mod rights;
+mod routing;
 mod secrets;
 mod silence;
 mod sockets;
