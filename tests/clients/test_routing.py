@@ -40,6 +40,7 @@ def test_keys_go_to_their_owners_and_elsewhere_once_an_owner_has_died(cluster):
         pool.refresh()
         with pool.connection() as db:
             sql = "SELECT start_key::int, sql_addr FROM leasegrid.tablets WHERE table_name = 'parcels'"
+            sql += " AND coalesce(start_key, '0') ~ '^[0-9]+$'"
             tablets = db.execute(sql + " ORDER BY 1 DESC NULLS LAST").fetchall()
         owners = [next(owner for start, owner in tablets if start is None or start <= key) for key in KEYS]
         return len(set(owners)) > 2 and [scan(key) for key in KEYS] == owners
