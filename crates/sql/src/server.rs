@@ -122,7 +122,7 @@ pub fn start(config: Config) -> Server {
     crate::system::serve(&node);
     crate::call::serve(&node);
     tokio::spawn(crate::ddl::sweep_temporary_schemas(Arc::downgrade(&node)));
-    node.engine.storage.serve::<crate::ddl::SortEntries>();
+    node.engine.storage.serve::<crate::run::Rework>();
     lg_archive::serve(&node.engine.storage, node.gateway.clone());
     Server { accepting: tokio::spawn(accept(node.clone(), listener, home)), node }
 }

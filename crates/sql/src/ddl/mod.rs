@@ -56,7 +56,6 @@ pub use self::temporary::{end_temporary_tables, sweep_temporary_schemas};
 use crate::driver::{Attempt, Executor};
 use crate::resolve::{Origin, Resolver};
 use crate::run::Output;
-pub use crate::run::Rework as SortEntries;
 use crate::server::Node;
 use crate::session::Session;
 use crate::settings::Isolation;
