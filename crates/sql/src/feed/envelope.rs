@@ -2,11 +2,11 @@
 
 use std::fmt::Write;
 
-use lg_catalog::{DATABASE, Shape, type_sql};
+use lg_catalog::{Column, DATABASE, Shape, type_sql};
 use lg_rows::RowChange;
 use lg_types::{Result, Timestamp};
 use lg_value::json::{from_value, quote};
-use lg_value::{Context, Row, Type, Value, key};
+use lg_value::{Context, Field, Row, Type, Value, key};
 
 use crate::session::micros_since_1970;
 
@@ -37,7 +37,7 @@ impl Envelope {
 /// As `to_json` has it under the default settings, but on one line.
 fn json(value: &Value, ty: &Type) -> String {
     let text = from_value(value, ty, &Context::default());
-    if ty.holds(&Type::Json) { text.replace(['\n', '\r'], " ") } else { text }
+    if text.contains(['\n', '\r']) { text.replace(['\n', '\r'], " ") } else { text }
 }
 
 impl Lines {
@@ -46,7 +46,7 @@ impl Lines {
     }
 
     pub fn snapshot_row(&mut self, of: &Envelope, row: &Row, at: Timestamp) -> Result<()> {
-        self.new_row(of, 'r', row).map(|()| self.end_event(of, at, true))
+        self.new_row(of, "r", row).map(|()| self.end_event(of, at, true))
     }
 
     pub fn change(&mut self, of: &Envelope, change: &RowChange, at: Timestamp) -> Result<()> {
@@ -54,12 +54,15 @@ impl Lines {
             // Its transaction inserted it too.
             (None, Some(false)) => return Ok(()),
             (None, _) => {
-                self.text += r#"{"op":"d","before":"#;
-                self.object(of, of.shape.key.iter().copied().zip(&key::decode(&change.position.key)?));
-                self.text += r#","after":null"#;
+                let member = |(&nth, value): (&usize, Value)| {
+                    format!("{}:{}", of.names[nth], json(&value, &of.shape.columns[nth].ty))
+                };
+                let key =
+                    Vec::from_iter(of.shape.key.iter().zip(key::decode(&change.position.key)?).map(member));
+                let _ = write!(self.text, r#"{{"op":"d","before":{{{}}},"after":null"#, key.join(","));
             }
-            (Some(row), Some(false)) => self.new_row(of, 'c', row)?,
-            (Some(row), _) => self.new_row(of, 'u', row)?,
+            (Some(row), Some(false)) => self.new_row(of, "c", row)?,
+            (Some(row), _) => self.new_row(of, "u", row)?,
         }
         self.end_event(of, at, false);
         Ok(())
@@ -92,21 +95,37 @@ impl Lines {
         let _ = write!(self.text, r#"{{{resolved}"caught_up":{is_caught_up},"cursor":"{cursor}"}}"#);
     }
 
-    fn new_row(&mut self, of: &Envelope, op: char, row: &Row) -> Result<()> {
-        let _ = write!(self.text, r#"{{"op":"{op}","before":null,"after":"#);
-        let values = row.decode()?;
-        let shown = of.shape.columns.iter().enumerate().filter(|(_, column)| !column.hidden);
-        self.object(of, shown.map(|(nth, column)| (nth, values.get(nth).unwrap_or(&column.missing))));
+    fn new_row(&mut self, of: &Envelope, op: &str, row: &Row) -> Result<()> {
+        self.text.extend([r#"{"op":""#, op, r#"","before":null,"after":{"#]);
+        let (mut fields, mut comma) = (row.fields()?, "");
+        for (Column { ty, missing, hidden, .. }, name) in of.shape.columns.iter().zip(&of.names) {
+            let field = fields.next().transpose()?;
+            if !hidden {
+                self.text.extend([std::mem::replace(&mut comma, ","), name, ":"]);
+                match field {
+                    Some(field) => self.field(field, ty)?,
+                    None => self.text += &json(missing, ty),
+                }
+            }
+        }
+        self.text.push('}');
         Ok(())
     }
 
-    fn object<'a>(&mut self, of: &Envelope, values: impl Iterator<Item = (usize, &'a Value)>) {
-        self.text.push('{');
-        for (count, (column, value)) in values.enumerate() {
-            let comma = if count > 0 { "," } else { "" };
-            self.text.extend([comma, &of.names[column], ":", &json(value, &of.shape.columns[column].ty)]);
+    /// One core shows all of a feed, so the commonest values skip their copies.
+    fn field(&mut self, field: Field, ty: &Type) -> Result<()> {
+        let is_plain =
+            |text: &&str| text.bytes().fold(true, |all, byte| all & !matches!(byte, ..b' ' | b'"' | b'\\'));
+        match ty {
+            Type::Text | Type::Varchar(_) if let Some(text) = field.as_str().filter(is_plain) => {
+                self.text.extend(["\"", text, "\""])
+            }
+            Type::Int2 | Type::Int4 | Type::Int8 if let Some(number) = field.as_i64() => {
+                _ = write!(self.text, "{number}")
+            }
+            _ => self.text += &json(&field.value()?.into(), ty),
         }
-        self.text.push('}');
+        Ok(())
     }
 
     /// Times are strings, since many readers of JSON round numbers of that size.
