@@ -87,6 +87,17 @@ def test_changes_follow_the_snapshot_in_the_order_of_their_commits(cluster, db):
     db.execute('DROP TABLE fed, "Fed, too"')
 
 
+def test_values_are_as_to_json_gives_them(cluster, db):
+    values = r"""'é'::text a, E'\\'::text b, E'\t'::varchar c, 'x'::char(3) d, -5::int2 e, 9007199254740993 f,
+        1.50 g, 'NaN'::float8 h, now() i, '\x00'::bytea j, ARRAY[1, NULL] k, NULL::int l, repeat('ab', 99) m"""
+    db.execute(f"CREATE TABLE motley {KEPT} AS SELECT {values}")
+    [expected] = db.execute("SELECT to_json(motley) FROM motley").fetchone()
+    [_, event] = Feed(cluster, "motley", snapshot=True).read()
+    del event["after"]["leasegrid_rowid"]
+    assert event["after"] == expected
+    db.execute("DROP TABLE motley")
+
+
 def test_a_late_reader_sees_each_change_as_the_table_was_then(cluster, db):
     db.execute(f"CREATE TYPE fed_mood AS ENUM ('sad'); CREATE TABLE shifty (id int PRIMARY KEY, a fed_mood) {KEPT}")
     feed = started(cluster, "shifty")
