@@ -9,7 +9,7 @@ use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
 
-use super::{Worker, at, flatten, fold};
+use super::{Worker, at, flatten, fold, positions};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::Evaluator;
 use crate::plan::{Column, Op, Plan, SetCall};
@@ -45,10 +45,17 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
     let (eval, arg_types): (_, Vec<_>) =
         (worker.site.eval.clone(), exprs.iter().map(|expr| expr.ty.clone()).collect());
     let mut input = worker.start_with(exprs, &plan.inputs[0])?;
+    // Above all, an array or a document must not be copied for each of its items.
+    let mut columns = plan.inputs[0].output.clone();
+    columns.retain(|column| plan.output.iter().any(|wanted| wanted.id == column.id));
+    let passed = positions(&columns, &plan.inputs[0].output)?;
+    columns.extend(plan.op.defined().into_iter().cloned());
+    let kept = positions(&plan.output, &columns)?;
     Ok(Box::pin(try_stream! {
         while let Some(mut batch) = input.try_next().await? {
             let args = batch.to_rows(&arg_types)?;
             batch.columns.drain(..arg_types.len());
+            let batch = batch.select(&passed);
             let limit = (BATCH_BYTES / batch.copied_row_bytes()).clamp(1, BATCH_ROWS / 8);
             let (mut sources, mut rows) = (Vec::new(), Vec::new());
             for (source, args) in args.iter().enumerate() {
@@ -61,11 +68,11 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
                     rows.push(next.into_iter().map(Value::from).chain([ordinal.into()]).collect());
                     sources.push(source as u32);
                     if rows.len() == limit {
-                        yield widen(&batch, &mut sources, &types, &mut rows)?;
+                        yield widen(&batch, &mut sources, &types, &mut rows)?.select(&kept);
                     }
                 }
             }
-            yield widen(&batch, &mut sources, &types, &mut rows)?;
+            yield widen(&batch, &mut sources, &types, &mut rows)?.select(&kept);
         }
     }))
 }

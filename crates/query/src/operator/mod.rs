@@ -62,6 +62,7 @@ impl Worker {
             Op::Apply { kind, inner } => {
                 return Ok(self.finish(plan, apply::apply(self, kind, inner, plan)?));
             }
+            Op::Expand { .. } => return Ok(self.finish(plan, expand::expand(self, plan)?)),
             Op::Exchange(_) => return Ok(self.finish(plan, self.site.receive(plan, self.index)?)),
             Op::Filter(_) => {
                 let (conditions, kept) =
@@ -110,7 +111,7 @@ impl Worker {
             Op::Limit { offset, count } => {
                 limit(input()?, eval.value(offset, &[])?, eval.value(count, &[])?)?
             }
-            Op::Expand { .. } => expand::expand(self, plan)?,
+
             Op::Aggregate(_) => aggregate::aggregate(self, plan)?,
             Op::Window(_) => window::window(self, plan)?,
             Op::Sort { keys, keep } => {
