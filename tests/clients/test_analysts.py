@@ -51,7 +51,9 @@ SELECT net FROM t WHERE net >>= '10.1.2.3'::inet ¦ SELECT net FROM t WHERE net 
 SELECT network('10.1.2.3/20'), pg_typeof(net)::text FROM t
 """
 NUMBERS = "0, 1, -1, 0.5, -0.05, 12, 485, -485.8, 1234.567, 999.995, 1234567"
-PATTERNS = "999 0999 9,999.99 990.00 9G999G999D00 .99 9.9 99.90 S999 999S 999MI MI999 999PR SG999 $9,999.00 999% 0 99. S:9:9"
+PATTERNS = (
+    "999 0999 9,999.99 990.00 9G999G999D00 .99 9.9 99.90 S999 999S 999MI MI999 999PR SG999 $9,999.00 999% 0 99. S:9:9"
+)
 
 
 @scripts(SCRIPTS)
@@ -63,3 +65,9 @@ def test_numbers_as_text(url, postgres_url):
     cases = product(["numeric", "float8", "int"], ["", "FM"], PATTERNS.split())
     each = f"SELECT n, to_char(n::{{}}, '{{}}{{}}') FROM unnest(ARRAY[{NUMBERS}]) n"
     assert_alike(" ¦ ".join(each.format(*case) for case in cases), url, postgres_url)
+
+
+def test_a_prepared_statement_is_explained_in_json(db):
+    db.execute("PREPARE q (int) AS SELECT count(*) FROM generate_series(1, $1)")
+    ((top,),) = db.execute("EXPLAIN (VERBOSE, FORMAT JSON) EXECUTE q (NULL)").fetchone()
+    assert top["Plan"]["Plans"][0]["Node Type"] == db.execute("EXPLAIN EXECUTE q (NULL)").fetchone()[0]

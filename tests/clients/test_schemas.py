@@ -80,6 +80,14 @@ ann> SHOW search_path ¦ ann> SHOW timezone ¦ ann> SET statement_timeout = 0 ¦
 ann> SHOW statement_timeout ¦ bob> SHOW statement_timeout ¦ bob> CREATE TEMP TABLE t ()
 ann> ALTER ROLE bob RESET ALL ¦ ALTER ROLE ann RESET ALL ¦ SELECT rolconfig FROM pg_roles WHERE rolname = 'ann'
 
+checks that are not valid
+CREATE TABLE t (n int, m int) ¦ INSERT INTO t VALUES (0, 0), (1, 1) ¦ ALTER TABLE t ADD CHECK (n > 0) NOT VALID
+INSERT INTO t VALUES (0) ¦ UPDATE t SET m = 2 ¦ ALTER TABLE t ALTER n TYPE numeric
+SELECT convalidated, pg_get_constraintdef(oid) LIKE '% NOT VALID' FROM pg_constraint WHERE conname = 't_n_check'
+ALTER TABLE t VALIDATE CONSTRAINT t_n_check ¦ DELETE FROM t WHERE n = 0 ¦ GRANT ALL ON t TO ann ¦ ann> BEGIN
+ann> UPDATE t SET n = 5 ¦ ALTER TABLE t VALIDATE CONSTRAINT t_n_check ¦ ann> COMMIT
+SELECT convalidated FROM pg_constraint WHERE conname = 't_n_check'
+
 like
 CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, s serial, v varchar(5) DEFAULT 'a' UNIQUE,
   n int NOT NULL CHECK (n > 0), g int GENERATED ALWAYS AS (n * 2) STORED)

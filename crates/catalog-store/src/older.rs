@@ -157,6 +157,7 @@ impl<D> Table<D> {
             oid,
             name,
             condition: convert(condition),
+            is_not_valid: false,
             columns,
         };
         let mut table = now::Table {

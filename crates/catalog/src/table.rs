@@ -127,6 +127,9 @@ pub struct Check {
     pub condition: Definition,
     /// Positions of the columns that it names.
     pub columns: Vec<usize>,
+    /// Rows from before it may break it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_not_valid: bool,
 }
 
 impl Table {

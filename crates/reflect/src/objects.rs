@@ -336,6 +336,10 @@ impl Reference<'_> {
 }
 
 impl Constraint<'_> {
+    pub fn is_unproven_check(&self) -> bool {
+        self.table.checks.iter().any(|own| own.oid == self.oid && own.is_not_valid)
+    }
+
     /// Other kinds than foreign keys have the default.
     pub fn rules(&self) -> lg_catalog::KeyRules {
         self.foreign.map(|own| own.key.rules).unwrap_or_default()
@@ -349,7 +353,7 @@ impl Constraint<'_> {
             set_columns.map(|own| format!(" ({})", column_list(self.table, own))),
             self.rules().timing.is_deferrable().then(|| " DEFERRABLE".into()),
             self.rules().timing.is_deferred().then(|| " INITIALLY DEFERRED".into()),
-            self.rules().is_not_valid.then(|| " NOT VALID".into()),
+            (self.rules().is_not_valid || self.is_unproven_check()).then(|| " NOT VALID".into()),
         ];
         format!(
             "{}{} ({}){}",

@@ -110,6 +110,7 @@ pub static TABLES: &[Table] = &[
          conparentid oid=0, conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f",
         |catalog| {
             let describe = |c: Constraint| {
+                let is_valid = !c.is_unproven_check();
                 let index =
                     if c.condition.is_some() { 0 } else { c.foreign.map_or(c.oid, |own| own.key.parent_key) };
                 let foreign = c.foreign.map(|Reference { key, parent, .. }| {
@@ -134,7 +135,7 @@ pub static TABLES: &[Table] = &[
                     c.condition,
                     0
                 ];
-                [own, foreign.unwrap_or_default()].concat()
+                [own, foreign.unwrap_or_else(|| row![false, false, is_valid])].concat()
             };
             let of_domains = user_types::checks(catalog).map(|(own, domain, check)| {
                 row![

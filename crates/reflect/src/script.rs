@@ -283,7 +283,8 @@ fn expressions(catalog: &Catalog, table: &Table) -> Option<String> {
         ))
     });
     let check = |check: &lg_catalog::Check| {
-        format!("ADD CONSTRAINT {} CHECK ({})", quoted(&check.name), check.sql(catalog, table))
+        let later = if check.is_not_valid { " NOT VALID" } else { "" };
+        format!("ADD CONSTRAINT {} CHECK ({}){later}", quoted(&check.name), check.sql(catalog, table))
     };
     let changes: Vec<_> = defaults.chain(table.checks.iter().map(check)).collect();
     (!changes.is_empty())

@@ -133,7 +133,7 @@ pub enum Reliance {
 /// What becomes of a plan's rows.
 pub enum Purpose {
     Send,
-    Explain { analyze: bool },
+    Explain(ast::Explain),
     Declare { name: String, binary: bool, hold: bool },
     Copy(Vec<CopyOption>),
 }
@@ -248,6 +248,10 @@ pub fn same_result(a: Option<&Heading>, b: Option<&Heading>) -> bool {
             .map(|(name, ty)| (name, ty.oid(), ty.modifier()))
     }
     described(a).eq(described(b))
+}
+
+pub fn plan_heading(json: bool) -> Arc<Heading> {
+    Arc::new(vec![("QUERY PLAN".into(), if json { Type::Json } else { Type::Text })].into())
 }
 
 fn text_column(name: &str) -> (String, Type) {
@@ -486,7 +490,7 @@ impl Session {
     ) -> Result<Arc<Statement>> {
         let (data, purpose): (Box<Data>, _) = match command {
             Command::Data(data) => (data, Purpose::Send),
-            Command::Explain { analyze, data } => (data, Purpose::Explain { analyze }),
+            Command::Explain { how, data } => (data, Purpose::Explain(how)),
             Command::Declare { name, binary, hold, data } => {
                 let locks = matches!(&*data, Data::Query(query) if !query.locks.is_empty());
                 syntax::refuse([(hold && locks, "a cursor WITH HOLD that has FOR UPDATE or FOR SHARE")])?;
@@ -529,7 +533,7 @@ impl Session {
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
         let columns = match purpose {
             Purpose::Send => own.clone(),
-            Purpose::Explain { .. } => Some(Arc::new(vec![text_column("QUERY PLAN")].into())),
+            Purpose::Explain(how) => Some(plan_heading(how.json)),
             _ if own.is_none() => {
                 return Err(error!(
                     FEATURE_NOT_SUPPORTED,

@@ -489,6 +489,9 @@ impl Connection {
 
     fn columns_of(&self, statement: &Statement) -> Option<Arc<crate::heading::Heading>> {
         match &statement.kind {
+            Kind::Utility(Command::Execute { explain: Some(how), .. }) => {
+                Some(crate::statement::plan_heading(how.json))
+            }
             Kind::Utility(Command::Execute { name, .. }) => {
                 self.session.statements.get(name)?.columns.clone()
             }

@@ -153,9 +153,10 @@ impl Connection {
                 watch!(self).over(Box::pin(executor!(self).compare_held_cursors())).await?;
                 Box::pin(self.copy_in(table, columns, options)).await?
             }
-            Kind::Utility(Command::Execute { name, arguments }) => {
-                let mut named =
-                    watch!(self).over(Box::pin(executor!(self).bind_execute(name, arguments))).await?;
+            Kind::Utility(Command::Execute { name, arguments, explain }) => {
+                let mut named = watch!(self)
+                    .over(Box::pin(executor!(self).bind_execute(name, arguments, *explain)))
+                    .await?;
                 (bound.statement, named.arguments.is_left_open) = (named.statement.clone(), limit.is_some());
                 self.execute_apart(&mut named, last).await?
             }

@@ -18,7 +18,7 @@ pub(super) struct Declared {
 enum Rule {
     PrimaryKey,
     Index(IndexKind),
-    Check(String),
+    Check { condition: String, is_not_valid: bool },
     ForeignKey,
 }
 
@@ -27,7 +27,9 @@ impl Declared {
         let (shape, rule) = match constraint.rule.clone() {
             ast::Rule::PrimaryKey(columns) => (IndexShape::of(columns), Rule::PrimaryKey),
             ast::Rule::Unique(shape) => (shape, Rule::Index(IndexKind::Constraint)),
-            ast::Rule::Check(condition) => (IndexShape::default(), Rule::Check(condition)),
+            ast::Rule::Check { condition, is_not_valid } => {
+                (IndexShape::default(), Rule::Check { condition, is_not_valid })
+            }
             ast::Rule::ForeignKey(_) => (IndexShape::default(), Rule::ForeignKey),
         };
         Declared { name: constraint.name.clone(), shape, rule }
@@ -106,13 +108,19 @@ impl Editor<'_> {
             }
             // These have a pass of their own, after all others.
             Rule::ForeignKey => Ok(()),
-            Rule::Check(condition) => {
+            Rule::Check { condition, is_not_valid } => {
                 let check = self.check(table, declared.name, &condition)?;
-                self.validate(&Table { checks: vec![check.clone()], ..table.clone() }).await?;
-                table.checks.push(check);
+                if !is_not_valid {
+                    self.validate_check(table, &check).await?;
+                }
+                table.checks.push(Check { is_not_valid, ..check });
                 Ok(())
             }
         }
+    }
+
+    pub(super) async fn validate_check(&mut self, table: &Table, check: &Check) -> Result<()> {
+        self.validate(&Table { checks: vec![check.clone()], ..table.clone() }).await
     }
 
     fn check(&mut self, table: &Table, name: Option<String>, written: &str) -> Result<Check> {
@@ -125,7 +133,7 @@ impl Editor<'_> {
         if !has_key_named(table, &name) || !self.session.is_restoring()? {
             check_unused(table, &name)?;
         }
-        Ok(Check { oid: self.new_oid(), name, condition, columns })
+        Ok(Check { oid: self.new_oid(), name, condition, columns, is_not_valid: false })
     }
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {

@@ -39,9 +39,10 @@ impl Editor<'_> {
         domain: &mut Domain,
         constraint: &ast::Constraint,
     ) -> Result<()> {
-        let ast::Rule::Check(written) = &constraint.rule else {
+        let ast::Rule::Check { condition: written, is_not_valid } = &constraint.rule else {
             return Err(error!(SYNTAX_ERROR, "keys are not possible for domains"));
         };
+        crate::syntax::refuse([(*is_not_valid, "a domain's constraint with NOT VALID")])?;
         let is_taken = |name: &str| domain.checks.iter().any(|check| check.name == name);
         let name = constraint.name.clone().unwrap_or_else(|| free_name(&[of], "check", is_taken));
         check_name(&name)?;
@@ -53,7 +54,7 @@ impl Editor<'_> {
         let casts =
             condition.types_and_extensions().any(|oid| self.catalog.domains(Some(oid)).next().is_some());
         refuse([(casts, "a cast to a domain in a domain's check")])?;
-        domain.checks.push(Check { oid: self.new_oid(), name, condition, columns });
+        domain.checks.push(Check { oid: self.new_oid(), name, condition, columns, is_not_valid: false });
         // PostgreSQL tests them in this order.
         domain.checks.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(())

@@ -212,6 +212,10 @@ impl Editor<'_> {
 
     /// It needs no lease on the table: writers keep the key already, so one snapshot shows every row that breaks it.
     pub(super) async fn validate_constraint(&mut self, table: &mut Table, name: &str) -> Result<()> {
+        if let Some(at) = table.checks.iter().position(|own| own.name == name && own.is_not_valid) {
+            table.checks[at].is_not_valid = false;
+            return self.validate_check(table, &table.checks[at]).await;
+        }
         let is_key = table.index_names().any(|own| own.1 == name);
         match named(table, name)? {
             Some(key) if key.rules.is_not_valid => {

@@ -179,7 +179,7 @@ impl Editor<'_> {
         // A copy changes no row.
         let mut copy = Table { require_lease: false, foreign_keys: Vec::new(), ..table.clone() };
         // A cascade may copy the rows before it has come to these.
-        copy.checks.retain(|check| check.condition.is_whole(&self.catalog));
+        copy.checks.retain(|check| !check.is_not_valid && check.condition.is_whole(&self.catalog));
         copy.indexes.retain(|index| self.can_compute(index));
         for column in copy.columns.iter_mut().filter(|column| !self.can_generate(table, column)) {
             column.generated = None;

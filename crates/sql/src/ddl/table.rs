@@ -77,6 +77,7 @@ impl Editor<'_> {
             self.put_table(&table);
             self.add_constraint(&mut table, constraint).await?;
         }
+        table.checks.iter_mut().for_each(|check| check.is_not_valid = false);
         self.create_foreign_keys(&mut table, &create.constraints).await?;
         self.put_table(&table);
         Ok(Output::done("CREATE TABLE"))

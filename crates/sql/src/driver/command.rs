@@ -177,7 +177,8 @@ impl Executor<'_> {
     pub async fn bind_execute(
         &mut self,
         name: &str,
-        given: &[lg_syntax::ast::Expr],
+        given: &[ast::Expr],
+        explain: Option<ast::Explain>,
     ) -> Result<Bound<'static>> {
         let kind = self.session.statements.get(name).map(|statement| &statement.kind);
         if kind.is_some_and(Kind::needs_connection) {
@@ -186,7 +187,7 @@ impl Executor<'_> {
         if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
             self.session.txn.leases.note_write();
         }
-        let bound = self.bind_named(name, given).await?;
+        let bound = self.bind_named(name, given, explain).await?;
         // The statement is then no transaction by itself, to be saved or started again without them.
         if self.attempt.acted || self.session.transaction.id.is_some() {
             self.session.begin_work();
@@ -195,9 +196,22 @@ impl Executor<'_> {
     }
 
     /// `EXECUTE name (arguments)`.
-    async fn bind_named(&mut self, name: &str, given: &[ast::Expr]) -> Result<Bound<'static>> {
+    async fn bind_named(
+        &mut self,
+        name: &str,
+        given: &[ast::Expr],
+        explain: Option<ast::Explain>,
+    ) -> Result<Bound<'static>> {
         self.session.transaction.check_not_failed()?;
-        let statement = self.session.named_statement(name).await?;
+        let mut statement = self.session.named_statement(name).await?;
+        if let Some(ast::Explain { analyze, json }) = explain {
+            let text = format!(
+                "EXPLAIN (ANALYZE {analyze}, FORMAT {}) {}",
+                if json { "json" } else { "text" },
+                statement.text
+            );
+            statement = self.session.prepare(&text, &statement.params).await?;
+        }
         if given.len() != statement.params.len() {
             return Err(error!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\""));
         }

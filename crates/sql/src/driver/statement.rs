@@ -58,7 +58,7 @@ impl Work for Bound<'_> {
 
 impl Planning {
     fn writes(&self) -> Option<&'static str> {
-        self.program.write_command.filter(|_| !matches!(self.purpose, Purpose::Explain { analyze: false }))
+        self.program.write_command.filter(|_| !matches!(self.purpose, Purpose::Explain(how) if !how.analyze))
     }
 
     fn reads_views(&self) -> bool {
@@ -82,8 +82,8 @@ impl Executor<'_> {
         };
         watch.over(self.prepare_to_run(planning, arguments)).await?;
         let output = match planning.purpose {
-            Purpose::Explain { analyze } => {
-                watch.over(Box::pin(self.explain(&planning.program, analyze, arguments))).await?
+            Purpose::Explain(how) => {
+                watch.over(Box::pin(self.explain(&planning.program, how, arguments))).await?
             }
             _ if self.may_run_at_owner(planning, arguments)? => {
                 self.run_at_owner(&planning.program, arguments, watch.tripped()).await?

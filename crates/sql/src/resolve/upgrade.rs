@@ -62,7 +62,13 @@ mod tests {
             default: default.map(Definition::text),
             ..Column::new((*name).into(), ty.clone())
         };
-        let check = Check { oid: 2, name: "c".into(), condition: Definition::text(check), columns: vec![0] };
+        let check = Check {
+            oid: 2,
+            name: "c".into(),
+            condition: Definition::text(check),
+            columns: vec![0],
+            is_not_valid: false,
+        };
         let (columns, mut old) = (columns.iter().map(column).collect(), Catalog::initial());
         old.put(Table { columns, key: vec![0], checks: vec![check], ..Table::new(1, FullName::public("t")) });
         for (oid, (query, names)) in (3..).zip(views) {

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use lg_query::shortcut::Shortcut;
+use lg_syntax::ast::Explain;
 use lg_types::Result;
 use lg_value::Value;
 
@@ -10,6 +11,17 @@ use super::query::Route;
 use super::{Arguments, Count, Execution, Output};
 use crate::driver::Executor;
 use crate::program::{Body, Lookup, Point, Program, Source, StageResult};
+
+/// The lines `below` it nest by their indentation.
+fn as_json(step: &str, mut below: &[String]) -> String {
+    let (depth, mut plans) = (|line: &str| line.len() - line.trim_start().len(), Vec::new());
+    while let Some((first, rest)) = below.split_first() {
+        let (own, others) = rest.split_at(rest.iter().take_while(|line| depth(line) > depth(first)).count());
+        plans.push(as_json(first.trim_start(), own));
+        below = others;
+    }
+    format!("{{\"Node Type\": {}, \"Plans\": [{}]}}", lg_value::json::quote(step), plans.join(", "))
+}
 
 impl Executor<'_> {
     fn costs(&self, started: Instant, rows: u64) -> [String; 2] {
@@ -22,7 +34,7 @@ impl Executor<'_> {
     pub async fn explain(
         &mut self,
         program: &Program,
-        analyze: bool,
+        Explain { analyze, json }: Explain,
         arguments: &Arguments,
     ) -> Result<Output> {
         let pipeline = program.body.source();
@@ -52,6 +64,9 @@ impl Executor<'_> {
             self.drain(&mut output).await?;
             let rows = if let Count::Affected(rows) = output.count { rows } else { output.rows.len() as u64 };
             lines.extend(self.costs(started, rows));
+        }
+        if json {
+            lines = vec![format!("[{{\"Plan\": {}}}]", as_json("Statement", &lines))];
         }
         Ok(Output::rows(
             "EXPLAIN",

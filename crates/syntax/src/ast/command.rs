@@ -9,7 +9,7 @@ pub enum Command {
     Empty,
     Data(Box<Data>),
     Explain {
-        analyze: bool,
+        how: Explain,
         data: Box<Data>,
     },
     Transaction(TransactionControl),
@@ -43,6 +43,7 @@ pub enum Command {
     Execute {
         name: String,
         arguments: Vec<Expr>,
+        explain: Option<Explain>,
     },
     Declare {
         name: String,
@@ -129,3 +130,9 @@ impl Isolation {
 
 /// A name in lower case, and its argument: nothing, one value or a list of columns.
 pub type CopyOption = (String, Vec<String>);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Explain {
+    pub analyze: bool,
+    pub json: bool,
+}

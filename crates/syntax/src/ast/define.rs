@@ -267,7 +267,10 @@ pub enum Rule {
     PrimaryKey(Vec<String>),
     Unique(IndexShape),
     /// Without its parentheses.
-    Check(Written),
+    Check {
+        condition: Written,
+        is_not_valid: bool,
+    },
     ForeignKey(ForeignKey),
 }
 

@@ -89,9 +89,7 @@ impl Parser<'_> {
             "show" => |parser| parser.setting_or_all().map(Command::Show),
             "explain" => Self::explain,
             "prepare" => Self::prepare,
-            "execute" => |parser| {
-                Ok(Command::Execute { name: parser.name()?, arguments: parser.optional_list(Self::expr)? })
-            },
+            "execute" => |parser| parser.execute(None),
             "deallocate" => |parser| {
                 parser.eat_before_name(&["prepare"]);
                 parser.name_or_all().map(Command::Deallocate)

@@ -4,7 +4,7 @@ use lg_types::{Mode, Result, error};
 use lg_value::{Interval, Zone};
 
 use super::{Parser, unsupported};
-use crate::ast::{Command, Data, Isolation, Modes, TransactionControl};
+use crate::ast::{Command, Data, Explain, Isolation, Modes, TransactionControl};
 
 /// `ANALYZE` takes the first three.
 #[rustfmt::skip]
@@ -187,12 +187,17 @@ impl Parser<'_> {
         Ok((name, if matches!(self.peek(), "," | ")") { None } else { Some(self.value()?) }))
     }
 
+    pub(super) fn execute(&mut self, explain: Option<Explain>) -> Result<Command> {
+        Ok(Command::Execute { name: self.name()?, arguments: self.optional_list(Self::expr)?, explain })
+    }
+
     pub(super) fn explain(&mut self) -> Result<Command> {
         let options = if self.ahead(0).opens_query { Vec::new() } else { self.optional_list(Self::option)? };
         let mut analyze = options.is_empty() && self.eat_any(&["analyze", "analyse"]).is_some();
         if options.is_empty() {
             self.eat("verbose");
         }
+        let mut json = false;
         for (name, value) in options {
             let value = value.unwrap_or_default().to_lowercase();
             let on = || match value.as_str() {
@@ -203,12 +208,17 @@ impl Parser<'_> {
             match name.as_str() {
                 "analyze" => analyze = on()?,
                 "verbose" | "costs" | "timing" | "summary" | "buffers" => _ = on()?,
-                "format" if value == "text" => {}
+                "format" if value == "text" || value == "json" => json = value == "json",
                 _ => return unsupported(format_args!("EXPLAIN ({})", format!("{name} {value}").trim_end())),
             }
         }
-        self.refuse_any("EXPLAIN", &["create", "declare", "execute", "refresh"])?;
-        Ok(Command::Explain { analyze, data: self.data()? })
+        self.refuse_any("EXPLAIN", &["create", "declare", "refresh"])?;
+        let how = Explain { analyze, json };
+        if self.eat("execute") {
+            self.execute(Some(how))
+        } else {
+            Ok(Command::Explain { how, data: self.data()? })
+        }
     }
 
     pub(super) fn maintenance(&mut self) -> Result<Command> {

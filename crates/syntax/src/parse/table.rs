@@ -83,8 +83,11 @@ impl Parser<'_> {
         if let Some(key) = self.foreign_key(column)? {
             return Ok(Some(Rule::ForeignKey(key)));
         }
-        let rule = match self.eat_any(&["check", "primary", "unique"]) {
-            Some("check") => Rule::Check(self.bracketed(|parser| parser.written(Self::expr))?),
+        let mut rule = match self.eat_any(&["check", "primary", "unique"]) {
+            Some("check") => Rule::Check {
+                condition: self.bracketed(|parser| parser.written(Self::expr))?,
+                is_not_valid: false,
+            },
             Some("primary") => Rule::PrimaryKey(self.expect("key").and_then(|()| self.key(column))?),
             Some(_) => {
                 let (nulls_clash, columns) = (self.nulls_clash(), self.key(column)?);
@@ -93,15 +96,21 @@ impl Parser<'_> {
             }
             None => return Ok(None),
         };
-        if !matches!(rule, Rule::Check(_)) {
+        if !matches!(rule, Rule::Check { .. }) {
             self.refuse_any("a key with", &["include", "using index tablespace"])?;
             self.refuse("with (", "a key with options")?;
         }
         loop {
+            if let (Rule::Check { is_not_valid, .. }, None) = (&mut rule, column)
+                && self.eat("not valid")
+            {
+                *is_not_valid = true;
+                continue;
+            }
             self.refuse("deferrable", "a deferrable constraint")?;
             self.refuse("initially deferred", "a deferrable constraint")?;
             self.refuse_any("a constraint with", &["no inherit", "not valid", "not enforced"])?;
-            let enforced = matches!(rule, Rule::Check(_)) && self.eat("enforced");
+            let enforced = matches!(rule, Rule::Check { .. }) && self.eat("enforced");
             if !enforced && self.eat_any(&["not deferrable", "initially immediate"]).is_none() {
                 return Ok(Some(rule));
             }

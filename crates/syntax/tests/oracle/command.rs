@@ -73,17 +73,30 @@ pub fn command(node: &mut Node) -> Read<Command> {
             Command::Show(Some(node.text("name").to_lowercase()).filter(|name| name != "all"))
         }
         "ExplainStmt" => {
-            let analyze = node.all("options", option)?.into_iter().rfind(|(name, _)| name == "analyze");
+            let options = node.all("options", option)?;
+            let json = options
+                .iter()
+                .rfind(|own| own.0 == "format")
+                .is_some_and(|own| own.1.concat().to_lowercase() == "json");
+            let analyze = options.into_iter().rfind(|(name, _)| name == "analyze");
             let analyze = analyze
                 .is_some_and(|(_, value)| !["false", "off", "0"].contains(&&*value.concat().to_lowercase()));
-            Command::Explain { analyze, data: node.one("query", data)? }
+            match (node.one("query", command)?, Explain { analyze, json }) {
+                (Command::Execute { name, arguments, .. }, how) => {
+                    Command::Execute { name, arguments, explain: Some(how) }
+                }
+                (Command::Data(data), how) => Command::Explain { how, data },
+                _ => return node.unknown(),
+            }
         }
         "PrepareStmt" => Command::Prepare {
             name: node.text("name"),
             types: node.all("argtypes", type_name)?,
             text: format!("{:?}", Command::Data(node.one("query", data)?)),
         },
-        "ExecuteStmt" => Command::Execute { name: node.text("name"), arguments: node.all("params", expr)? },
+        "ExecuteStmt" => {
+            Command::Execute { name: node.text("name"), arguments: node.all("params", expr)?, explain: None }
+        }
         "DeallocateStmt" if node.flag("isall") => Command::Deallocate(None),
         "DeallocateStmt" => Command::Deallocate(node.optional_text("name")),
         "DeclareCursorStmt" => match node.number("options") {

@@ -17,7 +17,7 @@ pub fn written(node: &mut Node) -> Read<Written> {
 pub fn print_written(define: &mut Define) {
     let print = |text: &mut Written| *text = format!("{:?}", lg_syntax::expression(text).unwrap());
     let in_constraint = |constraint: &mut Constraint| {
-        if let Rule::Check(text) = &mut constraint.rule {
+        if let Rule::Check { condition: text, .. } = &mut constraint.rule {
             print(text);
         }
     };
@@ -316,8 +316,12 @@ pub fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {
             ..IndexShape::of(keys)
         }),
         "CONSTR_FOREIGN" if node.flag("is_enforced") => Rule::ForeignKey(foreign_key(node, keys)?),
-        "CONSTR_CHECK" if node.flag("is_enforced") && node.flag("initially_valid") => {
-            Rule::Check(node.one("raw_expr", written)?)
+        "CONSTR_CHECK" if node.flag("is_enforced") => {
+            node.skip(&["initially_valid"]);
+            Rule::Check {
+                condition: node.one("raw_expr", written)?,
+                is_not_valid: node.flag("skip_validation"),
+            }
         }
         _ => return node.unknown(),
     };

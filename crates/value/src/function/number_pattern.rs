@@ -100,7 +100,12 @@ fn fill(slots: &[Item], digits: &str, is_compact: bool) -> Vec<char> {
         if is_compact { &fraction[..fraction.trim_end_matches('0').len().max(needed)] } else { fraction };
     let whole = if whole == "0" && !fraction.is_empty() { "" } else { whole };
     let padding = (0..width - whole.len()).map(|at| if at < first_zero { ' ' } else { '0' });
-    padding.chain(whole.chars()).chain(digits.contains('.').then_some('.')).chain(fraction.chars()).take(slots.len()).collect()
+    padding
+        .chain(whole.chars())
+        .chain(digits.contains('.').then_some('.'))
+        .chain(fraction.chars())
+        .take(slots.len())
+        .collect()
 }
 
 fn to_char(call: &Call) -> Result<Value> {
