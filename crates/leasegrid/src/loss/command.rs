@@ -61,7 +61,7 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
         let mut client = Client::connect_to_cluster(&contact.sql_url()?).await?;
         for (name, quoted) in tables_of(&mut client, &found.relations).await? {
             say(format!("Reopening table {name:?}, which waits for its leases and rebuilds its indexes."))?;
-            let rebuilt = client.run(&format!("REINDEX TABLE public.{quoted}")).await;
+            let rebuilt = client.run(&format!("REINDEX TABLE {quoted}")).await;
             rebuilt.context("the table is not in use yet; run `accept-loss` again")?;
         }
         Ok(())
@@ -76,8 +76,11 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
 
 /// These tables, and the tables of these indexes, each with its name as SQL writes it.
 async fn tables_of(client: &mut Client, relations: &BTreeSet<String>) -> Result<BTreeMap<String, String>> {
-    let all = "SELECT tablename, tablename, quote_ident(tablename) FROM pg_catalog.pg_tables WHERE schemaname = 'public'
-        UNION ALL SELECT indexname, tablename, quote_ident(tablename) FROM pg_catalog.pg_indexes WHERE schemaname = 'public'";
+    client.run("SET leasegrid.database = '*'; SET search_path = ''").await?;
+    let all = "SELECT leasegrid_label(relnamespace, own::text), leasegrid_label(relnamespace, relname::text), oid::regclass::text
+        FROM (SELECT relname AS own, coalesce(indrelid, oid) AS oid
+            FROM pg_catalog.pg_class LEFT JOIN pg_catalog.pg_index ON indexrelid = oid) parts
+        JOIN pg_catalog.pg_class USING (oid) WHERE relkind IN ('r', 'm') AND relpersistence = 'p' AND relnamespace <> 11";
     let rows = client.run(all).await?.rows;
     let wanted = rows.iter().filter(|row| row.text(0).is_some_and(|name| relations.contains(name)));
     wanted.map(|row| Ok((row.get(1)?, row.get(2)?))).collect()

@@ -340,7 +340,8 @@ fn lose_shards(cluster: &Cluster, of_catalog: bool) {
 async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_given_up_only_for_a_spare_copy() {
     let cluster = Cluster::start();
     let script = r#"CREATE TABLE "Gate ""A""" (id int PRIMARY KEY); INSERT INTO "Gate ""A""" VALUES (7);
-        ALTER TABLE "Gate ""A""" SET (require_lease = true)"#;
+        ALTER TABLE "Gate ""A""" SET (require_lease = true);
+        CREATE SCHEMA yard; CREATE TABLE yard.bays (id int UNIQUE); INSERT INTO yard.bays VALUES (1)"#;
     cluster.connect(1).await.batch_execute(script).await.unwrap();
     tokio::time::sleep(Duration::from_secs(13)).await;
 
@@ -348,6 +349,7 @@ async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_given_up_on
     assert!(accept_loss(&cluster).contains(r#"table "Gate \"A\"": key 7"#));
     let client = cluster.connect(1).await;
     assert_eq!(count(&client, r#"SELECT count(*) FROM "Gate ""A""""#).await, 0);
+    client.batch_execute("INSERT INTO yard.bays VALUES (2)").await.unwrap();
     let unleased = client.batch_execute(r#"INSERT INTO "Gate ""A""" VALUES (7)"#).await.unwrap_err();
     assert!(unleased.as_db_error().unwrap().message().contains("lease"), "{unleased:?}");
 
