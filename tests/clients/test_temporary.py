@@ -2,7 +2,8 @@
 
 import time
 
-from twins import assert_alike, connect, scripts
+import pytest
+from twins import assert_alike, connect, new_database, scripts
 
 SCRIPTS = """
 each session has its own
@@ -24,6 +25,12 @@ BEGIN ¦ CREATE TEMP TABLE x (n int) ¦ SAVEPOINT s ¦ DROP TABLE x ¦ ROLLBACK 
 CREATE TEMP TABLE z (a) ON COMMIT DELETE ROWS AS SELECT 1 ¦ SELECT a FROM z
 INSERT INTO d SELECT generate_series(1, 100000) ¦ SELECT count(*) FROM d
 
+a role that can write nothing else
+CREATE TABLE p AS SELECT 1 AS n ¦ GRANT SELECT ON p TO ann, bob ¦ ann> BEGIN ISOLATION LEVEL SERIALIZABLE
+ann> CREATE TEMP TABLE t AS TABLE p ¦ ann> UPDATE t SET n = 2 ¦ ann> COMMIT ¦ ann> TABLE t
+bob> BEGIN ISOLATION LEVEL REPEATABLE READ ¦ bob> TABLE p ¦ UPDATE p SET n = 3 ¦ ann> CREATE TEMP TABLE u ()
+bob> CREATE TEMP TABLE t AS TABLE p ¦ bob> INSERT INTO t TABLE p ¦ bob> COMMIT ¦ bob> TABLE t
+
 nothing lasting needs them
 CREATE TABLE p (id int PRIMARY KEY) ¦ CREATE TEMP TABLE t (id int PRIMARY KEY) ¦ CREATE TEMP TABLE public.u ()
 CREATE TABLE c (id int REFERENCES t) ¦ CREATE TEMP TABLE c (id int REFERENCES p) ¦ CREATE VIEW public.v AS TABLE t
@@ -43,20 +50,21 @@ def test_scripts(script, url, postgres_url):
     assert_alike(script, url, postgres_url)
 
 
-def await_only(db, names):
+@pytest.fixture
+def twin(url):
+    with new_database(url) as own:
+        yield own
+
+
+def test_they_go_with_their_connection(twin):
+    db = connect(twin)
+    db.execute("CREATE TEMP TABLE scratch AS SELECT 1 AS n")
+    with connect(twin) as other:
+        other.execute("CREATE TEMP TABLE scratch ()")
     deadline = time.monotonic() + 120
-    while db.execute("SELECT relname FROM pg_class WHERE relpersistence = 't' ORDER BY 1").fetchall() != names:
+    while db.execute("SELECT count(*) FROM pg_class WHERE relname = 'scratch' AND relpersistence = 't'").fetchone() != (
+        1,
+    ):
         assert time.monotonic() < deadline
         time.sleep(0.1)
-
-
-def test_they_go_with_their_connection_or_its_node(own_cluster):
-    urls = own_cluster.urls
-    closed, killed, kept = map(connect, (urls[0], urls[2], urls[0]))
-    for name, db in {"closed": closed, "killed": killed, "kept": kept}.items():
-        db.execute(f"CREATE TEMP TABLE {name} AS SELECT 1 AS n")
-    closed.close()
-    await_only(kept, [("kept",), ("killed",)])
-    own_cluster.kill(2)
-    await_only(kept, [("kept",)])
-    assert kept.execute("TABLE kept").fetchall() == [(1,)]
+    assert db.execute("TABLE scratch").fetchall() == [(1,)]

@@ -169,6 +169,13 @@ impl Catalog {
         self.entry(schema).map_or("", |own| own.name())
     }
 
+    /// The name of the schema that has a table so called, unless there are several.
+    pub fn only_schema_with(&self, table: &str) -> Option<String> {
+        let mut all =
+            self.schemas().filter(|own| self.names.find(Space::Relations, own.oid, table).is_some());
+        all.next().filter(|_| all.next().is_none()).map(|own| own.name.clone())
+    }
+
     /// That of the session's.
     pub fn database_name(&self) -> &str {
         self.schema_name(self.search.database())

@@ -186,6 +186,11 @@ impl Writer {
     }
 
     pub fn report(&mut self, severity: Severity, error: &Error) {
+        self.report_in(None, severity, error)
+    }
+
+    /// `schema` is that of the table whose constraint was broken.
+    pub fn report_in(&mut self, schema: Option<&str>, severity: Severity, error: &Error) {
         let (tag, word) = match severity {
             Severity::Notice => (b'N', "NOTICE"),
             Severity::Warning => (b'N', "WARNING"),
@@ -204,8 +209,8 @@ impl Writer {
         let optional = [(b'D', &error.detail), (b'P', &position), (b'R', &routine)];
         let optional = optional.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
         let kind = if state == SqlState::NOT_NULL_VIOLATION { b'c' } else { b'n' };
-        let names =
-            error.broken.iter().flat_map(|own| [(b's', "public"), (b't', &own.table), (kind, &own.name)]);
+        let names = error.broken.iter().flat_map(|own| [(b't', &*own.table), (kind, &own.name)]);
+        let names = schema.map(|name| (b's', name)).into_iter().chain(names);
         framed(self.buffer(), tag, |out| {
             for (code, text) in fields.into_iter().chain(optional).chain(names) {
                 out.push(code);

@@ -53,6 +53,9 @@ async def main():
             c.start(node)
         assert not (problems := await asyncio.to_thread(c.wait_healthy, 120)), problems
 
+        killed = await connect(c, 7)
+        await killed.q("CREATE TEMP TABLE mine (n int)")
+        c.kill(7)
         absent = await connect(c, 8)
         await absent.q("CREATE TEMP TABLE mine (n int)")
         c.signal(8, signal.SIGSTOP)

@@ -302,10 +302,14 @@ impl Connection {
         if let Some(statement) = self.unfinished.take() {
             self.note_unfinished(&statement.text);
         }
+        let schema = error
+            .broken
+            .as_ref()
+            .and_then(|own| self.session.searched_catalog().only_schema_with(&own.table));
         self.session.txn.statement_failed().await;
         self.session.fail().await;
         self.send_notices();
-        self.writer.report(Severity::Error, &error);
+        self.writer.report_in(schema.as_deref(), Severity::Error, &error);
         if self.skipping { self.flush().await } else { Ok(()) }
     }
 
