@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use fastrand::Rng;
-use lg_syntax::ast::Command;
+use lg_syntax::ast::{Admin, Command};
 use lg_types::SqlState;
 use regex::Regex;
 
@@ -104,7 +104,11 @@ fn compare(text: &str) -> Result<Agreement, String> {
         // We take any unreserved keyword for a zone or a field, and then find that none has that name.
         (Ok(_), Err((_, position))) if follows_time_word(text, position) => Ok(Agreement::Unjudged),
         // 0.1.0 could make such a role, so it must be possible to name it. Making one is refused later.
-        (Ok(_), Err(_)) if text == "DROP ROLE none" => Ok(Agreement::Unjudged),
+        (Ok(Command::Admin(Admin::DropRoles { .. } | Admin::AlterRole { .. })), Err((message, _)))
+            if message == "role name \"none\" is reserved" =>
+        {
+            Ok(Agreement::Unjudged)
+        }
         (Ok(_), Err((message, _))) => Err(format!("we accept it: {message}")),
         (Err(ours), Ok(_)) => match ours.state {
             SqlState::FEATURE_NOT_SUPPORTED => Ok(Agreement::Refused),
