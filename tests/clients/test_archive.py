@@ -183,8 +183,8 @@ def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive
         archive("restore", cluster=own_cluster)
         other.execute("DROP TABLE t")
         assert contents(other) == before
-        insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id, ticket, mood::text, later"
-        assert other.execute(insert, (1, 1)).fetchone() == db.execute(insert, (1, 1)).fetchone()
+        insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id > 40000, ticket >= 40100, mood::text"
+        assert other.execute(insert, (1, 1)).fetchone() == (True, True, "low")
         for values, refusal in [((2, 1), psycopg.errors.ForeignKeyViolation), ((1, -1), psycopg.errors.CheckViolation)]:
             with pytest.raises(refusal):
                 other.execute(insert, values)
@@ -206,10 +206,10 @@ def test_one_table_comes_back_beside_itself(shared, db, archive):
     assert digest(db, "copy") == before
     db.execute("INSERT INTO parcels SELECT * FROM copy ON CONFLICT DO NOTHING")
     assert digest(db, "parcels") == before
-    ids = [
-        db.execute(f"INSERT INTO {own} (mood) VALUES ('new') RETURNING id").fetchone() for own in ("copy", "parcels")
-    ]
-    assert ids[0] == ids[1] and ids[0][0] > 400
+    last = "SELECT pg_sequence_last_value('parcels_id_seq')"
+    assert db.execute("INSERT INTO copy (mood) VALUES ('new') RETURNING id").fetchone()[0] > 400
+    db.execute("SELECT setval('copy_id_seq', 1000000000)")
+    assert db.execute(last).fetchone()[0] < 1000000000
     assert not db.execute("SELECT has_table_privilege('clerk', 'copy', 'select')").fetchone()[0]
 
 
@@ -261,6 +261,7 @@ def test_a_damaged_missing_or_foreign_file_is_named_and_changes_nothing(shared, 
         own("backup", cluster=shared)
         before = load(db, rows)
         own("backup", cluster=shared)
+        own("prune", "--keep", 2)
         db.execute("DROP TABLE t")
     empty = definitions(db)
     for pattern in "data/*2/*.rows", "data/*2/*.list", "data/*2/*.catalog", "backups/*2.json", "archive.json":

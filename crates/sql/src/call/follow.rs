@@ -30,7 +30,11 @@ impl Executor<'_> {
                 .await?;
                 Some(start(node, archive, retention, last).await?)
             }
-            Follow::Next { job, last } => Some(next(node, cluster, job, last).await?),
+            Follow::Next { job, last } => match next(node, cluster, job, last).await {
+                // Changes that a stop has taken away must not seem lost, or the command would start anew.
+                Err(_) if Archiving::read(&node.gateway).await?.is_none() => return Err(stopped()),
+                round => Some(round?),
+            },
             Follow::Stop => {
                 Archiving::update(&node.gateway, |_| Ok(None)).await?;
                 retention::apply(node, |_| true).await.map(|()| None)?
@@ -38,6 +42,10 @@ impl Executor<'_> {
         };
         serde_json::to_string(&round).map(Value::Text).map_err(Error::internal)
     }
+}
+
+fn stopped() -> Error {
+    error!(NOT_IN_PREREQUISITE_STATE, "the cluster no longer keeps changes for this archive")
 }
 
 fn mark(node: &Node, at: Timestamp) -> Mark {
@@ -98,9 +106,7 @@ async fn note_entry(
 async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Round> {
     let (Round { archive, began, until: after, mut storage, .. }, gateway) = (last, &node.gateway);
     let check = |state: Option<Archiving>| match state.filter(|state| state.archive == archive) {
-        None => {
-            Err(error!(NOT_IN_PREREQUISITE_STATE, "the cluster no longer keeps changes for this archive"))
-        }
+        None => Err(stopped()),
         // It has gone back in time.
         Some(state) if state.pending < after.at && began < after.at => Err(changes_are_gone()),
         Some(state) => Ok(state),
