@@ -15,7 +15,8 @@ from pg import PgError
 
 SECONDS = int(os.environ.get("SECONDS_OF_FAULTS", 60))
 FLAGS = "--row-cache-mib 32 --split-kib 8192 --segment-kib 1024"
-TABLES = ["bench_shipments", "bench_events", "bench_hubs", "side", "(SELECT * FROM side WHERE n = 7)"]
+# The one whose definition changes is read first, since a change fails a snapshot that has yet to read it.
+TABLES = ["side", "(SELECT * FROM side WHERE n = 7)", "bench_events", "bench_hubs", "bench_shipments"]
 STEPS = [
     "INSERT INTO side (n, note) SELECT g % 1000, md5(g::text) FROM generate_series(1, 60000) g",
     "ALTER TABLE side ADD more{0} int DEFAULT {0}",
@@ -119,7 +120,7 @@ async def main():
             follower.kill()
             load.kill()
         old.reap()
-        assert not old.exits and len({str(digests[0]) for _, digests in moments}) > 2, (old.exits, moments)
+        assert not old.exits and len({str(digests[-1]) for _, digests in moments}) > 2, (old.exits, moments)
         old.stop()
         assert (said := await archive("verify", place))[0] == 0, said
         wrong = []
