@@ -34,7 +34,7 @@ impl Kind {
 
     fn spacing(self) -> Duration {
         match self {
-            Kind::Append => Duration::from_micros(lg_types::probe::knob_or(2, SPACING.as_micros() as u64)),
+            Kind::Append => SPACING,
             // It costs no write, and a turn asks only once.
             Kind::Confirm => Duration::ZERO,
         }
@@ -50,7 +50,7 @@ pub(crate) struct Patience {
 
 impl Patience {
     pub fn limit(&self) -> Duration {
-        MIN_PATIENCE.max(self.usual * lg_types::probe::knob_or(14, 30) as u32 / 10)
+        MIN_PATIENCE.max(3 * self.usual)
     }
 
     /// One very late answer says little of the next, so it counts as only somewhat late.
@@ -167,7 +167,7 @@ impl Channel {
         match last.was_full {
             true => (self.flights.len() < FULL_WINDOW).then_some(last.sent_at),
             false if self.flights.len() == 1 => Some(last.sent_at),
-            false => (self.flights.len() < lg_types::probe::knob_or(9, WINDOW as u64) as usize).then(|| last.sent_at + self.kind.spacing()),
+            false => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing()),
         }
     }
 
@@ -194,7 +194,6 @@ impl Channel {
     pub fn check_clock(&mut self, now: Instant, patience: &Patience) -> bool {
         let late = self.is_prompt() && self.next_check(patience).is_some_and(|check| check <= now);
         if late {
- lg_types::probe::note(lg_types::probe::M::Late, 1);
             (self.condition, self.troubled_at) = (Condition::Late, Some(now));
         }
         late
@@ -204,15 +203,13 @@ impl Channel {
         self.flights.push_back(Flight { id, sent_at: now, was_full: !self.queue.is_empty(), presses, parts });
     }
 
-    /// The parts of request `id`, while it is in flight.
-    pub fn parts(&self, id: u64) -> Option<&[Part]> {
-        self.flights.iter().find(|flight| flight.id == id).map(|flight| &flight.parts[..])
+    pub fn awaits(&self, id: u64) -> bool {
+        self.flights.iter().any(|flight| flight.id == id)
     }
 
     /// The parts of request `id`, unless an earlier request is unanswered and so may have left a gap.
     pub fn answered(&mut self, id: u64, now: Instant, patience: &mut Patience) -> Option<Vec<Part>> {
         let flight = self.flights.pop_front_if(|flight| flight.id == id)?;
-        lg_types::probe::note(if self.kind == Kind::Append { lg_types::probe::M::AppendTrip } else { lg_types::probe::M::ConfirmTrip }, (now - flight.sent_at).as_micros() as u32);
         patience.observe(now - flight.sent_at);
         self.condition = Condition::Prompt;
         self.is_crowded &= flight.presses;

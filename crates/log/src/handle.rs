@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{AcqRel, Release};
 
 use bytes::Bytes;
 use lg_mux::{Call, Lane, Net};
-use lg_shard::protocol::{LogId, Origin, Receipt, Verdict};
+use lg_shard::protocol::{LogId, Origin, Verdict};
 use lg_shard::{Fence, Floor};
 use lg_types::cluster::{ClusterMap, LogRef, TabletInfo};
 use lg_types::{Host, NodeId, TabletId};
@@ -44,13 +44,6 @@ impl Logs {
         shared.net.serve::<Recall>(move |_, recall, responder| {
             let recalled = owner.upgrade().and_then(|owner| owner.writer.lock().recall(recall));
             responder.reply(&recalled);
-        });
-        let owner = Arc::downgrade(&shared);
-        shared.net.serve::<Receipt>(move |store, receipt, _| {
-            if let Some(owner) = owner.upgrade() {
-                owner.writer.lock().on_receipt(store, &receipt);
-                owner.poll_soon();
-            }
         });
         tokio::spawn(shared.clone().keep_time());
         tokio::spawn(shared.clone().follow_map());
@@ -216,11 +209,6 @@ impl Log {
     pub fn hurry(&self) {
         self.shared.writer.lock().hurries = true;
         self.shared.poll_soon();
-    }
-
-    /// Has stores say when the payloads so far have arrived. See [`Progress::received`].
-    pub fn ask_for_receipts(&self) {
-        self.change(|tail, _| tail.ask_for_receipts());
     }
 
     /// Payload bytes that are not yet saved. The caller bounds them.

@@ -47,9 +47,6 @@ pub struct Ticket(pub u64);
 pub struct Progress {
     /// Every payload up to here is durable in six shards on six stores, and six stores know that or have it whole.
     pub saved: Lsn,
-    /// Every payload up to here is saved, or whole in six stores' memories. A recovery finds it unless all of those
-    /// that answer have restarted. It runs ahead of `saved` only for [`Log::ask_for_receipts`].
-    pub received: Lsn,
     /// For every ticket up to here, the log was found unsealed after the ticket was taken.
     pub confirmed: Ticket,
     pub health: Health,

@@ -56,7 +56,6 @@ impl Default for Rounds {
 
 impl Rounds {
     pub fn allows_whole(&mut self, bytes: usize, now: Instant) -> bool {
-        if lg_types::probe::knob(3) > 0 { return lg_types::probe::knob(3) == 1; }
         if let Some(is_whole) = forced() {
             return is_whole;
         }
@@ -77,8 +76,6 @@ impl Rounds {
     pub fn saved(&mut self, departure: &Departure, now: Instant) {
         self.abandon(departure);
         let (took, bearable) = (now - departure.at, 2 * self.lone_save.unwrap_or_default() + QUEUE);
-        lg_types::probe::note(lg_types::probe::M::Save, took.as_micros() as u32);
- lg_types::probe::note(lg_types::probe::M::Coded, 100_000 * u32::from(!departure.is_whole));
         let since_last = self.last_save.replace(now).map_or(took, |last| took.min(now - last));
         if departure.in_flight <= LONE_BYTES {
             self.lone_save = Some(self.lone_save.map_or(took, |usual| (usual + took.min(2 * bearable)) / 2));

@@ -40,10 +40,6 @@ pub(crate) struct Tail {
     saved: u64,
     /// For each record up to here, six stores durably know that it is saved, or have it whole.
     announced: u64,
-    /// For each record up to here that is not announced, six stores have it whole, at least in memory.
-    received: u64,
-    /// See [`crate::Log::ask_for_receipts`].
-    receipts_wanted: u64,
     /// The last saved record that stores must be told of.
     last_coded: u64,
     /// The records that were there when the first one left. A log in the map has them, so no store need be told.
@@ -82,8 +78,6 @@ pub(crate) struct Seat {
     sent: u64,
     /// It holds its position of every unsaved record up to here.
     durable: u64,
-    /// The same by its receipts, and so perhaps only in memory.
-    received: u64,
     /// How far it was told that the log is saved, and has made that durable.
     saved_sent: u64,
     saved_heard: u64,
@@ -131,8 +125,6 @@ impl Tail {
             senders,
             saved: 0,
             announced: 0,
-            received: 0,
-            receipts_wanted: 0,
             last_coded: 0,
             opening: None,
             unsaved: VecDeque::new(),
@@ -152,10 +144,6 @@ impl Tail {
 
     pub fn reached(&self) -> (Lsn, Ticket) {
         (Lsn(self.announced), self.confirmed)
-    }
-
-    pub fn received(&self) -> Lsn {
-        Lsn(self.received.max(self.announced))
     }
 
     /// Rises with either round of a save.
@@ -236,14 +224,6 @@ impl Tail {
         self.pressed = self.last();
     }
 
-    pub fn ask_for_receipts(&mut self) {
-        self.receipts_wanted = self.last();
-    }
-
-    pub fn wants_receipt(&self, seat: usize) -> bool {
-        self.seats[seat].sent.max(self.saved) < self.receipts_wanted
-    }
-
     pub fn presses(&self, seat: usize) -> bool {
         self.owes(seat, self.pressed)
     }
@@ -319,7 +299,7 @@ impl Tail {
                 self.senders[position] = spare;
                 let seat = &mut self.seats[spare];
                 if seat.position != Some(position as u8) {
-                    (seat.position, seat.sent, seat.received, seat.durable) = (Some(position as u8), 0, 0, 0);
+                    (seat.position, seat.sent, seat.durable) = (Some(position as u8), 0, 0);
                     seat.term = seat.term.wrapping_add(1);
                 }
             }
@@ -400,7 +380,6 @@ impl Tail {
         let seat = &mut self.seats[seat];
         match kind {
             Kind::Append => {
-                seat.received = seat.durable;
                 (seat.sent, seat.saved_sent, seat.notice_sent) =
                     (seat.durable, seat.saved_heard, seat.notice_heard)
             }
@@ -408,34 +387,12 @@ impl Tail {
         }
     }
 
-    /// Returns whether that brings the log further.
-    pub fn note_receipt(&mut self, seat: usize, sent: &Sent) -> bool {
-        match *sent {
-            Sent::Append { term, through, .. } if term == self.seats[seat].term => self.seats[seat].received = through,
-            _ => return false,
-        }
-        // A recovery could end the log at a coded record that is not announced.
-        if self.announced < self.saved {
-            return false;
-        }
-        let arrived = self.in_all_positions(|seat| seat.received.max(seat.durable)) - self.saved;
-        let whole = self.unsaved.iter().take(arrived as usize).take_while(|record| !record.is_coded());
-        let before = self.received().0;
-        self.received = before.max(self.saved + whole.count() as u64);
-        self.received > before
-    }
-
-    /// How far some store has come with each of the six.
-    fn in_all_positions(&self, reached: impl Fn(&Seat) -> u64) -> u64 {
-        let mut furthest = [self.saved; SHARDS];
-        for (position, through) in self.seats.iter().filter_map(|seat| Some((seat.position?, reached(seat)))) {
-            furthest[usize::from(position)] = through.max(furthest[usize::from(position)]);
-        }
-        furthest.into_iter().fold(u64::MAX, u64::min)
-    }
-
     fn advance_saved(&mut self, common: &mut Common, now: Instant) {
-        let saved = self.in_all_positions(|seat| seat.durable);
+        let mut durable = [self.saved; SHARDS];
+        for (position, through) in self.seats.iter().filter_map(|seat| Some((seat.position?, seat.durable))) {
+            durable[usize::from(position)] = through.max(durable[usize::from(position)]);
+        }
+        let saved = durable.into_iter().fold(u64::MAX, u64::min);
         if saved == self.saved {
             return;
         }
@@ -487,7 +444,7 @@ impl Tail {
         seats.sort_by_key(|&seat| rank(&self.seats[seat]));
         let mut threes = seats.iter().skip(2).map(|&third| [seats[0], seats[1], third]);
         match threes.find(|three| self.is_quorum(three.iter().copied())) {
-            Some(best @ [.., third]) if !rank(&self.seats[third]).0 => best.into_iter().chain(seats.iter().copied().filter(|seat| !best.contains(seat)).take(lg_types::probe::knob(22) as usize)).collect(),
+            Some(best @ [.., third]) if !rank(&self.seats[third]).0 => SmallVec::from_slice(&best),
             _ => seats,
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_shard::coding::SHARDS;
-use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Receipt, Refusal, Unable, pack};
+use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
 use lg_types::cluster::{ClusterMap, LARGEST_GROUP, LogRef, Member};
 use lg_types::{HashMap, NodeId};
 use slab::Slab;
@@ -189,7 +189,7 @@ impl Writer {
         let farewell = |seat: usize| {
             let (Member { node, boot }, mut appends) = (self.links[tail.seats[seat].link].member, Vec::new());
             tail.pack_news(seat, 0, &mut self.common, now, &mut appends);
-            (node, Appends { boot, presses: false, hurries: false, receipt: None, appends: appends.into() })
+            (node, Appends { boot, presses: false, hurries: false, appends: appends.into() })
         };
         seats.map(farewell).collect()
     }
@@ -212,7 +212,7 @@ impl Writer {
         let RequestId { link, kind, serial } = request;
         let Some(link) = self.links.get_mut(link) else { return };
         let (node, channel) = (link.member.node, &mut link.channels[kind as usize]);
-        if channel.parts(serial).is_none() {
+        if !channel.awaits(serial) {
             return;
         }
         let was_prompt = channel.is_prompt();
@@ -239,19 +239,6 @@ impl Writer {
                     }
                     log.monitor.end(format!("node {node} refused its log: {refusal}"));
                 }
-            }
-        }
-    }
-
-    pub fn on_receipt(&mut self, store: NodeId, receipt: &Receipt) {
-        let mut links = self.links.iter().filter(|(_, link)| link.member.node == store);
-        let parts = links.find_map(|(_, link)| link.channels[Kind::Append as usize].parts(receipt.request));
-        for part in parts.unwrap_or_default() {
-            if let Some(log) = self.logs.get_mut(&part.log).filter(|log| receipt.logs.contains(&log.tail.id()))
-                && !log.monitor.has_ended()
-                && log.tail.note_receipt(part.seat, &part.sent)
-            {
-                log.touch(part.log, &mut self.touched);
             }
         }
     }
@@ -332,7 +319,6 @@ impl Batch {
         let (mut parts, mut appends) =
             (Vec::with_capacity(channel.queue.len()), std::mem::take(&mut common.request));
         let mut confirms = Vec::with_capacity(if kind == Kind::Confirm { channel.queue.len() } else { 0 });
-        let mut awaited = Vec::new();
         let is_pressing =
             |(key, seat): &(u64, usize)| logs.get(key).is_some_and(|log| log.tail.presses(*seat));
         let presses = channel.is_crowded && channel.queue.iter().any(is_pressing);
@@ -344,7 +330,6 @@ impl Batch {
             if !monitor.has_ended() && tail.has_more_for(seat, kind) {
                 let sent = match kind {
                     Kind::Append => {
-                        awaited.extend(tail.wants_receipt(seat).then(|| tail.id()));
                         // Even without records it brings trims, which a store that is out of memory needs.
                         let has_records = if presses { tail.presses(seat) } else { !is_probe };
                         tail.pack_news(
@@ -373,12 +358,11 @@ impl Batch {
         }
         channel.sent(self.request.serial, parts, presses, self.now);
         let (Member { node, boot }, hurries) = (self.to, self.hurries);
-        let receipt = (!awaited.is_empty()).then_some(Receipt { request: self.request.serial, logs: awaited });
         match kind {
             Kind::Append => actions.appends.push((
                 node,
                 self.request,
-                Appends { boot, presses, hurries, receipt, appends: Bytes::copy_from_slice(&appends) },
+                Appends { boot, presses, hurries, appends: Bytes::copy_from_slice(&appends) },
             )),
             Kind::Confirm => actions.confirms.push((node, self.request, Confirm { boot, logs: confirms })),
         }
@@ -398,7 +382,7 @@ impl Link {
     fn rank(&self, kind: Kind) -> Rank {
         let channel = &self.channels[kind as usize];
         // This node's own store confirms without a message, so its past is not held against it.
-        let troubled_at = channel.troubled_at().filter(|_| !(self.is_local && (kind == Kind::Confirm || lg_types::probe::knob(4) == 1)));
+        let troubled_at = channel.troubled_at().filter(|_| !(self.is_local && kind == Kind::Confirm));
         (!channel.is_prompt(), self.is_set_aside, troubled_at)
     }
 }
@@ -490,7 +474,7 @@ impl OwnedLog {
         if std::mem::replace(&mut self.steps, self.tail.steps()) < self.steps || !self.is_waiting() {
             self.monitor.set_stuck(None);
         }
-        let progress = Progress { saved, received: self.tail.received(), confirmed, health: self.monitor.health() };
+        let progress = Progress { saved, confirmed, health: self.monitor.health() };
         (progress != self.reported).then(|| {
             if progress.health != self.reported.health {
                 tracing::debug!("the log of tablet {} is now {:?}", self.tail.id().tablet, progress.health);

@@ -43,7 +43,7 @@ async fn write(from: &Node, info: &TabletInfo, boot: BootId, fence: Fence, floor
         .call(
             STORE,
             Lane::Commit,
-            &Appends { boot, presses: false, hurries: false, receipt: None, appends: packed(&append).into() },
+            &Appends { boot, presses: false, hurries: false, appends: packed(&append).into() },
         )
         .await
         .unwrap()
@@ -74,7 +74,7 @@ async fn a_lower_token_is_rejected_also_after_a_restart() {
         nodes.push(start(2).await);
         real::introduce(&nodes);
         // Lets the client notice that its old connection has closed.
-        let probe = Appends { boot: first_boot, presses: false, hurries: false, receipt: None, appends: Bytes::new() };
+        let probe = Appends { boot: first_boot, presses: false, hurries: false, appends: Bytes::new() };
         while client.net.call(STORE, Lane::Commit, &probe).await.is_err() {}
 
         assert_eq!(write(&client, &info, first_boot, fence(b"k", 35), None).await, Err(Unable::Restarted));

@@ -101,14 +101,6 @@ impl<R> Responder<R> {
         self.caller.as_ref().is_some_and(|caller| caller.session.alive.load(Relaxed))
     }
 
-    /// Sends the caller a notification ahead of the reply, on the same lane.
-    pub fn notify<C: Call>(&self, news: &C) {
-        if let Some(Caller { session, lane, .. }) = &self.caller {
-            let (to, lane, method, body) = (session.peer, *lane, C::METHOD, encode(news));
-            session.commands.send(Command::Call { to, lane, method, body, waiter: None, is_independent: false });
-        }
-    }
-
     pub fn reply(mut self, reply: &R)
     where
         R: Serialize,

@@ -187,7 +187,6 @@ impl Limit {
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
             + self.idle / 2.0
             + self.work / 6.0;
-        let target = if self.is_serving { lg_types::probe::knob_or(5, target as u64) as f64 } else { target };
         let ideal = (cycle + target) / (cycle + queueing + 1.0);
         let before = self.bytes;
         if ideal < 1.0 {

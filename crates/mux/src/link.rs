@@ -267,7 +267,6 @@ impl Link {
             let paced = has_room.then(|| self.outbox.write_paced_frame(out, state.pacing.allowance(), now));
             let Some((class, bytes)) = paced.flatten() else { break };
             state.pacing.sent(class, bytes);
-            if !state.nearby { lg_types::probe::note(if class == Class::Others { lg_types::probe::M::Paused } else { lg_types::probe::M::Flush }, bytes as u32); }
             state.frames_sent += 1;
         }
         if state.frames_sent > before_messages {
@@ -289,7 +288,7 @@ impl Link {
                     self.receive_piece((lane, line), kind, payload, rest as usize, shared)?;
                 }
                 Header::Credit { key, bytes } => self.outbox.add_credit(key ^ 1, bytes),
-                Header::Report(report) => { self.state.pacing.hear(report, shared.idle, shared.now); if !self.state.nearby { lg_types::probe::note(lg_types::probe::M::Link, self.state.pacing.delays.inbound as u32) } }
+                Header::Report(report) => self.state.pacing.hear(report, shared.idle, shared.now),
                 Header::Goodbye { frames_received } => {
                     self.receive_goodbye(frames_received);
                     continue;

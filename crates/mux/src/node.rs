@@ -130,12 +130,8 @@ impl Node {
             if inputs.stopped {
                 break;
             } else if self.has_work() {
-                let t0 = lg_types::probe::now();
                 self.turn(&mut inputs);
-                let t1 = lg_types::probe::now();
                 tokio::task::yield_now().await;
-                lg_types::probe::since(lg_types::probe::M::Between, t1);
-                lg_types::probe::since(lg_types::probe::M::Period, t0);
             } else {
                 self.news.bell.rung().await;
             }
@@ -156,21 +152,13 @@ impl Node {
     fn turn(&mut self, inputs: &mut Inputs) {
         let began = self.shared.now;
         // Those who get replies are woken before the writes, and work beside them.
-        let t0 = lg_types::probe::now();
-        if lg_types::probe::knob(8) == 1 {
-            doorbell::batch(|| self.read_all());
-            doorbell::batch(|| self.finish_local_work(inputs));
-        } else {
         doorbell::batch(|| {
             self.read_all();
             self.finish_local_work(inputs);
         });
-        }
-        let t1 = t0 + lg_types::probe::since(lg_types::probe::M::TurnRead, t0);
         if !inputs.stopped {
             self.write_all();
         }
-        lg_types::probe::since(lg_types::probe::M::TurnWrite, t1);
         self.read_clock();
         for budgets in &mut self.shared.budgets {
             budgets.inbound.note_turn(self.shared.now - began, self.shared.now);
@@ -312,7 +300,6 @@ impl Node {
         self.is_behind |= size >= TURN_BYTES;
         // Waiting behind bulk is a queue like any other. Waiting for a processor or for requests is not.
         let behind = self.behind_since.map_or(0, |since| self.shared.now - since);
-        lg_types::probe::note(lg_types::probe::M::Socket, connection.waited() as u32);
         let idle = connection.waited().saturating_sub(behind);
         self.shared.idle = idle.try_into().unwrap_or(u32::MAX);
         let result = input.and_then(|mut input| {
@@ -331,7 +318,7 @@ impl Node {
     fn write_all(&mut self) {
         self.account();
         // Small messages must not queue behind the bulk of their own turn. A long turn can afford to write twice.
-        if lg_types::probe::knob(7) == 1 || self.shared.budgets[0].outbound.limit.is_bursty() {
+        if self.shared.budgets[0].outbound.limit.is_bursty() {
             self.write_dirty();
             // Writing to oneself is also reading, and nothing else would tell the budgets of what came.
             self.account();
@@ -416,7 +403,6 @@ impl Node {
                 if connection.flush()?.is_ready() {
                     peer.link.transmit(out, self.shared.now);
                 }
-                if !out.is_empty() { lg_types::probe::note(lg_types::probe::M::Sent, out.len() as u32); }
                 !out.is_empty() && connection.write(out)?.is_ready() && out.len() >= TURN_BYTES
             }
             Phase::Loopback => {

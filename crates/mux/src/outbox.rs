@@ -148,7 +148,7 @@ impl Outbox {
 
     fn push_body(&mut self, lane: Lane, kind: Kind, body: Body, is_independent: bool, now: u64) {
         let lane = effective(lane);
-        let (queue, most) = (&mut self.lanes[lane as usize], (if lane == Lane::Commit { lg_types::probe::knob_or(13, 16 << 10) as usize } else { UNPACED_BYTES[lane as usize] }));
+        let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
         let free = if self.is_thin && lane != Lane::Lease { THIN_UNPACED_BYTES } else { most };
         let paced = !body.is_empty() && (body.len() > free || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();

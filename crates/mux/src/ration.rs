@@ -25,7 +25,7 @@ pub(crate) struct Ration {
 
 impl Ration {
     pub fn bytes(&self) -> u64 {
-        lg_types::probe::knob_or(6, self.bytes.unwrap_or(u64::MAX))
+        self.bytes.unwrap_or(u64::MAX)
     }
 
     /// Notes a turn of a node that is serving. `limit` is what its link allows.

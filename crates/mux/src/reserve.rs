@@ -23,7 +23,7 @@ pub(crate) struct Reserve {
 
 impl Reserve {
     pub fn bytes(&self, now: u64) -> u64 {
-        let bytes = (self.rate.saturating_mul(IN_FLIGHT_MICROS) / 1_000_000).min(lg_types::probe::knob_or(23, MAX_IN_FLIGHT));
+        let bytes = (self.rate.saturating_mul(IN_FLIGHT_MICROS) / 1_000_000).min(MAX_IN_FLIGHT);
         if self.repaid_at < now + BURST_MICROS { bytes } else { 0 }
     }
 

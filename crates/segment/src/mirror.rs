@@ -113,15 +113,14 @@ impl Segments {
     /// Should this fail or find no turn, a later lookup tries again.
     fn start_mirror(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
         let mut copying = self.copying.lock();
-        if copying.len() >= lg_types::probe::knob_or(24, MAX_COPIES as u64) as usize || copying.contains_key(&segment.shard(file)) {
+        if copying.len() == MAX_COPIES || copying.contains_key(&segment.shard(file)) {
             return;
         }
         copying.insert(segment.shard(file), true);
         let (this, segment) = (self.clone(), segment.clone());
         let (shard, place) = (segment.shard(file), segment.bodies[file]);
         let copy = self.host.spawn_upkeep(async move {
-            let body = this.read(segment.access(file, if lg_types::probe::knob(25) == 1 { Lane::Exchange } else { Lane::Background }), &[place]).await?;
- lg_types::probe::note(lg_types::probe::M::Extra2, body.len() as u32);
+            let body = this.read(segment.access(file, Lane::Background), &[place]).await?;
             Mirror::new(&body, place, segment.files[file].index)
         });
         // Not on that thread, whose low priority would make lookups wait for the cache's lock.

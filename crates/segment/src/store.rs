@@ -246,7 +246,7 @@ impl Store {
     async fn write(&self, name: &str, mut chunks: Receiver, from_reserve: Option<u64>) -> Result<u64> {
         let (mut written, mut synced) = (0, 0);
         while let Some(chunk) = chunks.recv().await? {
-            if written - synced >= lg_types::probe::knob_or(20, SYNC_BYTES as u64) as usize {
+            if written - synced >= SYNC_BYTES {
                 self.in_turn(self.disk.sync(name)).await?;
                 synced = written;
             }

@@ -133,18 +133,8 @@ pub struct Appends {
     pub presses: bool,
     /// A line waits behind it, whose next write will follow soon. So the store does not pause to let writes gather.
     pub hurries: bool,
-    /// To send back as soon as it arrives.
-    pub receipt: Option<Receipt>,
     /// Packed [`Append`]s.
     pub appends: Bytes,
-}
-
-/// A store has a request in memory, and will put what that has for `logs` in its answer to any seal.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The owner's number for the request.
-    pub request: u64,
-    pub logs: Vec<LogId>,
 }
 
 /// Asks whether these logs are still unsealed. Answered from memory.
@@ -224,11 +214,6 @@ pub enum Standing {
     Restarted,
     /// Nothing: the disk was wiped or damaged.
     Lost,
-}
-
-impl Call for Receipt {
-    const METHOD: u16 = 0x105;
-    type Reply = ();
 }
 
 impl Call for Appends {

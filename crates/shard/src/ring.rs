@@ -137,7 +137,7 @@ impl Ring {
     /// If the files are much larger than what is needed of them, the last frame of the oldest.
     /// At three to one, at most a third of what is written is a copy.
     pub fn frame_to_release(&self, needed_bytes: usize) -> Option<u64> {
-        (self.used.len() > 4 + lg_types::probe::knob_or(21, 3) as usize * needed_bytes / self.file_bytes).then(|| self.used[0].last_frame)
+        (self.used.len() > 4 + 3 * needed_bytes / self.file_bytes).then(|| self.used[0].last_frame)
     }
 
     /// Whether one block can be written without waiting for space.

@@ -1,7 +1,7 @@
 //! Joins the shelf to the network and the disk. Whatever arrives during one write shares the next.
 //!
 //! The core thread only queues appends. The journal's thread checks them in order, just before it writes them.
-//! A seal checks the rest of that queue itself, since their owners may have receipts, and the disk may have hung.
+//! A seal does not wait for that queue: whatever it overtakes is refused, and so was never acknowledged.
 //!
 //! The journal's thread may hold the state for long. Renewals need the core thread, so no request blocks on it there.
 
@@ -94,8 +94,6 @@ struct State {
     durable_frame: u64,
     /// Some frame up to this one is missing from the disk, so all of them must be released.
     damaged_through: u64,
-    /// Taken from the inbox, and older than all that is there.
-    unjudged: VecDeque<(Appends, Responder<Verdict>)>,
     /// Replies, each with the frame that must be durable first.
     waiting: VecDeque<(u64, Verdict, Responder<Verdict>)>,
 }
@@ -121,8 +119,7 @@ impl Store {
         let shelf =
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
         let (open_logs, held_bytes) = (shelf.open.clone(), shelf.bytes().into());
-        let (unjudged, waiting) = Default::default();
-        let state = Mutex::new(State { shelf, durable_frame, damaged_through: 0, unjudged, waiting });
+        let state = Mutex::new(State { shelf, durable_frame, damaged_through: 0, waiting: VecDeque::new() });
         let (writing_since, inbox, work, failure) = Default::default();
         let (spares, opened) =
             (ring.spares().subscribe(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
@@ -164,11 +161,7 @@ impl Store {
         net.serve::<Seal>(move |_, seal, responder| {
             let store = store.clone();
             tokio::spawn(async move {
-                let mut state = store.state().await;
-                state.unjudged.extend(store.inbox.lock().drain(..));
-                while store.judge_next(&mut state) {}
-                let page = state.shelf.seal(&seal, &store.map.borrow());
-                drop(state);
+                let page = store.state().await.shelf.seal(&seal, &store.map.borrow());
                 responder.reply(&page);
             });
         });
@@ -223,18 +216,7 @@ impl Store {
 /// How long after the start of a write of `bytes` the next may start.
 fn gathering(bytes: usize) -> Duration {
     let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
-    if bytes < AMPLE_BYTES { at_busy_rate().min(Duration::from_micros(lg_types::probe::knob_or(1, LONGEST_GATHER.as_micros() as u64))) } else { Duration::ZERO }
-}
-
-impl State {
-    /// The journal's thread has slept since it last saw these tablets, and would wait for memory a dozen times for each.
-    fn prefetch(&self) {
-        let lists = || self.unjudged.iter().map(|(request, _)| &request.appends[..]);
-        lists().for_each(|list| Lines::of(list).first(BLOCK).prefetch());
-        let tablets: Vec<_> =
-            lists().flat_map(unpack::<Append>).flatten().map(|append| append.log.tablet).collect();
-        self.shelf.prefetch(&tablets);
-    }
+    if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
 }
 
 impl Shared {
@@ -248,33 +230,35 @@ impl Shared {
         }
     }
 
-    fn receive(&self, mut request: Appends, responder: Responder<Verdict>) {
+    fn receive(&self, request: Appends, responder: Responder<Verdict>) {
         // Refused here, since the journal's thread may be waiting for room on the disk, or have stopped.
         if let Err(unable) = self.check_boot(request.boot).and_then(|()| self.check_disk()) {
             return responder.reply(&Err(unable));
-        }
-        // Nearer its limit, it might yet refuse the request.
-        let has_room = self.check_memory(2 * self.held_bytes.load(Relaxed)).is_ok();
-        if let Some(mut receipt) = request.receipt.take().filter(|_| has_room) {
-            receipt.logs.retain(|&log| self.open_logs.has(log));
-            responder.notify(&receipt);
         }
         self.inbox.lock().push((request, responder));
         self.work.ring();
     }
 
-    /// Returns whether there was a request.
-    fn judge_next(&self, state: &mut State) -> bool {
-        let Some((request, responder)) = state.unjudged.pop_front() else { return false };
-        let verdict = self.judge(&request, state);
+    /// This thread has slept since it last saw these tablets, and would wait for memory a dozen times for each.
+    fn prefetch(&self, arrived: &[(Appends, Responder<Verdict>)]) {
+        let lists = || arrived.iter().map(|(request, _)| &request.appends[..]);
+        lists().for_each(|list| Lines::of(list).first(BLOCK).prefetch());
+        let tablets: Vec<_> =
+            lists().flat_map(unpack::<Append>).flatten().map(|append| append.log.tablet).collect();
+        self.state.lock().shelf.prefetch(&tablets);
+    }
+
+    fn append(&self, request: &Appends, responder: Responder<Verdict>) {
+        let mut state = self.state.lock();
+        let verdict = self.judge(request, &mut state);
         self.held_bytes.store(state.shelf.bytes(), Relaxed);
         let frame = state.shelf.queue.last();
         if verdict.is_err() || frame == state.durable_frame {
+            drop(state);
             responder.reply(&verdict);
         } else {
             state.waiting.push_back((frame, verdict, responder));
         }
-        true
     }
 
     fn judge(&self, request: &Appends, state: &mut State) -> Verdict {
@@ -318,19 +302,15 @@ impl Shared {
 
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
     async fn commit(self: Arc<Self>, disk: Arc<dyn Disk>, mut ring: Ring) -> io::Result<()> {
-        let mut hurries_until = Instant::now();
+        let (mut arrived, mut hurries_until) = (Vec::new(), Instant::now());
         loop {
             self.work.answer();
-            {
-                let state = &mut *self.state.lock();
-                state.unjudged.extend(self.inbox.lock().drain(..));
-                if state.unjudged.iter().any(|(request, _)| request.hurries) {
-                    hurries_until = Instant::now() + HURRY;
-                }
-                state.prefetch();
+            std::mem::swap(&mut arrived, &mut self.inbox.lock());
+            if arrived.iter().any(|(request, _)| request.hurries) {
+                hurries_until = Instant::now() + HURRY;
             }
-            let t0 = lg_types::probe::now();
-            while self.judge_next(&mut self.state.lock()) {}
+            self.prefetch(&arrived);
+            arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
                 let State { shelf, damaged_through, .. } = &mut *self.state.lock();
                 ring.suspect_through = *damaged_through;
@@ -348,10 +328,7 @@ impl Shared {
             };
             let (number, oldest, blocks) = (frame.number, frame.oldest, frame.blocks.clone());
             let next_write = Instant::now() + gathering(frame.entries().len());
-            let t1 = t0 + lg_types::probe::since(lg_types::probe::M::Judge, t0);
-            lg_types::probe::note(lg_types::probe::M::SyncBytes, blocks.len() as u32);
             ring.write(frame).await?;
-            lg_types::probe::since(lg_types::probe::M::Sync, t1);
             self.acknowledge(number, oldest);
             self.state.lock().shelf.queue.reuse(blocks);
             if (hurries_until..next_write).contains(&Instant::now()) {

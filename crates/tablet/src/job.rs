@@ -54,8 +54,6 @@ pub enum After {
     Confirmed,
     /// The record that the step added to, whose saving is also its authority.
     Saved,
-    /// That record's arrival in six stores' memories, which a power cut may yet undo. See journal/the-slowest-updates.md.
-    Received,
     /// The whole log so far, and a confirmation.
     Settled,
 }
@@ -76,7 +74,6 @@ impl From<Need> for Stop {
 #[derive(Default)]
 pub struct Progress {
     pub ticket: Option<Ticket>,
-    pub parked: (u32, u8),
     /// Which run of its transaction it began under.
     pub since: Option<Token>,
     /// How many spans or rows it is done with.
@@ -396,7 +393,6 @@ impl Parked {
     }
 
     fn park(&mut self, id: JobId, mut job: Box<dyn Job>, need: Need) {
-        job.progress().parked = (lg_types::probe::now(), match need { Need::Holder(_) => 0, Need::Rows(_) => 1, _ => 2 });
         match need {
             Need::Holder(holder) => {
                 let waiting = self.on_holder.entry(holder).or_default();
@@ -454,9 +450,6 @@ impl Tablet {
 
     pub fn resume(&mut self, id: JobId) {
         let Some(mut job) = self.parked.jobs.remove(&id) else { return };
-        let (t0, why) = job.progress().parked;
-        let took = lg_types::probe::since([lg_types::probe::M::Holder, lg_types::probe::M::Rows, lg_types::probe::M::Change][why as usize], t0);
-        if let (Some(_), Some(key)) = (job.op().txn, job.op().key) { lg_types::probe::charge(lg_types::probe::id(key), 3 + why as usize, took); }
         if let Some(txn) = job.op().txn {
             self.parked.of_txn.remove(&(txn, id));
         }
@@ -473,7 +466,6 @@ impl Tablet {
         match next {
             Ok(After::Nothing) => job.finish().send(),
             Ok(After::Saved) => self.saving.then(Effect::Answer(job.finish())),
-            Ok(After::Received) => self.saving.answer_when_received(job.finish()),
             Ok(After::Confirmed) => {
                 let ticket = ticket(&mut job);
                 self.saving.answer_when_confirmed(ticket, job.finish());

@@ -50,8 +50,6 @@ pub struct Saving {
     /// Those that wait for the open record, which has no place in the log yet.
     unplaced: Vec<Effect>,
     unconfirmed: VecDeque<(Ticket, Box<dyn Answer>)>,
-    /// Answers that wait for receipts, with their records' places. Those for the open record have none yet.
-    unreceived: VecDeque<(Option<Lsn>, Box<dyn Answer>)>,
 }
 
 impl Saving {
@@ -68,7 +66,6 @@ impl Saving {
             effects: VecDeque::new(),
             unplaced: Vec::new(),
             unconfirmed: VecDeque::new(),
-            unreceived: VecDeque::new(),
         }
     }
 
@@ -149,11 +146,6 @@ impl Saving {
         if std::mem::take(&mut self.hurries) {
             self.log.hurry();
         }
-        if let Some((None, _)) = self.unreceived.back() {
-            let places = self.unreceived.iter_mut().rev().map(|(place, _)| place);
-            places.take_while(|place| place.is_none()).for_each(|place| *place = Some(self.last));
-            self.log.ask_for_receipts();
-        }
         self.effects.extend(self.unplaced.drain(..).map(|effect| (self.last, effect)));
         self.last
     }
@@ -171,18 +163,8 @@ impl Saving {
         }
     }
 
-    /// The open record must have an entry.
-    pub fn answer_when_received(&mut self, answer: Box<dyn Answer>) {
-        self.unreceived.push_back((None, answer));
-    }
-
     pub fn observe(&mut self, progress: &Progress) {
         self.progress.clone_from(progress);
-        while let Some((_, mut answer)) =
-            self.unreceived.pop_front_if(|(place, _)| place.is_some_and(|lsn| lsn <= progress.received))
-        {
-            answer.send();
-        }
         while let Some((_, mut answer)) =
             self.unconfirmed.pop_front_if(|(ticket, _)| *ticket <= progress.confirmed)
         {

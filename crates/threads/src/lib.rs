@@ -9,7 +9,6 @@ pub mod crowd;
 pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
-pub mod probe;
 mod relay;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};

@@ -92,10 +92,7 @@ impl Session {
     pub(crate) async fn admit_as_new(&self, table: Table, first: Option<&Key>) -> Result<Option<Place>> {
         let is_new = table.version.is_some() && self.leases.count() == 0;
         let Some(key) = first.filter(|_| is_new) else { return Ok(None) };
-        let t0 = lg_types::probe::now();
-        let place = self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await.map(Some);
-        lg_types::probe::since(lg_types::probe::M::Admit, t0);
-        place
+        self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await.map(Some)
     }
 
     /// For a request that may `wait` only so long, since a line stands still while its owner is away.

@@ -129,9 +129,7 @@ impl Committing<'_> {
             let has_loads = self.tables.iter().any(|(_, own, _)| !own.loads.is_empty());
             let ([tablet], false) = (&tablets[..], has_loads) else { return Ok(Some(tablets.into_vec())) };
             let commit = self.commit_at(self.footprint(tablet.table), tablet);
-            let (t0, id) = (lg_types::probe::now(), commit.writes.rows.first().map_or(0, |row| lg_types::probe::id(&row.0)));
             if self.gateway.attempt(tablet, commit, retry).await?.is_some() {
-                lg_types::probe::charge(id, 1, lg_types::probe::since(lg_types::probe::M::CallSave, t0));
                 self.holder.leave(tablet);
                 return Ok(None);
             }

@@ -237,17 +237,12 @@ impl Gateway {
         make: impl Fn(&Arc<TabletInfo>) -> O,
     ) -> Result<(Arc<TabletInfo>, O::Output)> {
         let mut retry = Retry::new(route);
-        let t0 = lg_types::probe::now();
         loop {
             if let Some(tablet) = self.atlas.tablet_at(route.table.id, key)
                 && let Some(answer) = self.attempt(&tablet, make(&tablet), &mut retry).await?
             {
-                let took = lg_types::probe::since(if route.saves { lg_types::probe::M::CallSave } else { lg_types::probe::M::CallRead }, t0);
-                if lg_types::probe::is_of_update(O::METHOD) { lg_types::probe::charge(lg_types::probe::id(key), 1, took); }
                 return Ok((tablet, answer));
             }
-            lg_types::probe::since(lg_types::probe::M::Retry, t0);
-            lg_types::probe::charge(lg_types::probe::id(key), 6, 1);
             Box::pin(self.back_off(&mut retry)).await?;
         }
     }

@@ -18,7 +18,6 @@ mod shrink;
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Broken, Error, Result, SqlState};
 pub use host::Host;
-pub use lg_threads::probe;
 pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span, normalize};
 pub use meters::{Latencies, Meters, Unchecked};

@@ -151,15 +151,14 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
     Ok(traffic)
 }
 
-
 fn runtime_with_naps() -> std::io::Result<Runtime> {
     thread_local!(static WORKED_SINCE: Cell<Instant> = Cell::new(Instant::now()));
     let nap = || {
-        if lg_types::probe::knob(12) == 0 && WORKED_SINCE.get().elapsed() > NAP / 4 {
-            std::thread::sleep(Duration::from_micros(lg_types::probe::knob_or(15, 200)));
+        if WORKED_SINCE.get().elapsed() > NAP / 4 {
+            std::thread::sleep(NAP);
         }
     };
-    let woke = || { WORKED_SINCE.set(Instant::now()); };
+    let woke = || WORKED_SINCE.set(Instant::now());
     Builder::new_current_thread().on_thread_unpark(woke).on_thread_park(nap).enable_all().build()
 }
 
@@ -291,13 +290,7 @@ impl Pool {
                 (*id, deadline) = (next, sent + INSERT_DEADLINE);
             }
             let mut acknowledged = false;
-            if let Order::Update { id, .. } | Order::Transfer { first: id, .. } = order { lg_types::probe::begin_update(id as u32); }
             let on_acknowledged = || {
-                if let Order::Update { id, explicit } | Order::Transfer { first: id, explicit, .. } = order {
-                    let kind = u32::from(explicit) + 2 * u32::from(matches!(order, Order::Transfer { .. }));
-                    let age = self.job.ledger.newest().saturating_sub(id) as u32;
-                    lg_types::probe::end_update(id as u32, [kind, node as u32, lg_types::probe::now(), arrival.elapsed().as_micros() as u32, (sent - arrival).as_micros() as u32, age, 0]);
-                }
                 acknowledged = true;
                 self.record(arrival..sent, order, Fate::Acknowledged);
             };

@@ -152,9 +152,7 @@ impl Disk for RealDisk {
 
     async fn sync(&self, name: &str) -> io::Result<()> {
         self.change(name, |root, path| {
-            let t0 = lg_types::probe::now();
             root.stop_unless(File::open(path)?.sync_data())?;
-            lg_types::probe::since(lg_types::probe::M::Extra, t0);
             root.stop_unless(File::open(parent(path))?.sync_all())
         })
         .await

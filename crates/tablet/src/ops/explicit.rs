@@ -265,9 +265,7 @@ impl Serve for Acquire {
         self.let_go(tablet);
         let tokens = leases.iter().map(|(token, _)| *token).collect();
         tablet.log_leases(self.once, &mut leases);
-        // A retry by name relies on the earlier try's token, and a lease in several tablets on having all its parts.
-        let stands_alone = self.name.is_none() && self.spans.iter().all(|(_, brought)| brought.is_none());
-        Ok((tokens, if stands_alone && lg_types::probe::knob(16) == 1 { After::Received } else { After::Saved }))
+        Ok((tokens, After::Saved))
     }
 
     fn is_part(&self) -> bool {

@@ -188,12 +188,8 @@ impl Node {
         let host = self.host.clone();
         let heard = host.clock.hear(request.clock);
         let is_saved = request.op.once().is_some();
-        let (t0, id) = (lg_types::probe::now(), request.op.key().map_or(0, |key| lg_types::probe::id(key)));
-        let reply = move |result| {
-            let took = lg_types::probe::since(if is_saved { lg_types::probe::M::OwnerSave } else { lg_types::probe::M::OwnerRead }, t0);
-            if lg_types::probe::is_of_update(O::METHOD) { lg_types::probe::charge(id, 0, host.node.0.into()); lg_types::probe::charge(id, 2, took); }
-            guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved)
-        };
+        let reply =
+            move |result| guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved);
         if let Err(error) = heard {
             reply(Err(Refusal::Failed(error)));
             return None;

@@ -51,7 +51,7 @@ impl Home {
                 ready.div_ceil(1 + called.len()).min(per_pass)
             };
             let hand_over = |outbox: &mut Outbox| {
-                if outbox.len() >= crate::probe::knob_or(11, MANY_MESSAGES as u64) as usize
+                if outbox.len() >= MANY_MESSAGES
                     && let (Some(spare), Some(mut handed)) = (spares.last(), handed.try_lock())
                 {
                     // If the spare has had no core since the last pass, this takes those back.

@@ -51,7 +51,6 @@ struct Woken {
 struct Bell {
     /// The member is woken, in line or gone.
     has_rung: AtomicBool,
-    rung_at: std::sync::atomic::AtomicU32,
     member: usize,
     woken: Arc<Woken>,
 }
@@ -63,7 +62,6 @@ impl Wake for Bell {
 
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.has_rung.swap(true, AcqRel) {
-            if self.member % 8 == 0 { self.rung_at.store(crate::probe::now(), Relaxed); }
             announce(&self.woken, self.member);
         }
     }
@@ -84,7 +82,7 @@ impl<T: ?Sized> Default for Line<T> {
 impl<T: ?Sized> Line<T> {
     pub fn add(&mut self, task: Pin<Box<T>>, mut state: Vec<Lines>) {
         let number = self.places.vacant_key();
-        let bell = Arc::new(Bell { has_rung: true.into(), rung_at: crate::probe::now().into(), member: number, woken: self.woken.clone() });
+        let bell = Arc::new(Bell { has_rung: true.into(), member: number, woken: self.woken.clone() });
         state.push(Lines::of(&*task));
         let (waker, wishes) = (Waker::from(bell.clone()), Wishes::default());
         self.places.insert(Place::Here(Member { task: Some(task), bell, waker, number, state, wishes }));
@@ -149,7 +147,6 @@ impl<T: Future<Output = ()> + ?Sized> Member<T> {
 
     pub fn poll(&mut self, stage: Stage) {
         if !self.wishes.at_once {
-            if self.number % 8 == 0 { crate::probe::since(crate::probe::M::Line, self.bell.rung_at.load(Relaxed)); }
             self.bell.has_rung.swap(false, AcqRel);
         }
         let task = self.task.as_mut().expect("one that has ended is not polled").as_mut();

@@ -111,7 +111,6 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
         drop(line);
         OUTBOX.with_borrow_mut(hand_over);
         OUTBOX.with_borrow_mut(Outbox::send);
-        crate::probe::note(crate::probe::M::Pass, began.elapsed().as_micros() as u32);
         self.pace.note(count, began.elapsed());
         self.line.lock().gather()
     }

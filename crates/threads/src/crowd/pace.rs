@@ -24,7 +24,7 @@ impl Pace {
     }
 
     pub fn per_pass(&self) -> usize {
-        (PASS.as_nanos() as u64 / self.nanos_each.load(Relaxed).max(1)).clamp(FEWEST, crate::probe::knob_or(10, MOST)) as usize
+        (PASS.as_nanos() as u64 / self.nanos_each.load(Relaxed).max(1)).clamp(FEWEST, MOST) as usize
     }
 }
 
