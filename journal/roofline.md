@@ -147,3 +147,17 @@ The floor was not run again. Against its earlier 81 µs on loopback and 94 in th
 - **Beside joins, 50,000 a second is carried, but with a p99 of 256 to 287 ms.** The limit of 50 ms lies between 20,000 (34 ms) and 35,000 (55 to 57).
 - **Joins get less as the rate rises:** 6.1 to 6.9 cores at 20,000, 4.6 to 5.0 at 35,000 and 2.4 to 2.8 at 50,000. The nodes' total stays at 21 to 22, and the core threads' at 7.6 to 7.7.
 - **Light load still takes 6.2 to 6.6 cores,** of which 3.6 to 3.8 are the core threads' and 1.5 to 1.6 the `worker` threads'.
+
+## Latency is hops, not CPU
+
+[A record of each update](the-slowest-updates.md) gives this for a plain build at 35,000 a second beside joins. The least is argued from a sync of 0.7 ms and 0.1 ms for a hop.
+
+| ms | Times in an update | Each | The least |
+|---|--:|--:|--:|
+| Client to session and back | 3.5 | 2.1 | 0.2 |
+| Gateway to owner and back | 2.5 | 2.1 | 0.4 |
+| A confirmation | 1 | 2.2 | 0.2 |
+| A save | 1.5 | 6.8 | 1.1 |
+| All | | 25 | 3.6 |
+
+The slowest 1% were mostly one thread of the generator, explicit ranges, and the backlog of the first second. Those are mended or shortened. CPU for an update was not worked on, and 50,000 a second with p99 under 50 ms is not shown.
