@@ -99,7 +99,10 @@ const VALUES: [Case; 5] = [
 
 /// Only their transaction grows.
 const AFTER_WRITES: [Case; 6] = [
-    ("DECLARE c CURSOR FOR SELECT id FROM empty# WHERE id BETWEEN 6 AND 99999; FETCH 1 FROM c; CLOSE c", |_| 6),
+    (
+        "DECLARE c CURSOR FOR SELECT id FROM empty# WHERE id BETWEEN 6 AND 99999; FETCH 1 FROM c; CLOSE c",
+        |_| 6,
+    ),
     ("DECLARE c CURSOR FOR SELECT id FROM empty# WHERE id > 5 ORDER BY id; FETCH 1 FROM c; CLOSE c", |_| 6),
     ("SELECT max(id) FROM empty#", |n| n),
     ("SELECT id FROM empty# WHERE id > 5 ORDER BY id LIMIT 1", |_| 6),
