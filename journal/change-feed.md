@@ -50,3 +50,17 @@ Updates have no `before` row. A large `UPDATE` would have to keep all the segmen
 ## Checks
 
 In the simulator, 4,700 seeds passed, with over 90,000 comparisons of a copy and its table. Two planted bugs fail 22 and 34 seeds of 100.
+
+## Cost and lag
+
+`scripts/feed-cost target/release/leasegrid --shipments 2000000 --saturate --analysts 0 --seconds 8 --warmup 2`, three times, with eight nodes of `29ccb5a2` on an idle 32-core AMD EPYC machine.
+The columns ran in this order, and are updates a second.
+
+| No feed | Kept, and not read | With a reader | No feed again | Lag p50, p99, max (ms) |
+|--:|--:|--:|--:|--:|
+| 45,999 | 44,647 | 42,606 | 43,888 | 86, 152, 170 |
+| 45,170 | 46,664 | 45,370 | 45,395 | 84, 140, 161 |
+| 45,032 | 43,915 | 41,604 | 42,443 | 86, 146, 178 |
+
+A reader costs 0 to 8% against the first column, and 0 to 5% against the mean of the first and last. Trials this short join few change segments, and expire none.
+Text and integers are shown without copies, since quoting and growing strings led the profile. That change was not timed by itself.
