@@ -8,6 +8,9 @@ Each is a stage that runs to its end before the main statement. All parts must r
 its reads until it ends (`txn/src/hidden.rs`). The unsaved writes are a persistent map, so that copies nothing. Of two parts that write one row, the first wins.
 PostgreSQL leaves that open. Foreign keys are checked once, at the end.
 
+At first the writes ran before everything that they did not read. So `WITH was AS (SELECT .. FOR UPDATE), up AS (UPDATE ..) TABLE was` gave no rows, and a write
+could overtake the lock that was meant to guard it. Now a query that leases or acts runs before any write that is written after it.
+
 A load sends its rows to storage, where they could not be hidden. So such a statement never becomes one, and has a transaction's limit on its size.
 
 ## `MERGE`

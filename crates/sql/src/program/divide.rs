@@ -4,6 +4,8 @@
 //! at a limit. So a *chain* of those operators is the session's from its top down to the last that needs it. A chain
 //! beneath any other operator is cut off as a stage, and the engine reads its rows.
 
+use std::collections::BTreeSet;
+
 use lg_query::plan::{Column, Held, Ids, Op, Plan, Rooted, Source, expr};
 use lg_query::{Bound, Effect, Yields, misplaced_call, push_conditions};
 use lg_syntax::ast::IfTaken;
@@ -53,10 +55,11 @@ pub(super) fn divide(
 ) -> Result<(Vec<(usize, StageResult)>, usize)> {
     let mut reads: Vec<_> =
         shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
-    // So none becomes part of a chain, which could stop it early.
-    reads.retain(|read| !writes.contains(read));
     let written = shared.len();
     shared.push(root.take());
+    let ahead = run_ahead(shared, writes);
+    // So none becomes part of a chain, which could stop it early or start it late.
+    reads.retain(|read| !ahead.contains(read));
     // Each reads only those before it.
     for index in 0..=written {
         let mut plan = shared[index].take().plan;
@@ -79,10 +82,21 @@ pub(super) fn divide(
     shared.iter().try_for_each(|rooted| check_skipping(&rooted.plan, shared, false))?;
     *root = shared[written].take();
     let mut order = Order { shared, firsts, own_params, seen: Vec::new(), stages: Vec::new() };
-    writes.iter().for_each(|&index| order.add(index, StageResult::Shared(index)));
+    ahead.iter().for_each(|&index| order.add(index, StageResult::Shared(index)));
     let ahead = order.stages.len();
     order.add_needs_of(&root.plan);
     Ok((order.stages, ahead))
+}
+
+/// The writes, and each query that leases or acts, and that a later write would overtake if it waited for its reader.
+fn run_ahead(shared: &[Rooted], writes: &[usize]) -> BTreeSet<usize> {
+    let mut ahead = BTreeSet::from_iter(writes.iter().copied());
+    for (reader, rooted) in shared.iter().enumerate() {
+        let Some(write) = writes.iter().rfind(|&&write| write < reader) else { continue };
+        let earlier = rooted.plan.shared_reads().into_iter().filter(|read| read < write);
+        ahead.extend(earlier.filter(|&read| needs_session(&shared[read].plan)));
+    }
+    ahead
 }
 
 fn reads_one_table(plan: &Plan) -> bool {
