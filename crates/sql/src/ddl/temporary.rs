@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lg_catalog::{ADMIN, Catalog, Entry, Oid, OnCommit, Privilege, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA};
+use lg_catalog::{
+    ADMIN, Catalog, Entry, Oid, OnCommit, Privilege, Read, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA,
+};
 use lg_syntax::ast::{self, Define, Name, RelationKind};
 use lg_txn::Wait;
 use lg_types::{Result, error};
@@ -15,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Editor, ahead, destroy};
 use crate::driver::Attempt;
+use crate::resolve::{Origin, Resolver};
 use crate::server::Node;
 use crate::session::Session;
 use crate::store;
@@ -25,21 +28,13 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(250);
 /// A node that was only paused may still have its sessions.
 const PATIENCE_WITH_NODES: Duration = Duration::from_secs(15);
 
-struct NamesTemporary<'a>(&'a Catalog, bool);
-
-impl ast::Visitor for NamesTemporary<'_> {
-    fn item(&mut self, item: &ast::FromItem) {
-        self.1 |= matches!(&item.source, ast::Source::Relation(name) if names_temporary(self.0, name));
-    }
-}
-
 fn names_temporary(catalog: &Catalog, name: &Name) -> bool {
     name.relation(catalog).is_ok_and(|name| catalog.is_temporary_schema(name.schema))
 }
 
 impl Editor<'_> {
     /// Whether it concerns only what is temporary.
-    pub(super) fn is_private_change(&self, statement: &Define) -> bool {
+    pub(super) fn is_private_change(&mut self, statement: &Define) -> bool {
         match statement {
             Define::DiscardTemporary => true,
             Define::CreateView(view) if self.reads_temporary(&view.query) => true,
@@ -53,10 +48,14 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn reads_temporary(&self, query: &str) -> bool {
-        let mut found = NamesTemporary(&self.catalog, false);
-        lg_syntax::query(query).iter().for_each(|query| ast::Walk::walk(query, &mut found));
-        found.1
+    pub(super) fn reads_temporary(&mut self, query: &str) -> bool {
+        let is_temporary =
+            |read: &Read| self.catalog.entry(read.relation).is_some_and(|own| self.catalog.is_temporary(own));
+        let resolver = Resolver { catalog: &self.catalog, origin: Origin::Statement(self.session.context()) };
+        self.session.temporary.is_some()
+            && resolver
+                .view(query, &Default::default())
+                .is_ok_and(|(query, _)| query.reads().any(is_temporary))
     }
 
     /// Two sessions that happen to draw the same number find out when the second commits.
