@@ -188,7 +188,7 @@ impl Executor<'_> {
         if table.primary_key.is_none() {
             return Err(error!(NOT_IN_PREREQUISITE_STATE, "table \"{name}\" has no primary key to lease by"));
         }
-        self.session.leased.note(&table);
+        self.session.leased.note(&table, &catalog);
         Ok(table)
     }
 

@@ -4,18 +4,41 @@
 //! each wait for every lease to end. The holder may not have noticed, and its keys must go on failing: in that
 //! table, and in any other that takes its name.
 
-use lg_catalog::{Catalog, FullName, Oid, Table};
+use std::sync::Arc;
+
+use lg_catalog::{Catalog, Oid, Space, Table};
 use lg_txn::{Heir, Leases};
 use lg_types::{Host, TableId, error};
 use lg_value::Type;
 
 /// A table in which the connection may have attached leases, as it was when it took them.
 struct LeasedTable {
-    name: FullName,
+    name: WrittenName,
     /// `None` for a name that no table has at present.
     oid: Option<Oid>,
     storage: TableId,
     key: Vec<(String, Type)>,
+}
+
+/// A name as clients write it. Another schema may come to have it.
+#[derive(PartialEq)]
+struct WrittenName {
+    qualifier: Vec<String>,
+    local: String,
+}
+
+impl WrittenName {
+    fn of(table: &Table, catalog: &Catalog) -> WrittenName {
+        WrittenName { qualifier: catalog.qualifier(table.name.schema), local: table.name.to_string() }
+    }
+
+    fn table<'a>(&self, catalog: &'a Catalog) -> Option<&'a Arc<Table>> {
+        catalog
+            .find(&catalog.search, Space::Relations, &self.qualifier, &self.local)
+            .ok()??
+            .own_entry()?
+            .table()
+    }
 }
 
 /// Types that give equal values equal keys count as one.
@@ -33,9 +56,9 @@ pub struct LeasedTables(Vec<LeasedTable>);
 
 impl LeasedTables {
     /// Call before attaching a lease in `table`, whose catalog the session has followed.
-    pub fn note(&mut self, table: &Table) {
+    pub fn note(&mut self, table: &Table, catalog: &Catalog) {
         if self.0.iter().all(|known| known.storage != table.id) {
-            let (name, oid) = (table.name.clone(), Some(table.oid));
+            let (name, oid) = (WrittenName::of(table, catalog), Some(table.oid));
             self.0.push(LeasedTable { name, oid, storage: table.id, key: key_of(table) });
         }
     }
@@ -44,17 +67,19 @@ impl LeasedTables {
         let mut known = std::mem::take(&mut self.0);
         known.retain(|old| leases.has_any_in(old.storage) || leases.has_missed());
         for old in known {
-            let namesake = catalog.table(&old.name).ok();
+            let namesake = old.name.table(catalog);
             if let Some(same) = namesake.filter(|table| table.id == old.storage) {
-                self.note(same);
+                self.note(same, catalog);
                 continue;
             }
-            let renamed =
-                old.oid.and_then(|oid| catalog.entry(oid)?.table()).filter(|table| table.name != old.name);
+            let renamed = old
+                .oid
+                .and_then(|oid| catalog.entry(oid)?.table())
+                .filter(|table| WrittenName::of(table, catalog) != old.name);
             let mut heirs = Vec::new();
             for table in namesake.into_iter().chain(renamed) {
                 heirs.push(Heir { table: table.id, same_keys: key_of(table) == old.key });
-                self.note(table);
+                self.note(table, catalog);
             }
             let storage = old.storage;
             if namesake.is_none() {
