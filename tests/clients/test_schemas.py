@@ -2,7 +2,7 @@
 
 import psycopg
 import pytest
-from conftest import PG_BIN, new_cluster, run
+from conftest import PG_BIN, PROGRAM, new_cluster, run
 from twins import answers, as_role, assert_alike, connect, in_database, new_database, scripts
 
 SCRIPTS = """
@@ -153,6 +153,31 @@ def test_other_nodes_see_a_name_hidden_at_once(cluster):
                 assert len(reader.execute("SELECT id FROM t WHERE id = 1", prepare=True).fetchall()) == count
 
 
+@pytest.mark.parametrize("removal", ["ALTER SCHEMA a RENAME TO old", "DROP SCHEMA a CASCADE"])
+def test_lost_keys_stay_lost_in_a_schema_that_takes_the_name(url, removal):
+    made = "CREATE SCHEMA a; CREATE TABLE a.t (id int PRIMARY KEY)"
+    with new_database(url) as twin, connect(twin) as db, connect(twin) as holder:
+        db.execute(made)
+        holder.execute("SELECT lease_acquire('a.t', 1)")
+        # It waits for the lease to end.
+        db.execute(removal)
+        db.execute(made)
+        with pytest.raises(psycopg.Error) as refusal:
+            holder.execute("INSERT INTO a.t VALUES (1)")
+        assert refusal.value.sqlstate == "55L01"
+        holder.execute("INSERT INTO a.t VALUES (2)")
+
+
+def test_import_and_feed_use_the_database_and_path_of_their_url(url, tmp_path):
+    (rows := tmp_path / "rows.csv").write_text("v\nimported\n")
+    with new_database(url) as twin, connect(twin) as db:
+        db.execute("CREATE SCHEMA a; ALTER DATABASE twin SET search_path = a; CREATE TABLE meant (v text)")
+        db.execute("CREATE TABLE a.meant (v text PRIMARY KEY) WITH (keep_changes = '1 hour')")
+        run(PROGRAM, "import", "meant", rows, "--url", twin)
+        assert db.execute("TABLE a.meant").fetchall() == [("imported",)]
+        assert "imported" in run(PROGRAM, "feed", "meant", "--snapshot", "--once", "--url", twin)
+
+
 def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
     source = own_cluster.urls[0]
     with new_database(source) as ours, new_database(postgres_url) as theirs:
@@ -176,7 +201,9 @@ def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
             answers(target, f"DROP DATABASE copy ¦ DROP ROLE {other}")
         answers(source, 'DROP SCHEMA a, "B.c" CASCADE')
     with new_cluster() as fresh:
+        answers(fresh.urls[0], "ALTER DATABASE leasegrid SET default_transaction_read_only = on")
         fresh.command("restore", tmp_path / "backup")
+        answers(fresh.urls[0], "BEGIN READ WRITE; ALTER DATABASE leasegrid RESET ALL; COMMIT")
         for url in fresh.urls[0], in_database(fresh.urls[0], "twin"):
             assert answers(url, DESCRIBED) == expected
             assert answers(url, "ann> SELECT current_schema")[0][1][1] == [[b"a"]]

@@ -20,9 +20,12 @@ pub struct Source {
     /// The first is in use.
     urls: Vec<Url>,
     patience: Duration,
+    /// Otherwise its connections keep the URL's database and `search_path`.
+    spans_databases: bool,
 }
 
 impl Source {
+    /// For a command on the whole cluster.
     pub async fn find(url: &Url) -> Result<Source> {
         let mut client = Client::connect_to_cluster(url).await?;
         client.patience = Some(FIRST_PATIENCE);
@@ -32,16 +35,18 @@ impl Source {
         for node in client.run(nodes).await?.rows {
             urls.extend(node.text(0).and_then(|address| url.at(address)));
         }
-        Ok(Source { cluster, urls, patience: FIRST_PATIENCE })
+        Ok(Source { cluster, urls, patience: FIRST_PATIENCE, spans_databases: true })
     }
 
+    /// For a command on a table that its user names.
     pub async fn of_any_role(url: &Url) -> Result<Source> {
-        match Source::find(url).await {
+        let (cluster, urls) = match Source::find(url).await {
             Err(error) if state_of(&error) == Some(SqlState::INSUFFICIENT_PRIVILEGE) => {
-                Ok(Source { cluster: String::new(), urls: vec![url.clone()], patience: FIRST_PATIENCE })
+                (String::new(), vec![url.clone()])
             }
-            found => found,
-        }
+            found => found.map(|found| (found.cluster, found.urls))?,
+        };
+        Ok(Source { cluster, urls, patience: FIRST_PATIENCE, spans_databases: false })
     }
 
     pub fn nodes(&self) -> usize {
@@ -122,7 +127,9 @@ impl Source {
             "{url} now belongs to another cluster"
         );
         client.run("SET statement_timeout = 0").await?;
-        client.run(lg_reflect::Script::SETTINGS).await?;
+        if self.spans_databases {
+            client.run(lg_reflect::Script::SETTINGS).await?;
+        }
         Ok(client)
     }
 }

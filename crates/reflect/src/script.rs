@@ -49,7 +49,10 @@ impl TableColumns {
 
 impl Script {
     /// Makes a superuser's session read names as the script spells them, and list the objects of all databases.
-    pub const SETTINGS: &str = "SET leasegrid.database = '*'; SET search_path = public";
+    /// It also sheds the limits that `ALTER DATABASE` has set for applications.
+    pub const SETTINGS: &str = "SET leasegrid.database = '*'; SET search_path = public; \
+        SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0; \
+        SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off";
 
     pub(crate) fn of(catalog: &Catalog) -> Script {
         let (mut script, catalog) = (Script::default(), &catalog.lasting());

@@ -76,7 +76,7 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
 
 /// These tables, and the tables of these indexes, each with its name as SQL writes it.
 async fn tables_of(client: &mut Client, relations: &BTreeSet<String>) -> Result<BTreeMap<String, String>> {
-    client.run("SET leasegrid.database = '*'; SET search_path = ''").await?;
+    client.run(lg_reflect::Script::SETTINGS).await?;
     let all = "SELECT leasegrid_label(relnamespace, own::text), leasegrid_label(relnamespace, relname::text), oid::regclass::text
         FROM (SELECT relname AS own, coalesce(indrelid, oid) AS oid
             FROM pg_catalog.pg_class LEFT JOIN pg_catalog.pg_index ON indexrelid = oid) parts
