@@ -5,7 +5,7 @@
   were only on that disk, and `backup` wrote a backup that nothing could restore.
 - **Cause.** No command asked which release it was talking to.
 - **Fix.** Over SQL, commands compare `version()`. Over HTTP they name their release, and a node refuses another.
-  Earlier nodes are known by their certificate, and are asked only for their status. `up` starts no node beside them.
+  Nodes before 0.3.0 lack a node's certificate, and are asked nothing, so scripts get their status from the old program. `up` starts no node beside them.
   `restore` respells 0.1.0's definitions in a backup that calls them version 2.
 - **Cost.** The backup before an upgrade must be taken with the old program.
 - **Test.** `tests/clients/test_commands.py`, with stand-ins for the old nodes, since CI has no old build; and the

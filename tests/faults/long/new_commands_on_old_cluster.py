@@ -11,53 +11,31 @@ import subprocess
 import sys
 import tempfile
 
-from cluster import BIN, Cluster, cli
+import cluster as harness
 from lib import ask, cluster, verdict
 
 CONTROL, OLD = (
     os.environ.get("CONTROL"),
     os.environ["LEASEGRID_OLD"],
 )  # The control restarts the nodes on the new build first.
-build = OLD
+NEW = harness.BIN
 
 
-def start(self, i):
-    if i not in self.procs:
-        peers = ",".join(f"{m}=127.0.0.1:{self.port + self.step + m}" for m in range(1, self.founders + 1))
-        command = [
-            build,
-            "node",
-            "--id",
-            i,
-            "--machine",
-            f"m{i}",
-            "--dir",
-            self.dir(i),
-            "--secrets",
-            self.secrets,
-            "--peers",
-            peers,
-            "--sql-addr",
-            f"127.0.0.1:{self.port + i}",
-            "--http-addr",
-            f"127.0.0.1:{self.port + 2 * self.step + i}",
-            *self.flags,
-        ]
-        self.procs[i] = subprocess.Popen(list(map(str, command)), stderr=open(f"{self.root}/node-{i}.log", "ab"))
+def new_command(*args):
+    done = subprocess.run([NEW, *map(str, args)], capture_output=True, text=True, timeout=60)
+    return done.returncode, done.stdout + done.stderr
 
 
 def upgrade(c):
-    global build
     c.stop()
-    build = BIN
+    harness.BIN = NEW
     for i in c.members:
         c.start(i)
     assert not (problems := c.wait_healthy(60)), problems
 
 
 async def main():
-    global build
-    Cluster.start = start
+    harness.BIN = OLD
     with cluster("--row-cache-mib 16 --threads 1 --segment-kib 256", 10) as c:
         assert (
             await ask(
@@ -69,7 +47,7 @@ async def main():
         )
         if CONTROL:
             upgrade(c)
-        print("backup:", backup := cli("backup", f"{c.root}/backup", "--url", c.url(1)))
+        print("backup:", backup := new_command("backup", f"{c.root}/backup", "--url", c.url(1)))
         assert await ask(c, 1, "DROP TABLE stops") == []
 
         assert (
@@ -88,7 +66,9 @@ async def main():
             return len(os.listdir(f"{c.dir(i)}/segments")) if os.path.isdir(f"{c.dir(i)}/segments") else 0
 
         leaving = sorted(c.members[1:], key=held)[-3:]
-        answers = await asyncio.gather(*(asyncio.to_thread(cli, "remove", i, "--dir", c.dir(1)) for i in leaving))
+        answers = await asyncio.gather(
+            *(asyncio.to_thread(new_command, "remove", i, "--dir", c.dir(1)) for i in leaving)
+        )
         for i, (code, said) in zip(leaving, answers, strict=False):
             print(f"remove {i}:", code, said.splitlines()[-1])
             if code == 0:
@@ -102,9 +82,9 @@ async def main():
         if kept:
             os.rename(f"{c.root}/backup", kept)
     if kept:
-        build = BIN
+        harness.BIN = NEW
         with cluster("--row-cache-mib 16 --threads 1", 6) as c:
-            got = cli("restore", kept, "--url", c.url(1))
+            got = new_command("restore", kept, "--url", c.url(1))
             print(
                 "0.1.0 says:",
                 subprocess.run(

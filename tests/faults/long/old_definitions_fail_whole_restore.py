@@ -7,48 +7,23 @@ import os
 import subprocess
 import sys
 
-from cluster import BIN, Cluster, cli
+import cluster as harness
+from cluster import cli
 from lib import PORT, ask, cluster, verdict
 
 CONTROL, OLD = os.environ.get("CONTROL"), os.environ["LEASEGRID_OLD"]
-build = OLD
-
-
-def start(self, i):
-    if i not in self.procs:
-        peers = ",".join(f"{m}=127.0.0.1:{self.port + self.step + m}" for m in range(1, self.founders + 1))
-        command = [
-            build,
-            "node",
-            "--id",
-            i,
-            "--machine",
-            f"m{i}",
-            "--dir",
-            self.dir(i),
-            "--secrets",
-            self.secrets,
-            "--peers",
-            peers,
-            "--sql-addr",
-            f"127.0.0.1:{self.port + i}",
-            "--http-addr",
-            f"127.0.0.1:{self.port + 2 * self.step + i}",
-            *self.flags,
-        ]
-        self.procs[i] = subprocess.Popen(list(map(str, command)), stderr=open(f"{self.root}/node-{i}.log", "ab"))
+NEW = harness.BIN
 
 
 async def main():
-    global build
-    Cluster.start = start
+    harness.BIN = OLD
     with cluster("--row-cache-mib 16 --threads 1", 6) as c:
         narrow = "" if CONTROL else "; ALTER TABLE t ALTER id TYPE int"
         assert await ask(c, 1, f"CREATE TABLE t (id bigint GENERATED ALWAYS AS IDENTITY){narrow}") == []
         subprocess.run([OLD, "backup", f"{c.root}/old", "--url", c.url(1)], check=True)
         assert await ask(c, 1, "CREATE ROLE " + ("nobody" if CONTROL else "none")) == []
         c.stop()
-        build = BIN
+        harness.BIN = NEW
         for i in c.members:
             c.start(i)
         assert not (problems := c.wait_healthy(60)), problems
