@@ -111,6 +111,58 @@ async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_an
 }
 
 #[tokio::test]
+async fn text_that_is_stored_in_codes_gives_the_answers_of_computed_text() {
+    let cluster = Cluster::start_with(6, &["--", "--query-memory-mib", "16"]);
+    let client = wide(&cluster, 1, 6).await;
+    let setup = "CREATE TABLE stored (id int PRIMARY KEY, note text, label char(40), data jsonb);
+        CREATE VIEW first AS SELECT i AS id,
+            CASE WHEN i % 7 > 0 THEN i * 7919 % 100003 || CASE WHEN i < 90000 THEN ' crates of tea ' ELSE ' ящиков ' END || i END AS note,
+            ('Harbour Road ' || i * 104729::int8 % 1000003)::char(40) AS label,
+            jsonb_build_object('weight', i * 7919 % 1000003) AS data FROM generate_series(1, 120000) i;
+        INSERT INTO stored SELECT * FROM first";
+    for statement in setup.split(';') {
+        client.batch_execute(statement).await.unwrap();
+    }
+    // So few rows are too few for the exchange to learn symbols of its own.
+    let gather = plan_with(&client, "SELECT label FROM stored WHERE id % 20 = 0", "Gather").await;
+    let bytes = |name| gather.split(name).nth(1).unwrap().split(',').next().unwrap().parse::<u32>().unwrap();
+    assert!(2 * bytes("wire bytes=") < bytes(", bytes="), "{gather}");
+
+    let changes = "UPDATE stored SET note = 'lost' WHERE id % 501 = 0;
+        DELETE FROM stored WHERE id % 703 = 0;
+        CREATE VIEW computed AS SELECT id, CASE WHEN id % 501 = 0 THEN 'lost' ELSE note END AS note, label, data
+            FROM first WHERE id % 703 > 0";
+    for statement in changes.split(';') {
+        client.batch_execute(statement).await.unwrap();
+    }
+
+    let spilling = "SELECT t.* FROM t WHERE NOT EXISTS
+        (SELECT FROM generate_series(1, 60000) i WHERE 2 * i = id AND repeat('x', 2500) || i > note)";
+    let plan = plan(&client, &format!("WITH t AS NOT MATERIALIZED (TABLE stored) {spilling}")).await;
+    assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");
+    for query in [
+        spilling,
+        "SELECT * FROM t WHERE CASE WHEN id % 2 = 1 THEN length(note) / (id % 2) = 23 END",
+        "SELECT a.note, a.data, b.label FROM t a FULL JOIN t b ON a.id * 13 % 100000 = b.id",
+        "SELECT a.label, b.note FROM t a JOIN t b USING (id) WHERE strpos(a.note, right(b.label, 1)) > 2",
+        "SELECT label, min(note), count(*) FROM t GROUP BY label",
+        "SELECT * FROM t ORDER BY note, id LIMIT 30000",
+    ] {
+        let answer = async |source| {
+            let mut rows = lines(&client, &format!("WITH t AS NOT MATERIALIZED (TABLE {source}) {query}"))
+                .await
+                .unwrap();
+            rows.sort_unstable();
+            rows
+        };
+        let (found, expected) = (answer("stored").await, answer("computed").await);
+        assert!(found == expected && !found.is_empty(), "{query}");
+    }
+    let row = async |source| lines(&client, &format!("SELECT * FROM {source} WHERE id = 8")).await.unwrap();
+    assert_eq!(row("stored").await, row("computed").await);
+}
+
+#[tokio::test]
 async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
     let cluster = Cluster::start();
     let client = wide(&cluster, 2, 16).await;
