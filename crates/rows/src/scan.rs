@@ -22,8 +22,8 @@ use crate::memtable::Recent;
 use crate::{Loaded, Rows, Stack, Storage, merge};
 
 const BATCH_ROWS: usize = 8192;
-/// Decoded, this much still fits a core's own cache.
-const BATCH_STORED_BYTES: usize = 192 << 10;
+/// While its text stays coded, this much still fits a core's own cache.
+const BATCH_STORED_BYTES: usize = 512 << 10;
 
 /// Planning counts up to this many of a memtable's keys in each part, and estimates beyond.
 const COUNTED_KEYS: usize = 32;

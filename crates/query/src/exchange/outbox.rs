@@ -22,9 +22,10 @@ use crate::operator::{Worker, positions};
 use crate::plan::{Op, Plan, Route, expr};
 use crate::site::{Site, SiteId, lost};
 
-/// Frames for one node share a message of about this size, since each message wakes the transport's thread
-/// at both ends.
-const MESSAGE_BYTES: usize = 128 << 10;
+/// Frames for one node share a message, since each message wakes the transport's thread at both ends. A producer
+/// divides this much among the nodes, within the bounds below.
+const OPEN_BYTES: usize = 7 << 19;
+const MESSAGE_BYTES: [usize; 2] = [128 << 10, 384 << 10];
 /// Rows for the gateway, or for all nodes, leave in pieces of this size before encoding.
 const PIECE_BYTES: usize = 256 << 10;
 /// A node sends this much of a join's probing side before it has sent the side that is built. A small query
@@ -174,6 +175,7 @@ impl Producer {
     /// Encodes each worker's rows at once, while they are in the processor's cache.
     async fn load(&self, shares: Vec<(usize, Batch)>, loads: &mut [Load]) -> Result<()> {
         self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1).await;
+        let message_bytes = (OPEN_BYTES / loads.len()).clamp(MESSAGE_BYTES[0], MESSAGE_BYTES[1]);
         for (worker, batch) in shares {
             let (site, consumer) = self.worker.site.roster.place(worker);
             let Load { open, full, plain } = &mut loads[site];
@@ -183,10 +185,10 @@ impl Producer {
             }
             if open.rows == 0 {
                 // Growing would copy it. A small query takes little room all the same.
-                open.bytes.reserve(batch.bytes() / 2 + MESSAGE_BYTES.min(8 * batch.bytes()));
+                open.bytes.reserve(batch.bytes() / 2 + message_bytes.min(8 * batch.bytes()));
             }
             open.add(consumer, &batch, &self.outbox.coders);
-            if open.bytes.len() >= MESSAGE_BYTES {
+            if open.bytes.len() >= message_bytes {
                 full.push(open.take());
             }
         }
