@@ -136,8 +136,9 @@ async fn text_that_is_stored_in_codes_gives_the_answers_of_computed_text() {
         client.batch_execute(statement).await.unwrap();
     }
 
-    let spilling = "SELECT t.* FROM t WHERE NOT EXISTS
-        (SELECT FROM generate_series(1, 60000) i WHERE 2 * i = id AND repeat('x', 2500) || i > note)";
+    let spilling = "SELECT count(*), count(*) FILTER (WHERE a.note < b.note), max(a.note)
+        FROM (SELECT id * 20 + i AS k, note FROM t, generate_series(0, 19) i) a
+        JOIN (SELECT id * 20 + i AS k, note FROM t, generate_series(30, 49) i) b USING (k)";
     let plan = plan(&client, &format!("WITH t AS NOT MATERIALIZED (TABLE stored) {spilling}")).await;
     assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");
     for query in [
