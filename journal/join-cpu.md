@@ -1,7 +1,7 @@
 # A join's processor time
 
-The goal was to halve the main job's join, and to keep 70% of its speed beside updates. **Both are missed.** The query threads spend 14% less, and beside 30,000 updates
-a second the join keeps about half its speed.
+The goal was to halve the main job's join, and to keep 70% of its speed beside updates. **Both are missed**, the first narrowly on the query threads. Tuning took those from 11.1 core-seconds
+to about 9, and [storing text in codes](#codes-from-the-page-to-the-wire) to about 6. The core threads still spend 4.1, and beside 35,000 updates a second the join keeps under 40% of its speed.
 
 Unless stated, figures are for 10 million shipments on 8 nodes in the 1 Gbit/s lab, on a quiet 32-core Zen 3 machine. The join shuffles 2.7 GB, 0.77 GB on the wire.
 
@@ -85,7 +85,7 @@ Keeping 70% means 1.4 s, so about 9 cores at today's cost. The updates must leav
 ## Better symbols
 
 Every cost of text, from the coder to the links, goes by the number of codes. FSST's training ranks a symbol by the bytes that it covers, so it keeps many long ones that overlap.
-`exchange/refine.rs` starts from that table, and swaps symbols by the codes that they save. These are ratios on 1 MB of each kind, as means of four samples of 32 kB.
+`columns/src/symbols/refine.rs` starts from that table, and swaps symbols by the codes that they save. These are ratios on 1 MB of each kind, as means of four samples of 32 kB.
 
 | | Manifests | Parcel numbers | Addresses | JSON | English | Rust |
 |---|--:|--:|--:|--:|--:|--:|
@@ -100,11 +100,65 @@ On manifests the scalar coder went from 1.57 to 1.97 GB/s, and the decoder from 
 While one producer learned the symbols, the others had sent plain text. They now wait. On a crowded machine, with 4 million shipments, the shipments' bytes on the wire fell from 251 to 204 MB, which is mostly the symbols.
 The events' fell from 79 to 54 MB, which is all the waiting; a quiet machine had lost less there.
 
+## Codes from the page to the wire
+
+A scan decompressed LZ4 pages, copied them into columns, and coded them again for the links. Segments now [store text in codes](../docs/formats/segment.md#coded-text), each value's apart.
+A scan gives such a column as it is (`columns/src/coded.rs`). Filters, the probing side of a join and the partitioner only pick its rows, and the receiver decodes it once.
+
+| Question | Choice | Why |
+|---|---|---|
+| Who knows that a column is coded? | The array. An operator gets plain text unless it asks for codes | The planner cannot know, since one table mixes files with symbols, files without, and memtables |
+| How do codes end with each value? | Values are joined by a byte that UTF-8 never has, which has a code of its own | The fast coders work on long text, and stay as they are |
+| How often are symbols learnt? | Once for 256 MiB that a node writes of a column, or sooner if pages stop fitting | It takes 6 ms, which is more than a small flush |
+| How do tables travel? | Both ends of a stream remember the last 64 | A receiver that kept them all would grow with the table |
+
+These are single runs of a plain release build with switches, on the same machine. A join's figures are means of three or four. A core-second is of all eight nodes.
+"Without" also turns off the two changes to memory in the next table.
+
+| | Without | With |
+|---|--:|--:|
+| The join alone: query threads, core-seconds | 9.09, 8.93 | 6.38, 6.17, 6.13, 6.05 |
+| Core threads | 4.53, 4.18 | 4.69, 4.30, 4.20, 4.11 |
+| Seconds, the first straight after loading | 1.10, 0.93 | 1.15, 0.96, 0.92, 0.91 |
+| MB on the wire, counted on another machine | 763 | 648 |
+| Beside 35,000 updates a second: query threads | 12.5 | 8.8, 8.8 |
+| Seconds | 2.44 | 2.71, 2.31 |
+| Thousands of page faults | 340 | 136, 158 |
+| The main job's segments, MiB | 3,303 | 2,490 |
+| Its load: seconds; core-seconds of the statement and upkeep threads, which build and compact segments | 44.6; 137 | 44.3; 128 |
+| Flushes and compaction beside updates, cores | 0.19 | 0.15, 0.12 |
+| TPC-H at scale 2: segments, MiB | 1,510 | 1,307 |
+| Its load, as above | 34.0; 64 | 35.3; 62 |
+| Its queries, with larger batches too: seconds | 1.74, 1.64, 1.69 | 1.55, 1.57, 1.56 |
+| Query threads | 18.7, 18.3, 18.6 | 17.5, 17.6, 17.5 |
+
+TPC-H's answers were the same. Query 22 took 96 ms against 79, in one run, and no other was over 1 ms slower. We did not time lookups.
+
+**The join is no quicker beside updates.** It needs 30% less, but got only 3.2 to 3.8 cores, against 5.1. The machine was overloaded in all three runs, with the updates' p50 at 107 to 243 ms and
+the core threads always busy. So we think that it now waits for those, and for their ration. Over half of their part is the kernel's, and they did not gain from the fewer bytes as we had expected.
+
+Each of the other changes was switched alone, once. Four runs that should not differ took 6.05 to 6.38, so a difference under 0.3 is no proof.
+
+| Change | Query threads, against 6.05 | Kept |
+|---|---|---|
+| Scan 512 KiB of pages a batch, not 192 | 5.81. Its one run beside updates took 11.9, but just after a restart, with cold caches | Yes |
+| 1 MB | 5.62 | No: text in LZ4 would make batches of several MB |
+| Messages of 400 kB, not 128 KiB | 5.56, and 3.93 on the core threads | Up to 384 KiB, among few nodes. Not timed beside updates, nor with the larger batches |
+| Copy the built side into its final columns as it arrives | 6.18 without | Yes, unproved: it touches less memory |
+| Keep freed memory for 60 s, not 10 | 5.93 without. On a crowded machine, where half the rows took 2 s, page faults fell from 150,000 a join to 33,000 | Yes |
+| `strpos` with AVX2 | 6.00 without, though its loop alone went from 13 ns to 10 | No. See the commit "Search text with AVX2 where there is that" |
+| Blocks of 30 kB, not 16 KiB | 6.35 and 6.00, against 6.38 and 6.17; 7% less disk | No: lookups would read twice as much |
+| Threads' caches of blocks up to 1 MiB in the allocator | 6.03 | No |
+
+Decoding is now the largest part, at 0.87. Four other loops for it were no quicker, with prefetches or with 16 or 32 codes a step. Copies take 0.56, the search 0.30, and the rest of the kernel 0.9. No other function has over 0.14.
+
+Two things went wrong. Operators join small batches to the next, so a few unflushed rows had a fifth of all text decoded and coded again; a large batch now stays apart.
+And a lookup of one row decoded `text` but not `json` or `char(n)`, and panicked. The generated tests found that.
+
 ## Argued, and not built
 
 | Option | Why not |
 |---|---|
 | Send the stored LZ4 pages | It saves a quarter of the query threads' time, but the text is 1.32 times as large, on links that are the limit |
-| Keep coded columns in a cache | It saves about 30%, but every operator would have to pass codes along |
 | Codes of 12 bits | A third fewer steps, but no fewer bytes, and larger tables to learn for each query |
 | Leave hidden rows out while decoding, not afterwards | About 2%, and only beside updates |
