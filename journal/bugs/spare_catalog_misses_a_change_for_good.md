@@ -10,3 +10,5 @@
   and six commits of eight were rolled back, whole, as an unanswered one may be. Now the gateway is only paused until the owner has had time to vote: nine of nine
   committed. If one is rolled back all the same, the scripts check that and try another table, and fail if none commits.
   With the comparison of versions taken out, each script failed in two runs of two.
+- **Losing the catalog.** Five lost disks stopped being enough once six stores had each small record whole: `accept-loss` rightly said that nothing was lost, and all 13 tables
+  had their rows. So the long script takes the logs and spare copies of six. With the comparison put off, it failed in two runs of two.

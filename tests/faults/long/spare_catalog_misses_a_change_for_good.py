@@ -4,6 +4,7 @@ lost later, the table must have its new rows after `accept-loss`. In the control
 import asyncio
 import itertools
 import os
+import shutil
 import sys
 
 from lib import ask, cluster, verdict
@@ -49,18 +50,25 @@ async def main():
 
         now, voters = await tablets(c), {node["id"] for node in c.status(1)["nodes"] if node["voter"]}
         keeper, group = now["(catalog)"]
-        choices = [{keeper, *others} for others in itertools.combinations(sorted(group - {keeper}), 4)]
+        # Six stores have each small record whole, so five lost disks may lose nothing.
+        choices = [{keeper, *others} for others in itertools.combinations(sorted(group - {keeper}), 5)]
 
         def spares(lost):
             return (now[table][0] not in lost, old_owner not in lost)
 
-        lost = max((lost for lost in choices if len(lost & voters) < 3), key=spares)
+        lost = max(choices, key=spares)
         c.kill(*lost)
+        # Control must go on, so its voters come back, without their logs and spare copies.
+        for voter in lost & voters:
+            for part in "journal", "copies":
+                shutil.rmtree(f"{c.dir(voter)}/{part}")
+            c.start(voter)
         await asyncio.sleep(5)
         via = min(set(c.members) - lost)
         print(said := accept_loss(c, via))
         got = await ask(c, via, f"TABLE {table}", 10)
-        assert "Given up" in said and now[table][0] not in lost, "the catalog was meant to be lost, and not the table"
+        is_given_up = "the catalog" in said.partition("Given up")[2]
+        assert is_given_up and now[table][0] not in lost, "the catalog was meant to be lost, and not the table"
         return verdict(f"{table} has its new row", got, got == [["new"]])
 
 
