@@ -44,7 +44,7 @@ def statement(rng):
         f"SELECT * FROM me_stock t WHERE {where('t')}",
         "SELECT * FROM w LEFT JOIN me_stock t USING (id)",
         "INSERT INTO me_log SELECT id, n FROM w",
-        "INSERT INTO me_stock SELECT id + 1000, kind, n FROM w RETURNING *",
+        "INSERT INTO me_stock SELECT id + 1000, kind, n FROM w WHERE id + 1000 NOT IN (SELECT id FROM w) RETURNING *",
         "UPDATE me_stock t SET n = (SELECT count(*) FROM w) WHERE kind = 2 AND id NOT IN (SELECT id FROM w)",
         ", x AS (DELETE FROM me_news s USING w WHERE s.id = w.id RETURNING s.n) SELECT count(*) FROM x, me_news",
     )
