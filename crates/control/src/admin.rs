@@ -53,7 +53,7 @@ fn knows_its_loss(tablet: &TabletInfo, report: &TabletReport) -> bool {
 /// The leader checks this too, since only it sees removals that are asked for at the same moment.
 pub(crate) fn enough_stay_up(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     let others = map.nodes.values().filter(|other| other.id != node && other.plan == NodePlan::Stay);
-    match others.filter(|other| other.state.is_live()).count() {
+    match others.filter(|other| other.state.can_save()).count() {
         MIN_NODES.. => Ok(()),
         up => Err(format!(
             "without node {node}, only {up} would be up to hold shards, and they need {MIN_NODES}; \

@@ -21,7 +21,7 @@ pub struct Ring {
     seats: Vec<Seat>,
     seat_of: HashMap<NodeId, usize>,
     machines: usize,
-    /// How many nodes are up in each. Unless the map is zoned, each machine counts as one.
+    /// How many nodes are up or slow in each. Unless the map is zoned, each machine counts as one.
     zones: Vec<usize>,
     full: BTreeSet<NodeId>,
 }
@@ -65,7 +65,7 @@ impl Ring {
             interleave(seats.chunk_by(|a, b| a.machine == b.machine).map(Vec::from))
         }));
         let seat_of = seats.iter().enumerate().map(|(index, seat)| (seat.node, index)).collect();
-        let up = |seats: &Vec<Seat>| seats.iter().filter(|seat| seat.state == NodeState::Up).count();
+        let up = |seats: &Vec<Seat>| seats.iter().filter(|seat| seat.state.is_up_or_slow()).count();
         let zones = by_zone.values().map(up).collect();
         Ring { seats, seat_of, machines: by_machine.len(), zones, full: BTreeSet::new() }
     }
@@ -78,7 +78,7 @@ impl Ring {
         self.seats.len()
     }
 
-    /// `owner` and up to eight nodes that are up, or failing those, set aside. Others are taken only to make six.
+    /// `owner` and up to eight nodes that are up, or failing those, set aside. Others are taken only to make six that can save.
     /// Full disks are passed over only where that is what lets the group save.
     pub fn group(&self, owner: NodeId) -> Vec<NodeId> {
         let usual = self.across_zones(owner, |_| true).unwrap_or_else(|| self.filled(vec![owner]));
@@ -95,7 +95,7 @@ impl Ring {
             state == NodeState::Up && !self.full.contains(&node)
         });
         self.extend(&mut roomy, MIN_NODES + usize::from(self.full.contains(&owner)), |node, state| {
-            state.is_live() && !self.full.contains(&node)
+            state.can_save() && !self.full.contains(&node)
         });
         if self.has_room(&roomy) { self.filled(roomy) } else { usual }
     }
@@ -106,7 +106,7 @@ impl Ring {
         seats.filter(|seat| seat.state.can_save() && !self.full.contains(&seat.node)).count() >= MIN_NODES
     }
 
-    /// A group of nodes that are up, if those can hold six shards two to a zone.
+    /// A group of nodes that are up or slow, if those can hold six shards two to a zone.
     fn across_zones(&self, owner: NodeId, is_fit: impl Fn(NodeId) -> bool) -> Option<Vec<NodeId>> {
         // A search in vain would go round the whole ring, for every tablet.
         if self.zones.iter().map(|up| ZONE_SHARDS.min(*up)).sum::<usize>() < MIN_NODES {
@@ -114,6 +114,8 @@ impl Ring {
         }
         let (mut group, eligible) = (vec![owner], |node, state| state == NodeState::Up && is_fit(node));
         self.extend_within(&mut group, MIN_NODES, ZONE_SHARDS, eligible);
+        let is_slow = |node, state| state == NodeState::Slow && is_fit(node);
+        self.extend_within(&mut group, MIN_NODES, ZONE_SHARDS, is_slow);
         if group.len() < MIN_NODES {
             return None;
         }
@@ -131,7 +133,9 @@ impl Ring {
     fn filled(&self, mut group: Vec<NodeId>) -> Vec<NodeId> {
         self.extend(&mut group, GROUP_SIZE, |_, state| state == NodeState::Up);
         self.extend(&mut group, GROUP_SIZE, |_, state| state.is_set_aside());
-        self.extend(&mut group, MIN_NODES, |_, state| state.is_live());
+        let seats = group.iter().filter_map(|node| self.seat_of.get(node));
+        let stalled = seats.filter(|seat| self.seats[**seat].state == NodeState::Stalled).count();
+        self.extend(&mut group, GROUP_SIZE.min(MIN_NODES + stalled), |_, state| state.is_live());
         self.extend(&mut group, MIN_NODES, |_, _| true);
         group
     }

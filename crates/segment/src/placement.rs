@@ -74,12 +74,16 @@ impl Placer {
         let able = self.map.nodes.values().filter(|node| self.map.takes_shards(node));
         let best = able.filter(|node| !holders.contains(&node.id)).min_by_key(|node| {
             let is_in_set = set.contains(&node.id);
+            let company = self.sites.company(node.id, holders.iter().copied(), PARITY);
             (
                 shunned.iter().filter(|&&failed| failed == node.id).count(),
                 node.state == NodeState::Stalled,
                 node.plan == NodePlan::Leave,
-                node.state != NodeState::Up,
-                self.sites.company(node.id, holders.iter().copied(), PARITY),
+                !node.state.is_up_or_slow(),
+                // A slow store is better than a zone or a machine whose loss would lose the segment.
+                (company.zone, company.machine >= PARITY),
+                node.state == NodeState::Slow,
+                company,
                 !is_in_set,
                 former.map(|former| (former.store == node.id) != former.is_preferred),
                 lot(if is_in_set || set.is_empty() { segment.0 } else { number as u64 }, node.id),

@@ -312,6 +312,11 @@ impl NodeState {
         matches!(self, NodeState::Slow | NodeState::Stalled)
     }
 
+    /// Whether it takes new data, if only where that would be less safe without it.
+    pub fn is_up_or_slow(self) -> bool {
+        matches!(self, NodeState::Up | NodeState::Slow)
+    }
+
     /// Whether it is live, and its disk is believed to answer too.
     pub fn can_save(self) -> bool {
         self.is_live() && self != NodeState::Stalled
@@ -385,7 +390,7 @@ impl ClusterMap {
     /// Whether no segment could be written without the nodes that are being removed. Their removal waits meanwhile.
     pub fn is_short_handed(&self) -> bool {
         let mut staying =
-            self.nodes.values().filter(|node| node.state.is_live() && node.plan != NodePlan::Leave);
+            self.nodes.values().filter(|node| node.state.can_save() && node.plan != NodePlan::Leave);
         staying.nth(MIN_NODES - 1).is_none()
     }
 

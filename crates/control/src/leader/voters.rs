@@ -65,6 +65,10 @@ fn choose(
         voters.truncate(VOTERS);
         let is_fit = |node, state| state == NodeState::Up && !shunned.contains(&node);
         ring.extend_within(&mut voters, VOTERS, VOTERS / 2, is_fit);
+        // A slow voter is better than a majority in one zone.
+        ring.extend_within(&mut voters, VOTERS, VOTERS / 2, |node, state| {
+            state == NodeState::Slow && !shunned.contains(&node)
+        });
         ring.extend(&mut voters, VOTERS, is_fit);
         ring.extend(&mut voters, VOTERS, |node, state| {
             with_drained

@@ -1,5 +1,6 @@
 //! Nodes whose disks are far slower than their peers'. The simulator's ordeal also slows their processors.
 
+use lg_control::AdminError;
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Control, NodeState};
 use tokio::time::sleep;
@@ -63,4 +64,34 @@ async fn each_relapse_makes_a_node_wait_longer() {
         sleep(ms(6000)).await;
         assert_eq!(cluster.state(8), NodeState::Up);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_stands_in_for_a_stalled_one() {
+    let cluster = Cluster::start(7).await;
+    cluster.plane(1).drain(NodeId(7), true).await.unwrap();
+    cluster.until("the drain", |map| map.tablets().all(|tablet| !tablet.names(NodeId(7)))).await;
+    cluster.disks[&6].set_stalled(true);
+    cluster.until("new groups", |map| map.tablets().all(|tablet| tablet.names(NodeId(7)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_node_is_not_one_of_the_six_that_must_stay() {
+    let cluster = Cluster::start(7).await;
+    cluster.disks[&6].set_stalled(true);
+    cluster.until("a verdict", |map| map.state(NodeId(6)) == NodeState::Stalled).await;
+    sleep(ms(1000)).await;
+    let outcome = cluster.plane(1).remove(NodeId(7)).await;
+    assert!(matches!(outcome, Err(AdminError::Refused(why)) if why.contains("only 5 would be up")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_waits_while_one_of_the_other_six_has_stalled() {
+    let cluster = Cluster::start(7).await;
+    cluster.put_segments_on(&[7]);
+    cluster.plane(1).remove(NodeId(7)).await.unwrap();
+    cluster.disks[&6].set_stalled(true);
+    cluster.until("a verdict", |map| map.state(NodeId(6)) == NodeState::Stalled).await;
+    let map = cluster.map();
+    assert!(map.takes_shards(&map.nodes[&NodeId(7)]));
 }

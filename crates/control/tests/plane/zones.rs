@@ -116,3 +116,14 @@ async fn a_crowded_segment_withdraws_the_promise() {
     let problems = cluster.plane(1).health().await.unwrap().problems;
     assert_eq!(problems, ["some segments have yet to be spread over the zones"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_nodes_keep_the_places_that_only_their_zone_can_fill() {
+    let cluster = start_in("aaaaabbbbbcc").await;
+    for node in [11, 12] {
+        cluster.disks[&node].set_least_sync_time(ms(200));
+        cluster.until("a verdict", |map| map.state(NodeId(node)).is_set_aside()).await;
+    }
+    sleep(ms(30_000)).await;
+    assert!(lies(&cluster.map(), &[2, 3, 3], &[1, 2, 2]));
+}

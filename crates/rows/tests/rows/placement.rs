@@ -163,6 +163,16 @@ async fn segments_lie_two_to_a_zone_and_a_zone_that_is_down_is_long_awaited() {
     assert_eq!((zone_crowding(&cluster), cluster.trouble()), (3, None));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_takes_the_shards_that_would_crowd_another_zone() {
+    let (cluster, mut table) = (Cluster::start(1, Config::tiny()).await, Table::new());
+    (1..=8).for_each(|id| cluster.control.set_zone(NodeId(id), &(id % 3).to_string()));
+    [3, 4].into_iter().for_each(|id| cluster.control.set_state(NodeId(id), NodeState::Slow));
+    cluster.load(0..1000, &mut table).await;
+    cluster.settle(20).await;
+    assert_eq!((zone_crowding(&cluster), held(&cluster, 4..=4).await), (2, 0));
+}
+
 /// Does upkeep while `fault` strikes, and returns how long it took until every segment was whole.
 async fn time_to_mend(cluster: &Cluster, fault: impl AsyncFnOnce()) -> Duration {
     let began = Instant::now();
