@@ -183,7 +183,7 @@ impl Feed {
 
     pub fn woke_late(&self, by: Duration) {
         self.lateness.lock().woke(by, Instant::now());
-        self.pace.woke(by, Instant::now(), || self.host.thread_time());
+        self.pace.woke(by, Instant::now(), || self.host.thread_time(), || self.host.start_sleeper());
     }
 
     /// How much longer to wait for others. A node that waits for a core itself expects that they do too.

@@ -86,6 +86,9 @@ struct Beats {
     began: Option<(Instant, Duration)>,
     count: u32,
     total_lateness: Duration,
+    /// After a late sample, how much time a thread without work has kept. If that is prompt, the node has processor
+    /// time, and only the beats' thread waits: for a lock, or behind its own work on a crowded core.
+    sleeper: Option<Box<dyn Fn() -> Duration + Send>>,
     late: Samples,
     starved: Samples,
 }
@@ -114,15 +117,25 @@ impl PaceMeter {
     }
 
     /// `run_time` is how long the calling thread has run.
-    pub fn woke(&self, late: Duration, now: Instant, run_time: impl Fn() -> Duration) {
+    pub fn woke<S: Fn() -> Duration + Send + 'static>(
+        &self,
+        late: Duration,
+        now: Instant,
+        run_time: impl Fn() -> Duration,
+        start_sleeper: impl FnOnce() -> S,
+    ) {
         let beats = &mut *self.beats.lock();
         let (began, had_run) = *beats.began.get_or_insert_with(|| (now, run_time()));
         (beats.count, beats.total_lateness) = (beats.count + 1, beats.total_lateness + late);
         if now - began >= BEATS_SAMPLE {
             let (mean, has_run) = (beats.total_lateness / beats.count, run_time());
             let is_busy = has_run.saturating_sub(had_run) > (now - began) / BUSY_PART;
+            let has_cores = beats.sleeper.take().is_some_and(|kept| kept() > (now - began) * 2 / 3);
+            if mean > HARMLESS_LATENESS && !is_busy {
+                beats.sleeper = Some(Box::new(start_sleeper()));
+            }
             beats.late.add(mean);
-            beats.starved.add(if is_busy { Duration::ZERO } else { mean });
+            beats.starved.add(if is_busy || has_cores { Duration::ZERO } else { mean });
             (beats.began, beats.count, beats.total_lateness) = (Some((now, has_run)), 0, Duration::ZERO);
         }
     }
@@ -158,21 +171,26 @@ impl PaceMeter {
 mod tests {
     use super::*;
 
-    /// After ten seconds of beats, on a thread that runs for `percent` of the time.
-    fn is_slow(percent: u32, millis_late: impl Fn(u32) -> u64) -> bool {
+    /// After ten seconds of beats, on a thread that runs for `percent` of the time. A sleeper keeps `kept` of each sample.
+    fn is_slow(percent: u32, kept: Duration, millis_late: impl Fn(u32) -> u64) -> bool {
         let (meter, start, mut passed) = (PaceMeter::default(), Instant::now(), Duration::ZERO);
         (0..80).any(|beat| {
             let late = Duration::from_millis(millis_late(beat));
             passed += late.max(Duration::from_millis(125));
-            meter.woke(late, start + passed, || passed * percent / 100);
+            meter.woke(late, start + passed, || passed * percent / 100, || move || kept);
             meter.read().is_far_behind(&Pace::default())
         })
     }
 
     #[test]
     fn a_node_is_slow_if_it_is_starved_and_not_if_it_is_busy_or_was_paused() {
-        assert!(is_slow(10, |beat| u64::from(beat % 4) * 25));
-        assert!(!is_slow(60, |_| 100));
-        assert!(!is_slow(1, |beat| if (20..23).contains(&beat) { 8000 } else { 1 }));
+        assert!(is_slow(10, BEATS_SAMPLE / 4, |beat| u64::from(beat % 4) * 25));
+        assert!(!is_slow(60, Duration::ZERO, |_| 100));
+        assert!(!is_slow(1, Duration::ZERO, |beat| if (20..23).contains(&beat) { 8000 } else { 1 }));
+    }
+
+    #[test]
+    fn a_node_is_not_slow_if_only_one_of_its_threads_waits() {
+        assert!(!is_slow(5, BEATS_SAMPLE, |_| 100));
     }
 }

@@ -10,6 +10,8 @@ pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
 mod relay;
+mod sleeper;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};
 pub use relay::relayed;
+pub use sleeper::Sleeper;

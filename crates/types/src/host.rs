@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use lg_threads::pools;
+use lg_threads::{Sleeper, pools};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -82,6 +82,12 @@ impl Host {
     /// How long the calling thread has run. A simulated one takes no time.
     pub fn thread_time(&self) -> Duration {
         if self.simulated { Duration::ZERO } else { pools::thread_time() }
+    }
+
+    /// Starts a [`Sleeper`], and returns what reads it. A simulated node has none, which keeps no time.
+    pub fn start_sleeper(&self) -> impl Fn() -> Duration + Send + use<> {
+        let sleeper = (!self.simulated).then(Sleeper::start).and_then(Result::ok);
+        move || sleeper.as_ref().map_or(Duration::ZERO, Sleeper::time_kept)
     }
 
     /// Short work that a client is waiting for, such as a disk read or a page's decoding.
