@@ -31,7 +31,8 @@ impl Room {
         loop {
             sleep(PROBE_EVERY).await;
             let mut written = Ok(());
-            if feed.map().voters.contains(&me) {
+            // One that lost its vote for it goes on, or it would seem to have room again.
+            if self.is_full() || feed.map().voters.contains(&me) {
                 written = disk.write(FILE, 0, vec![1; BLOCK].into()).await;
                 let _ = disk.remove(FILE).await;
             }

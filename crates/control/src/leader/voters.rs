@@ -100,7 +100,8 @@ impl Leader {
         loop {
             let nodes = maps.borrow().nodes.clone();
             let _ = timeout(REVIEW_EVERY, maps.wait_for(|map| !map.nodes.ptr_eq(&nodes))).await;
-            self.note_full_disks(&voters_of(&self.raft), &mut full).await;
+            let watched = voters_of(&self.raft).into_iter().chain(full.keys().copied()).collect();
+            self.note_full_disks(&watched, &mut full).await;
             let (map, voters, now) = (self.feed.map(), voters_of(&self.raft), Instant::now());
             let Some(own) = map.nodes.get(&me).filter(|own| own.boot == self.host.boot) else { continue };
             let state = |node: &NodeId| map.nodes.get(node).map_or(NodeState::Down, |node| node.state);

@@ -127,3 +127,16 @@ async fn slow_nodes_keep_the_places_that_only_their_zone_can_fill() {
     sleep(ms(30_000)).await;
     assert!(lies(&cluster.map(), &[2, 3, 3], &[1, 2, 2]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_gets_its_vote_back_once_its_disks_have_room_and_not_before() {
+    let cluster = start_in("aaabbbcc").await;
+    [7, 8].iter().for_each(|node| cluster.disks[node].set_full(true));
+    sleep(ms(60_000)).await;
+    for _ in 0..60 {
+        assert_eq!(shares(&cluster.map(), cluster.map().voters.clone()), [2, 3]);
+        sleep(ms(1000)).await;
+    }
+    cluster.disks[&8].set_full(false);
+    cluster.until("its vote", |map| map.voters.contains(&NodeId(8))).await;
+}
