@@ -38,9 +38,21 @@ Sessions at the node are left alone. To end them would make a wrong verdict cost
 We logged every verdict during 113 cluster tests, on 32 cores at a load average of 60 to 100. There was one, for a node that had been 24 to 310 ms late for 3.5 s, and it was taken back. No test failed.
 Lateness must now last for 5 s.
 
+We then logged every sample of 197 clusters in cluster, fault and client tests and under overload: 7.4 hours of node time, at a load average of 140 to 220. Replayed, they give:
+
+| Samples in a row | 2 | 3 | 4 | **5** |
+|---|--:|--:|--:|--:|
+| Nodes set aside | 4 | 0 | 0 | 0 |
+| Nearest lateness, as a part of the limit | 24 | 0.41 | 0.38 | 0.38 |
+| Nearest disk | 1.06 | 0.36 | 0.31 | 0.23 |
+
+So a crowded machine makes all its nodes late alike. The one wrong verdict did not recur, and we infer that its thread waited for something of its own, such as a lock that a thread of idle priority held.
+After a late sample, a node therefore starts a thread that only sleeps, and the next sample counts only if that was late too. With 110 ms added to each of its polls, a node was set aside without this, and is not with it.
+One that ran a tenth of the time lost its tablets after 5.6 and 9.4 s on that machine. The price is that a node stays up if only its main thread is starved.
+
 ## What the simulator found
 
-In a cluster of six with a hung disk, no handover can be saved. The balancer now leaves the tablets where they are, and there the ordeal demands only that the node is named and taken back.
+In a cluster of six with a hung disk, no handover can be saved. The balancer now leaves the tablets where they are, and there the ordeal lets a node with a slow or hung disk keep its tablets.
 
 ## Measurements
 

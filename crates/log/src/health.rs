@@ -91,10 +91,8 @@ impl Monitor {
     /// before the map shows that would name the old run again.
     pub fn consult(&mut self, map: &ClusterMap) {
         let mut left = self.log.members.len();
-        let is_unused = |node: &&Arc<NodeInfo>| {
-            matches!(node.state, NodeState::Up | NodeState::Slow)
-                && !self.log.members.contains(&node.member())
-        };
+        let is_unused =
+            |node: &&Arc<NodeInfo>| node.state.is_up_or_slow() && !self.log.members.contains(&node.member());
         let unused = map.nodes.values().filter(is_unused).take(SEATS).count();
         for &Member { node, boot } in &self.log.members {
             let (change, is_gone) = match map.nodes.get(&node).map(|info| (info.state, info.boot)) {

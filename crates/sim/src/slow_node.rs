@@ -42,8 +42,8 @@ pub fn strike(world: &mut World, node: NodeId, lasts: Duration) -> Vec<(Duration
 pub fn ordeal(world: &mut World, workload: &Workload, served: &[NodeId]) -> Result<(), String> {
     let slow = world.nodes().into_iter().find(|node| !served.contains(node)).expect("one is left out");
     let (began, mut steps) = (NOW.get(), strike(world, slow, LASTS));
-    // Among six, every write waits for it, a handover too.
-    let has_spares = served.len() >= lg_control::MIN_NODES;
+    // Among six, every write waits for its disk, a handover too.
+    let (has_spares, has_sound_disk) = (served.len() >= lg_control::MIN_NODES, steps.len() > 1);
     let (mut was_set_aside, mut changes) = (false, 0);
     while NOW.get() < began + LASTS + TAKEN_BACK_IN {
         steps.extract_if(.., |(at, _)| *at <= NOW.get()).for_each(|(_, step)| step(world));
@@ -54,8 +54,9 @@ pub fn ordeal(world: &mut World, workload: &Workload, served: &[NodeId]) -> Resu
         }
         let is_set_aside = map.state(slow).is_set_aside();
         changes += usize::from(std::mem::replace(&mut was_set_aside, is_set_aside) != is_set_aside);
-        let has_work = || map.voters.contains(&slow) || map.tablets().any(|tablet| tablet.owner.node == slow);
-        if (SET_ASIDE_IN..LASTS).contains(&passed) && (!is_set_aside || has_spares && has_work()) {
+        let owns = || map.tablets().any(|tablet| tablet.owner.node == slow);
+        let has_work = || map.voters.contains(&slow) || (has_spares || has_sound_disk) && owns();
+        if (SET_ASIDE_IN..LASTS).contains(&passed) && (!is_set_aside || has_work()) {
             return Err(format!(
                 "node {slow} is {:?}, and may have work, after {passed:.1?}",
                 map.state(slow)

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lg_control::{AdminError, MIN_NODES};
-use lg_types::cluster::{Command, Control, ControlUnavailable, Loss, LossKind, NodeState};
+use lg_types::cluster::{Command, Control, ControlUnavailable, Loss, LossKind};
 use lg_types::{NodeId, TableId, list};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -147,12 +147,7 @@ pub async fn write_off(site: &Site, code: &str) -> Result<(), AdminError> {
         plane.resume_without_lost_voters().await;
         return Ok(());
     }
-    let up = plane
-        .map()
-        .nodes
-        .values()
-        .filter(|node| matches!(node.state, NodeState::Up | NodeState::Slow))
-        .count();
+    let up = plane.map().nodes.values().filter(|node| node.state.is_up_or_slow()).count();
     if up < MIN_NODES {
         return Err(AdminError::Refused(format!(
             "only {up} nodes are up, and a tablet needs {MIN_NODES} to reopen; add nodes first"
