@@ -138,5 +138,5 @@ async fn a_zone_gets_its_vote_back_once_its_disks_have_room_and_not_before() {
         sleep(ms(1000)).await;
     }
     cluster.disks[&8].set_full(false);
-    cluster.until("its vote", |map| map.voters.contains(&NodeId(8))).await;
+    assert!(cluster.until("its vote", |map| map.voters.contains(&NodeId(8))).await < ms(15_000));
 }
