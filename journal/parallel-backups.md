@@ -22,6 +22,9 @@ CPU seconds, over eight nodes and the command. They are single runs of a `quick`
 
 The idle cluster took 0.1 a second. Nothing larger was run, so that speed grows with the nodes is only argued. One node still plans every file, and a restored table starts as one tablet.
 
+The S3 client's default of ten retries ended after 2 to 3 s, so an outage that short failed a whole restore. Nodes now retry for two minutes.
+The command keeps the default, so that a mistyped address fails at once.
+
 ## Pruning beside a backup
 
 A backup finds a file there, and a prune then deletes it. Lock files need a timeout for a dead holder, which a paused one outlasts. Sparing young files

@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use lg_types::{Error, Result, error};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +38,18 @@ impl Stored {
 }
 
 impl Archive {
+    /// A server that refuses fails a request within seconds, as its address may be mistyped.
     pub fn open(location: &Location) -> Result<Archive> {
-        let store = location.connect().map_err(|cause| failure(location, cause))?;
+        Archive::with_retries(location, RetryConfig::default().max_retries)
+    }
+
+    /// For long work, which a short outage must not end. Only [`PATIENCE`] limits the retries.
+    pub(crate) fn open_patiently(location: &Location) -> Result<Archive> {
+        Archive::with_retries(location, usize::MAX)
+    }
+
+    fn with_retries(location: &Location, retries: usize) -> Result<Archive> {
+        let store = location.connect(retries).map_err(|cause| failure(location, cause))?;
         Ok(Archive { location: location.clone(), store })
     }
 

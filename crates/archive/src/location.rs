@@ -101,7 +101,10 @@ impl Location {
         bucket.check().map(|()| Location::S3(bucket))
     }
 
-    pub(crate) fn connect(&self) -> Result<Box<dyn ObjectStore>, Box<dyn std::error::Error>> {
+    pub(crate) fn connect(
+        &self,
+        max_retries: usize,
+    ) -> Result<Box<dyn ObjectStore>, Box<dyn std::error::Error>> {
         let bucket = match self {
             Location::Directory(path) => {
                 return Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
@@ -115,7 +118,7 @@ impl Location {
         let mut s3 = AmazonS3Builder::new()
             .with_client_options(options)
             .with_http_connector(SpawnedReqwestConnector::new(lg_threads::pools::archives()?))
-            .with_retry(RetryConfig { retry_timeout: PATIENCE, ..RetryConfig::default() })
+            .with_retry(RetryConfig { max_retries, retry_timeout: PATIENCE, ..RetryConfig::default() })
             .with_bucket_name(&bucket.name)
             .with_region(&bucket.region)
             .with_access_key_id(&bucket.key_id)

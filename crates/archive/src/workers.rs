@@ -69,7 +69,7 @@ impl Way {
         let unseen = || {
             error!(IO_ERROR, "{location} is not the archive that the command sees: all nodes must share it")
         };
-        let archive = match (Archive::open(location), location) {
+        let archive = match (Archive::open_patiently(location), location) {
             (Err(cause), Location::Directory(_)) => return Err(unseen().with_detail(cause.message)),
             (archive, _) => Arc::new(archive?),
         };
