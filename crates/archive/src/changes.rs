@@ -32,6 +32,8 @@ pub enum Follow {
         archive: String,
         retention: Duration,
         last: Option<Round>,
+        /// As [`crate::Backup::reached`].
+        reached: Timestamp,
     },
     /// Archives the next round, and returns it.
     Next {

@@ -31,6 +31,10 @@ pub struct Backup {
     pub job: Job,
     pub number: u32,
     pub previous: Option<Contents>,
+    /// The archive's id.
+    pub archive: String,
+    /// The latest time in the archive. A cluster that is back on old disks must pass it, or a restore would mix two histories.
+    pub reached: Timestamp,
 }
 
 pub struct CopyOut {
@@ -44,9 +48,9 @@ pub struct CopyOut {
 }
 
 impl CopyOut {
-    pub async fn new(cluster: Cluster, Backup { job, number, previous }: Backup) -> Result<CopyOut> {
-        let (workers, mut earlier) = (Workers::new(cluster, job).await?, HashMap::new());
-        if let Some(previous) = &previous {
+    pub async fn new(cluster: Cluster, Backup { job, number, previous, .. }: &Backup) -> Result<CopyOut> {
+        let (workers, mut earlier) = (Workers::new(cluster, job.clone()).await?, HashMap::new());
+        if let Some(previous) = previous {
             let mut lists = previous.pieces(&workers.archive);
             while let Some(pieces) = lists.next().await {
                 // The files of a damaged list are copied again.
@@ -59,7 +63,7 @@ impl CopyOut {
             }
         }
         let (stored_rows, bytes, copied) = Default::default();
-        Ok(CopyOut { workers, folder: folder(DATA, number), earlier, stored_rows, bytes, copied })
+        Ok(CopyOut { workers, folder: folder(DATA, *number), earlier, stored_rows, bytes, copied })
     }
 
     /// Copies these tables and indexes, as the snapshot's `catalog` describes them. Also returns how many bytes were new.

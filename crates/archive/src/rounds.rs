@@ -5,7 +5,7 @@ use std::fmt;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lg_types::release::Version;
-use lg_types::{Error, Result, TableId, Timestamp, error};
+use lg_types::{Error, Result, SqlState, TableId, Timestamp, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{Archive, Stored};
@@ -105,6 +105,14 @@ impl<'a> Rounds<'a> {
     pub async fn last(&self) -> Result<Option<Round>> {
         let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
         self.read(last).await.map(Some)
+    }
+
+    /// The end of the last, or its start if it is damaged.
+    pub async fn reached(&self) -> Result<Timestamp> {
+        match self.last().await {
+            Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => Ok(self.start_for(Timestamp::MAX)),
+            last => Ok(last?.map_or(Timestamp::MIN, |last| last.until.at)),
+        }
     }
 
     fn first_needed(&self, at: Timestamp) -> usize {

@@ -32,7 +32,7 @@ pub struct Archiving {
     pub retention: Duration,
     /// The archive has every commit up to this time.
     pub archived: Timestamp,
-    /// The time that a round which is under way will reach.
+    /// Raised before a round or a backup is published. If the archive has a later one, the cluster is on old disks.
     pub pending: Timestamp,
 }
 

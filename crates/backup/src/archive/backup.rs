@@ -54,8 +54,9 @@ pub(super) async fn backup_through(
     let landmark = format!("{}/{}", folder(LANDMARKS, number), random_name());
     let landmark = archive.write(landmark, Default::default()).await?.path;
     let job = super::job(format!("backup {number}"), archive, landmark, mib_a_second);
+    let (previous, reached) = (previous.map(|own| own.contents), backups.reached().await?);
     let (request, mut starts) =
-        (Backup { job, number, previous: previous.map(|own| own.contents) }, Tries::default());
+        (Backup { job, number, previous, archive: label.id.clone(), reached }, Tries::default());
     let manifest = loop {
         match copy(source, &request, label).await {
             Ok(manifest) => break manifest,

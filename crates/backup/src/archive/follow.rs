@@ -30,11 +30,10 @@ pub async fn follow(
     mib_a_second: NonZeroU32,
 ) -> Result<Infallible> {
     let mut source = find_source(url).await?;
-    let backups @ Backups { archive, label, .. } = &open_for(&source, location).await?;
+    let backups @ Backups { archive, .. } = &open_for(&source, location).await?;
     let landmark = archive.write(format!("followers/{}", random_name()), Default::default()).await?.path;
     let job = super::job("archiving".into(), archive, landmark, mib_a_second);
-    let start = |last| Follow::Start { archive: label.id.clone(), retention, last };
-    let mut last = ask(&mut source, &start(backups.rounds().await?.last().await?)).await?;
+    let mut last = start(&mut source, location, retention, backups.rounds().await?.last().await?).await?;
     say(format!("Archiving all changes since {}.", last.until))?;
 
     let (began, chains) = watch::channel(last.began);
@@ -44,9 +43,11 @@ pub async fn follow(
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            let request =
-                if is_broken { start(None) } else { Follow::Next { job: job.clone(), last: last.clone() } };
-            match ask(&mut source, &request).await {
+            let outcome = match is_broken {
+                true => start(&mut source, location, retention, None).await,
+                false => ask(&mut source, &Follow::Next { job: job.clone(), last: last.clone() }).await,
+            };
+            match outcome {
                 Ok(round) => {
                     began.send_if_modified(|began| std::mem::replace(began, round.began) != round.began);
                     (last, is_broken) = (round, false);
@@ -72,6 +73,17 @@ pub async fn follow(
         ended = following => ended,
         ended = backing_up => ended,
     }
+}
+
+async fn start(
+    source: &mut Source,
+    location: &Location,
+    retention: Duration,
+    last: Option<Round>,
+) -> Result<Round> {
+    let backups = Backups::open(location).await?;
+    let reached = backups.reached().await?;
+    ask(source, &Follow::Start { archive: backups.label.id, retention, last, reached }).await
 }
 
 async fn ask(source: &mut Source, request: &Follow) -> Result<Round> {

@@ -6,8 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use indicatif::HumanBytes;
 use lg_archive::{Archive, Contents, Location, Rounds, folder, unseal};
+use lg_types::{SqlState, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::state_of;
 use crate::tokens::Moment;
 
 pub(super) const LABEL: &str = "archive.json";
@@ -72,6 +74,19 @@ impl Backups {
 
     pub async fn rounds(&self) -> Result<Rounds<'_>> {
         Ok(Rounds::list(&self.archive, &self.label.id).await?)
+    }
+
+    /// The latest time that a restore can reach. A damaged file is passed over, so that it stops no backup.
+    pub async fn reached(&self) -> Result<Timestamp> {
+        let changes = self.rounds().await?.reached().await?;
+        for &number in self.numbers.iter().rev() {
+            match self.read(number).await {
+                Ok(manifest) => return Ok(changes.max(manifest.contents.at)),
+                Err(cause) if state_of(&cause) == Some(SqlState::IO_ERROR) => return Err(cause),
+                Err(_) => {}
+            }
+        }
+        Ok(changes)
     }
 
     pub fn newest(&self) -> Result<u32> {

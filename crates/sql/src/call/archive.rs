@@ -1,7 +1,7 @@
 //! What `leasegrid archive` calls. A request is JSON and may hold keys, so it comes as a parameter, which nothing shows.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_archive::{Cluster, CopyIn, CopyOut};
+use lg_archive::{Backup, Cluster, CopyIn, CopyOut};
 use lg_catalog::Entry;
 use lg_txn::Reading;
 use lg_types::{Error, Key, KeyRange, Result, Span, error};
@@ -9,7 +9,9 @@ use lg_value::{Row, Value, key};
 use serde::de::DeserializeOwned;
 
 use super::backup::check_may_back_up;
+use super::clock::raise_clock;
 use super::counter::save_true_count;
+use super::follow::note_backup;
 use crate::driver::Executor;
 use crate::store::{self, Section};
 
@@ -43,8 +45,9 @@ impl Executor<'_> {
     }
 
     pub(super) async fn copy_out(&mut self, request: &str) -> Result<Value> {
-        let (cluster, backup) = self.begin_copy(request).await?;
-        let (copy, node) = (CopyOut::new(cluster, backup).await?, self.session.node.clone());
+        let (cluster, backup) = self.begin_copy::<Backup>(request).await?;
+        raise_clock(self.session, backup.reached.0 as i64).await?;
+        let (copy, node) = (CopyOut::new(cluster, &backup).await?, self.session.node.clone());
         node.store.initialize().await?;
         let latest = node.store.refresh().await?.lasting();
         let sequences = latest.entries().filter_map(Entry::sequence);
@@ -62,6 +65,7 @@ impl Executor<'_> {
             storage.extend(table.indexes.iter().map(Some).chain([None]).map(|of| self.load_kind(table, of)));
         }
         let outcome = copy.run(&snapshot, &rows, tables, storage).await?;
+        note_backup(&node, &backup, snapshot.at()).await?;
         serde_json::to_string(&outcome).map(Value::Text).map_err(Error::internal)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_archive::{Cluster, CopyChanges, Follow, Job, Mark, Round};
+use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round};
 use lg_catalog::{Entry, TEMPORARY_OIDS};
 use lg_rows::{Position, RowChange, changes_are_gone};
 use lg_types::{Error, Key, KeyRange, Result, TableId, Timestamp, error};
@@ -21,14 +21,9 @@ impl Executor<'_> {
         let node = &self.session.node;
         node.store.initialize().await?;
         let round = match request {
-            Follow::Start { archive, retention, last } => {
-                // The cluster may be on old disks.
-                super::clock::raise_clock(
-                    self.session,
-                    last.as_ref().map_or(0, |last| last.until.at.0 as i64),
-                )
-                .await?;
-                Some(start(node, archive, retention, last).await?)
+            Follow::Start { archive, retention, last, reached } => {
+                super::clock::raise_clock(self.session, reached.0 as i64).await?;
+                Some(start(node, archive, retention, last, reached).await?)
             }
             Follow::Next { job, last } => match next(node, cluster, job, last).await {
                 // Changes that a stop has taken away must not seem lost, or the command would start anew.
@@ -52,9 +47,26 @@ fn mark(node: &Node, at: Timestamp) -> Mark {
     Mark { at, date: node.host.wall.now().as_micros() as i64 }
 }
 
-async fn start(node: &Node, archive: String, retention: Duration, mut last: Option<Round>) -> Result<Round> {
+/// Lets the chain of changes go on past a backup, unless the cluster has gone back in time since its last round.
+pub(super) async fn note_backup(node: &Node, backup: &Backup, at: Timestamp) -> Result<()> {
+    let goes_on = |state: &Archiving| state.archive == backup.archive && state.pending >= backup.reached;
+    if Archiving::read(&node.gateway).await?.as_ref().is_some_and(goes_on) {
+        let raise = |old: Archiving| Archiving { pending: old.pending.max(at), ..old };
+        Archiving::update(&node.gateway, |state| Ok(state.map(raise))).await?;
+    }
+    Ok(())
+}
+
+async fn start(
+    node: &Node,
+    archive: String,
+    retention: Duration,
+    mut last: Option<Round>,
+    reached: Timestamp,
+) -> Result<Round> {
     let turn_on = |old: Option<Archiving>| {
-        let (archived, pending) = (node.host.clock.now(), Timestamp::MIN);
+        last.take_if(|_| old.as_ref().is_none_or(|old| old.pending < reached));
+        let [archived, pending] = [node.host.clock.now(); 2];
         let state = old.unwrap_or(Archiving { archive: archive.clone(), retention, archived, pending });
         if state.archive != archive {
             return Err(error!(
@@ -62,7 +74,6 @@ async fn start(node: &Node, archive: String, retention: Duration, mut last: Opti
                 "the cluster's changes go to another archive: first run `leasegrid archive stop`"
             ));
         }
-        last.take_if(|last| state.pending < last.until.at);
         Ok(Some(Archiving { retention, ..state }))
     };
     Archiving::update(&node.gateway, turn_on).await?;
