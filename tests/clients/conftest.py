@@ -125,6 +125,10 @@ def postgres_url():
             program("pg_ctl", "-m", "immediate", "stop")
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "long: too slow for scripts/check")
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     """Shows the end of the nodes' logs beside a failure, since they are deleted afterwards."""

@@ -7,7 +7,8 @@ import shutil
 import subprocess
 import time
 import urllib.request
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
+from http.client import HTTPException
 from pathlib import Path
 
 import psycopg
@@ -76,6 +77,17 @@ class Archive:
         assert command.returncode == code and SECRET not in said, said
         return said
 
+    @contextmanager
+    def followed(self, cluster):
+        """From the moment that it has a backup."""
+        with self.start("follow", cluster=cluster) as command:
+            try:
+                until(lambda: command.poll() is not None or (self.place / "backups/000001.json").exists())
+                assert command.poll() is None, command.communicate()
+                yield command
+            finally:
+                command.kill()
+
     def refuses(self, *args, cluster=None):
         return self(*args, cluster=cluster, code=1)
 
@@ -133,14 +145,20 @@ def archive(tmp_path):
     return Archive(tmp_path / "archive")
 
 
-@pytest.fixture
-def endpoint(tmp_path):
-    """Of a SeaweedFS server, which has the bucket `bucket`."""
+@pytest.fixture(scope="module", autouse=True)
+def endpoint(tmp_path_factory):
+    """It starts before the other tests, since a new server holds writes back for 15 s."""
+    with seaweedfs(tmp_path_factory.mktemp("s3"), free_ports()) as endpoint:
+        yield endpoint
+
+
+@contextmanager
+def seaweedfs(tmp_path, first):
+    """An S3 server with the bucket `bucket`, on the ports from `first`."""
     assert WEED, "SeaweedFS is missing: see scripts/install-test-tools"
     keys = [{"accessKey": "tests", "secretKey": SECRET}]
     config = tmp_path / "s3.json"
     config.write_text(json.dumps({"identities": [{"name": "tests", "credentials": keys, "actions": ["Admin"]}]}))
-    first = free_ports()
     flags = f"""-dir={tmp_path} -ip=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=32
         -volume.minFreeSpace=0 -s3 -s3.config={config} -s3.port.iceberg=0
         -s3.localSocket=s3.sock -filer.localSocket=filer.sock""".split()
@@ -149,10 +167,10 @@ def endpoint(tmp_path):
 
     def is_ready():
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with suppress(OSError):
-            direct.open(f"http://127.0.0.1:{first}/status")
+        with suppress(OSError, HTTPException):
+            direct.open(f"http://127.0.0.1:{first}/status", timeout=20)
             file = f"http://127.0.0.1:{first + 1}/buckets/bucket/other"
-            return direct.open(urllib.request.Request(file, b"not ours", method="PUT"))
+            return direct.open(urllib.request.Request(file, b"not ours", method="PUT"), timeout=20)
 
     with (
         open(tmp_path / "log", "w") as log,
@@ -166,6 +184,7 @@ def endpoint(tmp_path):
             server.kill()
 
 
+@pytest.mark.long
 def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive, own_cluster):
     each(db, SCHEMA)
     by_index = "(SELECT * FROM parcels WHERE mood = 'middling' AND weight < 10000)"
@@ -183,8 +202,10 @@ def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive
         archive("restore", cluster=own_cluster)
         other.execute("DROP TABLE t")
         assert contents(other) == before
-        insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id > 40000, ticket >= 40100, mood::text"
-        assert other.execute(insert, (1, 1)).fetchone() == (True, True, "low")
+        insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id, ticket, mood::text"
+        # A sequence may skip values when its owner changes, but not because it is restored.
+        (number, ticket, mood), source = (own.execute(insert, (1, 1)).fetchone() for own in (other, db))
+        assert 40000 < number <= source[0] and 40100 <= ticket <= source[1] and mood == "low"
         for values, refusal in [((2, 1), psycopg.errors.ForeignKeyViolation), ((1, -1), psycopg.errors.CheckViolation)]:
             with pytest.raises(refusal):
                 other.execute(insert, values)
@@ -206,13 +227,13 @@ def test_one_table_comes_back_beside_itself(shared, db, archive):
     assert digest(db, "copy") == before
     db.execute("INSERT INTO parcels SELECT * FROM copy ON CONFLICT DO NOTHING")
     assert digest(db, "parcels") == before
-    last = "SELECT pg_sequence_last_value('parcels_id_seq')"
-    assert db.execute("INSERT INTO copy (mood) VALUES ('new') RETURNING id").fetchone()[0] > 400
+    [number] = db.execute("INSERT INTO copy (mood) VALUES ('new') RETURNING id").fetchone()
     db.execute("SELECT setval('copy_id_seq', 1000000000)")
-    assert db.execute(last).fetchone()[0] < 1000000000
+    assert 400 < number <= db.execute("SELECT nextval('parcels_id_seq')").fetchone()[0] < 1000000000
     assert not db.execute("SELECT has_table_privilege('clerk', 'copy', 'select')").fetchone()[0]
 
 
+@pytest.mark.long
 def test_later_backups_share_files_and_pruning_keeps_those(shared, db, archive):
     first = load(db)
     archive("backup", cluster=shared)
@@ -235,6 +256,7 @@ def test_later_backups_share_files_and_pruning_keeps_those(shared, db, archive):
     assert archive.files() == []
 
 
+@pytest.mark.long
 def test_a_cancelled_backup_resumes_whatever_is_pruned_meanwhile(shared, db, archive):
     archive("backup", cluster=shared)
     before = load(db, 400_000)
@@ -290,38 +312,11 @@ def test_only_a_superuser_may_have_nodes_copy(shared, db):
                 clerk.execute(f"SELECT {function}('')")
 
 
-def test_s3(shared, db, endpoint):
-    archive = Archive("s3://bucket/deep/er", AWS_ENDPOINT_URL=endpoint)
-    load(db, 10)
-    archive("backup", cluster=shared)
-    db.execute("DROP TABLE t")
-    before = load(db)
-    archive("backup", cluster=shared)
-    assert "Pruned 1 backups" in archive("prune", "--keep", 1)
-    assert "freed 0 B" in archive("prune", "--keep", 1)
-    assert "Checked 1 backups" in archive("verify")
-    db.execute("DROP TABLE t")
-    archive("restore", cluster=shared)
-    assert digest(db, "t") == before
-    for place, secret, why in [
-        ("bucket/deep/er", "wrong", "403"),
-        ("bucket/x", "", "needs keys"),
-        ("bucket", SECRET, "not empty"),
-    ]:
-        wrong = Archive(f"s3://{place}", AWS_ENDPOINT_URL=endpoint, AWS_SECRET_ACCESS_KEY=secret)
-        assert why in wrong.refuses("backup", cluster=shared)
-    assert not any(SECRET in log.read_text() for log in Path(shared.dir).glob("run/*.log"))
-
-
 @pytest.fixture
 def follower(shared, archive):
-    with archive.start("follow", cluster=shared) as command:
-        try:
-            until(lambda: command.poll() is not None or (archive.place / "backups/000001.json").exists())
-            yield command
-        finally:
-            command.kill()
-            run(PROGRAM, "archive", "stop", "--dir", shared.dir)
+    with archive.followed(shared) as command:
+        yield command
+    run(PROGRAM, "archive", "stop", "--dir", shared.dir)
 
 
 def clock(db, floor=0):
@@ -355,6 +350,7 @@ def test_any_moment_comes_back(shared, db, archive, follower):
     assert "no changes of that moment" in archive.refuses("restore", "--to", "2001-01-01", cluster=shared)
 
 
+@pytest.mark.long
 def test_a_bad_delete_is_undone_by_its_date_and_flaws_in_changes_are_named(shared, db, archive, follower):
     before = load(db, 10)
     await_archived(archive, db)
@@ -385,16 +381,13 @@ def test_a_bad_delete_is_undone_by_its_date_and_flaws_in_changes_are_named(share
     archive("verify")
 
 
+@pytest.mark.long
 def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive, own_cluster):
     day, acquire = 86400 * 10**6 << 12, "SELECT lease_acquire('t', %s)"
     with new_cluster() as old, connect(old) as db:
         db.execute("CREATE TABLE t (id int PRIMARY KEY)")
-        with archive.start("follow", cluster=old) as command:
-            try:
-                until((archive.place / "backups/000001.json").exists)
-                await_archived(archive, db)
-            finally:
-                command.kill()
+        with archive.followed(old):
+            await_archived(archive, db)
         until(lambda: not db.execute("SELECT FROM pg_stat_activity WHERE query ~ 'copy_change[s]'").rowcount)
         clock(db, clock(db) + 28 * day)
         highest = db.execute(acquire, (1,)).fetchone()
@@ -405,3 +398,79 @@ def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive,
     archive("restore", "--backup", 1, cluster=own_cluster)
     with connect(own_cluster) as db:
         assert db.execute(acquire, (1,)).fetchone() > highest
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("undone, afterwards", [("follow", "follow"), ("follow", "backup"), ("backup", "follow")])
+def test_a_cluster_on_old_disks_does_not_mix_two_histories(archive, own_cluster, tmp_path, undone, afterwards):
+    def restart(source, target):
+        own_cluster.command("down")
+        shutil.rmtree(target, ignore_errors=True)
+        run("cp", "-a", source, target)
+        own_cluster.command("up", "--detach")
+
+    def save(row, verb):
+        with connect(own_cluster) as db:
+            db.execute("INSERT INTO t VALUES (%s)", (row,))
+            await_archived(archive, db) if verb == "follow" else archive("backup", cluster=own_cluster)
+
+    with ExitStack() as following:
+        following.enter_context(archive.followed(own_cluster))
+        with connect(own_cluster) as db:
+            db.execute("CREATE TABLE t (name text PRIMARY KEY)")
+        save("before", "follow")
+        if undone == "backup":
+            following.close()
+        restart(own_cluster.dir, tmp_path / "disks")
+        with connect(own_cluster) as db:
+            clock(db, clock(db) + (600 * 10**6 << 12))
+        save("undone", undone)
+        if afterwards == "backup":
+            following.close()
+        backups = archive("list").count("copied")
+        restart(tmp_path / "disks", own_cluster.dir)
+        if (undone, afterwards) == ("backup", "follow"):
+            following.enter_context(archive.followed(own_cluster))
+        until(lambda: afterwards == "backup" or archive("list").count("copied") > backups)
+        save("later", afterwards)
+    archive("restore", "--table", "t", "--as", "copy", cluster=own_cluster)
+    with connect(own_cluster) as db:
+        assert db.execute("SELECT * FROM copy ORDER BY 1").fetchall() == [("before",), ("later",)]
+
+
+def test_s3(shared, db, endpoint):
+    archive = Archive("s3://bucket/deep/er", AWS_ENDPOINT_URL=endpoint)
+    load(db, 10)
+    archive("backup", cluster=shared)
+    db.execute("DROP TABLE t")
+    before = load(db)
+    archive("backup", cluster=shared)
+    assert "Pruned 1 backups" in archive("prune", "--keep", 1)
+    assert "freed 0 B" in archive("prune", "--keep", 1)
+    assert "Checked 1 backups" in archive("verify")
+    db.execute("DROP TABLE t")
+    archive("restore", cluster=shared)
+    assert digest(db, "t") == before
+    for place, secret, why in [
+        ("bucket/deep/er", "wrong", "403"),
+        ("bucket/x", "", "needs keys"),
+        ("bucket", SECRET, "not empty"),
+    ]:
+        wrong = Archive(f"s3://{place}", AWS_ENDPOINT_URL=endpoint, AWS_SECRET_ACCESS_KEY=secret)
+        assert why in wrong.refuses("backup", cluster=shared)
+    assert not any(SECRET in log.read_text() for log in Path(shared.dir).glob("run/*.log"))
+
+
+@pytest.mark.long
+def test_a_restore_outlasts_an_outage_of_s3(shared, db, tmp_path):
+    before, port = load(db, 1_000_000), free_ports()
+    with seaweedfs(tmp_path, port) as endpoint:
+        archive = Archive("s3://bucket/x", AWS_ENDPOINT_URL=endpoint)
+        archive("backup", cluster=shared)
+        command = archive.start("restore", "--table", "t", "--as", "copy", "--mib-per-second", 1, cluster=shared)
+        until(lambda: db.execute("SELECT FROM leasegrid.loads WHERE name ~ '^restore' AND rows_sorted > 0").rowcount)
+    with pytest.raises(subprocess.TimeoutExpired):
+        print(command.communicate(timeout=20))
+    with seaweedfs(tmp_path, port):
+        assert "Restored" in command.communicate(timeout=TIMEOUT)[0]
+    assert digest(db, "copy") == before
