@@ -12,8 +12,8 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
 use lg_types::{
-    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId,
-    error,
+    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Timestamp,
+    Token, TxnId, error,
 };
 use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -278,13 +278,16 @@ impl<'a> Acquiring<'a> {
         if let ([range], None) = (spans, &self.terms.name)
             && self.session.gateway.sole_tablet(self.table.id, range).is_some()
         {
-            match self.at_once(range, |acquire| acquire).await {
+            let began = self.session.gateway.host.clock.now();
+            return match self.at_once(range, |acquire| acquire).await {
                 // The tablet has split.
-                Err(error) if error.state == SqlState::CONTENDED => {}
-                answer => return answer,
-            }
+                Err(error) if error.state == SqlState::CONTENDED => {
+                    self.hold_then_convert(spans, Some(began)).await
+                }
+                answer => answer,
+            };
         }
-        self.hold_then_convert(spans).await
+        self.hold_then_convert(spans, None).await
     }
 
     async fn at_once<O: Op<Output: HasTokens>>(
@@ -330,11 +333,13 @@ impl<'a> Acquiring<'a> {
         Ok(())
     }
 
-    async fn hold(&self, spans: &[Span]) -> Result<Holder> {
+    /// With `queued_since`, it takes the place in line that an earlier request has had from that time.
+    async fn hold(&self, spans: &[Span], queued_since: Option<Timestamp>) -> Result<Holder> {
         let holder = self.holder();
         let lock = |leg: &Leg<Span>| {
             let (mode, wait) = (self.terms.mode, self.deadline.left());
-            let began = holder.line_up(leg, spans, mode, wait, holder.id.0);
+            let began =
+                holder.line_up(leg, spans, mode, wait, queued_since.unwrap_or(holder.id.0)).or(queued_since);
             Lock {
                 began,
                 passes_table_locks: self.passes_table_locks(),
@@ -364,10 +369,14 @@ impl<'a> Acquiring<'a> {
 
     /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
     /// ones in each tablet, and only then does any term begin.
-    async fn hold_then_convert(&mut self, spans: &[Span]) -> Result<Vec<Token>> {
+    async fn hold_then_convert(
+        &mut self,
+        spans: &[Span],
+        queued_since: Option<Timestamp>,
+    ) -> Result<Vec<Token>> {
         let holder = match &self.terms.name {
             Some(name) => self.hold_named(spans, name).await?,
-            None => self.hold(spans).await?,
+            None => self.hold(spans, queued_since).await?,
         };
         let leases = self.with_new_tokens(spans);
         self.unanswered = Some(Unanswered::Leases(holder.id, leases.clone()));

@@ -164,3 +164,59 @@ async fn an_answer_that_is_sent_again_starts_the_term_again() {
     sleep(SECOND * 29 / 10).await;
     assert_eq!(holder.renew_all().await.unwrap(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_range_keeps_its_place_in_line_when_a_split_cuts_it() {
+    for wanted in [20, 60] {
+        let (c, terms) = (Cluster::start().await, Terms { wait: 30 * SECOND, ..terms() });
+        c.load(0..100, 0).await;
+        let mut holder = c.gateway.session("test");
+        holder.acquire(SYSTEM, vec![at(wanted)], &terms).await.unwrap();
+        let token_after = async |delay, span| {
+            sleep(delay).await;
+            let mut waiter = c.gateway.session("test");
+            let tokens = waiter.acquire(SYSTEM, vec![span], &terms).await.unwrap();
+            waiter.release_all().await.unwrap();
+            tokens[0]
+        };
+        let split = async {
+            sleep(2 * SECOND).await;
+            c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, vec![key(50)]));
+            sleep(SECOND).await;
+            assert_eq!(c.tablets().len(), 2);
+            holder.release_all().await.unwrap();
+        };
+        let (first, second, ()) = tokio::join!(
+            token_after(Duration::ZERO, between(10, 90)),
+            token_after(SECOND, at(wanted)),
+            split
+        );
+        assert!(first < second, "a later request for row {wanted} has passed it");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_is_cut_before_its_grant_is_heard_is_held_whole_or_given_back() {
+    for is_cancelled in [false, true] {
+        let (c, terms) = (Cluster::start().await, Terms { wait: 30 * SECOND, ..terms() });
+        c.load(0..100, 0).await;
+        let mut holder = c.gateway.session("test");
+        c.network.block(c.owner(), c.gateway.host.node);
+        let mut acquire = Box::pin(holder.acquire(SYSTEM, vec![between(10, 90)], &terms));
+        assert!(waits(SECOND / 20, &mut acquire).await);
+        c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, vec![key(50)]));
+        sleep(SECOND).await;
+        c.kill(c.owner());
+        c.network.heal();
+        sleep(3 * SECOND).await;
+        assert_eq!((c.tablets().len(), leases_at(&c, 20).await, leases_at(&c, 60).await), (2, 1, 1));
+        if is_cancelled {
+            drop(acquire);
+            sleep(SECOND).await;
+        } else {
+            acquire.await.unwrap();
+            assert_eq!(holder.release_all().await.unwrap(), 1);
+        }
+        assert_eq!((leases_at(&c, 20).await, leases_at(&c, 60).await), (0, 0));
+    }
+}
