@@ -45,6 +45,7 @@ Updates have no `before` row. A large `UPDATE` would have to keep all the segmen
 - Statements that queue for a hot key shared one version, so a reader would have missed most of them. On a tablet that keeps its changes, each has its own.
 - A flush may include writes that were logged after its checkpoint, and a successor replays those. So two pieces can have the same change, and readers drop the second.
 - A reader must learn of a new definition exactly at its commit, but that time is unknown while the catalog's row is written. So the transaction also deletes the empty key, and the reader meets that.
+- `RESET (keep_changes)` leaves that marker too. Tablets hear of it after its commit, and keep their changes if the cluster is archived, so a connected reader passed it and missed the next `ALTER` or `TRUNCATE`.
 - A table's copy is filled by earlier transactions of its own. Its storage keeps changes from its birth, and the feed shows them at the time of the marker.
 
 ## Checks

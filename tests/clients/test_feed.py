@@ -202,6 +202,30 @@ def test_bad_calls_are_refused(cluster, db, url):
     db.execute("DROP TABLE private, unfed; DROP ROLE follower")
 
 
+def test_a_reader_that_stays_connected_does_not_pass_a_reset(db):
+    # The tablets hear of a reset a moment after its commit, so each try is a race.
+    for _ in range(5):
+        db.execute(f"CREATE TABLE unkept (id int PRIMARY KEY) {KEPT}")
+        [page] = db.execute("SELECT leasegrid_feed('unkept')").fetchone()
+        cursor = json.loads(page.split("\n")[-1])["cursor"]
+        reset = "BEGIN; ALTER TABLE unkept RESET (keep_changes); ALTER TABLE unkept ADD n int; COMMIT"
+        with pytest.raises(psycopg.Error, match="no longer kept"):
+            db.execute(f"{reset}; SELECT leasegrid_feed(cursor => '{cursor}')")
+        db.execute("DROP TABLE unkept")
+
+
+def test_a_feed_belongs_to_its_database(db, url):
+    db.execute("CREATE DATABASE fed_apart")
+    with psycopg.connect(url, dbname="fed_apart", autocommit=True) as other:
+        other.execute(f"CREATE TABLE apart (id int PRIMARY KEY) {KEPT}")
+        [page] = other.execute("SELECT leasegrid_feed('apart')").fetchone()
+    definition, mark = map(json.loads, page.split("\n"))
+    with pytest.raises(errors.UndefinedTable, match="another database"):
+        db.execute("SELECT leasegrid_feed(cursor => %s)", [mark["cursor"]])
+    assert definition["source"]["db"] == "fed_apart"
+    db.execute("DROP DATABASE fed_apart WITH (FORCE)")
+
+
 def test_changes_expire_and_a_reader_that_is_too_late_fails(shrunk_cluster):
     with psycopg.connect(shrunk_cluster.urls[0], autocommit=True) as db:
         db.execute(f"CREATE TABLE brief (id int PRIMARY KEY) {KEPT}")

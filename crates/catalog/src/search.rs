@@ -159,7 +159,7 @@ impl Catalog {
     }
 
     /// Whether it lies in the session's database.
-    pub(crate) fn lists(&self, schema: Oid) -> bool {
+    pub fn lists(&self, schema: Oid) -> bool {
         self.search
             .database
             .is_none_or(|own| self.schema_numbered(schema).is_some_and(|schema| schema.database == own))

@@ -40,7 +40,13 @@ pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Resul
         let (old, new) = (edit.old.and_then(Entry::table), edit.new.and_then(Entry::table));
         // Only then does the transaction hold the whole table.
         let Some(new) = new.filter(|new| old.is_none_or(|old| old.version != new.version)) else { continue };
-        let Some(retention) = new.feed.as_ref().map(|feed| feed.retention) else { continue };
+        let Some(retention) = new.feed.as_ref().map(|feed| feed.retention) else {
+            // Its tablets may go on keeping changes, but later shapes get no markers. So readers must stop here.
+            if let Some(old) = old.filter(|old| old.feed.is_some()) {
+                session.txn.write(old.id, Key::default(), None)?;
+            }
+            continue;
+        };
         let mut feed = Feed { retention, since: new.version, past: Vec::new() };
         if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(&base), old.feed.as_ref()?))) {
             let now = session.node.host.clock.now();

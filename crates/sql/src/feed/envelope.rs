@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use lg_catalog::{Column, DATABASE, Shape, type_sql};
+use lg_catalog::{Column, Shape, type_sql};
 use lg_rows::RowChange;
 use lg_types::{Result, Timestamp};
 use lg_value::json::{from_value, quote};
@@ -24,11 +24,11 @@ pub struct Lines {
 }
 
 impl Envelope {
-    pub fn new(shape: Shape) -> Envelope {
-        let (schema, table) = (quote(&shape.schema), quote(&shape.name));
+    pub fn new(database: &str, shape: Shape) -> Envelope {
+        let (database, schema, table) = (quote(database), quote(&shape.schema), quote(&shape.name));
         Envelope {
             names: shape.columns.iter().map(|column| quote(&column.name)).collect(),
-            source: format!(r#""connector":"leasegrid","db":"{DATABASE}","schema":{schema},"table":{table}"#),
+            source: format!(r#""connector":"leasegrid","db":{database},"schema":{schema},"table":{table}"#),
             shape,
         }
     }

@@ -3,7 +3,7 @@
 use lg_catalog::{Catalog, Oid, Table};
 use lg_rows::{Position, changes_are_gone};
 use lg_txn::ChangeReader;
-use lg_types::{KeyRange, Result, Timestamp, error};
+use lg_types::{Error, KeyRange, Result, Timestamp, error};
 
 use super::cursor::Place;
 use super::envelope::{Envelope, Lines};
@@ -19,18 +19,27 @@ pub struct Follower {
 
 pub fn followed(catalog: &Catalog, oid: Oid) -> Result<&Table> {
     let table = catalog.entry(oid).and_then(|entry| entry.table()).map(|table| &**table);
-    table.ok_or_else(|| {
-        error!(UNDEFINED_TABLE, "a table of this feed has been dropped, or is in another cluster")
+    // A cursor must not stand in for the right to connect to another database.
+    table.filter(|table| catalog.lists(table.name.schema)).ok_or_else(|| {
+        error!(UNDEFINED_TABLE, "a table of this feed has been dropped, or is in another database")
     })
+}
+
+fn shape_is_gone() -> Error {
+    changes_are_gone().with_detail(
+        "The table's keep_changes was reset, its definition of that time has expired, or it was restored or is in another cluster.",
+    )
 }
 
 impl Follower {
     pub fn resume(node: &Node, catalog: &Catalog, place: Place) -> Result<Follower> {
         let Place { oid, since, storage, moved_at, position } = place;
-        let shape =
-            followed(catalog, oid)?.shapes(catalog).find(|own| (own.since, own.storage) == (since, storage));
+        let table = followed(catalog, oid)?;
+        let shape = table.shapes(catalog).find(|own| (own.since, own.storage) == (since, storage));
+        let database = catalog.schema_numbered(table.name.schema).and_then(|own| catalog.entry(own.database));
+        let envelope = Envelope::new(database.map_or("", |own| own.name()), shape.ok_or_else(shape_is_gone)?);
         let reader = node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), position);
-        Ok(Follower { oid, envelope: Envelope::new(shape.ok_or_else(changes_are_gone)?), moved_at, reader })
+        Ok(Follower { oid, envelope, moved_at, reader })
     }
 
     pub fn place(&self) -> Place {
@@ -64,7 +73,7 @@ impl Follower {
         let (catalog, old) = (node.store.refresh().await?, self.envelope.shape.clone());
         let mut from_old =
             followed(&catalog, self.oid)?.shapes(&catalog).skip_while(|own| own.since != old.since);
-        let new = from_old.nth(1).ok_or_else(changes_are_gone)?;
+        let new = from_old.nth(1).ok_or_else(shape_is_gone)?;
         let mut place = Place { since: new.since, storage: new.storage, ..self.place() };
         if new.storage != old.storage {
             lines.truncation(&self.envelope, at);
