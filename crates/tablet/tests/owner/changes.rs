@@ -10,6 +10,7 @@ use lg_value::Change;
 use tokio::time::sleep;
 
 use crate::cluster::*;
+use crate::loads::bulk_load;
 
 pub const DAY: Duration = Duration::from_secs(86_400);
 
@@ -81,6 +82,19 @@ async fn many_small_flushes_do_not_push_changes_out() {
         sleep(SECOND / 4).await;
     }
     assert_eq!(c.feed(&start).await, Ok((1..=600).collect()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn too_many_loads_push_the_oldest_out() {
+    let c = Cluster::start().await;
+    let mut starts = Vec::new();
+    for id in 0..260 {
+        starts.push(c.start_feed(DAY).await);
+        bulk_load(&c, id..id + 1).await.unwrap();
+    }
+    c.pass(60).await;
+    assert_eq!(c.feed(&starts[3]).await, Err(Cutoff::TooMany.detail().into()));
+    assert_eq!(c.feed(&starts[4]).await, Ok(vec![7; 256]));
 }
 
 #[tokio::test(start_paused = true)]

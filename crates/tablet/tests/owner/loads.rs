@@ -33,7 +33,7 @@ async fn stage(c: &Cluster, ids: impl Iterator<Item = i64>) -> Session {
     stage_in(c, new_load(c), ids).await.unwrap()
 }
 
-async fn bulk_load(c: &Cluster, ids: impl Iterator<Item = i64>) -> Result<()> {
+pub async fn bulk_load(c: &Cluster, ids: impl Iterator<Item = i64>) -> Result<()> {
     stage_in(c, new_load(c), ids).await?.commit().await
 }
 
