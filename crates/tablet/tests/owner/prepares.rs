@@ -197,6 +197,21 @@ async fn with_a_vote_missing_it_aborts_and_the_late_prepare_is_refused() {
     assert_eq!(both(&c).await, (None, None));
 }
 
+/// A deposed owner may hear "aborted" of a commit that the others have forgotten, and reads snapshots unconfirmed.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_shows_an_abort_only_once_that_is_saved() {
+    let c = Cluster::start().await;
+    let [first, _] = begin(&c).await;
+    let snapshot = Some(vote(&c, TABLE, &first).await);
+    c.stall_disks(true);
+    let abort = Decide { id: first.once.id, txn: first.txn, commit: None };
+    assert!(waits(SECOND / 10, c.ask(TABLE, 1, abort)).await);
+    assert!(waits(SECOND / 10, c.ask(TABLE, 1, read(1, snapshot))).await);
+    assert!(!waits(SECOND / 10, c.ask(TABLE, 2, read(2, snapshot))).await, "it is still under the ceiling");
+    c.stall_disks(false);
+    assert!(c.ask(TABLE, 1, read(1, snapshot)).await.unwrap().rows.is_empty());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_transaction_is_left_alone_while_its_gateway_renews() {
     let c = Cluster::start().await;
