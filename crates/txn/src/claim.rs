@@ -81,10 +81,9 @@ impl Session {
         } else if self.txn.isolation == Isolation::Serializable {
             Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
-        // With a lease in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
-        let relies_since = self
-            .relies_since
-            .filter(|_| !first_table.is_some_and(|id| later.is_empty() || self.keeps_lock_out(id)));
+        // With a lease of any kind in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
+        let owed_rows = later.first().map(|claims| claims.table.id).filter(|&id| Some(id) == first_table);
+        let relies_since = self.relies_since.filter(|_| owed_rows.is_some_and(|id| !self.keeps_lock_out(id)));
         for Claims { table, rivals, keys } in later {
             let new = || Box::new(Owed { table, rivals, keys: FewMap::default(), relies_since });
             let owed = self.txn.footprint(table.id).owed.get_or_insert_with(new);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
-use lg_txn::{Gateway, LeaseName, Table, Terms};
+use lg_txn::{Claims, Gateway, LeaseName, Rivals, Table, Terms};
 use lg_types::cluster::NodeState;
 use lg_types::{Host, Mode, NodeId, Span, SqlState};
 use lg_value::Change;
@@ -283,4 +283,22 @@ async fn a_new_run_asks_a_tablet_before_it_releases_there() {
     assert!(session.leases.at(TABLE, &key(2)).is_some());
     c.network.crash(node);
     assert!(start(node, leap).release(LeaseName::Keyed(TABLE, key(2), tokens[1])).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_of_an_index_fails_no_insert_under_an_explicit_lease() {
+    let c = Cluster::start().await;
+    let mut session = c.gateway.session("test");
+    let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: true, name: None };
+    session.acquire(Table::new(TABLE, 1), vec![at(1)], &terms).await.unwrap();
+    session.rely_since(Some(c.now()));
+    let claims = [(TABLE, Rivals::ForRows), (OTHER, Rivals::BehindRows)].map(|(id, rivals)| Claims {
+        table: Table::new(id, 1),
+        rivals,
+        keys: vec![(key(1), id == TABLE)],
+    });
+    session.claim(claims.into(), Wait::Forever, |claims| claims.table.id == OTHER).await.unwrap();
+    c.kill(c.tablet(OTHER, 1).owner.node);
+    session.take_owed(Wait::Forever).await.unwrap();
+    assert!(session.holds_any_in(OTHER));
 }
