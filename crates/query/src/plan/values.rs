@@ -35,7 +35,9 @@ impl Interval {
 
     fn point(value: &Value, order: Order) -> Interval {
         let key = key::encode_ordered([(value, order)]);
-        Interval { has_first: true, last: Some(key.clone()), ..Interval::with_prefix(key) }
+        let point = Interval { has_first: true, last: Some(key.clone()), ..Interval::with_prefix(key) };
+        // No value follows it, and the bytes that do would make a second range of every `x > 1`.
+        if value.is_null() && !order.nulls_first { Interval { end: PAST_ALL.into(), ..point } } else { point }
     }
 
     /// From the start of `first` to the end of `last`.
@@ -121,4 +123,12 @@ impl ValueSet {
 pub fn passing(op: Comparison, value: &Value) -> Option<KeyRange> {
     let Interval { start, end, .. } = ValueSet::compared(op, value, Order::default()).hull()?;
     Some(KeyRange { start, end: Some(end) })
+}
+
+#[test]
+fn the_values_above_one_are_one_range_that_ends_before_null() {
+    for op in [Comparison::Gt, Comparison::Ge] {
+        let set = ValueSet::compared(op, &Value::Int(77), Order::default());
+        assert_eq!(Vec::from_iter(set.0.into_iter().map(|own| own.end)), [key::encode([&Value::Null])]);
+    }
 }
