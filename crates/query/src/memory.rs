@@ -115,6 +115,10 @@ impl MemoryPool for Budget {
     }
 
     fn try_grow(&self, _: &MemoryReservation, bytes: usize) -> Result<(), DataFusionError> {
+        // Other operators may have overdrawn the budget, which is no reason to fail one that needs nothing.
+        if bytes == 0 {
+            return Ok(());
+        }
         let mut state = self.state.lock();
         let held =
             state.allowance + state.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT;
@@ -206,4 +210,18 @@ impl fmt::Display for Assured {
 
 pub fn exhausted(what: &str) -> Error {
     error!(OUT_OF_MEMORY, "{what} does not fit in the node's memory for queries")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overdrawn_budget_refuses_only_those_who_need_more() {
+        let budget = Pool::new(UNIT).unreserved();
+        let (sort, count) = (budget.reservation(), budget.reservation());
+        sort.grow(2 * ALLOWANCE);
+        assert!(count.try_grow(0).is_ok());
+        assert!(count.try_grow(1).is_err());
+    }
 }
