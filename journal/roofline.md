@@ -129,7 +129,28 @@ These shares are from call graphs of those runs, with each sample counted for ou
 
 ## The shipped program
 
-This is `8e09a34f` against 0.3.0, at full size in the lab. [The manual](../docs/performance.md#the-main-job-at-full-size) has the method and every run. Time ran out before this version's third.
+This is `8e09a34f` against 0.3.0, at full size in the lab. The method is [the manual's](../docs/performance.md#the-main-job-at-full-size), but with the plain build as the generator for all,
+and trials in the order 20,000, saturated, 35,000, 2,000 and 50,000. The builds took turns. Time ran out before this version's third run.
+
+| Updates a second | Build | p50, ms | p99, ms | Renewal p99, ms | A join, s | Joins' speed against alone, % |
+|--:|---|--:|--:|--:|--:|--:|
+| 20,000 | 0.3.0 | 31; 34; 28 | 66; 76; 61 | 22; 31; 68 | 2.20; 2.23; 2.14 | 49; 48; 50 |
+| 20,000 | Plain | 16; 17 | 41; 38 | 18; 13 | 2.90; 2.28 | 33; 40 |
+| 20,000 | Shipped | 15; 17 | 34; 34 | 15; 12 | 1.91; 1.62 | 47; 55 |
+| 35,000 | Plain | 32 | 136 | 31 | 4.08 | 23 |
+| 35,000 | Shipped | 19; 19 | 57; 55 | 18; 17 | 2.72; 2.35 | 33; 38 |
+| 50,000 | Shipped | 41; 37 | 256; 287 | 31; 26 | 4.11; 4.36 | 22; 20 |
+| **Goal: 75,000, and at least 50,000** | | | Under 50 | Under 200 | | 70 |
+
+| | 0.3.0 | Plain | Shipped | Plain; shipped against 0.3.0 | Goal |
+|---|--:|--:|--:|--:|--:|
+| Saturated, a second | 50,000; 48,300; 49,700 | 54,200; 58,800 | 65,800; 69,200 | 1.14; 1.36 | |
+| The nodes' CPU for each, µs | 407; 427; 412 | 369; 339 | 298; 281 | 0.86; 0.70 | Twice the floor: **missed** |
+| 2,000 a second: p50, ms | | | 5.0; 5.4 | | 4: **missed** |
+| The same, p99 | | | 16; 16 | | |
+| The same, the nodes' cores | | | 6.2; 6.6 | | 3: **missed** |
+| A join alone, s | 1.08; 1.08; 1.06 | 0.95; 0.92 | 0.90; 0.89 | 0.87; 0.83 | No slower: met |
+
 These are saturated runs without joins, from cores that were read to a tenth.
 
 | CPU for an update, µs | 0.3.0 | Plain | Shipped | Its cores |
@@ -161,3 +182,33 @@ The floor was not run again. Against its earlier 81 µs on loopback and 94 in th
 | All | | 25 | 3.6 |
 
 The slowest 1% were mostly one thread of the generator, explicit ranges, and the backlog of the first second. Those are mended or shortened. CPU for an update was not worked on, and 50,000 a second with p99 under 50 ms is not shown.
+
+## Before and after the work on the tail
+
+These are plain builds of `31262c38` and `a50d29b4`, in three alternating runs by [the manual's method](../docs/performance.md#the-main-job-at-full-size). The later was the generator for both,
+so its shared queue is no part of the difference. The host took at most 0.02 cores.
+
+| | Before | After |
+|---|--:|--:|
+| 35,000 a second beside joins, straight after loading: p50, ms | 20; 21; 21 | 18; 19; 21 |
+| p99, ms | 537; 426; 524 | 48; 44; 49 |
+| A join, s | 3.61; 3.92; 3.26 | 4.23; 3.29; 4.34 |
+| Joins' cores | 3.3; 3.2; 3.8 | 2.0; 2.9; 2.2 |
+| 20,000 a second beside joins: p99, ms | 34; 36; 37 | 33; 32; 34 |
+| A join, s | 1.89; 2.24; 2.29 | 1.97; 2.45; 2.30 |
+| Joins' cores | 6.6; 6.2; 6.2 | 4.8; 4.4; 4.3 |
+| Saturated without joins, a second | 61,900; 58,600; 59,400 | 58,000; 58,000; 54,700 |
+| The nodes' CPU for each, µs | 322; 341; 336 | 344; 345; 368 |
+| A join alone, s | 0.92; 0.92; 0.92 | 0.93; 0.92; 0.98 |
+
+- **The tenfold gain in p99 is probably all in the start.** The older build served 36,500 to 37,100 a second while measured, so it was still working off a backlog.
+- **The peak is 2% lower, and an update costs 3% more,** by medians. All three pairs lean that way. One more pair of 7 s, under `perf`, leant the other (398 against 385 µs), and its top symbols were alike. We did not find a cause.
+- **Joins use about 30% fewer cores, and are no faster.**
+
+### One slow run of the shipped program
+
+`32b4d635` peaked at 49,500 a second, at 404 µs, and fell behind at 42,000 beside joins. `8e09a34f` had reached 65,800 to 69,200. The build took 681 s, which left time for one run and no plain build beside it.
+
+Three things point to the machine, which was not that of the table above. Its host took 0.13 cores. The generator cost 133 µs an update, against 114 to 122 above.
+And PostgreSQL's three reads of the order service ran 12 to 25% slower than in 0.2.0's comparison. But a loss in the commits after `a50d29b4`, or a profile that no longer helps, is not ruled out.
+Alternating both builds on one machine would tell.
