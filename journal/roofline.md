@@ -212,3 +212,14 @@ so its shared queue is no part of the difference. The host took at most 0.02 cor
 Three things point to the machine, which was not that of the table above. Its host took 0.13 cores. The generator cost 133 µs an update, against 114 to 122 above.
 And PostgreSQL's three reads of the order service ran 12 to 25% slower than in 0.2.0's comparison. But a loss in the commits after `a50d29b4`, or a profile that no longer helps, is not ruled out.
 Alternating both builds on one machine would tell.
+
+## Was it the host?
+
+Plain builds of `a50d29b4` and the later `2f380d84` took turns, saturated for 8 s on loopback with a million rows. Cells are updates a second, and the seconds for which the host kept the machine's cores waiting.
+
+| Build | First | Second | Third |
+|---|--:|--:|--:|
+| `a50d29b4` | 47,700; 22 | 55,400; 2.4 | 55,500; 1.2 |
+| `2f380d84` | 47,400; 23 | 46,100; 11 | 58,100; 0.5 |
+
+With like waits the two are alike, and a busy host costs either 14 to 20%. So the later code shows no loss. The shipped program's own gain has still not been measured again.
