@@ -16,15 +16,16 @@ KEPT = "WITH (keep_changes = '1 hour')"
 class Feed:
     """Asks another node for each page."""
 
-    def __init__(self, cluster, tables, snapshot=False):
+    def __init__(self, cluster, tables, snapshot=False, numbers=None):
         self.urls, self.tables, self.snapshot, self.cursor = cluster.urls, tables, snapshot, None
+        self.decoder = json.JSONDecoder(parse_float=numbers, parse_int=numbers)
 
     def page(self):
         self.urls.append(self.urls.pop(0))
         with psycopg.connect(self.urls[0], autocommit=True) as db:
             call = "SELECT leasegrid_feed(%s, cursor => %s, snapshot => %s)"
             [text] = db.execute(call, [self.tables, self.cursor, self.snapshot]).fetchone()
-        *events, self.mark = map(json.loads, text.split("\n"))
+        *events, self.mark = map(self.decoder.decode, text.split("\n"))
         self.cursor = self.mark["cursor"]
         return events
 
@@ -96,6 +97,26 @@ def test_values_are_as_to_json_gives_them(cluster, db):
     del event["after"]["leasegrid_rowid"]
     assert event["after"] == expected
     db.execute("DROP TABLE motley")
+
+
+def test_a_key_has_one_spelling_from_its_insert_to_its_deletion(cluster, db):
+    columns = "a interval, b numeric, c numeric(6, 2), d float8, e char(3), f numeric[], g interval"
+    db.execute(f"CREATE TABLE spelt ({columns}, PRIMARY KEY (a, b, c, d, e, f, g)) {KEPT}")
+    longest = "2147483647 months 45 days"
+    db.execute(f"INSERT INTO spelt VALUES ('45 days', 1.50, 3, '-0', 'x', '{{1.0}}', '{longest}')")
+    feed = Feed(cluster, "spelt", snapshot=True, numbers=str)
+    [_, first] = feed.read()
+    db.execute("UPDATE spelt SET a = '1080 hours', b = 1.5, d = 0")
+    db.execute("DELETE FROM spelt")
+    db.execute(f"INSERT INTO spelt VALUES ('1 mon 15 days', 1.5, 3, 0, 'x ', '{{1}}', '{longest}')")
+    updated, deleted, again = feed.read()
+    key = {"a": "1 mon 15 days", "b": "1.5", "c": "3.00", "d": "0", "e": "x  ", "f": ["1"]}
+    key["g"] = "178956970 years 7 mons 45 days"
+    assert [first["after"], updated["after"], deleted["before"], again["after"]] == 4 * [key]
+    assert first["as_stored"] == {"a": "45 days", "b": "1.50", "d": "-0", "f": ["1.0"]}
+    assert updated["as_stored"] == {"a": "1080:00:00", "f": ["1.0"]}
+    assert "as_stored" not in again
+    db.execute("DROP TABLE spelt")
 
 
 def test_a_late_reader_sees_each_change_as_the_table_was_then(cluster, db):

@@ -249,8 +249,13 @@ impl Reader<'_> {
             INTERVAL => {
                 let span = i128::from_be_bytes(self.chunk()?) ^ i128::MIN;
                 let day = Interval { days: 1, ..Interval::default() }.span();
-                let (days, micros) = (span / day, (span % day) as i64);
-                Interval { months: (days / 30).try_into().ok()?, days: (days % 30) as i32, micros }.into()
+                // What one unit cannot hold goes to the next.
+                let count =
+                    |span: i128, unit: i128| (span / unit).clamp(i32::MIN.into(), i32::MAX.into()) as i32;
+                let mut interval = Interval { months: count(span, 30 * day), ..Interval::default() };
+                interval.days = count(span - interval.span(), day);
+                interval.micros = (span - interval.span()).try_into().ok()?;
+                interval.into()
             }
             UUID => Value::Uuid(self.chunk()?),
             ARRAY if !in_array => {

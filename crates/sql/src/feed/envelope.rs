@@ -6,7 +6,7 @@ use lg_catalog::{Column, Shape, type_sql};
 use lg_rows::RowChange;
 use lg_types::{Result, Timestamp};
 use lg_value::json::{from_value, quote};
-use lg_value::{Context, Field, Row, Type, Value, key};
+use lg_value::{Coercion, Context, Field, Row, Type, Value, key};
 
 use crate::session::micros_since_1970;
 
@@ -40,6 +40,13 @@ fn json(value: &Value, ty: &Type) -> String {
     if text.contains(['\n', '\r']) { text.replace(['\n', '\r'], " ") } else { text }
 }
 
+/// A key's value, in the one spelling of all that equal it. A deletion knows only the encoded key, in which
+/// 1.50 is 1.5 and 24 hours are a day, and a reader must find the row by that text.
+fn key_json(value: &Value, ty: &Type) -> Result<String> {
+    let plainest = key::decode(&key::encode([value]))?.swap_remove(0);
+    Ok(json(&plainest.cast(ty, ty, Coercion::Assignment, &Context::default())?, ty))
+}
+
 impl Lines {
     pub fn new(now: Timestamp) -> Lines {
         Lines { text: String::new(), now: (now, micros_since_1970() / 1000) }
@@ -55,10 +62,10 @@ impl Lines {
             (None, Some(false)) => return Ok(()),
             (None, _) => {
                 let member = |(&nth, value): (&usize, Value)| {
-                    format!("{}:{}", of.names[nth], json(&value, &of.shape.columns[nth].ty))
+                    Ok(format!("{}:{}", of.names[nth], key_json(&value, &of.shape.columns[nth].ty)?))
                 };
-                let key =
-                    Vec::from_iter(of.shape.key.iter().zip(key::decode(&change.position.key)?).map(member));
+                let values = of.shape.key.iter().zip(key::decode(&change.position.key)?);
+                let key = values.map(member).collect::<Result<Vec<_>>>()?;
                 let _ = write!(self.text, r#"{{"op":"d","before":{{{}}},"after":null"#, key.join(","));
             }
             (Some(row), Some(false)) => self.new_row(of, "c", row)?,
@@ -97,23 +104,33 @@ impl Lines {
 
     fn new_row(&mut self, of: &Envelope, op: &str, row: &Row) -> Result<()> {
         self.text.extend([r#"{"op":""#, op, r#"","before":null,"after":{"#]);
-        let (mut fields, mut comma) = (row.fields()?, "");
-        for (Column { ty, missing, hidden, .. }, name) in of.shape.columns.iter().zip(&of.names) {
-            let field = fields.next().transpose()?;
+        let (mut fields, mut comma, mut respelt) = (row.fields()?, "", Vec::new());
+        for (nth, Column { ty, missing, hidden, .. }) in of.shape.columns.iter().enumerate() {
+            let (name, field) = (&of.names[nth], fields.next().transpose()?);
             if !hidden {
                 self.text.extend([std::mem::replace(&mut comma, ","), name, ":"]);
                 match field {
-                    Some(field) => self.field(field, ty)?,
+                    Some(field) if self.plain_field(field, ty) => {}
+                    Some(field) if of.shape.key.contains(&nth) => {
+                        let value = field.value()?.into();
+                        let (shown, stored) = (key_json(&value, ty)?, json(&value, ty));
+                        self.text += &shown;
+                        respelt.extend((shown != stored).then(|| format!("{name}:{stored}")));
+                    }
+                    Some(field) => self.text += &json(&field.value()?.into(), ty),
                     None => self.text += &json(missing, ty),
                 }
             }
         }
         self.text.push('}');
+        if !respelt.is_empty() {
+            let _ = write!(self.text, r#","as_stored":{{{}}}"#, respelt.join(","));
+        }
         Ok(())
     }
 
-    /// One core shows all of a feed, so the commonest values skip their copies.
-    fn field(&mut self, field: Field, ty: &Type) -> Result<()> {
+    /// One core shows all of a feed, so the commonest values skip their copies. Returns whether this was one.
+    fn plain_field(&mut self, field: Field, ty: &Type) -> bool {
         let is_plain =
             |text: &&str| text.bytes().fold(true, |all, byte| all & !matches!(byte, ..b' ' | b'"' | b'\\'));
         match ty {
@@ -123,9 +140,9 @@ impl Lines {
             Type::Int2 | Type::Int4 | Type::Int8 if let Some(number) = field.as_i64() => {
                 _ = write!(self.text, "{number}")
             }
-            _ => self.text += &json(&field.value()?.into(), ty),
+            _ => return false,
         }
-        Ok(())
+        true
     }
 
     /// Times are strings, since many readers of JSON round numbers of that size.
