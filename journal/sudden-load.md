@@ -4,7 +4,7 @@
 
 A load that fell on one tablet took 10 to 20 s to spread over a large cluster. The main job does the same to its newest tablet after every load of the tables.
 
-Real clusters on a shared machine were too noisy to show why, so `crates/sim/tests/sudden_load.rs` runs whole nodes on a paused clock. Clients begin to update one tablet's rows evenly, and
+Real clusters on a shared machine were too noisy to show why, so `crates/sim/tests/nodes/sudden_load.rs` runs whole nodes on a paused clock. Clients begin to update one tablet's rows evenly, and
 the table gives the share of those rows at the fullest owner. Each row adds to the one above.
 
 | After 2 s | 8 nodes; 0.125 is even | 50 nodes; 0.02 is even |

@@ -12,5 +12,5 @@
   of those. A tablet with a frozen snapshot does not merge. A snapshot stays for 15 s after its gateway dies, a backup's for 60 s, and for 20 s after
   the backup ends; a drain waits that long. The tablet log has two more entries.
 - **What is left:** a tablet keeps 64 snapshots at most. Frozen segments are not repaired, so three disks lost for good during one backup can fail it.
-- **Test:** `crates/tablet/tests/kept.rs`, `long_reads_keep_their_snapshot.py` and `backup_keeps_its_snapshot.py` in `tests/faults/fixed`, and `backup_loses_its_snapshot.py` and
+- **Test:** `crates/tablet/tests/owner/kept.rs`, `long_reads_keep_their_snapshot.py` and `backup_keeps_its_snapshot.py` in `tests/faults/fixed`, and `backup_loses_its_snapshot.py` and
   `backup_outlasts_faults.py` in `tests/faults/long`.

@@ -7,4 +7,4 @@
   that was planned earlier borrows the few that it names, within half of the limit. Beyond that it fails with `58000`, and can be planned again.
   Lists of segments that no snapshot can read any more are dropped, where one old pin used to keep them all.
 - **Cost:** as there.
-- **Test:** `crates/tablet/tests/kept.rs`, and `tests/faults/long/backup_starves_beside_writes.py`.
+- **Test:** `crates/tablet/tests/owner/kept.rs`, and `tests/faults/long/backup_starves_beside_writes.py`.

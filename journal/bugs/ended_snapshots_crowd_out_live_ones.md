@@ -7,5 +7,5 @@
 - **Fix:** the end is logged at once, and the gateway asks until that is saved. An owner that has never heard from a snapshot's gateway hands over only the rest
   of its term, so moves do not renew what a dead gateway left either.
 - **Cost:** see [planned_move_loses_young_snapshot](planned_move_loses_young_snapshot.md).
-- **Test:** `tests/faults/long/ended_snapshots_crowd_out_live_ones.py`. In `crates/tablet/tests/kept.rs`, `every_kept_snapshot_is_frozen_before_a_flush_passes_it` and
+- **Test:** `tests/faults/long/ended_snapshots_crowd_out_live_ones.py`. In `crates/tablet/tests/owner/kept.rs`, `every_kept_snapshot_is_frozen_before_a_flush_passes_it` and
   `moves_do_not_renew_a_snapshot_whose_gateway_is_silent`.

@@ -7,4 +7,4 @@
 - **Fix:** the ration is gone. One job freezes all of them before the flush, 16 at a time. Each writes only the versions since an earlier one, and shares that one's
   runs. They form a Fenwick tree, so of 64 none has over seven more runs, and no version is written over seven times.
 - **Cost:** a flush waits for that job. It writes less than four whole flushes did, unless most rows change between snapshots, but in up to 64 small segments.
-- **Test:** `tests/faults/long/many_kept_snapshots_are_lost_to_writes.py`, which did not show it on a busy machine, and `every_kept_snapshot_is_frozen_before_a_flush_passes_it` in `crates/tablet/tests/kept.rs`.
+- **Test:** `tests/faults/long/many_kept_snapshots_are_lost_to_writes.py`, which did not show it on a busy machine, and `every_kept_snapshot_is_frozen_before_a_flush_passes_it` in `crates/tablet/tests/owner/kept.rs`.

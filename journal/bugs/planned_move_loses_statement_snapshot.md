@@ -7,4 +7,4 @@
   Pinning at once would cost every statement a message, and let those that have ended take the places of live ones.
 - **Cost:** a tablet on which snapshots are being taken moves up to 350 ms later. It serves meanwhile, but writers may add only 2 MiB, as during the flush.
 - **What is left:** a gateway whose pin is over 100 ms late, as when it is paused.
-- **Test:** `tests/faults/fixed/planned_move_loses_statement_snapshot.py`, and `a_move_waits_for_the_gateways_next_tick` in `crates/tablet/tests/kept.rs`.
+- **Test:** `tests/faults/fixed/planned_move_loses_statement_snapshot.py`, and `a_move_waits_for_the_gateways_next_tick` in `crates/tablet/tests/owner/kept.rs`.

@@ -9,4 +9,4 @@
   64 of their own. What it cannot freeze, as on full disks, it still carries. A statement's snapshot is pinned within 250 ms, where it was a second.
 - **Cost:** four times a second, a gateway whose REPEATABLE READ transactions have ended asks each tablet once more. A move under such readers may wait for one more flush.
 - **What is left:** see [planned_move_loses_statement_snapshot](planned_move_loses_statement_snapshot.md) and [ended_snapshots_displace_young_one](ended_snapshots_displace_young_one.md).
-- **Test:** `tests/faults/fixed/planned_move_loses_young_snapshot.py`, and `young_snapshots_that_have_scanned_follow_moves` in `crates/tablet/tests/kept.rs`.
+- **Test:** `tests/faults/fixed/planned_move_loses_young_snapshot.py`, and `young_snapshots_that_have_scanned_follow_moves` in `crates/tablet/tests/owner/kept.rs`.

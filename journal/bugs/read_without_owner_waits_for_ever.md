@@ -6,4 +6,4 @@
 - **Fix.** A request that has waited 10 s asks the owner every 5 s whether the tablet works. If it has not for 10 s, the request fails with the cause: `58000`,
   `53100` for full disks, or `40003` if it may yet be saved. A tablet whose stores are up, and may only be slow, gets two minutes.
 - **Cost.** A timer for each request, and a small call every 5 s for each long wait.
-- **Tests.** `crates/sim/tests/outages.rs`, and `tests/faults/fixed/read_without_owner_waits_for_ever.py`.
+- **Tests.** `crates/sim/tests/nodes/outages.rs`, and `tests/faults/fixed/read_without_owner_waits_for_ever.py`.

@@ -10,4 +10,4 @@
   fewer writes than before. With a larger budget, memtables can reach 1.5 GiB.
 - **What it broke:** on a small budget, a slow backup beside steady writes starts again and again (`backup_starves_beside_writes`). Before, that took 1 GiB of writes.
   The fix stays, since an owner that outgrows its machine is killed, and takes its successors with it. The cure for both is old row versions on disk.
-- **Test:** `tests/faults/long/written_rows_past_the_budget.py` (283 MiB now), and `crates/tablet/tests/memtables.rs`.
+- **Test:** `tests/faults/long/written_rows_past_the_budget.py` (283 MiB now), and `crates/tablet/tests/owner/memtables.rs`.

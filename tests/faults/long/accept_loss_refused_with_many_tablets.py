@@ -8,6 +8,7 @@ cannot say what they have lost". Nor can the three nodes be removed, so the clus
 import asyncio
 import os
 import sys
+from itertools import combinations
 
 from cluster import cli
 from lib import ask, cluster, connect, verdict
@@ -23,7 +24,10 @@ async def main():
             )
         assert not c.wait_healthy(30)
         catalog = (await ask(c, 1, "SELECT stores FROM leasegrid.tablets"))[0][0].strip("{}").split(",")
-        lost = [i for i in c.members if str(i) not in catalog][:3]
+        voters = {node["id"] for node in c.status(1)["nodes"] if node["voter"]}
+        # The catalog must survive, and so must control: without three of its voters the command rightly refuses.
+        triples = combinations(sorted(c.members, key=lambda i: str(i) in catalog), 3)
+        lost = next(triple for triple in triples if not voters.issuperset(triple))
         via = next(i for i in c.members if i not in lost)
         clients = [await connect(c, via) for _ in range(TABLES)]
         c.kill(*lost)

@@ -1,7 +1,5 @@
 //! Whole nodes on a paused clock, so that the times are the same on any machine.
 
-mod nodes;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -12,7 +10,8 @@ use lg_tablet::protocol::Wait;
 use lg_txn::Table;
 use lg_types::cluster::Control;
 use lg_value::Change;
-use nodes::{ROWS, SECOND, TABLE, create_table, key, start};
+
+use crate::common::{ROWS, SECOND, TABLE, create_table, key, start};
 use tokio::time::{Instant, sleep};
 
 /// The share of the rows that the fullest owner has, some `time` after `clients` have begun to use them evenly.

@@ -1,13 +1,8 @@
 //! A kept snapshot outlives memtables and owners.
 
-#[allow(dead_code)]
-#[path = "owner/cluster.rs"]
-mod cluster;
-
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use cluster::*;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use lg_rows::ScanOptions;
@@ -15,6 +10,8 @@ use lg_tablet::Config;
 use lg_tablet::protocol::*;
 use lg_types::{KeyRange, NodeId, SqlState, Timestamp};
 use tokio::time::sleep;
+
+use crate::cluster::*;
 
 async fn cramped(config: Config) -> Cluster {
     let rows = lg_rows::Config { memtable_bytes: 200 << 10, ..lg_rows::Config::tiny() };

@@ -1,14 +1,11 @@
 //! What an owner does when its memtables pass their limit.
 
-#[allow(dead_code)]
-#[path = "owner/cluster.rs"]
-mod cluster;
-
-use cluster::*;
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
 use lg_types::SqlState;
 use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
 
 async fn limited_to(memtable_bytes: u64, config: Config) -> Cluster {
     let rows = lg_rows::Config { memtable_bytes, ..Default::default() };

@@ -1,7 +1,5 @@
 //! A request fails if its tablet is out of service, and only then. The clock is paused.
 
-mod nodes;
-
 use std::future::pending;
 use std::sync::Arc;
 
@@ -13,7 +11,8 @@ use lg_tablet::protocol::Wait;
 use lg_txn::{Locking, Table};
 use lg_types::{Mode, SqlState};
 use lg_value::{Change, Row, Value};
-use nodes::{ROWS, SECOND, TABLE, create_table, key, start};
+
+use crate::common::{ROWS, SECOND, TABLE, create_table, key, start};
 use tokio::time::{sleep, timeout};
 
 async fn six_nodes(network: &MemoryNetwork) -> (Vec<Arc<Node>>, Vec<Arc<MemoryDisk>>) {

@@ -1,7 +1,5 @@
 //! A range in one tablet takes no more rounds than a key, and stays whole if that tablet turns out to have split.
 
-mod nodes;
-
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +12,8 @@ use lg_tablet::protocol::{Revoke, Wait};
 use lg_txn::{Locking, Table, Terms};
 use lg_types::cluster::{Control, Wish};
 use lg_types::{KeyRange, Mode, NodeId, Span, SqlState};
-use nodes::{SECOND, TABLE, create_table, key, start};
+
+use crate::common::{SECOND, TABLE, create_table, key, start};
 use tokio::time::{Instant, sleep};
 
 const HOP: Duration = Duration::from_millis(10);

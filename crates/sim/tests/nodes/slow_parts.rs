@@ -1,7 +1,5 @@
 //! Long links and slow disks cost time, and nothing else. The clock is paused.
 
-mod nodes;
-
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +13,8 @@ use lg_txn::{Locking, Session, Table};
 use lg_types::cluster::{Control, TabletInfo};
 use lg_types::{Mode, Result, SqlState};
 use lg_value::{Change, Row, Value};
-use nodes::{ROWS, SECOND, TABLE, create_table, key, start};
+
+use crate::common::{ROWS, SECOND, TABLE, create_table, key, start};
 use tokio::time::{sleep, timeout};
 
 /// Half of the longest round trip that the manual allows.
