@@ -16,8 +16,10 @@ mod sequence;
 mod signature;
 mod status;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use lg_catalog::Catalog;
 use lg_query::Effect;
 use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
@@ -129,6 +131,8 @@ pub struct Request {
     args: Vec<Value>,
     /// The types of the arguments that are keys.
     key_types: [Type; 2],
+    /// Its first argument is a literal or a parameter. As a sequence's name, it keeps the meaning that it first had.
+    has_fixed_name: bool,
     context: Context,
 }
 
@@ -136,7 +140,9 @@ impl Request {
     pub fn new(call: Call, exprs: &[Expr], args: Vec<Value>, inputs: &Inputs) -> Request {
         let key_types =
             [1, 2].map(|position| exprs.get(position).map_or(Type::Unknown, |key| key.ty.clone()));
-        Request { call, args, key_types, context: *inputs.context }
+        let has_fixed_name =
+            exprs.first().is_some_and(|name| matches!(name.kind, Kind::Const(_) | Kind::Param(_)));
+        Request { call, args, key_types, has_fixed_name, context: *inputs.context }
     }
 }
 
@@ -158,10 +164,16 @@ impl Executor<'_> {
         }
     }
 
+    /// What names meant when the statement began.
+    pub fn first_names(&self) -> Arc<Catalog> {
+        self.attempt.first_names.clone().unwrap_or_else(|| self.session.searched_catalog().into())
+    }
+
     /// Subqueries that are written after the call have already `used` some settings. NULL stands for any.
     fn set_config(&mut self, name: &str, value: Option<&str>, local: bool, used: &[Value]) -> Result<Value> {
         let is_used = used.iter().any(|own| own.as_str().is_none_or(|own| own.eq_ignore_ascii_case(name)));
         let before = is_used.then(|| self.session.facts().setting(name).map(str::to_owned).ok());
+        self.attempt.first_names = Some(self.first_names());
         self.session.set(name, value, local)?;
         let after = self.session.facts().setting(name)?.to_owned();
         if before.is_some_and(|before| before.as_ref() != Some(&after)) {
@@ -175,6 +187,8 @@ impl Executor<'_> {
 
     async fn call_rare(&mut self, request: Request, rows_left: usize) -> Result<Value> {
         self.session.confirm_rights().await?;
+        let first_names = self.attempt.first_names.clone().filter(|_| request.has_fixed_name);
+        let named = |text| sequence::Name { text, as_in: first_names.as_deref() };
         match (request.call, &request.args[..]) {
             (Call::Revoke | Call::RevokeRange, _) => self.revoke(&request).await,
             (Call::SetConfig, [Value::Text(name), value, local, used @ ..]) => {
@@ -187,22 +201,26 @@ impl Executor<'_> {
             }
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Call::NextValue, [Value::Text(name)]) => {
-                sequence::next_value(self.session, name, rows_left).await.map(Value::Int)
+                sequence::next_value(self.session, named(name), rows_left).await.map(Value::Int)
             }
             (Call::CurrentValue | Call::LastValue, name) => {
-                sequence::current_value(self.session, name.first().and_then(Value::as_str))
+                sequence::current_value(self.session, name.first().and_then(Value::as_str).map(named))
                     .await
                     .map(Value::Int)
             }
             (Call::SetValue, [Value::Text(name), Value::Int(value), called @ ..]) => {
                 // A second try would take back values that others have been given since the first.
                 self.attempt.acted = true;
-                sequence::set_value(self.session, name, *value, called != [Value::Bool(false)])
+                sequence::set_value(self.session, named(name), *value, called != [Value::Bool(false)])
                     .await
                     .map(|()| Value::Int(*value))
             }
-            (Call::SequenceEnd, [Value::Text(name)]) => sequence::last_value_given(self.session, name).await,
-            (Call::SequenceNext, [Value::Text(name)]) => sequence::value_to_come(self.session, name).await,
+            (Call::SequenceEnd, [Value::Text(name)]) => {
+                sequence::last_value_given(self.session, named(name)).await
+            }
+            (Call::SequenceNext, [Value::Text(name)]) => {
+                sequence::value_to_come(self.session, named(name)).await
+            }
             (Call::Clock, [Value::Int(floor)]) => {
                 clock::raise_clock(self.session, *floor).await.map(Value::Int)
             }

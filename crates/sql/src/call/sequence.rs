@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, FIRST_OID, FullName, Oid, Privilege, Sequence};
+use lg_catalog::{
+    Catalog, FIRST_OID, FullName, Oid, Privilege, Relation, Search, Sequence, no_such_relation,
+};
 use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
@@ -178,13 +180,32 @@ fn exhausted(sequence: &Sequence) -> Error {
     error!(SEQUENCE_EXHAUSTED, "nextval: reached the end of sequence \"{}\"", sequence.name)
 }
 
-async fn find(session: &mut Session, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
+/// How a call names its sequence.
+#[derive(Clone, Copy)]
+pub(super) struct Name<'a> {
+    pub text: &'a str,
+    /// Where it is looked up, if not in the session's present catalog and path.
+    pub as_in: Option<&'a Catalog>,
+}
+
+impl Name<'_> {
+    fn relation<'c>(self, catalog: &'c Catalog, search: &Search) -> Result<Relation<'c>> {
+        let Some(earlier) = self.as_in else { return relation_in_text(catalog, search, self.text) };
+        match relation_in_text(earlier, &earlier.search, self.text) {
+            Ok(then) => catalog.relation_numbered(then.oid).ok_or_else(|| no_such_relation(self.text)),
+            // This node's copy may have been behind.
+            Err(_) => relation_in_text(catalog, &earlier.search, self.text),
+        }
+    }
+}
+
+async fn find(session: &mut Session, name: Name<'_>, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
     session.confirm_catalog().await?;
     let (search, role) = (session.search(), session.role.clone());
     session
         .in_catalog(|catalog: &Arc<Catalog>| {
-            let found = relation_in_text(catalog, &search, name)?.entry.sequence();
-            let sequence = found.ok_or_else(|| lg_catalog::no_such_relation(name))?;
+            let found = name.relation(catalog, &search)?.entry.sequence();
+            let sequence = found.ok_or_else(|| no_such_relation(name.text))?;
             let may =
                 |relation: &FullName, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
             // Whoever may insert into a table may take values for its serial columns.
@@ -199,11 +220,11 @@ async fn find(session: &mut Session, name: &str, privileges: &[Privilege]) -> Re
         .await
 }
 
-pub(super) async fn next_value(session: &mut Session, name: &str, rows_left: usize) -> Result<i64> {
+pub(super) async fn next_value(session: &mut Session, name: Name<'_>, rows_left: usize) -> Result<i64> {
     session.check_writable("nextval()")?;
     loop {
         let sequence = find(session, name, &[Privilege::Usage, Privilege::Update]).await?;
-        name.clone_into(&mut session.sequences.last_called.0);
+        name.text.clone_into(&mut session.sequences.last_called.0);
         session.sequences.last_called.1 = sequence.oid;
         if let Some(kept) = session.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {
             let is_confirmed =
@@ -242,7 +263,7 @@ pub(super) async fn next_value(session: &mut Session, name: &str, rows_left: usi
 }
 
 /// Of the named sequence, or else of the last one used.
-pub(super) async fn current_value(session: &mut Session, name: Option<&str>) -> Result<i64> {
+pub(super) async fn current_value(session: &mut Session, name: Option<Name<'_>>) -> Result<i64> {
     let oid = match name {
         Some(name) => Some(find(session, name, &[Privilege::Usage, Privilege::Select]).await?.oid),
         None => session.sequences.as_seen().last,
@@ -254,20 +275,20 @@ pub(super) async fn current_value(session: &mut Session, name: Option<&str>) -> 
 }
 
 /// The last value that any session has taken, or NULL.
-pub(super) async fn last_value_given(session: &mut Session, name: &str) -> Result<Value> {
+pub(super) async fn last_value_given(session: &mut Session, name: Name<'_>) -> Result<Value> {
     let sequence = find(session, name, &[Privilege::Usage, Privilege::Select]).await?;
     let Position { value, is_given } = counter::read_position(session, &sequence).await?;
     Ok(is_given.then_some(value).into())
 }
 
 /// What it would give next, or NULL if it has run out. After a restart, the last value does not tell.
-pub(super) async fn value_to_come(session: &mut Session, name: &str) -> Result<Value> {
+pub(super) async fn value_to_come(session: &mut Session, name: Name<'_>) -> Result<Value> {
     let sequence = find(session, name, &[Privilege::Usage, Privilege::Select]).await?;
     let next = counter::read_position(session, &sequence).await?.next(&sequence);
     Ok(next.filter(|next| (sequence.min..=sequence.max).contains(next)).into())
 }
 
-pub(super) async fn set_value(session: &mut Session, name: &str, value: i64, called: bool) -> Result<()> {
+pub(super) async fn set_value(session: &mut Session, name: Name<'_>, value: i64, called: bool) -> Result<()> {
     session.check_writable("setval()")?;
     loop {
         let sequence = find(session, name, &[Privilege::Update]).await?;
@@ -275,7 +296,7 @@ pub(super) async fn set_value(session: &mut Session, name: &str, value: i64, cal
         if !(min..=max).contains(&value) {
             return Err(error!(
                 NUMERIC_OUT_OF_RANGE,
-                "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
+                "setval: value {value} is out of bounds for sequence \"{}\" ({min}..{max})", name.text
             ));
         }
         if counter::set_counter(session, &sequence, Position { value, is_given: called }).await?.is_some() {

@@ -33,6 +33,8 @@ pub struct Attempt {
     pub catalog: Option<Arc<Catalog>>,
     /// What no tablet would refuse of that, until it has its first rows.
     pub meanings: Option<Arc<Meanings>>,
+    /// The catalog and search path that it began with, once a cursor or `set_config` may let them change.
+    pub first_names: Option<Arc<Catalog>>,
     /// What it has read without a snapshot, if its client may take its rows later.
     pub lookups: Option<Vec<lg_txn::Extent>>,
     pub wrote: bool,

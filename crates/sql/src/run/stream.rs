@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::vec;
 
+use lg_catalog::Catalog;
 use lg_types::{Error, HashSet, Key, Result, Timestamp, error, shrunk};
 use lg_value::{Expr, Value};
 
@@ -31,6 +32,8 @@ pub struct Stream {
     progress: Progress,
     /// If it locks.
     meanings: Option<Arc<Meanings>>,
+    /// If it makes calls.
+    first_names: Option<Arc<Catalog>>,
 }
 
 /// How far a pipeline has come.
@@ -140,7 +143,9 @@ impl Executor<'_> {
         };
         let meanings = self.attempt.meanings.clone().filter(|_| locks);
         let more = (!matches!(progress.origin, Origin::Finished)).then(|| {
-            Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress, meanings })
+            let first_names = pipeline.has_effects().then(|| self.first_names());
+            let (pipeline, execution) = (pipeline.clone(), execution.clone());
+            Box::new(Stream { pipeline, execution, progress, meanings, first_names })
         });
         Ok(Output { more, ..Output::rows("SELECT", Count::Returned, rows) })
     }
@@ -158,7 +163,10 @@ impl Executor<'_> {
 
     /// At most `wanted` rows, or `None` at the end. The batch before that may be empty.
     pub async fn next_rows(&mut self, stream: &mut Stream, wanted: usize) -> Result<Option<Vec<Values>>> {
-        match self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await {
+        let outer = std::mem::replace(&mut self.attempt.first_names, stream.first_names.clone());
+        let rows = self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await;
+        self.attempt.first_names = outer;
+        match rows {
             Err(error) => {
                 let error = self.conflict_if_reached(error);
                 Err(self.session.txn.cause_of(error).await)
