@@ -3,6 +3,7 @@
 mod closed_loop;
 pub mod main_job;
 mod orders;
+mod owners;
 mod tpcc;
 
 use clap::Subcommand;

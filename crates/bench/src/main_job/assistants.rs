@@ -23,7 +23,7 @@ use super::driver::{self, Outcomes, Pace};
 use super::ledger::{Ledger, News};
 use super::{Options, Shared};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// An insert waits up to this long for its id.
 const TURN: Duration = Duration::from_millis(4);
 const LEAD_STARTS_WITHIN: Duration = Duration::from_secs(10);
@@ -32,6 +32,7 @@ const LEAD_STARTS_WITHIN: Duration = Duration::from_secs(10);
 struct Welcome {
     data: Tidewater,
     has_leases: bool,
+    route: bool,
     connections: (u32, u32),
     newest: u64,
 }
@@ -98,8 +99,8 @@ impl Assistants {
             let edge =
                 |index| (u64::from(options.connections) * index / u64::from(options.assistants)) as u32;
             let mut line = Line::new(listener.accept().await?.0).await?;
-            let connections = (edge(index), edge(index + 1));
-            line.send(&Welcome { data, has_leases, connections, newest: ledger.newest() }).await?;
+            let (route, connections) = (options.route, (edge(index), edge(index + 1)));
+            line.send(&Welcome { data, has_leases, route, connections, newest: ledger.newest() }).await?;
             let ((steps, next_step), (finish, done)) = (mpsc::channel(1), mpsc::channel(1));
             let ((count, turns), ledger) = (watch::channel(0), ledger.clone());
             tokio::spawn(async move {
@@ -181,10 +182,10 @@ pub async fn assist(options: &Options, address: &str) -> Result<()> {
         }
     };
     let mut line = Line::new(stream).await?;
-    let Welcome { data, has_leases, connections, newest } =
+    let Welcome { data, has_leases, route, connections, newest } =
         line.receive().await?.context("the lead has hung up")?;
     let job = Arc::new(Shared {
-        options: options.clone(),
+        options: Options { route, ..options.clone() },
         data,
         ledger: Arc::new(Ledger::for_assistant(newest)),
         scans_by_region: Default::default(),

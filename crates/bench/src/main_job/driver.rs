@@ -4,6 +4,7 @@
 //! from the planned arrival to the acknowledgement, so time in the queue and in retries counts.
 
 mod arrivals;
+mod routes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -12,7 +13,7 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,10 +23,11 @@ use lg_types::SqlState;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::task::{JoinHandle, LocalSet, spawn_local};
+use tokio::task::{JoinHandle, JoinSet, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::arrivals::Arrivals;
+use self::routes::Routes;
 use super::Shared;
 use super::orders::{Attempt, saved_nothing};
 use super::report::Timings;
@@ -101,6 +103,7 @@ struct Signals {
     measuring_since: OnceLock<Instant>,
     stopped_at: OnceLock<Instant>,
     arrivals: Arrivals,
+    routes: Routes,
 }
 
 impl Signals {
@@ -116,6 +119,7 @@ impl Signals {
 pub struct Traffic {
     signals: Arc<Signals>,
     threads: Vec<JoinHandle<Result<Outcomes>>>,
+    following: JoinSet<()>,
 }
 
 /// Returns once every connection is open.
@@ -123,7 +127,13 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let (first, connections) = (job.connections.start, job.connections.len() as u32);
     let threads = job.options.threads.unwrap_or(cores.div_ceil(4)).min(connections);
-    let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new() };
+    let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new(), following: JoinSet::new() };
+    if job.options.route {
+        let nodes = job.options.url.len() as u32;
+        ensure!(connections >= threads * nodes, "--route needs a connection from each thread to each node");
+        let (job, signals) = (job.clone(), traffic.signals.clone());
+        traffic.following.spawn(async move { signals.routes.follow(&job).await });
+    }
     let mut connected = Vec::new();
     for thread in 0..threads {
         let share = first + connections * thread / threads..first + connections * (thread + 1) / threads;
@@ -133,7 +143,7 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
             let runtime = runtime_with_naps()?;
             LocalSet::new().block_on(&runtime, async {
                 let connect =
-                    async |mut node: usize| job.connect(&mut node).await.map(|client| (node, client));
+                    async |node: usize| job.connect(&mut { node }).await.map(|client| (node, client));
                 let logins = stream::iter(share).map(|node| connect(node as usize));
                 let clients = logins.buffered(LOGINS_AT_ONCE).try_collect().await?;
                 let (go, wait) = oneshot::channel();
@@ -201,15 +211,21 @@ enum Fate {
     Failed,
 }
 
-/// One thread's queue and connections.
+/// Orders that wait for a connection.
+struct Queue {
+    orders: RefCell<VecDeque<(Instant, Order)>>,
+    /// One for each order. It is fair, so all connections take turns.
+    permits: Semaphore,
+}
+
+/// One thread's queues and connections.
 struct Pool {
     job: Arc<Shared>,
     signals: Arc<Signals>,
     rng: RefCell<Rng>,
-    queue: RefCell<VecDeque<(Instant, Order)>>,
-    /// One permit for each queued order. It is fair, so all connections take turns.
-    queued: Semaphore,
-    /// Connections that wait, and for which no order is queued.
+    /// One for each node with `--route`, and otherwise one for all.
+    queues: Vec<Queue>,
+    /// Connections that wait, less the orders that are queued.
     free: Cell<usize>,
     freed: Notify,
     outcomes: RefCell<Outcomes>,
@@ -219,8 +235,11 @@ impl Pool {
     fn new(job: Arc<Shared>, signals: Arc<Signals>, thread: u32) -> Rc<Pool> {
         // Each trial draws new keys.
         let rng = Rng::with_seed(job.data.seed ^ job.ledger.newest() << 8 ^ u64::from(thread) << 44).into();
-        let (queue, free, freed, outcomes) = Default::default();
-        Rc::new(Pool { job, signals, rng, queue, queued: Semaphore::new(0), free, freed, outcomes })
+        let queues = 0..if job.options.route { job.options.url.len() } else { 1 };
+        let queues =
+            queues.map(|_| Queue { orders: RefCell::default(), permits: Semaphore::new(0) }).collect();
+        let (free, freed, outcomes) = Default::default();
+        Rc::new(Pool { job, signals, rng, queues, free, freed, outcomes })
     }
 
     async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
@@ -234,7 +253,7 @@ impl Pool {
             let pool = self.clone();
             spawn_local(async move {
                 pool.offer(updates * REQUESTS_PER_UPDATE).await;
-                pool.queued.add_permits(connections);
+                pool.queues.iter().for_each(|queue| queue.permits.add_permits(connections));
             });
         }
         serving.await?;
@@ -247,7 +266,7 @@ impl Pool {
 
     /// Returns once all that arrived before the stop are taken.
     async fn offer(&self, per_second: f64) {
-        let Signals { arrivals, stopped_at, .. } = &*self.signals;
+        let Signals { arrivals, stopped_at, routes, .. } = &*self.signals;
         while stopped_at.get().is_none_or(|&end| arrivals.next() <= end) {
             tokio::select! {
                 biased;
@@ -257,28 +276,32 @@ impl Pool {
             let until = stopped_at.get().copied().unwrap_or_else(Instant::now);
             let due = std::iter::from_fn(|| arrivals.take(until, per_second, &mut self.rng.borrow_mut()));
             for arrival in due.take(self.free.get()) {
-                self.queue.borrow_mut().push_back((arrival, self.draw()));
+                let order = self.draw();
+                let owner = self.job.options.route.then(|| routes.of(order, self.job.ledger.newest()));
+                let queue = &self.queues[owner.unwrap_or(0)];
+                queue.orders.borrow_mut().push_back((arrival, order));
                 self.free.update(|free| free - 1);
-                self.queued.add_permits(1);
+                queue.permits.add_permits(1);
             }
         }
     }
 
-    async fn next(&self, pace: Pace) -> Option<(Instant, Order)> {
+    async fn next(&self, queue: &Queue, pace: Pace) -> Option<(Instant, Order)> {
         match pace {
             Pace::Closed => (!self.signals.has_stopped()).then(|| (Instant::now(), self.draw())),
             Pace::Open(_) => {
                 self.free.update(|free| free + 1);
                 self.freed.notify_one();
-                self.queued.acquire().await.ok()?.forget();
-                self.queue.borrow_mut().pop_front()
+                queue.permits.acquire().await.ok()?.forget();
+                queue.orders.borrow_mut().pop_front()
             }
         }
     }
 
     async fn serve(self: Rc<Self>, node: usize, client: Client, pace: Pace) {
         let mut connection = Connection { node, client: Some(client) };
-        while let Some((arrival, mut order)) = self.next(pace).await {
+        let queue = &self.queues[node % self.queues.len()];
+        while let Some((arrival, mut order)) = self.next(queue, pace).await {
             let sent = Instant::now();
             let mut deadline = sent + DEADLINE;
             if sent >= arrival + DEADLINE {

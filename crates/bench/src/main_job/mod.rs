@@ -69,6 +69,9 @@ pub struct Options {
     /// Connections of the order service.
     #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     pub connections: u32,
+    /// Send each order to the node that owns its row, as a routing pool would. The main job itself does not.
+    #[arg(long, requires = "rate")]
+    pub route: bool,
     /// Threads that generate the load. By default about one for every four cores.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,

@@ -3,11 +3,9 @@
 //! Each kind of work runs by itself, in a closed loop. The first wrong answer ends the run.
 
 mod data;
-mod owners;
 mod work;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -17,8 +15,8 @@ use lg_client::{Client, Url};
 use tokio::sync::watch;
 
 use crate::closed_loop::{self, Measurement, Period, Worker};
+use crate::owners::Owners;
 use data::Shop;
-use owners::Owners;
 use work::{Clerk, Work};
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -88,7 +86,7 @@ pub async fn run(options: Options) -> Result<()> {
             let clerks = try_join_all(connects).await?;
             let measured = tokio::select! {
                 measured = measure(&options, &mut client, work, clerks) => measured,
-                Err(error) = follow_owners(&options.url, &owners), if work == Work::LeaseDirect => Err(error),
+                Err(error) = Owners::follow("shop_orders", &options.url, &owners), if work == Work::LeaseDirect => Err(error),
             };
             let measured = measured.with_context(|| format!("{work:?} with {clients} clients"))?;
             measured.print(options.json)?;
@@ -120,14 +118,6 @@ async fn measure(
         );
     }
     Ok(measured)
-}
-
-async fn follow_owners(urls: &[Url], owners: &watch::Sender<Owners>) -> Result<()> {
-    let mut client = Client::connect(&urls[0]).await?;
-    loop {
-        owners.send_replace(Owners::read(&mut client, urls).await?);
-        tokio::time::sleep(Duration::from_millis(500)).await;
-    }
 }
 
 impl Worker for (Clerk, Work) {

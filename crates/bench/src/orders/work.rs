@@ -8,7 +8,7 @@ use lg_client::{Answer, Client, Param};
 use tokio::sync::watch;
 
 use super::data::{OPEN_STATUSES, Shop};
-use super::owners::Owners;
+use crate::owners::Owners;
 
 const BATCH_ROWS: usize = 1000;
 const RECENT_ORDERS: usize = 20;

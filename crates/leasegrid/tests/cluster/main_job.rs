@@ -66,6 +66,21 @@ async fn the_checker_catches_a_duplicate_row() {
 }
 
 #[test]
+fn routed_orders_are_all_answered_and_need_a_connection_to_each_node() {
+    let cluster = Cluster::start();
+    let small = "--route --json --shipments 10000 --rate 100 --seconds 1 --warmup 0 --threads 1 --analysts 0 --long-leases 0";
+    let run = |connections: &str| {
+        let mut bench = std::process::Command::new(PROGRAM);
+        bench.args(["bench", "main-job", "--url", &cluster.urls().join(","), "--connections", connections]);
+        bench.args(small.split(' ')).output().unwrap()
+    };
+    let report: serde_json::Value = serde_json::from_slice(&run("16").stdout).unwrap();
+    let updates = &report["trials"][0]["updates"];
+    assert!(updates["answered"] != 0 && updates["failed"] == 0 && report["wrong_answers"] == 0, "{report}");
+    assert!(String::from_utf8_lossy(&run("4").stderr).contains("from each thread to each node"));
+}
+
+#[test]
 fn the_verdict_does_not_need_a_reader() {
     let (cluster, (reader, writer)) = (Cluster::start(), std::io::pipe().unwrap());
     drop(reader);
