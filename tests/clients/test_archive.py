@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 import urllib.request
@@ -400,15 +401,17 @@ def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive,
         assert db.execute(acquire, (1,)).fetchone() > highest
 
 
+def restart(cluster, source, target):
+    """Copies the disks while it is down."""
+    cluster.command("down")
+    shutil.rmtree(target, ignore_errors=True)
+    run("cp", "-a", source, target)
+    cluster.command("up", "--detach")
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("undone, afterwards", [("follow", "follow"), ("follow", "backup"), ("backup", "follow")])
 def test_a_cluster_on_old_disks_does_not_mix_two_histories(archive, own_cluster, tmp_path, undone, afterwards):
-    def restart(source, target):
-        own_cluster.command("down")
-        shutil.rmtree(target, ignore_errors=True)
-        run("cp", "-a", source, target)
-        own_cluster.command("up", "--detach")
-
     def save(row, verb):
         with connect(own_cluster) as db:
             db.execute("INSERT INTO t VALUES (%s)", (row,))
@@ -421,14 +424,14 @@ def test_a_cluster_on_old_disks_does_not_mix_two_histories(archive, own_cluster,
         save("before", "follow")
         if undone == "backup":
             following.close()
-        restart(own_cluster.dir, tmp_path / "disks")
+        restart(own_cluster, own_cluster.dir, tmp_path / "disks")
         with connect(own_cluster) as db:
             clock(db, clock(db) + (600 * 10**6 << 12))
         save("undone", undone)
         if afterwards == "backup":
             following.close()
         backups = archive("list").count("copied")
-        restart(tmp_path / "disks", own_cluster.dir)
+        restart(own_cluster, tmp_path / "disks", own_cluster.dir)
         if (undone, afterwards) == ("backup", "follow"):
             following.enter_context(archive.followed(own_cluster))
         until(lambda: afterwards == "backup" or archive("list").count("copied") > backups)
@@ -436,6 +439,83 @@ def test_a_cluster_on_old_disks_does_not_mix_two_histories(archive, own_cluster,
     archive("restore", "--table", "t", "--as", "copy", cluster=own_cluster)
     with connect(own_cluster) as db:
         assert db.execute("SELECT * FROM copy ORDER BY 1").fetchall() == [("before",), ("later",)]
+
+
+def insert(cluster, name):
+    with connect(cluster) as db:
+        db.execute("CREATE TABLE IF NOT EXISTS t (name text PRIMARY KEY)")
+        db.execute("INSERT INTO t VALUES (%s)", (name,))
+        return clock(db)
+
+
+def restored_names(archive, cluster, at):
+    """Or why it refuses."""
+    with connect(cluster) as db:
+        await_archived(archive, db)
+        command = archive.start("restore", "--to-clock", at, "--table", "t", "--as", "copy", cluster=cluster)
+        said = command.communicate(timeout=TIMEOUT)[0]
+        return said if command.returncode else [name for [name] in db.execute("SELECT * FROM copy ORDER BY 1")]
+
+
+@pytest.mark.long
+def test_a_round_that_fails_on_old_disks_does_not_join_two_histories(archive, own_cluster, tmp_path):
+    insert(own_cluster, "before")
+    with archive.followed(own_cluster):
+        restart(own_cluster, own_cluster.dir, tmp_path / "disks")
+        insert(own_cluster, "undone")
+        with connect(own_cluster) as db:
+            await_archived(archive, db)
+    restart(own_cluster, tmp_path / "disks", own_cluster.dir)
+    # The command has read the archive, and waits for the catalog. Then neither a round nor a backup can be completed.
+    folders = [archive.place / "rounds", archive.place / "running"]
+    with connect(own_cluster) as db, connect(own_cluster) as watcher:
+        db.execute("BEGIN; CREATE ROLE clerk")
+        with archive.followed(own_cluster) as command:
+            until(lambda: watcher.execute("SELECT FROM pg_stat_activity WHERE query ~ 'copy_change[s]'").rowcount)
+            for folder in folders:
+                folder.rename(tmp_path / folder.name)
+                folder.touch()
+            db.execute("ROLLBACK")
+            assert any(line.startswith("Trying again") and "rounds" in line for line in command.stdout)
+    for folder in folders:
+        folder.unlink()
+        (tmp_path / folder.name).rename(folder)
+    at = insert(own_cluster, "later")
+    with archive.followed(own_cluster):
+        assert "never archived" in restored_names(archive, own_cluster, at)
+        until(lambda: "from backup 2" in archive("list"))
+        assert restored_names(archive, own_cluster, insert(own_cluster, "new")) == ["before", "later", "new"]
+
+
+@pytest.mark.long
+def test_a_follower_that_slept_lays_no_changes_over_a_backup_that_was_undone(archive, own_cluster, tmp_path):
+    insert(own_cluster, "before")
+    with archive.followed(own_cluster) as command:
+        with connect(own_cluster) as db:
+            await_archived(archive, db)
+        command.send_signal(signal.SIGSTOP)
+        restart(own_cluster, own_cluster.dir, tmp_path / "disks")
+        insert(own_cluster, "undone")
+        archive("backup", cluster=own_cluster)
+        backed_up = insert(own_cluster, "undone too")
+        restart(own_cluster, tmp_path / "disks", own_cluster.dir)
+        with connect(own_cluster) as db:
+            clock(db, backed_up)
+        command.send_signal(signal.SIGCONT)
+        assert restored_names(archive, own_cluster, insert(own_cluster, "later")) == ["before", "later"]
+
+
+@pytest.mark.long
+def test_two_followers_keep_one_chain(shared, db, archive, follower):
+    await_archived(archive, db)
+    with archive.followed(shared):
+        moments = []
+        for name, sent in ("a", signal.SIGSTOP), ("b", signal.SIGSTOP), ("c", signal.SIGCONT), ("d", signal.SIGCONT):
+            follower.send_signal(sent)
+            moments.append(insert(shared, name))
+            await_archived(archive, db)
+    assert restored_names(archive, shared, moments[2]) == ["a", "b", "c"]
+    assert "any moment from backup 1" in archive("list")
 
 
 def test_s3(shared, db, endpoint):

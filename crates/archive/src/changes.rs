@@ -92,6 +92,14 @@ impl CopyChanges {
         Ok((table, try_join_all(tasks).await?.into_iter().flat_map(|(files, _)| files).collect()))
     }
 
+    /// The end of a chain that another command, or an earlier try, may have taken past `last`.
+    pub async fn catch_up(&self, mut last: Round) -> Result<Round> {
+        while self.0.archive.size(&Round::path(last.until.at)).await?.is_some() {
+            last = self.0.archive.round(&last.archive, last.until.at).await?;
+        }
+        Ok(last)
+    }
+
     /// Returns the round that counts, which is another if a second command, or an earlier try, was first.
     pub async fn publish(&self, round: Round) -> Result<Round> {
         let (archive, after) = (&self.0.archive, round.after.at);

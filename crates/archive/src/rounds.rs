@@ -1,6 +1,6 @@
 //! The record of archived changes: a chain of *rounds*, each with all commits of a few seconds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -32,6 +32,8 @@ pub struct Round {
     pub began: Timestamp,
     pub after: Mark,
     pub until: Mark,
+    /// Times that the cluster has given to the archive, among them those of all its backups during this round.
+    pub noted: BTreeSet<Timestamp>,
     /// What each entry of the catalog has at its end, by the name of the entry's row.
     pub storage: BTreeMap<String, Vec<TableId>>,
     pub files: Changes,
@@ -122,6 +124,15 @@ impl<'a> Rounds<'a> {
     /// Rounds that start before this have nothing after `at`.
     pub fn start_for(&self, at: Timestamp) -> Timestamp {
         self.starts.get(self.first_needed(at)).copied().unwrap_or_default()
+    }
+
+    /// Whether the changes after a backup are of another history, since the cluster was put back on disks from before it.
+    pub async fn have_undone(&self, backup: Timestamp) -> Result<bool> {
+        if self.starts.is_empty() {
+            return Ok(false);
+        }
+        let Round { after, until, noted, .. } = self.read(self.first_needed(backup)).await?;
+        Ok((after.at..until.at).contains(&backup) && !noted.contains(&backup))
     }
 
     /// From the last that starts by `at`.

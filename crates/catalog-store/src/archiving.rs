@@ -1,5 +1,6 @@
 //! The row which says that the cluster's changes are being archived, and what that means for tokens.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,8 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 /// `status` tells of an archive that is further behind than this.
 const USUAL_LAG: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Each round that fails to be published leaves one. Forgetting a time only makes it count as undone.
+const MOST_NOTED: usize = 1024;
 
 /// It sorts after the commits, so no sweep takes it.
 const NAME: &str = "to archive";
@@ -32,8 +35,9 @@ pub struct Archiving {
     pub retention: Duration,
     /// The archive has every commit up to this time.
     pub archived: Timestamp,
-    /// Raised before a round or a backup is published. If the archive has a later one, the cluster is on old disks.
-    pub pending: Timestamp,
+    /// From then on, the time of each backup and of each round's end, noted before it is published.
+    /// A cluster that is put back on old disks lacks those that were undone, however far its clock gets.
+    pub noted: BTreeSet<Timestamp>,
 }
 
 fn key() -> Key {
@@ -65,6 +69,20 @@ impl Archiving {
         let row = bytes.map(|bytes| rows::row(Section::Commits, NAME, Value::Bytes(bytes), Value::Null).1);
         txn.write(TABLE.id, key(), row)?;
         txn.commit().await
+    }
+
+    pub fn noting(mut self, at: Timestamp) -> Archiving {
+        // The next round goes on from the first.
+        if let Some(&second) = self.noted.iter().nth(1).filter(|_| self.noted.len() >= MOST_NOTED) {
+            self.noted.remove(&second);
+        }
+        self.noted.insert(at);
+        self
+    }
+
+    /// Whether an archive that has `reached` this time ends in the cluster's own past.
+    pub fn has_passed(&self, reached: Timestamp) -> bool {
+        reached < self.archived || self.noted.contains(&reached)
     }
 
     /// For `status`, if there is an archive and it lags.

@@ -44,7 +44,14 @@ pub async fn follow(
         loop {
             ticks.tick().await;
             let outcome = match is_broken {
-                true => start(&mut source, location, retention, None).await,
+                true => {
+                    // Another command may have begun a new chain already.
+                    let other = async { backups.rounds().await.ok()?.last().await.ok()? };
+                    let other = other.await.filter(|other| other.began != last.began);
+                    start(&mut source, location, retention, other)
+                        .await
+                        .inspect(|_| ticks.reset_immediately())
+                }
                 false => ask(&mut source, &Follow::Next { job: job.clone(), last: last.clone() }).await,
             };
             match outcome {

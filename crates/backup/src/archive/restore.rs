@@ -47,6 +47,7 @@ impl Point {
     /// The backup to start from, the time to reach, and what to say of that.
     async fn find(self, backups: &Backups) -> Result<(Manifest, Timestamp, String)> {
         let alone = |manifest: Manifest| (manifest.contents.at, manifest);
+        let rounds = backups.rounds().await?;
         let (until, said) = match self {
             Point::Backup(number) => {
                 return backups.read(number).await.map(alone).map(|(at, own)| (own, at, "".into()));
@@ -57,19 +58,19 @@ impl Point {
                 else {
                     bail!("{text} is no date")
                 };
-                let time = backups.rounds().await?.time_at(date).await?;
+                let time = rounds.time_at(date).await?;
                 (time, lg_archive::Mark { at: time, date }.to_string())
             }
             Point::Latest => {
                 let newest = backups.read(backups.newest()?).await?.contents.at;
-                let last = backups.rounds().await?.last().await?.filter(|last| last.until.at > newest);
+                let last = rounds.last().await?.filter(|last| last.until.at > newest);
                 last.map_or((newest, "".into()), |last| (last.until.at, last.until.to_string()))
             }
         };
         for &number in backups.numbers.iter().rev() {
             match alone(backups.read(number).await?) {
                 (at, manifest) if at == until => return Ok((manifest, until, "".into())),
-                (at, manifest) if at < until => {
+                (at, manifest) if at < until && !rounds.have_undone(at).await? => {
                     return Ok((manifest, until, format!(", and its changes up to {said}")));
                 }
                 _ => {}

@@ -54,8 +54,14 @@ impl Executor<'_> {
         let counts = Vec::from_iter(sequences.map(|sequence| save_true_count(self.session, sequence)));
         stream::iter(counts).buffer_unordered(SEQUENCES_AT_ONCE).try_collect::<()>().await?;
 
-        let mut txn = node.gateway.session("");
-        txn.portable_snapshot(None, &Vec::from_iter(latest.entries().flat_map(Entry::storage))).await?;
+        let all = Vec::from_iter(latest.entries().flat_map(Entry::storage));
+        let mut txn = loop {
+            let mut txn = node.gateway.session("");
+            if note_backup(&node, &backup, txn.transaction_snapshot().await?.at()).await? {
+                break txn;
+            }
+        };
+        txn.portable_snapshot(None, &all).await?;
         let (rows, snapshot) = (catalog_at(&mut txn).await?, txn.transaction_snapshot().await?);
         let catalog = node.store.decode(rows.iter().cloned().collect()).await?.lasting();
 
@@ -65,7 +71,6 @@ impl Executor<'_> {
             storage.extend(table.indexes.iter().map(Some).chain([None]).map(|of| self.load_kind(table, of)));
         }
         let outcome = copy.run(&snapshot, &rows, tables, storage).await?;
-        note_backup(&node, &backup, snapshot.at()).await?;
         serde_json::to_string(&outcome).map(Value::Text).map_err(Error::internal)
     }
 

@@ -47,14 +47,17 @@ fn mark(node: &Node, at: Timestamp) -> Mark {
     Mark { at, date: node.host.wall.now().as_micros() as i64 }
 }
 
-/// Lets the chain of changes go on past a backup, unless the cluster has gone back in time since its last round.
-pub(super) async fn note_backup(node: &Node, backup: &Backup, at: Timestamp) -> Result<()> {
-    let goes_on = |state: &Archiving| state.archive == backup.archive && state.pending >= backup.reached;
-    if Archiving::read(&node.gateway).await?.as_ref().is_some_and(goes_on) {
-        let raise = |old: Archiving| Archiving { pending: old.pending.max(at), ..old };
-        Archiving::update(&node.gateway, |state| Ok(state.map(raise))).await?;
+/// Has the round that passes `at` vouch for a backup of that time. Returns `false` if it is too late for that.
+pub(super) async fn note_backup(node: &Node, backup: &Backup, at: Timestamp) -> Result<bool> {
+    let mut is_in_time = true;
+    if Archiving::read(&node.gateway).await?.is_some_and(|state| state.archive == backup.archive) {
+        let note = |old: Archiving| {
+            is_in_time = old.noted.last() < Some(&at);
+            old.noting(at)
+        };
+        Archiving::update(&node.gateway, |state| Ok(state.map(note))).await?;
     }
-    Ok(())
+    Ok(is_in_time)
 }
 
 async fn start(
@@ -65,9 +68,9 @@ async fn start(
     reached: Timestamp,
 ) -> Result<Round> {
     let turn_on = |old: Option<Archiving>| {
-        last.take_if(|_| old.as_ref().is_none_or(|old| old.pending < reached));
-        let [archived, pending] = [node.host.clock.now(); 2];
-        let state = old.unwrap_or(Archiving { archive: archive.clone(), retention, archived, pending });
+        last.take_if(|_| !old.as_ref().is_some_and(|old| old.has_passed(reached)));
+        let (archived, noted) = (node.host.clock.now(), Default::default());
+        let state = old.unwrap_or(Archiving { archive: archive.clone(), retention, archived, noted });
         if state.archive != archive {
             return Err(error!(
                 OBJECT_IN_USE,
@@ -83,8 +86,9 @@ async fn start(
     }
     let mut txn = node.gateway.session("");
     let now = mark(node, txn.transaction_snapshot().await?.at());
-    let (version, (storage, files)) = (node.host.active_version(), Default::default());
-    let mut round = Round { archive, version, began: now.at, after: now, until: now, storage, files };
+    Archiving::update(&node.gateway, |state| Ok(state.map(|old| old.noting(now.at)))).await?;
+    let (version, (noted, storage, files)) = (node.host.active_version(), Default::default());
+    let mut round = Round { archive, version, began: now.at, after: now, until: now, noted, storage, files };
     for (key, row) in catalog_at(&mut txn).await? {
         note_entry(node, &mut round.storage, key, Some(row)).await?;
     }
@@ -115,20 +119,21 @@ async fn note_entry(
 }
 
 async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Round> {
-    let (Round { archive, began, until: after, mut storage, .. }, gateway) = (last, &node.gateway);
-    let check = |state: Option<Archiving>| match state.filter(|state| state.archive == archive) {
-        None => Err(stopped()),
-        // It has gone back in time.
-        Some(state) if state.pending < after.at && began < after.at => Err(changes_are_gone()),
-        Some(state) => Ok(state),
-    };
-    check(Archiving::read(gateway).await?)?;
+    let (gateway, stores, archive) = (&node.gateway, cluster.storage.clone(), last.archive.clone());
+    let own = |state: Option<Archiving>| state.filter(|state| state.archive == archive).ok_or_else(stopped);
+    let copy = CopyChanges::new(cluster, job).await?;
+    if !own(Archiving::read(gateway).await?)?.noted.contains(&last.until.at) {
+        let (known, end) = (last.until.at, copy.catch_up(last).await?);
+        // If nobody has gone on, the cluster has gone back in time.
+        return if end.until.at > known { Ok(end) } else { Err(changes_are_gone()) };
+    }
+    let Round { began, until: after, mut storage, .. } = last;
     let mut starts =
         BTreeMap::from_iter(storage.values().flatten().chain([&TableId::CATALOG]).map(|&id| (id, after.at)));
     let until = mark(node, gateway.time_of(&Vec::from_iter(starts.keys().copied())).await?);
 
     let entries = sections(Section::Entries, Section::Counters);
-    let mut edits = gateway.changes(&cluster.storage, TableId::CATALOG, entries, Position::after(after.at));
+    let mut edits = gateway.changes(&stores, TableId::CATALOG, entries, Position::after(after.at));
     while edits.peek(until.at).await?.is_some()
         && let Some(RowChange { position, row, .. }) = edits.pop()
     {
@@ -141,17 +146,23 @@ async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Ro
         if id == TableId::CATALOG { sections(Section::Header, Section::Commits) } else { KeyRange::default() }
     };
     let sources = Vec::from_iter(starts.into_iter().map(|(id, after)| (id, range(id), after)));
-    let copy = CopyChanges::new(cluster, job).await?;
     let files = copy.copy(after.at, &sources, until.at).await?;
 
-    let intend =
-        |state| check(state).map(|old| Some(Archiving { pending: old.pending.max(until.at), ..old }));
+    let (version, noted) = (node.host.active_version(), Default::default());
+    let mut round = Round { archive: archive.clone(), version, began, after, until, noted, storage, files };
+    let intend = |state| match own(state)? {
+        old if old.noted.contains(&after.at) => {
+            round.noted = old.noted.clone();
+            Ok(Some(old.noting(until.at)))
+        }
+        _ => Err(error!(SERIALIZATION_FAILURE, "another command has archived these changes")),
+    };
     Archiving::update(gateway, intend).await?;
-    let version = node.host.active_version();
-    let round = copy
-        .publish(Round { archive: archive.clone(), version, began, after, until, storage, files })
-        .await?;
-    let confirm =
-        |state| check(state).map(|old| Some(Archiving { archived: old.archived.max(round.until.at), ..old }));
-    Archiving::update(gateway, confirm).await.map(|()| round)
+    let round = copy.publish(round).await?;
+    let confirm = |mut old: Archiving| Archiving {
+        archived: old.archived.max(round.until.at),
+        noted: old.noted.split_off(&round.until.at),
+        ..old
+    };
+    Archiving::update(gateway, |state| Ok(Some(confirm(own(state)?)))).await.map(|()| round)
 }
