@@ -22,6 +22,7 @@ SECRET = "a-secret-that-must-never-show"
 S3 = {"AWS_ENDPOINT_URL": "http://127.0.0.1:9", "AWS_ACCESS_KEY_ID": "tests", "AWS_SECRET_ACCESS_KEY": SECRET}
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")} | {"NO_PROXY": "*"}
 TIMEOUT = 200
+ANY_TOKENS = "--highest-token=0"
 
 SCHEMA = """
     CREATE EXTENSION "uuid-ossp";
@@ -200,7 +201,8 @@ def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive
     archive("backup", cluster=shared)
     with connect(own_cluster) as other:
         other.execute(f"CREATE TABLE t (n int {'CHECK (n > 0) ' * 400})")
-        archive("restore", cluster=own_cluster)
+        assert "was not followed" in archive.refuses("restore", cluster=own_cluster)
+        archive("restore", ANY_TOKENS, cluster=own_cluster)
         other.execute("DROP TABLE t")
         assert contents(other) == before
         insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id, ticket, mood::text"
@@ -249,7 +251,7 @@ def test_later_backups_share_files_and_pruning_keeps_those(shared, db, archive):
     assert [line.split(" of ")[0] for line in archive("list").splitlines()] == ["backup 2"]
     assert "has been pruned" in archive.refuses("restore", "--backup", 1, cluster=shared)
     db.execute("DROP TABLE t, copy")
-    archive("restore", cluster=shared)
+    archive("restore", ANY_TOKENS, cluster=shared)
     assert digest(db, "t") == second
     db.execute("DROP TABLE t")
     archive("backup", cluster=shared)
@@ -274,7 +276,7 @@ def test_a_cancelled_backup_resumes_whatever_is_pruned_meanwhile(shared, db, arc
     assert all(file.stat().st_ino == inode for file, inode in copied.items() if file.exists())
     assert len({file.name for file in archive.files()}) == len(archive.files())
     db.execute("DROP TABLE t")
-    archive("restore", cluster=shared)
+    archive("restore", ANY_TOKENS, cluster=shared)
     assert digest(db, "t") == before
 
 
@@ -294,13 +296,14 @@ def test_a_damaged_missing_or_foreign_file_is_named_and_changes_nothing(shared, 
         for wrong in sound[:middle] + bytes([sound[middle] ^ 1]) + sound[middle + 1 :], b"", other.read_bytes(), None:
             file.unlink() if wrong is None else file.write_bytes(wrong)
             assert file.name in archive.refuses("verify", "--backup", 2)
-            assert file.name in archive.refuses("restore", "--backup", 2, cluster=shared)
+            assert file.name in archive.refuses("restore", ANY_TOKENS, "--backup", 2, cluster=shared)
             assert definitions(db) == empty
         if pattern.startswith("data"):
             assert file.name in archive.refuses("prune", "--keep", 1)
         file.write_bytes(sound)
     assert "Checked 2 backups" in archive("verify")
-    archive("restore", cluster=shared)
+    assert "--highest-token" in archive.refuses("restore", cluster=shared)
+    archive("restore", ANY_TOKENS, cluster=shared)
     assert digest(db, "t") == before
     assert "not empty" in Archive(tmp_path).refuses("backup", cluster=shared)
 
@@ -317,7 +320,7 @@ def test_only_a_superuser_may_have_nodes_copy(shared, db):
 def follower(shared, archive):
     with archive.followed(shared) as command:
         yield command
-    run(PROGRAM, "archive", "stop", "--dir", shared.dir)
+    archive("stop", cluster=shared)
 
 
 def clock(db, floor=0):
@@ -359,7 +362,7 @@ def test_a_bad_delete_is_undone_by_its_date_and_flaws_in_changes_are_named(share
     await_archived(archive, db)
     db.execute("DELETE FROM t")
     await_archived(archive, db)
-    run(PROGRAM, "archive", "stop", "--dir", shared.dir)
+    archive("stop", cluster=shared)
     assert "no longer keeps changes" in follower.communicate(timeout=TIMEOUT)[0]
     restore = "restore", "--table", "t", "--as", "copy"
     backed_up = json.loads((archive.place / "backups/000001.json").read_text())["value"]["contents"]["at"]
@@ -399,6 +402,31 @@ def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive,
     archive("restore", "--backup", 1, cluster=own_cluster)
     with connect(own_cluster) as db:
         assert db.execute(acquire, (1,)).fetchone() > highest
+
+
+@pytest.mark.long
+def test_a_restore_asks_for_the_highest_token_unless_the_archive_bounds_it(shared, db, archive, follower, own_cluster):
+    def token(cluster):
+        with connect(cluster) as own:
+            [token] = own.execute("SELECT lease_acquire('t', 'a')").fetchone()
+            each(own, "SELECT lease_release(); DROP TABLE t")
+            return token
+
+    restore = "restore", "--table", "t", "--to-clock", insert(shared, "a")
+    first = token(shared)
+    await_archived(archive, db)
+    archive(*restore, ANY_TOKENS, cluster=own_cluster)
+    token(own_cluster)
+    # That drill has left no trace, and the archive's own cluster need not leap.
+    archive(*restore, cluster=shared)
+    assert first < token(shared) < first + (3600 * 10**6 << 12)
+    archive(*restore, cluster=own_cluster)
+    highest = token(own_cluster)
+    assert re.search("--highest-token.*into another cluster", archive.refuses(*restore, cluster=shared), re.S)
+    archive("stop", cluster=shared)
+    assert "not been followed since" in archive.refuses(*restore, cluster=own_cluster)
+    archive(*restore, "--highest-token", highest, cluster=shared)
+    assert token(shared) > highest
 
 
 def restart(cluster, source, target):
@@ -466,6 +494,10 @@ def test_a_round_that_fails_on_old_disks_does_not_join_two_histories(archive, ow
         with connect(own_cluster) as db:
             await_archived(archive, db)
     restart(own_cluster, tmp_path / "disks", own_cluster.dir)
+    with connect(own_cluster) as db:
+        db.execute("ALTER TABLE t RENAME TO aside; ALTER INDEX t_pkey RENAME TO aside_pkey")
+        assert "on disks from before" in archive.refuses("restore", cluster=own_cluster)
+        db.execute("ALTER TABLE aside RENAME TO t")
     # The command has read the archive, and waits for the catalog. Then neither a round nor a backup can be completed.
     folders = [archive.place / "rounds", archive.place / "running"]
     with connect(own_cluster) as db, connect(own_cluster) as watcher:
@@ -529,7 +561,7 @@ def test_s3(shared, db, endpoint):
     assert "freed 0 B" in archive("prune", "--keep", 1)
     assert "Checked 1 backups" in archive("verify")
     db.execute("DROP TABLE t")
-    archive("restore", cluster=shared)
+    archive("restore", ANY_TOKENS, cluster=shared)
     assert digest(db, "t") == before
     for place, secret, why in [
         ("bucket/deep/er", "wrong", "403"),

@@ -212,12 +212,13 @@ def test_a_directory_that_was_there_becomes_private(shared, tmp_path):
     assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
 
 
-def test_a_restore_in_place_leaps_and_keeps_the_fate_of_transactions(shared, empty, tmp_path):
-    with empty.transaction(force_rollback=True):
-        [(rolled_back,)] = empty.execute("SELECT txid_current()")
-    shared.command("backup", tmp_path)
-    shared.command("restore", tmp_path)
-    [(now, status)] = empty.execute("SELECT leasegrid_clock(0), txid_status(%s)", (rolled_back,))
+def test_a_restore_in_place_leaps_and_keeps_the_fate_of_transactions(own_cluster, tmp_path):
+    with connect(own_cluster) as db:
+        with db.transaction(force_rollback=True):
+            [(rolled_back,)] = db.execute("SELECT txid_current()")
+        own_cluster.command("backup", tmp_path)
+        own_cluster.command("restore", tmp_path)
+        [(now, status)] = db.execute("SELECT leasegrid_clock(0), txid_status(%s)", (rolled_back,))
     assert now - rolled_back > 3600 * 10**6 * 4096
     assert status == "aborted"
 

@@ -36,11 +36,11 @@ pub enum Follow {
         reached: Timestamp,
     },
     /// Archives the next round, and returns it.
-    Next {
-        job: Job,
-        last: Round,
-    },
-    Stop,
+    Next { job: Job, last: Round },
+    /// Fails if the changes go to another archive than the one that it names.
+    Stop(Option<String>),
+    /// Returns whether the cluster is followed, and an archive that has `reached` this time ends in its own past.
+    HasPassed { archive: String, reached: Timestamp },
 }
 
 pub struct CopyChanges(Workers);

@@ -16,9 +16,15 @@ const OLDEST: Duration = YEAR.saturating_mul(5);
 /// How far two right dates may differ. The margin covers it.
 const SKEW: Duration = Duration::from_secs(300);
 
+/// Dates are noted in whole seconds.
+const SECOND: Duration = Duration::from_secs(1);
+
+pub(crate) const ADVICE: &str = "new tokens might be below some that were handed out. Ask the systems that they fence \
+     for the highest that they have seen, and give it with --highest-token. Give 0 if tokens fence nothing outside the cluster";
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Tokens {
-    /// Above those of the cluster that was backed up, if the dates show how far those have got.
+    /// Above those of the cluster that was backed up, if the dates or an archive show how far those have got.
     Rise,
     /// The same whatever the dates show, since this is the highest that was handed out.
     RiseAbove(u64),
@@ -46,8 +52,8 @@ impl Moment {
         Ok(Moment { clock, taken, taken_on_node })
     }
 
-    /// That of the cluster's first backup since its last restore, which may be this one. A cluster that cannot
-    /// save it still needs its backup.
+    /// That of the first backup of the cluster, or of those that it was restored from. It may be this one.
+    /// A cluster that cannot save it still needs its backup.
     pub async fn first(self, client: &mut Client) -> Result<Moment> {
         let note = quote_literal(&serde_json::to_string(&self)?);
         let ask = format!("SET statement_timeout = '10s'; SELECT leasegrid_first_backup({note})");
@@ -60,8 +66,14 @@ impl Moment {
         }
     }
 
-    pub fn dated(time: Timestamp, date: u64) -> Moment {
-        Moment { clock: time.0 as i64, taken: date, taken_on_node: date }
+    /// Where a restore leaps to, of any backup that counts from this first one. It can be far older than they are,
+    /// and the quarter keeps its margin growing fast enough.
+    fn line(self, age: Duration) -> Timestamp {
+        self.time().plus(lead(age) + age / 4)
+    }
+
+    fn bounds(self, time: Timestamp, age: Duration) -> bool {
+        time <= self.line(age).plus(SKEW)
     }
 
     pub fn time(self) -> Timestamp {
@@ -102,12 +114,36 @@ pub(crate) async fn leap(
         Tokens::RiseAbove(highest) => Some(Timestamp(highest)),
         Tokens::Restart => return Ok(()),
     };
-    let floor = floor(own, first, dates(client).await?, highest)?;
-    // Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
-    client.run(&format!("SELECT leasegrid_clock({floor})")).await?;
-    // Backups from now on must pass this leap as well.
-    client.run("SELECT leasegrid_first_backup(NULL)").await?;
+    let today = dates(client).await?;
+    let now = raise_clock(client, floor(own, first, today, highest)?).await?;
+    forget_first(client).await?;
+    // Backups from now on count from `first` too, so that a restore of one leaps no further than one of an earlier
+    // backup. Only a clock that is past that line starts a new one.
+    if let Some(first) = first
+        && first.age(today.map(believed), Duration::MAX).is_some_and(|age| first.bounds(now, age))
+    {
+        first.first(client).await?;
+    }
     Ok(())
+}
+
+pub(crate) async fn forget_first(client: &mut Client) -> Result<()> {
+    Ok(client.run("SELECT leasegrid_first_backup(NULL)").await.map(drop)?)
+}
+
+/// Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
+pub(crate) async fn raise_clock(client: &mut Client, floor: Timestamp) -> Result<Timestamp> {
+    let raise = format!("SET leasegrid.restoring = on; SELECT leasegrid_clock({floor})");
+    Ok(Timestamp(client.run(&raise).await?.only_row()?.get(0)?))
+}
+
+pub(crate) fn leaving_enough(floor: Timestamp) -> Result<Timestamp> {
+    ensure!(
+        !floor.is_near_the_end(),
+        "the backup's cluster had almost run out of tokens, so new ones cannot be higher: \
+         reset whatever they fence outside the cluster, and add --restart-tokens"
+    );
+    Ok(floor)
 }
 
 /// This machine's and the node's, in seconds since 1970.
@@ -124,40 +160,37 @@ fn floor(
     today: [u64; 2],
     highest: Option<Timestamp>,
 ) -> Result<Timestamp> {
-    let least = own.time().max(highest.unwrap_or_default()).plus(MARGIN);
-    ensure!(
-        !least.is_near_the_end(),
-        "the backup's cluster had almost run out of tokens, so new ones cannot be higher: \
-         reset whatever they fence outside the cluster, and add --restart-tokens"
-    );
-    let by_dates = match floor_by_dates(own, first, today.map(believed)) {
-        Err(_) if highest.is_some() => least,
-        by_dates => by_dates.context(
-            "new tokens might be below some that were handed out since the backup. Correct any wrong date, \
-             or give the highest token with --highest-token, or 0 if tokens fence nothing outside the cluster",
-        )?,
-    };
-    Ok(by_dates.max(least))
+    let known = own.time().max(highest.unwrap_or_default());
+    let without_dates = leaving_enough(known.plus(MARGIN))?;
+    match floor_by_dates(own, first, today.map(believed)) {
+        Ok(by_dates) if by_dates >= known => Ok(by_dates),
+        Err(cause) if highest.is_none() => Err(cause.context(format!("{ADVICE}. Or correct any wrong date"))),
+        _ => Ok(without_dates),
+    }
+}
+
+/// An earlier restore has used up the margin of its time. So the margin keeps growing, to cover the leaps
+/// since then, and ever more slowly, to spare tokens: by a day at one day, and by 19 days at one year.
+fn lead(age: Duration) -> Duration {
+    MARGIN + age + Duration::from_secs((age.as_secs() * DAY.as_secs()).isqrt())
 }
 
 fn floor_by_dates(own: Moment, first: Option<Moment>, today: [Option<Timestamp>; 2]) -> Result<Timestamp> {
     let age = own.age(today, OLDEST).context(
         "by the dates of this machine and of the node, the backup is from the future or over five years old",
     )?;
-    // An earlier restore has used up the margin of its time. So the margin keeps growing, to cover the leaps
-    // since then, and ever more slowly, to spare tokens: by a day at one day, and by 19 days at one year.
-    let lead = |age: Duration| MARGIN + age + Duration::from_secs((age.as_secs() * DAY.as_secs()).isqrt());
     let mut floor = own.time().plus(lead(age));
-    // That restore may have been of another backup, so all count from the first. It can be far older, and
-    // the quarter keeps its margin growing fast enough.
     if let Some(first) = first {
-        let shared = |age: Duration| first.time().plus(lead(age) + age / 4);
         let between = own.time().since(first.time());
-        ensure!(
-            first.age(own.dates(), OLDEST + between).is_none_or(|age| shared(age) >= own.time()),
-            "the clock of the backup's cluster had run far ahead of its dates, and may have kept doing so"
-        );
-        floor = floor.max(shared(first.age(today, OLDEST + between).unwrap_or(age + between)));
+        if let Some(then) = first.age(own.dates(), OLDEST + between) {
+            ensure!(
+                first.bounds(own.time(), then),
+                "the clock of the backup's cluster had run far ahead of its dates, and may have kept doing so"
+            );
+            // Its clock may have a restore's margin in it. Another on top would pass the line.
+            floor = own.time().plus(age + SECOND);
+        }
+        floor = floor.max(first.line(first.age(today, OLDEST + between).unwrap_or(age + between)));
     }
     ensure!(!floor.is_near_the_end(), "too few tokens are left to allow for the backup's age");
     Ok(floor)
@@ -254,6 +287,19 @@ mod tests {
                 let reached = floor(one, newest + DAY).plus(between + cold_start);
                 assert!(floor(other, newest + DAY + between) > reached, "{one:?}, then {other:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_restore_passes_an_earlier_one_of_a_restored_clusters_backup() {
+        let first = moment(Duration::ZERO);
+        let floor =
+            |own, today: Duration| floor(own, Some(first), [TAKEN + today.as_secs(); 2], None).unwrap();
+        for (age, step) in [(SECOND, SECOND), (YEAR, 10 * SECOND), (DAY, MARGIN), (YEAR, YEAR)] {
+            let later = Moment { clock: floor(first, age).plus(step).0 as i64, ..moment(age + step) };
+            let second = floor(later, age + 2 * step);
+            assert!(second > later.time().plus(step), "{age:?}");
+            assert!(floor(first, age + 3 * step) > second.plus(step), "{age:?}");
         }
     }
 

@@ -23,7 +23,16 @@ pub enum Command {
         keep_minutes: u64,
     },
     /// End `follow` for good: the cluster no longer keeps changes for its archive
-    Stop(Target),
+    Stop {
+        /// The archive, which must learn that it no longer knows how far tokens have got
+        #[arg(required_unless_present = "archive_is_gone")]
+        archive: Option<String>,
+        /// Do without it. Should it turn up again, restore from it only with --highest-token
+        #[arg(long, conflicts_with = "archive")]
+        archive_is_gone: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Restore the latest moment into a cluster that has none of its tables, or one table into any. It is all or nothing
     Restore {
         #[command(flatten)]
@@ -103,8 +112,9 @@ pub async fn run(command: Command) -> Result<()> {
             let (location, retention) = (place.location()?, Duration::from_mins(keep_minutes));
             match archive::follow(&target.url().await?, &location, retention, mib_per_second).await? {}
         }
-        Command::Stop(target) => {
-            archive::stop(&target.url().await?).await?;
+        Command::Stop { archive, target, .. } => {
+            let location = archive.map(|archive| Place { archive }.location()).transpose()?;
+            archive::stop(&target.url().await?, location.as_ref()).await?;
             say("The cluster keeps no more changes for an archive.")?
         }
         Command::Restore { copy, backup, to, to_clock, table, new_name, tokens } => {

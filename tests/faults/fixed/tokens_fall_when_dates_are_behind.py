@@ -19,7 +19,7 @@ async def main():
     with cluster(FLAGS, 6) as old:
         assert await ask(old, 1, "CREATE TABLE t (id int PRIMARY KEY)") == []
         assert (said := cli("backup", f"{old.root}/backup", "--url", old.url(1)))[0] == 0, said
-        await ask(old, 1, f"SELECT leasegrid_clock(leasegrid_clock(0) + {MONTH})")
+        [[_]] = await ask(old, 1, f"SET leasegrid.restoring = on; SELECT leasegrid_clock(leasegrid_clock(0) + {MONTH})")
         [[before]] = await ask(old, 1, "SELECT lease_acquire('t', 1)")
         old.stop()
         if not CONTROL:

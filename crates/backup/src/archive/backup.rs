@@ -13,7 +13,6 @@ use super::manifest::{Backups, LABEL, Label, Manifest, path_of};
 use crate::backup::{find_source, start_again};
 use crate::reader::Tries;
 use crate::source::Source;
-use crate::tokens::Moment;
 
 /// Each command leaves a file here, by which the nodes know that they have found its archive.
 pub(super) const LANDMARKS: &str = "running";
@@ -97,11 +96,6 @@ async fn copy(source: &mut Source, request: &Backup, label: &Label) -> Result<Ma
     let rows = request.previous.as_ref().map_or(0, |previous| previous.stored_rows);
     let began = chrono::Utc::now().timestamp();
     let outcome = super::run(source, "SELECT leasegrid_copy_out($1)", request, &request.job, rows).await?;
-    let ((contents, copied), mut client): ((lg_archive::Contents, _), _) =
-        (serde_json::from_str(&outcome)?, source.connect().await?);
-    let mut moment = Moment::now(&mut client).await?;
-    // This may be another node.
-    moment.clock = moment.clock.max(contents.at.0 as i64);
-    let first = moment.first(&mut client).await?;
-    Ok(Manifest { number: request.number, archive: label.clone(), began, moment, first, contents, copied })
+    let (contents, copied) = serde_json::from_str(&outcome)?;
+    Ok(Manifest { number: request.number, archive: label.clone(), began, contents, copied })
 }

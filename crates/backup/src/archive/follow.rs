@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lg_archive::{Follow, Job, Location, Round};
 use lg_client::Url;
 use lg_types::{SqlState, Timestamp, say};
@@ -17,7 +17,7 @@ use crate::backup::find_source;
 use crate::source::Source;
 use crate::state_of;
 
-const CALL: &str = "SELECT leasegrid_copy_changes($1)";
+pub(super) const CALL: &str = "SELECT leasegrid_copy_changes($1)";
 /// So a round may take twice as long again before 10 s of commits are missing.
 const ROUND: Duration = Duration::from_secs(3);
 const BACKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -125,6 +125,14 @@ async fn back_up_each_chain(
     }
 }
 
-pub async fn stop(url: &Url) -> Result<()> {
-    super::call(&mut Source::find(url).await?, CALL, &Follow::Stop).await.map(drop)
+/// The archive hears of it first, unless it is gone.
+pub async fn stop(url: &Url, location: Option<&Location>) -> Result<()> {
+    let (mut source, mut archive) = (Source::find(url).await?, None);
+    if let Some(location) = location {
+        let backups = Backups::open(location).await?;
+        ensure!(backups.label.cluster == source.cluster, "{location} is the archive of another cluster");
+        super::tokens::note_stop(&backups).await?;
+        archive = Some(backups.label.id);
+    }
+    super::call(&mut source, CALL, &Follow::Stop(archive)).await.map(drop)
 }

@@ -10,7 +10,6 @@ use lg_types::{SqlState, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::state_of;
-use crate::tokens::Moment;
 
 pub(super) const LABEL: &str = "archive.json";
 const BACKUPS: &str = "backups";
@@ -30,9 +29,6 @@ pub struct Manifest {
     pub(super) archive: Label,
     /// The date just before its snapshot, in seconds since 1970.
     pub(super) began: i64,
-    pub(super) moment: Moment,
-    /// That of the cluster's first backup since its last restore.
-    pub(super) first: Moment,
     pub(super) contents: Contents,
     /// How many of its bytes the try that completed it had to copy.
     pub(super) copied: u64,

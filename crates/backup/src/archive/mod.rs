@@ -5,6 +5,7 @@ mod follow;
 mod manifest;
 mod prune;
 mod restore;
+mod tokens;
 mod verify;
 
 use std::num::NonZeroU32;

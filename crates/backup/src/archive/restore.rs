@@ -4,15 +4,14 @@ use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, bail, ensure};
 use lg_archive::{Location, OneTable, Restore};
-use lg_catalog_store::TOKEN_LEAD;
-use lg_client::{Client, Url};
+use lg_client::Url;
 use lg_types::{SqlState, Timestamp};
 use lg_value::{Type, Value};
 
 use super::manifest::{Backups, Manifest, path_of};
 use crate::source::Source;
 use crate::state_of;
-use crate::tokens::{self, Moment, Tokens};
+use crate::tokens::{self, Tokens};
 
 const CALL: &str = "SELECT leasegrid_copy_in($1)";
 /// Each follows the death of an owner just as the restore committed, or a change to the catalog after one.
@@ -102,15 +101,14 @@ pub async fn restore(
         Restore { job, archive, contents, until, only: choice.only, is_in_place, is_trial: true };
     super::call(&mut source, CALL, &request).await?;
 
-    let mut client = source.connect().await?;
     if is_in_place && request.only.as_ref().is_some_and(|only| only.new_name != only.name) {
         // No token has been issued for that table, but its row ids come from the clock too.
-        client.run(&format!("SELECT leasegrid_clock({until})")).await?;
+        tokens::raise_clock(&mut source.connect().await?, until).await?;
     } else {
-        pass_old_tokens(&mut client, backups, &manifest, choice.tokens, is_in_place).await?;
+        super::tokens::pass(&mut source, backups, choice.tokens).await?;
     }
     if !is_in_place && request.only.is_none() {
-        client.run("SELECT leasegrid_forget_aborts()").await?;
+        source.connect().await?.run("SELECT leasegrid_forget_aborts()").await?;
     }
     request.is_trial = false;
     let (rows, mut tries) = (if request.only.is_some() { 0 } else { request.contents.stored_rows }, 1);
@@ -125,40 +123,4 @@ pub async fn restore(
         tries += 1;
     }
     Ok(format!("{}{later}", manifest.title()))
-}
-
-/// Whichever moment is restored, the archive's newest files know best how far tokens have got.
-async fn pass_old_tokens(
-    client: &mut Client,
-    backups: &Backups,
-    restored: &Manifest,
-    tokens: Tokens,
-    is_in_place: bool,
-) -> Result<()> {
-    let newest = async {
-        anyhow::Ok((Some(backups.read(backups.newest()?).await?), backups.rounds().await?.last().await?))
-    };
-    let (newest, last) = match newest.await {
-        Err(_) if tokens != Tokens::Rise => (None, None),
-        newest => newest.context("the archive cannot tell how far tokens have got: give --highest-token")?,
-    };
-    let Manifest { moment, first, .. } = newest.as_ref().unwrap_or(restored);
-    let own_time = Moment::now(client).await?.time();
-    // The cluster that issued them knows its own, unless it is on old disks.
-    let is_needed = |last: &lg_archive::Mark| {
-        last.at.plus(TOKEN_LEAD) > moment.time() && !(is_in_place && own_time > last.at)
-    };
-    match last.map(|last| last.until).filter(is_needed) {
-        Some(last) => {
-            let ceiling = Moment::dated(last.at.plus(TOKEN_LEAD), last.date.unsigned_abs() / 1_000_000);
-            tokens::leap(
-                client,
-                ceiling,
-                None,
-                if tokens == Tokens::Rise { Tokens::RiseAbove(0) } else { tokens },
-            )
-            .await
-        }
-        None => tokens::leap(client, *moment, Some(*first), tokens).await,
-    }
 }

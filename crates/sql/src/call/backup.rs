@@ -93,7 +93,11 @@ pub(super) async fn scan_piece(session: &mut Session, name: &str, start: &str, b
     Ok(end)
 }
 
-/// What the first backup since the last restore noted, which is `note` if there was none. A restore gives no note.
+pub(super) async fn has_backup(session: &Session) -> Result<bool> {
+    Ok(session.node.gateway.session(&session.role).get(store::TABLE, first_backup_row("").0).await?.is_some())
+}
+
+/// What the first backup noted, which is `note` if there was none. Without a note, it forgets that.
 pub(super) async fn first_backup(session: &mut Session, note: Option<&str>) -> Result<Value> {
     check_may_back_up(session)?;
     session.check_writable("leasegrid_first_backup()")?;

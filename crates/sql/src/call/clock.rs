@@ -55,6 +55,14 @@ pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
         return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
     } else if floor.is_near_the_end() {
         return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
+    } else if floor > clock.now() && !session.is_restoring()? && super::backup::has_backup(session).await? {
+        return Err(error!(
+            NOT_IN_PREREQUISITE_STATE,
+            "a restore of an earlier backup would not know of this leap"
+        )
+        .with_detail(
+            "To leap all the same, set leasegrid.restoring, and give such a restore --highest-token.",
+        ));
     }
     if floor > clock.pace().unwrap_or_default().plus(COVERED_LEAP) {
         spread(&session.node, floor, usize::MAX).await?;

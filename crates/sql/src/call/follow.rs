@@ -30,8 +30,16 @@ impl Executor<'_> {
                 Err(_) if Archiving::read(&node.gateway).await?.is_none() => return Err(stopped()),
                 round => Some(round?),
             },
-            Follow::Stop => {
-                Archiving::update(&node.gateway, |_| Ok(None)).await?;
+            Follow::HasPassed { archive, reached } => {
+                let state = Archiving::read(&node.gateway).await?.filter(|own| own.archive == archive);
+                return Ok(state.is_some_and(|own| own.has_passed(reached)).to_string().into());
+            }
+            Follow::Stop(archive) => {
+                let turn_off = |state: Option<Archiving>| match state.zip(archive) {
+                    Some((state, archive)) if state.archive != archive => Err(goes_elsewhere()),
+                    _ => Ok(None),
+                };
+                Archiving::update(&node.gateway, turn_off).await?;
                 retention::apply(node, |_| true).await.map(|()| None)?
             }
         };
@@ -41,6 +49,13 @@ impl Executor<'_> {
 
 fn stopped() -> Error {
     error!(NOT_IN_PREREQUISITE_STATE, "the cluster no longer keeps changes for this archive")
+}
+
+fn goes_elsewhere() -> Error {
+    error!(
+        OBJECT_IN_USE,
+        "the cluster's changes go to another archive: run `leasegrid archive stop` for that one"
+    )
 }
 
 fn mark(node: &Node, at: Timestamp) -> Mark {
@@ -72,10 +87,7 @@ async fn start(
         let (archived, noted) = (node.host.clock.now(), Default::default());
         let state = old.unwrap_or(Archiving { archive: archive.clone(), retention, archived, noted });
         if state.archive != archive {
-            return Err(error!(
-                OBJECT_IN_USE,
-                "the cluster's changes go to another archive: first run `leasegrid archive stop`"
-            ));
+            return Err(goes_elsewhere());
         }
         Ok(Some(Archiving { retention, ..state }))
     };
