@@ -1,15 +1,20 @@
-"""Under the main job, with kills, pauses, splits, loads and changes of definition, a restore to a moment equals a
-snapshot that was read then. Backups and prunes run meanwhile, and the smaller cluster that restores loses a node too."""
+"""Under the main job, with kills, pauses, splits, moves, loads and changes of definition, a copy from the feed equals the
+tables, and a restore to a moment equals a snapshot that was read then. Backups and prunes run meanwhile, and the smaller
+cluster that restores loses a node too. A damaged, missing or foreign file is named, and leaves that cluster empty."""
 
 import asyncio
+import itertools
+import json
 import os
 import random
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from cluster import BIN, cli
+from feed import Copy, follow, lines
 from lib import PORT, ask, cluster, connect, verdict
 from pg import PgError
 
@@ -17,8 +22,13 @@ SECONDS = int(os.environ.get("SECONDS_OF_FAULTS", 60))
 FLAGS = "--row-cache-mib 32 --split-kib 8192 --segment-kib 1024"
 # The one whose definition changes is read first, since a change fails a snapshot that has yet to read it.
 TABLES = ["side", "(SELECT * FROM side WHERE n = 7)", "bench_events", "bench_hubs", "bench_shipments"]
+FED = ["bench_shipments", "side"]
+FAULTS = itertools.cycle(["kill", "pause", "drain", "kill", "pause", "kill"])
 STEPS = [
     "INSERT INTO side (n, note) SELECT g % 1000, md5(g::text) FROM generate_series(1, 60000) g",
+    # This makes its tablets split.
+    "INSERT INTO bench_shipments SELECT id + 1000000 * ({0} + 1), customer_id, hub_id, weight_grams, origin, destination,"
+    " manifest, status, 0, 0, 0, now() FROM bench_shipments WHERE id < 40000",
     "ALTER TABLE side ADD more{0} int DEFAULT {0}",
     "UPDATE side SET n = 7, note = 'step {0}' WHERE n = {0} + 100",
     "DELETE FROM side WHERE id % 97 = {0}",
@@ -45,9 +55,28 @@ async def snapshot(c, node):
         conn.close()
 
 
+async def owners(c):
+    """Of each tablet of the shipments."""
+    question = "SELECT owner FROM leasegrid.tablets WHERE table_name = 'bench_shipments'"
+    while isinstance(rows := await ask(c, random.choice(c.running()), question), str):
+        await asyncio.sleep(0.5)
+    return [int(owner) for [owner] in rows]
+
+
+async def drain(c):
+    async with asyncio.timeout(200):
+        node = random.choice(await owners(c))
+        while node in await owners(c):
+            await asyncio.to_thread(cli, "drain", node, "--dir", c.dir(node), timeout=3)
+        while (await asyncio.to_thread(cli, "drain", node, "--dir", c.dir(node), "--cancel"))[0]:
+            await asyncio.sleep(0.5)
+
+
 async def faults(c):
     node = random.choice(c.members)
-    c.kill(node) if random.random() < 0.6 else c.signal(node, signal.SIGSTOP)
+    if (fault := next(FAULTS)) == "drain":
+        return await drain(c)
+    c.kill(node) if fault == "kill" else c.signal(node, signal.SIGSTOP)
     await asyncio.sleep(random.uniform(1, 4))
     c.signal(node, signal.SIGCONT)
     c.start(node)
@@ -61,9 +90,12 @@ async def archive(*args):
 async def record(c, place):
     moments, steps, end = [], iter(range(10**6)), time.monotonic() + SECONDS
 
+    undone = set(STEPS)
+
     async def change():
-        step = next(steps)
-        await ask(c, random.choice(c.running()), STEPS[step % len(STEPS)].format(step))
+        sql = STEPS[(step := next(steps)) % len(STEPS)]
+        if await ask(c, random.choice(c.running()), sql.format(step)) == []:
+            undone.discard(sql)
         await asyncio.sleep(1)
 
     async def read():
@@ -83,7 +115,7 @@ async def record(c, place):
         )
 
     async def repeat(step):
-        while time.monotonic() < end:
+        while time.monotonic() < end or undone:
             await step()
 
     await asyncio.gather(*map(repeat, [change, read, back_up, lambda: faults(c)]))
@@ -94,6 +126,42 @@ async def listed(place, condition):
     async with asyncio.timeout(300):
         while not ("any moment" in (said := (await archive("list", place))[1]) and condition(said)):
             await asyncio.sleep(0.5)
+
+
+async def differ_from_feed(c, path):
+    # This waits for the commits that were under way.
+    assert await ask(c, 1, f"BEGIN; LOCK TABLE {', '.join(FED)}; COMMIT", 100) == []
+    assert follow(c, FED, path, "--once").wait() == 0
+    copy, wrong = Copy(), []
+    for line in lines(path):
+        copy.apply(line)
+    print(copy.ops)
+    assert set(copy.ops) == set("rcudt")
+    for table in FED:
+        rows = await ask(c, 1, f"SELECT to_json(t) FROM {table} t ORDER BY id", 200)
+        wrong += [] if copy.table(table) == [json.loads(row) for [row] in rows] else [("feed", table)]
+    return wrong
+
+
+async def check_flaws(c, place):
+    """In the largest file of the first backup, and in that of the changes which follow it."""
+
+    def values(pattern):
+        return [json.loads(own.read_text())["value"] for own in sorted(place.glob(pattern))]
+
+    first, second, *_ = (own["contents"]["at"] for own in values("backups/*"))
+    rounds = [own for own in values("rounds/*.json") if first < own["until"]["at"] < second]
+    changes = [place / file["stored"]["path"] for own in rounds for files in own["files"].values() for file in files]
+    restore = "restore", place, "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
+    for files in place.glob("data/*1/*.rows"), changes:
+        *_, other, file = sorted(files, key=os.path.getsize)
+        sound = file.read_bytes()
+        for wrong in sound[:99] + bytes([sound[99] ^ 1]) + sound[100:], None, other.read_bytes():
+            file.unlink() if wrong is None else file.write_bytes(wrong)
+            for code, said in await archive("verify", place), await archive(*restore):
+                assert code == 1 and file.name in said, said
+            assert await ask(c, 1, "SELECT FROM pg_tables WHERE schemaname = 'public'") == []
+        file.write_bytes(sound)
 
 
 async def main():
@@ -109,6 +177,10 @@ async def main():
         ]
         assert (said := cli(*job, "--shipments", 50000, "--seconds", 1, timeout=300))[0] == 0, said
         await ask(old, 1, "CREATE TABLE side (id serial PRIMARY KEY, n int, note text); CREATE INDEX by_n ON side (n)")
+        for table in FED:
+            assert await ask(old, 1, f"ALTER TABLE {table} SET (keep_changes = '1 hour')") == []
+        assert follow(old, FED, path := Path(old.root, "lines"), "--once").wait() == 0
+        reader, tablets = follow(old, FED, path), len(await owners(old))
         follower = subprocess.Popen([BIN, "archive", "follow", place, "--url", old.url(1)])
         load = subprocess.Popen([BIN, *job, "--reuse", "--seconds", str(SECONDS + 20)], stdout=subprocess.DEVNULL)
         try:
@@ -116,15 +188,19 @@ async def main():
             await asyncio.sleep(5)
             moments = await record(old, place)
             await listed(place, lambda said: int(said.split()[-1].rstrip(")")) > int(moments[-1][0]))
+            assert reader.poll() is None, "the feed has failed"
         finally:
-            follower.kill()
-            load.kill()
+            for process in follower, load, reader:
+                process.kill()
+                process.wait()
+        assert len(await owners(old)) > tablets, "no tablet has split"
+        wrong = await differ_from_feed(old, path)
         old.reap()
         assert not old.exits and len({str(digests[-1]) for _, digests in moments}) > 2, (old.exits, moments)
         old.stop()
         assert (said := await archive("verify", place))[0] == 0, said
-        wrong = []
         with cluster(FLAGS, 7, PORT + 100) as new:
+            await check_flaws(new, Path(place))
             for at, digests in moments:
                 restore = asyncio.create_task(archive("restore", place, "--to-clock", at, "--url", new.url(1)))
                 await asyncio.sleep(random.uniform(0.3, 2))
