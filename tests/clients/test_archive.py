@@ -550,6 +550,20 @@ def test_two_followers_keep_one_chain(shared, db, archive, follower):
     assert "any moment from backup 1" in archive("list")
 
 
+@pytest.mark.long
+def test_the_archive_keeps_up_while_the_followers_node_is_frozen(shared, db, archive, follower):
+    await_archived(archive, db)
+    pid = json.loads(shared.command("status", "--json"))["nodes"][0]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        count = len(list(archive.place.glob("rounds/*.json")))
+        until(lambda: len(list(archive.place.glob("rounds/*.json"))) > count + 1)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    for file in archive.place.glob("rounds/*.json"):
+        assert file.stat().st_mtime - json.loads(file.read_text())["value"]["after"]["date"] / 1e6 < 10
+
+
 def test_s3(shared, db, endpoint):
     archive = Archive("s3://bucket/deep/er", AWS_ENDPOINT_URL=endpoint)
     load(db, 10)

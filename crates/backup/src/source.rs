@@ -12,6 +12,7 @@ use crate::{cluster_id, state_of};
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
 const BETWEEN_PROBES: Duration = Duration::from_secs(3);
+const HEAD_START: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Source {
@@ -116,6 +117,27 @@ impl Source {
             done = work => done,
             error = silence => Err(error),
         }
+    }
+
+    /// For work that cannot wait for a frozen node, and is cheap to repeat. It ends, with another node in use, only
+    /// when that one has answered first in spite of a [`HEAD_START`].
+    pub async fn when_outrun(mut self) -> Source {
+        let others = async || {
+            tokio::time::sleep(HEAD_START).await;
+            // The node in use is listed twice, so one of these may be the same.
+            let rivals = (1..=2).map(|nth| nth % self.urls.len());
+            let answer = async |nth: usize| self.connect_to(&self.urls[nth]).await.map(|_| nth);
+            futures::future::select_ok(rivals.map(|nth| Box::pin(answer(nth)))).await.map(|(nth, _)| nth)
+        };
+        let quicker = loop {
+            tokio::time::sleep(HEAD_START / 2).await;
+            tokio::select! {
+                _ = self.connect_to(&self.urls[0]) => {}
+                Ok(nth) = others() => break nth,
+            }
+        };
+        self.urls.rotate_left(quicker);
+        self
     }
 
     async fn connect_to(&self, url: &Url) -> Result<Client> {

@@ -52,7 +52,7 @@ pub async fn follow(
                         .await
                         .inspect(|_| ticks.reset_immediately())
                 }
-                false => ask(&mut source, &Follow::Next { job: job.clone(), last: last.clone() }).await,
+                false => next(&mut source, Follow::Next { job: job.clone(), last: last.clone() }).await,
             };
             match outcome {
                 Ok(round) => {
@@ -91,6 +91,16 @@ async fn start(
     let backups = Backups::open(location).await?;
     let reached = backups.reached().await?;
     ask(source, &Follow::Start { archive: backups.label.id, retention, last, reached }).await
+}
+
+async fn next(source: &mut Source, request: Follow) -> Result<Round> {
+    loop {
+        let outrun = source.clone().when_outrun();
+        *source = tokio::select! {
+            round = ask(source, &request) => return round,
+            other = outrun => other,
+        }
+    }
 }
 
 async fn ask(source: &mut Source, request: &Follow) -> Result<Round> {
