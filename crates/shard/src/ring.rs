@@ -47,6 +47,8 @@ pub(crate) struct Spares {
     names: Vec<String>,
     next_number: u64,
     no_space: bool,
+    /// A frame found no room in a file that was ready for it, as where the file system copies on write.
+    is_stuck: bool,
 }
 
 impl Spares {
@@ -55,9 +57,9 @@ impl Spares {
         self.names.extract_if(.., |spare| spare == name).count() > 0
     }
 
-    /// The journal has no file to go on to, and cannot make one.
+    /// The journal has no file to go on to and cannot make one, or cannot write to the one that it has.
     pub fn is_full(&self) -> bool {
-        self.no_space && self.names.is_empty()
+        self.no_space && self.names.is_empty() || self.is_stuck
     }
 }
 
@@ -151,22 +153,36 @@ impl Ring {
 
     /// Returns once the frame is durable. On a full disk it waits.
     pub async fn write(&mut self, frame: Frame) -> io::Result<()> {
+        if !self.try_write(&frame).await? {
+            self.spares.send_modify(|spares| spares.is_stuck = true);
+            while !self.try_write(&frame).await? {
+                sleep(FULL_RETRY).await;
+            }
+            self.spares.send_modify(|spares| spares.is_stuck = false);
+        }
+        Ok(())
+    }
+
+    /// Whether there was room in its file. If not, the same frame must be the next to be written.
+    pub async fn try_write(&mut self, frame: &Frame) -> io::Result<bool> {
+        let has_its_file = self.used.back().is_some_and(|file| file.last_frame == frame.number);
         let is_suspect = self.used.back().is_some_and(|file| file.last_frame <= self.suspect_through);
         let can_leave = || !self.spares.borrow().names.is_empty();
-        if self.offset + frame.blocks.len() > self.file_bytes || is_suspect && can_leave() {
+        if !has_its_file && (self.offset + frame.blocks.len() > self.file_bytes || is_suspect && can_leave())
+        {
             let _ = self.spares.subscribe().wait_for(|spares| !spares.names.is_empty()).await;
-            let Some(name) = take_spare(&self.spares) else { return Box::pin(self.write(frame)).await };
-            self.used.push_back(UsedFile { name, last_frame: 0 });
+            let Some(name) = take_spare(&self.spares) else { return Box::pin(self.try_write(frame)).await };
+            self.used.push_back(UsedFile { name, last_frame: frame.number });
             self.offset = 0;
         }
         let file = self.used.back_mut().expect("a file is being written");
         let (offset, len) = (self.offset as u64, frame.blocks.len());
-        if len <= self.file_bytes {
-            self.disk.overwrite(&file.name, offset, frame.blocks).await?;
-        } else {
-            while !has_room(self.disk.write(&file.name, offset, frame.blocks.clone()).await)? {
-                sleep(FULL_RETRY).await;
-            }
+        let grows = len > self.file_bytes;
+        let write = if grows { Disk::write } else { Disk::overwrite };
+        if !has_room(write(&*self.disk, &file.name, offset, frame.blocks.clone()).await)? {
+            return Ok(false);
+        }
+        if grows {
             self.disk.sync(&file.name).await?;
         }
         (file.last_frame, self.offset) = (frame.number, self.offset + len);
@@ -177,7 +193,7 @@ impl Ring {
                 self.spares.send_modify(|spares| spares.names.push(file.name));
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Keeps a file ready for [`Ring::write`], and deletes a surplus. It ends only if the disk fails.
@@ -249,6 +265,32 @@ mod tests {
     use super::*;
     use crate::MemoryDisk;
     use crate::journal::Queue;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_waits_in_its_file_while_a_disk_that_copies_on_write_is_full() {
+        let (host, disk) = (Host::simulated(NodeId(1), Duration::ZERO, 1), MemoryDisk::new(1));
+        disk.copy_on_write();
+        let (mut ring, _) = Ring::open(&host, disk.clone(), 2 * BLOCK).await.unwrap();
+        tokio::spawn(ring.keep_spares());
+        let (mut queue, spares) = (Queue::new(7, 0, 1, BLOCK), ring.spares());
+        // The first of a file, a later one, and one that is larger than a file.
+        for bytes in [1, 1, 3 * BLOCK] {
+            sleep(Duration::from_secs(1)).await;
+            disk.set_full(true);
+            queue.push(&"x".repeat(bytes));
+            let free = async {
+                sleep(Duration::from_secs(10)).await;
+                assert!(spares.borrow().is_full());
+                disk.set_full(false);
+            };
+            tokio::join!(ring.write(queue.pop().unwrap()), free).0.unwrap();
+            assert!(!spares.borrow().is_stuck);
+        }
+        assert_eq!(ring.used.len(), 2);
+        disk.crash();
+        let (_, found) = Ring::open(&host, disk, 2 * BLOCK).await.unwrap();
+        assert_eq!((found.frames.len(), found.damaged), (3, false));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_busy_journal_keeps_its_files_and_an_idle_one_gives_them_up() {

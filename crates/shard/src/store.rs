@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Disk;
 use crate::disk::BLOCK;
-use crate::journal::Queue;
+use crate::journal::{Frame, Queue};
 use crate::open::OpenLogs;
 use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, Vet, unpack};
 use crate::ring::{Ring, Spares};
@@ -146,11 +146,12 @@ impl Store {
         let Opened { mut ring, scrubber, is_damaged } = shared.opened.lock().take().expect("it serves once");
         ring.remove_unfinished().await?;
         // Records this run before any epoch can name it. A store that does not know a run counts as lost.
-        let first = ring.make_room().await?.then(|| shared.state.lock().shelf.queue.pop()).flatten();
-        if let Some(frame) = first {
-            let (number, oldest) = (frame.number, frame.oldest);
-            ring.write(frame).await?;
-            shared.acknowledge(number, oldest);
+        let mut first = ring.make_room().await?.then(|| shared.state.lock().shelf.queue.pop()).flatten();
+        if let Some(frame) = &first
+            && ring.try_write(frame).await?
+        {
+            shared.acknowledge(frame.number, frame.oldest);
+            first = None;
         }
 
         let store = shared.clone();
@@ -174,7 +175,7 @@ impl Store {
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
-        let commit = Box::pin(shared.clone().commit(disk.clone(), ring));
+        let commit = Box::pin(shared.clone().commit(disk.clone(), ring, first));
         tokio::spawn(shared.clone().stop_after(async move { disk.host(commit).await }));
         Ok(())
     }
@@ -301,7 +302,16 @@ impl Shared {
     }
 
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
-    async fn commit(self: Arc<Self>, disk: Arc<dyn Disk>, mut ring: Ring) -> io::Result<()> {
+    async fn commit(
+        self: Arc<Self>,
+        disk: Arc<dyn Disk>,
+        mut ring: Ring,
+        unwritten: Option<Frame>,
+    ) -> io::Result<()> {
+        if let Some(frame @ Frame { number, oldest, .. }) = unwritten {
+            ring.write(frame).await?;
+            self.acknowledge(number, oldest);
+        }
         let (mut arrived, mut hurries_until) = (Vec::new(), Instant::now());
         loop {
             self.work.answer();

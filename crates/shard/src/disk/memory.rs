@@ -32,6 +32,7 @@ struct State {
     time_a_block: Duration,
     full: bool,
     nearly_full: bool,
+    copies_on_write: bool,
     reads_fail: bool,
     fail_next_sync: bool,
     stopped: bool,
@@ -59,6 +60,7 @@ impl MemoryDisk {
             time_a_block: Duration::ZERO,
             full: false,
             nearly_full: false,
+            copies_on_write: false,
             reads_fail: false,
             fail_next_sync: false,
             stopped: false,
@@ -144,6 +146,11 @@ impl MemoryDisk {
     /// While stalled, no sync returns.
     pub fn set_stalled(&self, stalled: bool) {
         self.stalled.send_replace(stalled);
+    }
+
+    /// While full, it will take no write at all.
+    pub fn copy_on_write(&self) {
+        self.state.lock().copies_on_write = true;
     }
 
     /// While full, no file can grow past what was allocated to it.
@@ -291,7 +298,8 @@ impl Disk for MemoryDisk {
             tokio::time::sleep(time).await;
         }
         let mut state = self.changing()?;
-        if state.full && offset as usize + data.len() > state.files.get(name).map_or(0, File::room) {
+        let grows = || offset as usize + data.len() > state.files.get(name).map_or(0, File::room);
+        if state.full && (grows() || state.copies_on_write) {
             return Err(ErrorKind::StorageFull.into());
         }
         state.files.entry(name.to_owned()).or_default().unsynced.push((offset as usize, data));

@@ -71,6 +71,8 @@ pub trait Disk: Send + Sync + 'static {
     async fn sync(&self, name: &str) -> io::Result<()>;
 
     /// Durably replaces whole [`BLOCK`]s of a synced file: the fastest way to commit.
+    ///
+    /// A file system that copies on write may give `StorageFull`. Only those blocks are then in doubt, so it can be repeated.
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()>;
 
     /// Runs `writer` where it can wait for the device itself, so that its writes cost no hand-off.

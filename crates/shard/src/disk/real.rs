@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_types::directory;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, IFlags, fallocate, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -48,6 +48,8 @@ impl RealDisk {
     pub fn open(dir: impl Into<PathBuf>) -> io::Result<Arc<RealDisk>> {
         let dir = std::path::absolute(dir.into())?;
         directory::create(&dir)?;
+        // Only btrfs has this flag.
+        let _ = write_in_place(&dir);
         Ok(Arc::new(RealDisk(Arc::new(Root {
             dir,
             stopped: AtomicBool::new(false),
@@ -92,6 +94,14 @@ impl RealDisk {
 }
 
 impl Root {
+    /// Where the file system has room, it is a thin device that has run out, and that has lost a write.
+    fn had_no_room(&self, error: &io::Error) -> bool {
+        match error.kind() {
+            ErrorKind::StorageFull => free_and_reserve(&self.dir).is_ok_and(|(free, reserve)| free < reserve),
+            kind => kind == ErrorKind::QuotaExceeded,
+        }
+    }
+
     fn stop_unless(&self, synced: io::Result<()>) -> io::Result<()> {
         synced.inspect_err(|_| self.stopped.store(true, SeqCst))
     }
@@ -166,7 +176,10 @@ impl Disk for RealDisk {
             if offset == 0 {
                 uncache(&commits.file)?;
             }
-            root.stop_unless(commits.write(offset, &data))?;
+            match commits.write(offset, &data) {
+                Err(error) if root.had_no_room(&error) => return Err(error),
+                written => root.stop_unless(written)?,
+            }
             if commits.is_deleted()? {
                 return Err(ErrorKind::NotFound.into());
             }
@@ -235,6 +248,12 @@ impl Disk for RealDisk {
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.change(name, |_, path| if_found(fs::remove_file(path)).map(drop)).await
     }
+}
+
+/// New files in `dir` will not be copied on write, so the space that the journals set aside serves on a full disk.
+fn write_in_place(dir: &Path) -> io::Result<()> {
+    let dir = File::open(dir)?;
+    Ok(ioctl_setflags(&dir, ioctl_getflags(&dir)? | IFlags::NOCOW)?)
 }
 
 fn free_and_reserve(dir: &Path) -> io::Result<(u64, u64)> {
