@@ -75,9 +75,8 @@ impl Engine {
         storage: Arc<Storage>,
         config: Config,
     ) -> Arc<Engine> {
-        // A failure here shows again, to the client, if a query ever spills.
+        // Only earlier releases, and file systems that have no nameless files, leave anything there.
         let _ = std::fs::remove_dir_all(&config.spill_dir);
-        let _ = std::fs::create_dir_all(&config.spill_dir);
         let engine = Arc::new(Engine {
             scheduler: Scheduler::new(host.clone()),
             spill_disk: SpillDisk::new(host.clone(), config.spill_dir.clone()),

@@ -43,7 +43,9 @@ impl SpillDisk {
     }
 
     pub async fn create(self: &Arc<Self>) -> Result<Spilled> {
-        let file = self.clone().run(|dir| tempfile::tempfile_in(dir)).await?.into();
+        // Not at the node's start, when the disk may have had no room for a directory.
+        let create = |dir: &Path| std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
+        let file = self.clone().run(create).await?.into();
         Ok(Spilled { disk: self.clone(), file, len: 0 })
     }
 
