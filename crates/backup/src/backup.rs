@@ -51,7 +51,7 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
         }
         start_again(&mut source, &mut starts, error).await?;
         // The directory was empty, so all that it holds is ours.
-        fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
+        directory::contents(dir)?.iter().try_for_each(fs::remove_dir_all)?;
     }
 }
 
@@ -83,7 +83,7 @@ const END_A_SNAPSHOT: [SqlState; 2] = [SqlState::SNAPSHOT_TOO_OLD, SqlState::SER
 
 fn claim_directory(dir: &Path) -> Result<()> {
     directory::create(dir)?;
-    ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty");
+    ensure!(directory::contents(dir)?.is_empty(), "it is not empty");
     fs::set_permissions(dir, Permissions::from_mode(0o700)).context("cannot make it private")
 }
 

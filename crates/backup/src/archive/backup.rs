@@ -79,9 +79,11 @@ async fn found(location: &Location, cluster: &str) -> Result<()> {
     if archive.size(LABEL).await?.is_some() {
         return Ok(());
     }
-    let other = archive.list("").try_next().await?;
+    // A listing fails at a new volume's `lost+found`, which only root may read.
+    let is_new =
+        matches!(location, Location::Directory(dir) if lg_types::directory::contents(dir)?.is_empty());
     ensure!(
-        other.is_none() || archive.size(LABEL).await?.is_some(),
+        is_new || archive.list("").try_next().await?.is_none() || archive.size(LABEL).await?.is_some(),
         "{location} is no archive, and is not empty"
     );
     if let Location::Directory(dir) = location {
