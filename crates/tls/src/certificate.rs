@@ -29,8 +29,9 @@ pub fn provider() -> CryptoProvider {
 
 /// Both are PEM, and `chain` starts with the server's own certificate.
 pub fn server_config(chain: &str, key: &str) -> Result<ServerConfig> {
-    let chain: Vec<_> =
-        CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<std::result::Result<_, _>>()?;
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(chain.as_bytes())
+        .collect::<std::result::Result<_, _>>()
+        .map_err(|_| "a certificate is cut short or damaged")?;
     let key = PrivateKeyDer::from_pem_slice(key.as_bytes())
         .map_err(|_| "expected a private key as PEM, with no passphrase")?;
     let provider = provider();

@@ -227,6 +227,7 @@ async fn one_bad_file_leaves_all_the_old_secrets_in_force() {
         ("chmod 644 cluster.pem", "other users can read or write"),
         ("cp ../secrets/server.key .", "server.crt with server.key: the key is not the one"),
         ("echo text >server.crt", "server.crt with server.key: expected a certificate"),
+        ("truncate -s -40 server.crt", "server.crt with server.key: a certificate is cut short"),
         ("truncate -s -40 cluster.pem", "cluster.pem: expected a private key"),
         ("cp server.crt cluster.pem", "cluster.pem: expected a second certificate"),
         ("cp ../new-secrets/node-2/cluster.pem .", "cluster.pem: it is for node 2, and this is node 1"),
