@@ -6,7 +6,7 @@
 static ALLOCATOR_OPTIONS: &[u8; 48] = b"background_thread:true,max_background_threads:1\0";
 
 /// In a virtual machine, the first touch of a huge page can stop the core thread for 10 ms. And they
-/// multiply an idle node's size.
-pub fn avoid_huge_pages() -> std::io::Result<()> {
-    Ok(rustix::thread::disable_transparent_huge_pages(true)?)
+/// multiply an idle node's size. A sandbox such as gVisor may refuse.
+pub fn avoid_huge_pages() {
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }

@@ -45,7 +45,7 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(6);
 
 pub fn run(args: NodeArgs) -> Result<ExitCode> {
-    memory::avoid_huge_pages()?;
+    memory::avoid_huge_pages();
     allocator::keep_priorities_apart()?;
     let config = args.resolve()?;
     let filter = std::env::var("LEASEGRID_LOG").unwrap_or("info".into());
