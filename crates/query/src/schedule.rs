@@ -143,8 +143,11 @@ impl Tasks {
             Tier::Reserve => host.reserve_runtime(),
         };
         runtime.spawn(relayed(poll_fn(move |cx| {
-            if tier == Tier::Background {
-                self.scheduler.look_for_stall();
+            match tier {
+                // The other threads do this at a timer's signal, but these may hold locks that requests need.
+                Tier::Prompt => lg_threads::keep_pace(),
+                Tier::Background => self.scheduler.look_for_stall(),
+                Tier::Reserve => {}
             }
             if let Some(work) = work.take_if(|_| self.tier() != tier) {
                 self.clone().place(work);

@@ -13,6 +13,8 @@ use std::cell::Cell;
 use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
+use crate::quota;
+
 /// Each signal costs a few microseconds.
 const PERIOD: Duration = Duration::from_micros(1000);
 /// A longer gap between two signals shows that the thread had to wait for its core.
@@ -30,6 +32,7 @@ thread_local! {
     static TIMER: Option<Timer> = Timer::new();
     /// It needs no setting up or dropping, so a signal's handler may use it.
     static TURNS: Cell<Option<Turns>> = const { Cell::new(None) };
+    static AT_FIRST_STEP: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +67,7 @@ extern "C" fn give_way(_: libc::c_int) {
         // SAFETY: a bare system call with no arguments, which cannot fail and so leaves `errno` alone.
         unsafe { libc::sched_yield() };
     }
+    quota::keep_pace();
 }
 
 /// Signals the thread that made it.
@@ -71,6 +75,7 @@ struct Timer(libc::timer_t);
 
 impl Timer {
     fn new() -> Option<Timer> {
+        quota::applies();
         // SAFETY: all zeroes are a valid action and event, and each pointer is to a live value of the right type.
         unsafe {
             let (mut action, mut event): (libc::sigaction, libc::sigevent) = std::mem::zeroed();
@@ -96,6 +101,18 @@ impl Drop for Timer {
     fn drop(&mut self) {
         // SAFETY: the timer exists, and is not used again.
         unsafe { libc::timer_delete(self.0) };
+    }
+}
+
+/// A new thread may find work at once, and so not be woken for any. Its timer cannot start with it, since a
+/// runtime's blocking threads start in the same way, and would never stop theirs.
+pub fn at_first_step(starts_work: fn()) {
+    AT_FIRST_STEP.set(Some(starts_work));
+}
+
+pub fn takes_step() {
+    if let Some(starts_work) = AT_FIRST_STEP.take() {
+        starts_work();
     }
 }
 

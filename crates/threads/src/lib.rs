@@ -3,15 +3,18 @@
 //! The [`busy`] threads serve requests, and never wait or compute for long. All longer work goes to [`pools`].
 
 pub mod busy;
+pub mod cgroup;
 mod cores;
 mod courtesy;
 pub mod crowd;
 pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
+mod quota;
 mod relay;
 mod sleeper;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};
+pub use quota::keep_pace;
 pub use relay::relayed;
 pub use sleeper::Sleeper;

@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cores::{cores, local_nodes, own_cores};
-use crate::{courtesy, relay};
+use crate::{courtesy, quota, relay};
 
 const STACK_BYTES: usize = 16 << 20;
 /// For deeply nested statements. Untouched pages cost nothing.
@@ -34,12 +34,8 @@ pub fn background() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
     // A thread inherits the idle class and may not leave it, so these must not be the ones to start the reserve.
     reserve();
-    POOL.get_or_init(|| {
-        let mut builder = builder("background", own_cores(), STACK_BYTES, lower_priority);
-        builder.on_thread_unpark(courtesy::starts_work).on_thread_park(courtesy::stops_work);
-        builder.build().expect("the threads start")
-    })
-    .handle()
+    POOL.get_or_init(|| start_courteous("background", own_cores(), lower_priority, courtesy::starts_work))
+        .handle()
 }
 
 /// Large queries move here while nothing is left, and get a low share of the machine, in short slices.
@@ -47,9 +43,12 @@ pub fn background() -> &'static Handle {
 pub fn reserve() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
     POOL.get_or_init(|| {
-        let mut builder = builder("reserve", cores().div_ceil(2 * local_nodes()), STACK_BYTES, short_slices);
-        builder.on_thread_unpark(courtesy::starts_work_in_slices).on_thread_park(courtesy::stops_work);
-        builder.build().expect("the threads start")
+        start_courteous(
+            "reserve",
+            cores().div_ceil(2 * local_nodes()),
+            short_slices,
+            courtesy::starts_work_in_slices,
+        )
     })
     .handle()
 }
@@ -82,7 +81,11 @@ pub fn thread_time() -> Duration {
 /// For flushes, compaction and repair, which must keep up on a busy machine.
 pub fn upkeep() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
-    POOL.get_or_init(|| start("upkeep", 4, STACK_BYTES, lower_share)).handle()
+    POOL.get_or_init(|| match quota::applies() {
+        true => start_courteous("upkeep", 4, lower_share, courtesy::starts_work),
+        false => start("upkeep", 4, STACK_BYTES, lower_share),
+    })
+    .handle()
 }
 
 /// For connections to object stores. It is the only pool with sockets of its own, so it may fail to start.
@@ -113,7 +116,21 @@ fn start(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Runti
     builder(name, threads, stack_bytes, prepare).build().expect("the threads start")
 }
 
-fn builder(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Builder {
+fn start_courteous(name: &str, threads: usize, prepare: fn(), starts_work: fn()) -> Runtime {
+    let mut builder = builder(name, threads, STACK_BYTES, move || {
+        prepare();
+        courtesy::at_first_step(starts_work);
+    });
+    builder.on_thread_unpark(starts_work).on_thread_park(courtesy::stops_work);
+    builder.build().expect("the threads start")
+}
+
+fn builder(
+    name: &str,
+    threads: usize,
+    stack_bytes: usize,
+    prepare: impl Fn() + Send + Sync + 'static,
+) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).thread_stack_size(stack_bytes);
     // No I/O driver, which takes file descriptors: a pool must also start while the node has none left.
@@ -167,6 +184,20 @@ fn lower_share() {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_that_has_work_from_its_start_is_courteous_too() {
+        static HAS_WORK: std::sync::Barrier = std::sync::Barrier::new(2);
+        static STARTED: OnceLock<()> = OnceLock::new();
+        let prepare = || {
+            prepare_to_lower();
+            HAS_WORK.wait();
+        };
+        let pool = start_courteous("test", 1, prepare, || *STARTED.get_or_init(|| ()));
+        let task = pool.spawn(crate::relayed(async { STARTED.get().is_some() }));
+        HAS_WORK.wait();
+        assert!(futures::executor::block_on(task).unwrap());
+    }
 
     #[tokio::test]
     async fn the_reserve_is_not_of_the_idle_class_though_an_idle_thread_asks_for_it_first() {

@@ -44,7 +44,11 @@ pub async fn relayed<T>(task: impl Future<Output = T>) -> T {
     // A task keeps its waker for life.
     let own = poll_fn(|context| context.waker().clone().into()).await;
     let (mut task, waker) = (pin!(task), Waker::from(Arc::new(Relayed(own))));
-    poll_fn(|_| task.as_mut().poll(&mut Context::from_waker(&waker))).await
+    poll_fn(|_| {
+        crate::courtesy::takes_step();
+        task.as_mut().poll(&mut Context::from_waker(&waker))
+    })
+    .await
 }
 
 #[cfg(test)]
