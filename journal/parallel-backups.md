@@ -58,4 +58,18 @@ Loads are archived row by row. Copying their segments would be cheaper, and was 
 No restore can know of a token that left no trace. So a cluster that is followed issues none beyond 30 days past its archive, and a restore leaps past that.
 A shorter lead would stop leases sooner when the archive is away. A longer one leaves fewer than 800 such restores in a row before tokens run out.
 
-The portable backup cannot have this: nothing tells its cluster that the backup still exists, or renews the bound in it. Its four cases stay open, unless a restore always demands `--highest-token`.
+The portable backup cannot have this: nothing tells its cluster that the backup still exists, or renews the bound in it. [Some cases](bugs/tokens_fall_after_a_later_backups_restore.md) stay open, unless a restore always demands `--highest-token`.
+
+## The claims, counted
+
+Eight nodes of a `quick` build on one busy machine, one run each. The main job ran at 2,000 updates a second, except in the second row.
+
+| Claim | How | Found |
+|---|---|---|
+| With no feed or archive, nothing is spent | 15 s of `perf` on all nodes | 5 of 65,176 samples, in the checks whether there is one. Inlined code does not show |
+| A stalled reader's disk is bounded | 2 MB of updates a second, `keep_changes` of 20 s, and a reader whose pipe is full | Disks stayed at 205 to 273 MiB while 350 MB were written; 147 MiB with no feed. The reader then got `72000` |
+| At most 10 s are unarchived | The age of the newest round, every 50 ms | At most 4.0 s, also as other nodes were killed or paused. But **24 s** while the follower's own node was paused |
+| `status` tells | `follow` was killed | After 8 s. Soon after two nodes had started it took 12 s, perhaps as clocks then run slow |
+
+The 24 s were the command's patience of 20 s. A shorter one would fail on long links. Instead the command now leaves a node once another has let it log in first,
+in spite of a head start of 2 s. The same pause then gave 6.1 s.
