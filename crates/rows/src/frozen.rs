@@ -68,8 +68,8 @@ impl Rows {
         self.memtables_from(self.current().unflushed).any(|generation| generation.newest > at)
     }
 
-    /// Tells the stores that its segments may be unused now.
-    pub fn release(self) {
-        self.storage.segments.release(self.current().manifest.segments().map(AsRef::as_ref));
+    /// Lets go of the segments that it does not share with its tablet's `live` rows.
+    pub fn release(self, live: &Rows) {
+        self.release_replaced(std::slice::from_ref(self.current()), live.current());
     }
 }

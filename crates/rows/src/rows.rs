@@ -248,16 +248,16 @@ impl Rows {
         }
     }
 
-    fn release_replaced(&self, expired: &[State], next: &State) {
+    pub(crate) fn release_replaced(&self, expired: &[State], next: &State) {
         if !expired.is_empty() {
             let place = |segment: &Arc<Segment>| (segment.id, segment.stores);
             let mut seen: BTreeSet<_> = next.manifest.segments().map(place).collect();
             let all = expired.iter().flat_map(|state| state.manifest.segments());
             let kept: BTreeSet<_> = next.manifest.segments().map(|segment| segment.id).collect();
-            let replaced = all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref);
-            let (moved, gone): (Vec<_>, Vec<_>) = replaced.partition(|segment| kept.contains(&segment.id));
-            self.storage.segments.release_stores(moved);
-            self.storage.segments.release(gone);
+            let replaced = Vec::from_iter(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
+            let gone = replaced.iter().filter(|segment| !kept.contains(&segment.id));
+            gone.for_each(|segment| self.storage.segments.forget(segment, &self.range));
+            self.storage.segments.release_stores(replaced);
         }
     }
 
@@ -412,7 +412,8 @@ impl Drop for Rows {
             self.storage.segments.release(segments.map(Arc::as_ref));
         }
         if map.tablets_in(self.table, &self.range).all(|tablet| tablet.owner.node != node) {
-            self.current().manifest.segments().for_each(|segment| self.storage.segments.forget(segment));
+            let segments = self.current().manifest.segments();
+            segments.for_each(|segment| self.storage.segments.forget(segment, &self.range));
         }
         let grace =
             self.last_scan.map_or(Duration::ZERO, |planned| SCAN_GRACE.saturating_sub(planned.elapsed()));

@@ -9,7 +9,7 @@ use arc_swap::ArcSwapOption;
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::{Control, Member, NodeState};
-use lg_types::{HashMap, Host, NodeId, Result, Span, TableId};
+use lg_types::{HashMap, Host, KeyRange, NodeId, Result, Span, TableId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -202,7 +202,9 @@ impl Segments {
 
     /// Hints to their stores that these segments may no longer be needed there.
     pub fn release<'a>(&self, segments: impl IntoIterator<Item = &'a Segment>) {
-        self.release_stores(segments.into_iter().inspect(|segment| self.forget(segment)));
+        self.release_stores(
+            segments.into_iter().inspect(|segment| self.forget(segment, &KeyRange::default())),
+        );
     }
 
     /// The same for segments that live on elsewhere, and so stay in this node's caches.

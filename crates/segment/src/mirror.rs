@@ -102,9 +102,10 @@ impl Segments {
         Some(search.finish(index, &mirror.pieces.slice_ref(mirror.bytes_of(block))))
     }
 
-    /// Makes room for other files.
-    pub fn forget(&self, segment: &Segment) {
-        for shard in (0..segment.files.len()).map(|file| segment.shard(file)) {
+    /// Evicts its files in `range`. Since a split, another tablet here may have the rest.
+    pub fn forget(&self, segment: &Segment, range: &KeyRange) {
+        let files = (0..segment.files.len()).filter(|&file| segment.files[file].overlaps(range));
+        for shard in files.map(|file| segment.shard(file)) {
             self.mirrors.remove(&shard);
             self.copying.lock().entry(shard).and_modify(|is_wanted| *is_wanted = false);
         }

@@ -350,8 +350,8 @@ impl Snapshots {
     }
 
     /// Lets go of the segments of the first `count` that have expired.
-    pub fn release(&mut self, count: usize) {
-        self.expired.drain(..count).for_each(Rows::release);
+    pub fn release(&mut self, count: usize, own: &Rows) {
+        self.expired.drain(..count).for_each(|frozen| frozen.release(own));
     }
 
     /// The pinned snapshots that the log alone would lose. Nothing may commit any more below `complete`.

@@ -561,7 +561,7 @@ impl Tablet {
                 self.parked.wake_on_change();
             }
             Effect::Manifest(revision) => self.rows.manifest_saved(revision),
-            Effect::Release(count) => self.snapshots.release(count),
+            Effect::Release(count) => self.snapshots.release(count, &self.rows),
             Effect::Answer(mut answer) => answer.send(),
             Effect::Confirm(ticket, answer) => self.saving.answer_when_confirmed(ticket, answer),
             Effect::Signal(signal) => drop(signal.send(())),

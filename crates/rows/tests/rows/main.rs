@@ -1,5 +1,6 @@
 //! Tablets' rows on eight simulated stores.
 
+mod caches;
 mod cluster;
 mod defaults;
 mod faults;

@@ -1,0 +1,47 @@
+//! Files stay in their owner's cache for as long as it needs them.
+
+use std::ops::Range;
+
+use lg_rows::{Config, Read};
+
+use crate::cluster::*;
+
+fn count_cold(cluster: &Cluster, ids: Range<i64>) -> usize {
+    let is_cold = |key: &_| matches!(cluster.with(key, |rows| rows.get(key, None, None)), Ok(Read::Cold(_)));
+    ids.map(key).filter(is_cold).count()
+}
+
+/// Its one segment is cached, and hardly any of its 4,000 rows.
+async fn warm_cluster() -> Cluster {
+    let config = Config { row_cache_bytes: Config::tiny().row_cache_bytes, ..Config::default() };
+    let cluster = Cluster::start(1, config).await;
+    cluster.load(0..4000, &mut Table::new()).await;
+    cluster.with(&key(0), |rows| rows.set_horizon(cluster.now()));
+    assert!(count_cold(&cluster, 0..4000) > 3000);
+    for id in 0..4000 {
+        cluster.get(&key(id), None).await.unwrap();
+    }
+    tokio::time::sleep(SECOND).await;
+    assert_eq!(count_cold(&cluster, 0..4000), 0);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_frozen_snapshot_evicts_none_of_its_tablets_files() {
+    let cluster = warm_cluster().await;
+    cluster.with(&key(0), |rows| rows.freeze(cluster.now()).unwrap().release(rows));
+    assert_eq!(count_cold(&cluster, 0..4000), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_rewrites_a_shared_segment_leaves_its_neighbours_files() {
+    let cluster = warm_cluster().await;
+    cluster.split_last(2000);
+    assert!(!cluster.with(&key(0), |rows| rows.prepare_to_join()));
+    while let Some(job) = cluster.with(&key(0), |rows| rows.maintain(&cluster.control.map())) {
+        cluster.finish(&key(0), job).await.unwrap();
+    }
+    cluster.with(&key(0), |rows| rows.set_horizon(cluster.now()));
+    assert!(cluster.with(&key(0), |rows| rows.prepare_to_join()));
+    assert_eq!(count_cold(&cluster, 3200..4000), 0);
+}
