@@ -10,7 +10,7 @@ stage=target/dist/$name
 rm -rf "$stage"
 mkdir -p "$stage/completions"
 install --strip "$binary" "$stage/leasegrid"
-cp -r LICENSE README.md docs dist/leasegrid.service dist/node.toml dist/Containerfile dist/kubernetes.yaml "$stage"
+cp -r LICENSE README.md docs dist/leasegrid.service dist/node.toml dist/alerts.yml dist/Containerfile dist/kubernetes.yaml "$stage"
 "$binary" completions bash >"$stage/completions/leasegrid.bash"
 "$binary" completions zsh >"$stage/completions/_leasegrid"
 "$binary" completions fish >"$stage/completions/leasegrid.fish"

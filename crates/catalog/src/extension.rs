@@ -28,6 +28,13 @@ pub struct Available {
 impl Available {
     pub const ALL: &[Available] = &[
         Available {
+            name: "pg_stat_statements",
+            version: "1.10",
+            summary: "calls, rows and times of statements, which are also there without it",
+            functions: "",
+            refused: "",
+        },
+        Available {
             name: "pgcrypto",
             version: "1.4",
             summary: "gen_random_uuid(), and none of the cryptographic functions",

@@ -19,7 +19,7 @@ use lg_threads::prefetch::Lines;
 use lg_tls::Stream;
 use lg_types::{Error, Result, SqlState, error};
 use postgres_protocol::IsNull;
-use postgres_protocol::message::backend::{ErrorResponseBody, Message};
+use postgres_protocol::message::backend::{ErrorFields, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
@@ -50,6 +50,8 @@ pub struct Answer {
     pub rows: Vec<Row>,
     /// The last command's tag, such as `UPDATE 1`.
     pub tag: String,
+    /// Warnings among them.
+    pub notices: Vec<String>,
 }
 
 impl Answer {
@@ -159,6 +161,7 @@ impl Client {
                 Ok(Message::CopyData(data)) => take(data.into_bytes())?,
                 Ok(Message::CommandComplete(done)) => answer.tag = done.tag().map_err(broken)?.into(),
                 Ok(Message::ErrorResponse(body)) => failure = Some(server_error(&body)),
+                Ok(Message::NoticeResponse(body)) => answer.notices.push(report(body.fields()).message),
                 Ok(Message::ReadyForQuery(_)) => return failure.map_or(Ok(answer), Err),
                 Ok(_) => {}
                 Err(error) => return Err(failure.map_or(error, |fatal| broken(fatal.message))),
@@ -206,8 +209,11 @@ fn broken(cause: impl Display) -> Error {
 }
 
 fn server_error(body: &ErrorResponseBody) -> Error {
+    report(body.fields())
+}
+
+fn report(mut fields: ErrorFields) -> Error {
     let mut error = Error::internal("the server sent an error with no message");
-    let mut fields = body.fields();
     while let Ok(Some(field)) = fields.next() {
         let text = || String::from_utf8_lossy(field.value_bytes()).into_owned();
         match field.type_() {

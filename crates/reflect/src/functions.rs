@@ -9,7 +9,7 @@ use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 use crate::acl::default_grants;
 use crate::objects::*;
 use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
-use crate::{comments, privileges, user_types};
+use crate::{Sizes, comments, privileges, sizes, user_types};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
 pub const FIRST_ID: usize = 1000;
@@ -139,12 +139,12 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Type::Text,
         nothing,
     ),
-    // Sizes are known only to the tablets' owners. NULL lets psql's `\dt+` show the rest.
-    ("pg_table_size pg_indexes_size pg_total_relation_size", "text", Type::Int8, |c| {
-        c.relation(0).map(|_| Value::Null)
-    }),
-    ("pg_relation_size", "text | text", Type::Int8, |c| c.relation(0).map(|_| Value::Null)),
-    ("pg_database_size pg_tablespace_size", "text", Type::Int8, nothing),
+    ("pg_table_size", "text", Type::Int8, sizes::own),
+    ("pg_relation_size", "text | text", Type::Int8, sizes::own),
+    ("pg_indexes_size", "text", Type::Int8, sizes::indexes),
+    ("pg_total_relation_size", "text", Type::Int8, sizes::total),
+    ("pg_database_size", "text", Type::Int8, sizes::database),
+    ("pg_tablespace_size", "text", Type::Int8, nothing),
     ("to_regclass", "text", Type::Reference, |c| Ok(c.by_name("regclass").into())),
     ("to_regtype", "text", Type::Reference, |c| Ok(c.by_name("regtype").into())),
     ("to_regnamespace", "text", Type::Reference, |c| Ok(c.by_name("regnamespace").into())),
@@ -184,20 +184,27 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
 }
 
 /// Computes a call that [`function`] or [`intercept`](crate::intercept) made, for the session of `role`.
-pub fn call(catalog: &Catalog, role: &str, id: usize, args: &[Value]) -> Result<Value> {
+pub fn call(
+    catalog: &Catalog,
+    role: &str,
+    sizes: Option<&Sizes>,
+    id: usize,
+    args: &[Value],
+) -> Result<Value> {
     let entry = id.checked_sub(FIRST_ID).and_then(|index| FUNCTIONS.get(index));
     let (name, .., code) = entry.ok_or_else(|| Error::internal(format!("no catalog function {id}")))?;
     let strict = if *name == "format_type" { 1 } else { args.len() };
     if args.iter().take(strict).any(Value::is_null) {
         Ok(Value::Null)
     } else {
-        code(&Call { catalog, role, args })
+        code(&Call { catalog, role, sizes, args })
     }
 }
 
 pub struct Call<'a> {
     pub catalog: &'a Catalog,
     pub role: &'a str,
+    pub sizes: Option<&'a Sizes>,
     pub args: &'a [Value],
 }
 

@@ -17,6 +17,7 @@ mod pg_catalog;
 mod privileges;
 mod schemas;
 mod script;
+mod sizes;
 mod standard;
 mod syntax;
 mod user_types;
@@ -27,6 +28,7 @@ use lg_value::{Context, Type, Value};
 
 pub use functions::{FIRST_ID, call, function, is_system_relation};
 pub use script::{Script, TableColumns};
+pub use sizes::{Sizes, needs_sizes};
 pub use syntax::intercept;
 
 const PG_CATALOG: &str = "pg_catalog";

@@ -119,6 +119,12 @@ impl Compaction {
         }
     }
 
+    /// Of the segments that it rewrites.
+    pub fn bytes(&self) -> u64 {
+        let rewritten = self.steps.iter().filter(|step| step.rewrite).flat_map(|step| &step.segments);
+        rewritten.map(|(_, segment)| segment.stored_bytes()).sum()
+    }
+
     /// Also rewrites these segments, and goes on without whatever it cannot read of their missing shards.
     pub fn without(mut self, broken: Broken) -> Compaction {
         for step in &mut self.steps {

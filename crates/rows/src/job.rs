@@ -397,6 +397,7 @@ impl Job {
                 write_frozen(&all, &range, &mut out).await?
             }
             Work::Compact(compaction) => {
+                let _backlog = storage.host.meters.bytes_to_compact.raise(compaction.bytes());
                 let patience = if compaction.gives_up_rows() { Duration::MAX } else { TURN_PATIENCE };
                 match timeout(patience, storage.compactions.acquire()).await {
                     Ok(_turn) => {

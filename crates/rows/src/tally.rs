@@ -24,6 +24,12 @@ pub(crate) struct Tally {
 }
 
 impl Rows {
+    /// Its part of the table's size. A file that neighbours share since a split counts for the one with its first key.
+    pub fn bytes_counted_once(&self) -> u64 {
+        let others = self.sources().filter(|source| !self.range.contains(&source.file().first));
+        self.bytes() - others.map(|source| u64::from(source.file().bytes)).sum::<u64>()
+    }
+
     pub(crate) fn tally(&self) -> MappedMutexGuard<'_, Tally> {
         let revisions = [&self.states[0], self.current()].map(|state| state.manifest.revision);
         MutexGuard::map(self.tally.lock(), |kept| {

@@ -171,11 +171,11 @@ impl Store {
             let store = store.clone();
             tokio::spawn(async move { responder.reply(&store.state().await.shelf.vet(&vet)) });
         });
-        let disk = scrubber.disk.clone();
+        let (host, disk) = (scrubber.host.clone(), scrubber.disk.clone());
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
-        let commit = Box::pin(shared.clone().commit(disk.clone(), ring, first));
+        let commit = Box::pin(shared.clone().commit(host, disk.clone(), ring, first));
         tokio::spawn(shared.clone().stop_after(async move { disk.host(commit).await }));
         Ok(())
     }
@@ -304,6 +304,7 @@ impl Shared {
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
     async fn commit(
         self: Arc<Self>,
+        host: Arc<Host>,
         disk: Arc<dyn Disk>,
         mut ring: Ring,
         unwritten: Option<Frame>,
@@ -337,11 +338,14 @@ impl Shared {
                 continue;
             };
             let (number, oldest, blocks) = (frame.number, frame.oldest, frame.blocks.clone());
-            let next_write = Instant::now() + gathering(frame.entries().len());
+            let began = Instant::now();
+            let next_write = began + gathering(frame.entries().len());
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
             self.state.lock().shelf.queue.reuse(blocks);
-            if (hurries_until..next_write).contains(&Instant::now()) {
+            let now = Instant::now();
+            host.meters.journal_writes.record(now - began);
+            if (hurries_until..next_write).contains(&now) {
                 disk.pause_until(next_write).await;
             }
         }

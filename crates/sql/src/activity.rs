@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
-use lg_catalog::{Database, Oid, Role};
+use lg_catalog::{Catalog, Database, Oid, Role};
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ use crate::session::{Session, micros_since_1970};
 const SESSION_BITS: u32 = 19;
 
 /// How much of a statement's text is shown.
-const SHOWN_BYTES: usize = 1024;
+pub const SHOWN_BYTES: usize = 1024;
 
 /// How long another node may take to answer a question about its sessions.
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,6 +46,7 @@ pub struct Activity {
     doing: Mutex<Doing>,
     /// The snapshot that its open transaction has exported.
     pub exported: Mutex<std::sync::Weak<lg_types::Timestamp>>,
+    pub leases: Arc<lg_txn::LeaseUsers>,
     venue: Venue,
     terminated: AtomicBool,
     has_lost_lock: AtomicBool,
@@ -58,6 +59,7 @@ pub struct Doing {
     pub application: String,
     pub statement: Arc<str>,
     pub statement_started: Option<i64>,
+    pub statement_ended: Option<i64>,
     pub transaction_started: Option<i64>,
     pub active: bool,
     pub failed: bool,
@@ -72,6 +74,27 @@ impl Doing {
 /// [`lg_tablet::protocol::role_name`] reads the name back.
 fn identity(role: &Role) -> String {
     format!("{}\0{}", role.name, role.oid)
+}
+
+pub fn role_of(identity: &str) -> Oid {
+    identity.split_once('\0').and_then(|(_, oid)| oid.parse().ok()).unwrap_or(0)
+}
+
+/// The roles whose sessions someone has a right to, by their numbers. `None` is all.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Roles(Option<Vec<Oid>>);
+
+impl Roles {
+    /// Those that `role` is a member of, itself included, if they pass the `test`.
+    pub fn open_to(catalog: &Catalog, role: Oid, test: impl Fn(&Role) -> bool) -> Roles {
+        let name = catalog.entry(role).map_or("", |own| own.name());
+        let groups = catalog.roles().filter(|other| catalog.acts_as(name, &other.name) && test(other));
+        Roles((!catalog.is_superuser(name)).then(|| groups.map(|other| other.oid).chain([role]).collect()))
+    }
+
+    pub fn has(&self, role: Oid) -> bool {
+        self.0.as_ref().is_none_or(|all| all.contains(&role))
+    }
 }
 
 pub fn shortened(text: &str) -> &str {
@@ -108,10 +131,11 @@ impl Activity {
         self.doing().statement.clone()
     }
 
-    pub fn start(&self, statement: Arc<str>) {
-        let mut doing = self.doing();
-        (doing.statement, doing.statement_started, doing.active) =
-            (statement, Some(micros_since_1970()), true);
+    /// Returns the time.
+    pub fn start(&self, statement: Arc<str>) -> i64 {
+        let (mut doing, now) = (self.doing(), micros_since_1970());
+        (doing.statement, doing.statement_started, doing.active) = (statement, Some(now), true);
+        now
     }
 
     pub fn interrupt(&self, terminate: bool) {
@@ -191,6 +215,7 @@ impl Sessions {
             connected,
             doing,
             exported: Default::default(),
+            leases: Arc::default(),
             venue,
             terminated,
             has_lost_lock,
@@ -221,7 +246,7 @@ impl Sessions {
         let Some(target) = self.get(signal.pid) else { return Ok(false) };
         match &signal.from {
             Sender::Client { secret } if *secret == target.secret => {}
-            Sender::Role { identity, superuser } if *superuser || *identity == target.identity => {}
+            Sender::Role(roles) if roles.has(target.role_oid) => {}
             _ => {
                 return Err(error!(
                     INSUFFICIENT_PRIVILEGE,
@@ -244,7 +269,7 @@ pub struct Signal {
 #[derive(Serialize, Deserialize)]
 pub enum Sender {
     Client { secret: u32 },
-    Role { identity: Arc<str>, superuser: bool },
+    Role(Roles),
 }
 
 impl Call for Signal {
@@ -267,9 +292,7 @@ impl Signal {
 
 pub async fn signal_backend(session: &mut Session, pid: i64, terminate: bool) -> Result<bool> {
     let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
-    let from = Sender::Role {
-        identity: session.activity.identity.clone(),
-        superuser: session.catalog().is_superuser(&session.role),
-    };
+    let from =
+        Sender::Role(Roles::open_to(&session.catalog(), session.activity.role_oid, |role| !role.superuser));
     Signal { pid, terminate, from }.send(&session.node).await
 }

@@ -26,6 +26,7 @@ mod settings;
 mod statement;
 mod syntax;
 mod system;
+mod usage;
 mod watch;
 
 pub use access::Access;
@@ -35,3 +36,4 @@ use lg_catalog_store as store;
 pub use lg_catalog_store::{Archiving, SpareCopy, Storage};
 pub use lg_wire::Tls;
 pub use server::{Config, Inventory, Server, start};
+pub use usage::Usage;

@@ -30,7 +30,7 @@ use crate::run::Hints;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::statement::Plans;
-use crate::{ADMIN, Access};
+use crate::{ADMIN, Access, Usage};
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -74,6 +74,7 @@ pub struct Node {
     pub token_limit: Arc<crate::store::TokenLimit>,
     pub spare: Arc<Spare>,
     pub sessions: Sessions,
+    pub usage: Arc<Usage>,
     /// For sessions and logins together.
     max_sockets: usize,
     last_run: LastRun,
@@ -110,6 +111,7 @@ pub fn start(config: Config) -> Server {
         hints,
         spare,
         sessions,
+        usage: Arc::default(),
         max_sockets,
         last_run: LastRun::just_ended(),
         access: ArcSwap::from_pointee(access),
@@ -131,6 +133,10 @@ impl Server {
     pub fn inventory(&self) -> Inventory {
         let Node { store, spare, control, .. } = &*self.node;
         Inventory { store: store.clone(), spare: spare.clone(), control: control.clone() }
+    }
+
+    pub fn usage(&self) -> Arc<Usage> {
+        self.node.usage.clone()
     }
 
     /// For new logins. Sessions go on.
@@ -294,7 +300,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
             .await?;
     let mut settings = Settings::default();
     [&database.settings, &role.settings].into_iter().try_for_each(|presets| settings.set_all(presets))?;
-    let settings = startup_settings(settings, &parameters)?;
+    let settings = startup_settings(settings, &parameters, role.superuser)?;
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
@@ -322,7 +328,14 @@ async fn open_database(node: &Node, name: &str, role: &str) -> Result<Arc<Databa
     Ok(database.clone())
 }
 
-fn startup_settings(mut settings: Settings, parameters: &[(String, String)]) -> Result<Settings> {
+fn startup_settings(
+    mut settings: Settings,
+    parameters: &[(String, String)],
+    is_superuser: bool,
+) -> Result<Settings> {
+    let mut set = |name: &str, value: &str| {
+        crate::settings::check_right(name, || is_superuser).and_then(|()| settings.set(name, value))
+    };
     for (name, value) in parameters {
         match name.as_str() {
             "user" | "database" => {}
@@ -339,10 +352,10 @@ fn startup_settings(mut settings: Settings, parameters: &[(String, String)]) -> 
                     let (name, value) = setting.ok_or_else(|| {
                         error!(SYNTAX_ERROR, "invalid option \"{option}\": expected -c name=value")
                     })?;
-                    settings.set(&name.replace('-', "_"), &value.replace('\0', " "))?;
+                    set(&name.replace('-', "_"), &value.replace('\0', " "))?;
                 }
             }
-            _ => settings.set(name, value)?,
+            _ => set(name, value)?,
         }
     }
     Ok(settings)

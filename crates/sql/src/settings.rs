@@ -25,6 +25,9 @@ enum Rule {
 const ON: Rule = Rule::Fixed(&["true", "yes", "1"]);
 const OFF: Rule = Rule::Fixed(&["false", "no", "0"]);
 
+/// Only a superuser may change it.
+pub const SLOW: &str = "log_min_duration_statement";
+
 /// Names, defaults and rules.
 const KNOWN: &[(&str, &str, Rule)] = &[
     ("application_name", "", Rule::Acts),
@@ -54,6 +57,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("leasegrid.restoring", "off", Rule::Acts),
     ("leasegrid.workers", "0", Rule::Acts),
     ("lock_timeout", "0", Rule::Acts),
+    (SLOW, "-1", Rule::Acts),
     ("maintenance_work_mem", "64MB", Rule::Hint),
     ("max_connections", "20000", Rule::ReadOnly),
     ("max_identifier_length", "63", Rule::ReadOnly),
@@ -114,6 +118,8 @@ pub struct Settings {
     pub read_only: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
+    /// A statement that takes this long is logged.
+    pub slow_micros: Option<u64>,
     pub idle_session_timeout: Option<Duration>,
     /// `None` until it is set: then the default holds, but only while the transaction has leases.
     pub idle_in_transaction_timeout: Option<Option<Duration>>,
@@ -133,6 +139,13 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Rule)> {
 
 pub fn unknown(name: &str) -> Error {
     lg_value::missing::setting(name)
+}
+
+pub fn check_right(name: &str, is_superuser: impl FnOnce() -> bool) -> Result<()> {
+    if name.eq_ignore_ascii_case(SLOW) && !is_superuser() {
+        return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{SLOW}\""));
+    }
+    Ok(())
 }
 
 pub fn invalid(name: &str, value: &str) -> Error {
@@ -259,6 +272,12 @@ impl Settings {
         match name {
             "statement_timeout" => (self.statement_timeout, shown) = timeout(name, value)?,
             "lock_timeout" => (self.lock_timeout, shown) = timeout(name, value)?,
+            SLOW if value.trim() == "-1" => self.slow_micros = None,
+            SLOW => {
+                let least;
+                (least, shown) = timeout(name, value)?;
+                self.slow_micros = Some(least.unwrap_or_default().as_micros() as u64);
+            }
             "idle_session_timeout" => (self.idle_session_timeout, shown) = timeout(name, value)?,
             "idle_in_transaction_session_timeout" => {
                 let limit;

@@ -22,7 +22,8 @@ use crate::run::{Arguments, count_calls};
 use crate::session::{Meanings, Session};
 use crate::settings;
 use crate::syntax::{self, Command, CopyOption};
-use crate::system::{Viewer, Vocabulary};
+use crate::system::{Subjects, Viewer, Vocabulary};
+use crate::usage::Tally;
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// A plan takes at least this many times as much as its text.
@@ -39,6 +40,7 @@ pub struct Statement {
     /// `None` if it sends no rows, or if that depends on a cursor or another statement.
     pub columns: Option<Arc<Heading>>,
     pub kind: Kind,
+    pub tally: Arc<Tally>,
 }
 
 impl Statement {
@@ -72,8 +74,15 @@ impl Statement {
         if let Kind::Planned(planning) = &self.kind { planning.literals.as_ref() } else { None }
     }
 
-    fn new(text: &str, params: Vec<Type>, columns: Option<Arc<Heading>>, kind: Kind) -> Arc<Statement> {
-        Arc::new(Statement { text: text.into(), shown: shown(text).into(), params, columns, kind })
+    fn new(
+        session: &Session,
+        text: &str,
+        params: Vec<Type>,
+        columns: Option<Arc<Heading>>,
+        kind: Kind,
+    ) -> Arc<Statement> {
+        let tally = session.node.usage.tally_of(session.activity.role_oid, session.database, text);
+        Arc::new(Statement { text: text.into(), shown: shown(text).into(), params, columns, kind, tally })
     }
 }
 
@@ -111,6 +120,7 @@ pub struct Planning {
     pub meanings: Option<Arc<Meanings>>,
     /// It lists tables by name, so it should know the newest.
     pub names_tables: bool,
+    pub surveys: Option<Subjects>,
     literals: Option<Literals>,
     failing_constant: Option<Box<lg_types::Error>>,
     /// About how much memory it took to bind. A short text may name a large view.
@@ -450,6 +460,9 @@ impl Session {
         bound.relations.retain(|relation| runs || !system.namespace().catalog.owns(&self.role, relation));
         self.check_privileges(&bound, system.namespace().catalog)?;
         system.failing_constant().filter(|_| runs).map_or(Ok(()), |error| Err(*error))?;
+        if let Some(subjects) = system.subjects().filter(|_| runs) {
+            self.survey(subjects).await;
+        }
         let meanings = Meanings::of(&bound, system.namespace().catalog);
         bound.read_literals(|| self.context()).map(|_| (bound, meanings))
     }
@@ -514,7 +527,7 @@ impl Session {
                     Typer { params: declared.into(), ..Typer::default() }.finish(),
                     columns.map(|own| Arc::new(own.into())),
                 );
-                return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
+                return Ok(Statement::new(self, text, params, columns, Kind::Utility(utility)));
             }
         };
         let (system, held_before) = (Viewer::with(self, catalog), lg_memory::held());
@@ -562,12 +575,13 @@ impl Session {
             reliance,
             meanings: meanings.filter(|_| matches!(reliance, Reliance::OnAll | Reliance::OnLatest)),
             names_tables: system.names_tables(),
+            surveys: system.subjects(),
             literals,
             failing_constant: system.failing_constant(),
             bytes: lg_memory::held().saturating_sub(held_before),
         };
         lg_memory::reserve(0)?;
-        Ok(Statement::new(text, params, columns, Kind::Planned(planning)))
+        Ok(Statement::new(self, text, params, columns, Kind::Planned(planning)))
     }
 
     /// The indexes that disagree with its snapshot, which it keeps up but cannot read through. It has built them from

@@ -11,6 +11,7 @@ mod legacy_backup;
 mod lexer;
 mod literal;
 mod parse;
+mod shape;
 
 use lg_types::{Result, error};
 
@@ -19,6 +20,7 @@ pub use self::legacy::{modern_expression, modern_query};
 pub use self::legacy_backup::{is_surely_old, restorable, with_sequence_names};
 pub use self::lexer::statements;
 use self::parse::Parser;
+pub use self::shape::{shape, shape_id};
 
 /// Parses at most one statement.
 pub fn parse(text: &str) -> Result<Command> {

@@ -128,6 +128,8 @@ ops! {
     0x418 Unpin => (),
     0x410 PlanScan => Vec<ScanPart>,
     0x411 ListLeases => Vec<LeaseInfo>,
+    0x480 OutlineLeases => Outline,
+    0x481 Measure => u64,
     0x412 Inquire => Option<Vote>,
     0x413 OpenPrepares => Vec<RequestId>,
     0x414 Retire => Option<Timestamp>,
@@ -780,6 +782,60 @@ pub enum LeaseHolder {
     Txn(TxnId),
     Explicit { role: String, name: Option<String>, ttl: Duration, user: RequestId },
 }
+
+impl LeaseHolder {
+    /// The name by which a gateway, its issuer, knows the holder.
+    pub fn id(&self) -> Timestamp {
+        match self {
+            LeaseHolder::Txn(txn) => txn.0,
+            LeaseHolder::Explicit { user, .. } => user.0,
+        }
+    }
+}
+
+/// Who holds anything here, and who blocks whom. Needs no authority: it is only shown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutlineLeases {
+    /// Also those explicit leases that are in nobody's way.
+    pub lists_explicit: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub range: KeyRange,
+    /// One lease of each holder, and all that cover `range`.
+    pub held: Vec<LeaseInfo>,
+    /// See [`BarReaders`].
+    pub bars_readers: Option<TxnId>,
+    pub lines: Vec<Line>,
+}
+
+/// Those who want one span in one mode.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub span: Span,
+    pub mode: Mode,
+    /// One conflicting lease of each, and at most [`Line::MAX_HOLDERS`].
+    pub holders: Vec<LeaseInfo>,
+    pub waiters: Vec<Waiter>,
+}
+
+impl Line {
+    pub const MAX_HOLDERS: usize = 64;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Waiter {
+    pub txn: TxnId,
+    /// At this owner.
+    pub waited: Duration,
+    /// The waiter just ahead of it, or else a holder.
+    pub follows: LeaseInfo,
+}
+
+/// The bytes of this tablet's rows, without parity. Needs no authority: it is only shown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measure;
 
 /// One participant asks another how it voted. `None` is a refusal, saved first if it had not voted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ impl Default for Holders {
 }
 
 pub(crate) struct Holding {
+    /// The [number](crate::Session::number) of the session that has asked for its leases.
+    pub session: u32,
     /// Where it may hold or await a lease. These may have moved or split since.
     pub tablets: FewMap<TabletId, Arc<TabletInfo>>,
     pub waiting: Option<Waiting>,
@@ -109,6 +111,7 @@ pub(crate) struct Holder {
 impl Holder {
     pub fn new(gateway: &Arc<Gateway>, id: TxnId) -> Holder {
         let holding = Holding {
+            session: 0,
             tablets: FewMap::default(),
             waiting: None,
             can_do_without: false,
@@ -234,7 +237,10 @@ impl Holder {
         let (overdue_at, mut is_new) = (deadline.overdue_at(), true);
         let note = |waker: &Waker| {
             let overdue = overdue_at.map(|at| (at, waker.clone()));
-            self.with(|holding| holding.waiting.replace(Waiting { asker: asker.clone(), overdue }))
+            self.with(|holding| {
+                holding.session = asker.session;
+                holding.waiting.replace(Waiting { asker: asker.clone(), overdue })
+            })
         };
         let mut queued = Queued { holder: self, answered: false, is_overdue: false };
         let answer = poll_fn(|context| {
@@ -357,6 +363,13 @@ impl Gateway {
             sessions.extend(holding.waiting.as_ref().map(|waiting| waiting.asker.session))
         });
         sessions
+    }
+
+    /// Each transaction that owners may know of, with the number of its session.
+    pub fn transactions(&self) -> Vec<(TxnId, u32)> {
+        let mut all = Vec::new();
+        self.holders.for_each(|txn, holding| all.push((txn, holding.session)));
+        all
     }
 
     /// One message to each tablet renews all that this gateway holds there.

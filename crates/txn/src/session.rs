@@ -307,6 +307,9 @@ impl Session {
             Some(owed) => Box::pin(self.admit_as_new(owed.table, owed.keys.keys().next())).await?,
             None => None,
         };
+        if owed.is_some() {
+            self.txn.holder(&self.gateway).with(|holding| holding.session = self.number);
+        }
         let is_under_term = self.leases.count() > 0 || !under.is_empty();
         self.leases.begin_write(&under);
         let saved = self.txn.commit(&self.gateway, is_under_term).await;

@@ -37,6 +37,10 @@ pub struct Meters {
     pub journals_damaged: Counter,
     /// Times that such a journal was then written again from memory.
     pub journals_repaired: Counter,
+    /// Durable writes of the store's journal, which every commit waits for.
+    pub journal_writes: Latencies,
+    /// What the compactions that run or wait for a turn have to rewrite, parity included.
+    pub bytes_to_compact: Gauge,
     scrub: Mutex<Option<Scrub>>,
 }
 
@@ -83,8 +87,38 @@ impl Counter {
         self.0.fetch_add(count, Relaxed);
     }
 
+    /// Cheaper, for a counter that no other thread adds to.
+    #[inline]
+    fn add_alone(&self, count: u64) {
+        self.0.store(self.get() + count, Relaxed);
+    }
+
+    #[inline]
     pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub struct Gauge(AtomicU64);
+
+/// Lowers its gauge again when dropped.
+pub struct Raised<'a>(&'a Gauge, u64);
+
+impl Gauge {
+    pub fn raise(&self, by: u64) -> Raised<'_> {
+        self.0.fetch_add(by, Relaxed);
+        Raised(self, by)
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Drop for Raised<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(self.1, Relaxed);
     }
 }
 
@@ -101,8 +135,21 @@ impl Latencies {
         [0.2, 0.5, 1.0, 2.0, 3.0, 5.0, 10.0, 20.0, 50.0, 100.0, 200.0, 500.0, 1000.0, 3000.0];
 
     pub fn record(&self, took: Duration) {
-        let millis = took.as_secs_f64() * 1000.0;
-        self.buckets[Self::BOUNDS_MS.partition_point(|bound| *bound < millis)].add(1);
-        self.total_micros.add(took.as_micros() as u64);
+        let micros = took.as_micros() as u64;
+        self.bucket(micros).add(1);
+        self.total_micros.add(micros);
+    }
+
+    /// Cheaper, if no other thread records here.
+    #[inline]
+    pub fn record_alone(&self, micros: u64) {
+        self.bucket(micros).add_alone(1);
+        self.total_micros.add_alone(micros);
+    }
+
+    #[inline]
+    fn bucket(&self, micros: u64) -> &Counter {
+        let millis = micros as f64 / 1000.0;
+        &self.buckets[Self::BOUNDS_MS.partition_point(|bound| *bound < millis)]
     }
 }

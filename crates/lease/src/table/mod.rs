@@ -1,6 +1,7 @@
 //! Who holds what, and until when.
 
 mod line;
+mod outline;
 mod waits;
 
 use std::collections::BTreeSet;
@@ -345,9 +346,7 @@ impl LockTable {
         span: &'a Span,
         mode: Mode,
     ) -> impl Iterator<Item = (Holder, Timestamp, bool)> {
-        // A range may hold a million claims of one large transaction, which reads that range in each statement.
-        let by_holder =
-            matches!(span, Span::Range(_)) && self.claims.len() > MANY_CLAIMS_EACH * self.holdings.len();
+        let by_holder = self.is_searched_by_holder(span);
         let by_claim =
             (!by_holder).then(|| self.held.conflicting(span, mode).map(|claim| self.holding_of(claim)));
         let is_rival = move |claim: &Claim| mode.rivals().contains(&claim.mode);
@@ -387,6 +386,11 @@ impl LockTable {
 
     pub fn is_empty(&self) -> bool {
         self.holdings.is_empty() && self.held.is_empty() && self.line.claims.is_empty()
+    }
+
+    /// A range may hold a million claims of one large transaction, which reads that range in each statement.
+    fn is_searched_by_holder(&self, span: &Span) -> bool {
+        matches!(span, Span::Range(_)) && self.claims.len() > MANY_CLAIMS_EACH * self.holdings.len()
     }
 
     fn holding(&self, holder: Holder) -> Option<&Holding> {

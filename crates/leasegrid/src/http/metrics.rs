@@ -1,5 +1,6 @@
 //! One reading of a node's meters. Prometheus scrapes it, and the console gathers every node's.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,15 +16,18 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
+use super::Site;
+
 /// Few at a time, so that a console on a large cluster does not swamp its node with handshakes.
 const ASKED_AT_ONCE: usize = 32;
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// Longer than an election, and well within a scraper's usual 10 s.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reading {
-    node: u16,
+    pub node: u16,
     /// On the node's own clock, so that rates are right however late the reading arrives.
     seconds: f64,
     commits: u64,
@@ -36,6 +40,10 @@ pub struct Reading {
     links: u64,
     log_bytes: u64,
     disk_trouble: Option<String>,
+    /// These two are of the file system, and unknown if that does not answer.
+    disk_free_bytes: Option<u64>,
+    disk_total_bytes: Option<u64>,
+    pub bytes_to_compact: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,38 +54,74 @@ impl Call for TakeReading {
     type Reply = Reading;
 }
 
-pub fn serve_readings(node: &Arc<Node>) {
-    let this = node.clone();
-    node.net.serve::<TakeReading>(move |_, TakeReading, responder| {
-        let node = this.clone();
-        tokio::spawn(async move { responder.reply(&Reading::take(&node).await) });
+pub fn serve_readings(site: &Arc<Site>) {
+    let own = site.clone();
+    site.node.net.serve::<TakeReading>(move |_, TakeReading, responder| {
+        let site = own.clone();
+        tokio::spawn(async move { responder.reply(&Reading::take(&site, ASK_TIMEOUT / 2).await) });
     });
 }
 
 /// The readings of the nodes that answer.
 pub async fn read_all(node: &Node) -> Vec<Reading> {
-    let live: Vec<_> = node.plane.map().nodes.values().filter(|n| n.state.is_live()).map(|n| n.id).collect();
+    // Without a leader, the map may call a node down that has returned.
+    let members: Vec<_> =
+        node.plane.map().nodes.values().filter(|n| n.state != NodeState::Removed).map(|n| n.id).collect();
     let ask = |id| tokio::time::timeout(ASK_TIMEOUT, node.net.call(id, Lane::Commit, &TakeReading));
-    let answers = futures::stream::iter(live).map(ask).buffer_unordered(ASKED_AT_ONCE);
+    let answers = futures::stream::iter(members).map(ask).buffer_unordered(ASKED_AT_ONCE);
     answers.filter_map(|answer| std::future::ready(answer.ok().and_then(Result::ok))).collect().await
 }
 
+/// Its free and total bytes.
+async fn disk_space(site: &Site, patience: Duration) -> Option<(u64, u64)> {
+    // A file system that hangs must not collect threads.
+    static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let ask = async {
+        let (turn, dir) = (TURN.lock().await, site.dir.clone());
+        site.node.host.blocking(move || (rustix::fs::statvfs(dir), turn)).await.0
+    };
+    let disk = tokio::time::timeout(patience, ask).await.ok()?.ok()?;
+    Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+}
+
 impl Reading {
-    async fn take(node: &Node) -> Reading {
+    async fn take(site @ Site { node, .. }: &Site, patience: Duration) -> Reading {
+        let (disk_free_bytes, disk_total_bytes) = disk_space(site, patience).await.unzip();
+        let renewals = Distribution::of([&node.host.meters.renewals]);
         let (meters, lanes) = (&node.host.meters, node.net.totals().await);
         Reading {
             node: node.host.node.0,
             seconds: node.host.wall.now().as_secs_f64(),
             commits: meters.commits.get(),
             bytes_repaired: meters.segment_bytes_repaired.get(),
-            renewal_buckets: meters.renewals.buckets.iter().map(|bucket| bucket.get()).collect(),
-            renewal_seconds: meters.renewals.total_micros.get() as f64 / 1e6,
+            renewal_buckets: renewals.buckets,
+            renewal_seconds: renewals.seconds,
             bytes_sent: lanes.map(|lane| lane.bytes_sent),
             bytes_queued: lanes.map(|lane| lane.bytes_queued),
             links: node.net.links().await.len() as u64,
             log_bytes: node.store.held_bytes() as u64,
             disk_trouble: node.store.trouble(),
+            disk_free_bytes,
+            disk_total_bytes,
+            bytes_to_compact: meters.bytes_to_compact.get(),
         }
+    }
+}
+
+#[derive(Debug)]
+struct Distribution {
+    buckets: Vec<u64>,
+    seconds: f64,
+}
+
+impl Distribution {
+    fn of<'a>(parts: impl IntoIterator<Item = &'a Latencies>) -> Distribution {
+        let mut sum = Distribution { buckets: vec![0; Latencies::BOUNDS_MS.len() + 1], seconds: 0.0 };
+        for part in parts {
+            sum.buckets.iter_mut().zip(&part.buckets).for_each(|(sum, bucket)| *sum += bucket.get());
+            sum.seconds += part.total_micros.get() as f64 / 1e6;
+        }
+        sum
     }
 }
 
@@ -86,6 +130,8 @@ impl Reading {
 struct Scrape {
     reading: Reading,
     counters: Vec<(&'static str, &'static str, u64)>,
+    histograms: [(&'static str, &'static str, Distribution); 3],
+    errors: BTreeMap<String, u64>,
     /// Whether the leader has just confirmed the map. In an outage it stays as it was before.
     is_current: bool,
     is_set_aside: bool,
@@ -119,7 +165,7 @@ fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
     all.map(|(name, help, counter)| (name, help, counter.get())).into()
 }
 
-pub async fn scrape(node: &Node) -> String {
+pub async fn scrape(site @ Site { node, usage, .. }: &Site) -> String {
     let is_current = matches!(tokio::time::timeout(LEADER_TIMEOUT, node.plane.refresh()).await, Ok(Ok(_)));
     let (map, me) = (node.plane.map(), node.host.node);
     let states = map.nodes.values().map(|node| node.state).collect();
@@ -128,11 +174,27 @@ pub async fn scrape(node: &Node) -> String {
         owned.fold((0, 0), |(all, opening), tablet| (all + 1, opening + u64::from(!tablet.is_open())))
     };
     let (tablets_owned, tablets_opening) = node.host.blocking(count).await;
-    let (reading, leads) = (Reading::take(node).await, is_current && node.plane.leader() == Some(me));
+    let (reading, leads) =
+        (Reading::take(site, DISK_TIMEOUT).await, is_current && node.plane.leader() == Some(me));
     let (mut registry, mut text) = (Registry::with_prefix("leasegrid"), String::new());
     registry.register_collector(Box::new(Scrape {
         reading,
         counters: counters(&node.host.meters),
+        histograms: [
+            (
+                "renewal_seconds",
+                "Time to renew explicit leases.",
+                Distribution::of([&node.host.meters.renewals]),
+            ),
+            ("statement_seconds", "Time of statements that succeeded.", Distribution::of(usage.latencies())),
+            (
+                "disk_write_seconds",
+                "Time of durable writes to the journal.",
+                Distribution::of([&node.host.meters.journal_writes]),
+            ),
+        ],
+        // Prometheus sees no increase in a series' first sample.
+        errors: ["53", "58", "XX"].map(|class| (class.into(), 0)).into_iter().chain(usage.errors()).collect(),
         is_current,
         is_set_aside: node.plane.map().state(me).is_set_aside(),
         states,
@@ -187,6 +249,11 @@ impl Collector for Scrape {
             ("log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
             ("shard_bytes", "Segment files on this node's disk.", self.shard_bytes),
             ("disk_bytes", "The size of that disk, by which it gets its share.", self.disk_bytes),
+            (
+                "compaction_backlog_bytes",
+                "Segments that its tablets are due to rewrite.",
+                reading.bytes_to_compact,
+            ),
             ("missing_shard_bytes", "Shards that this node's tablets lack.", self.holdings.to_rebuild as u64),
             (
                 "misplaced_shard_bytes",
@@ -226,6 +293,12 @@ impl Collector for Scrape {
             "release",
             &[(&self.release.name, 1)],
         )?;
+        if let Some((free, total)) = reading.disk_free_bytes.zip(reading.disk_total_bytes) {
+            metric(Gauge, "disk_total_bytes", "The size of this node's file system.", "", &[("", total)])?;
+            metric(Gauge, "disk_free_bytes", "What it may still use of that.", "", &[("", free)])?;
+        }
+        let errors = Vec::from_iter(self.errors.iter().map(|(class, count)| (class.as_str(), *count)));
+        metric(Counter, "sql_errors", "Errors that ended a statement or a session.", "class", &errors)?;
         if self.is_current {
             metric(Gauge, "tablets", "Tablets that this node owns.", "", &[("", self.tablets_owned)])?;
             let help = "Those of them that do not serve yet.";
@@ -254,15 +327,11 @@ impl Collector for Scrape {
         };
         metric(Gauge, "nodes", "The cluster's nodes, as this node sees them.", "state", &counts)?;
 
-        let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::INFINITY]);
-        let buckets: Vec<_> = bounds.zip(reading.renewal_buckets.iter().copied()).collect();
-        let mut renewals =
-            out.encode_descriptor("renewal_seconds", "Time to renew explicit leases.", None, Histogram)?;
-        renewals.encode_histogram::<NoLabelSet>(
-            reading.renewal_seconds,
-            reading.renewal_buckets.iter().sum(),
-            &buckets,
-            None,
-        )
+        self.histograms.iter().try_for_each(|(name, help, Distribution { buckets, seconds })| {
+            let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::INFINITY]);
+            let counts = Vec::from_iter(bounds.zip(buckets.iter().copied()));
+            let mut family = out.encode_descriptor(name, help, None, Histogram)?;
+            family.encode_histogram::<NoLabelSet>(*seconds, buckets.iter().sum(), &counts, None)
+        })
     }
 }

@@ -28,6 +28,8 @@ pub struct Site {
     pub secrets: Arc<ArcSwap<Checked>>,
     pub sql_addr: String,
     pub inventory: lg_sql::Inventory,
+    pub usage: Arc<lg_sql::Usage>,
+    pub dir: std::path::PathBuf,
 }
 
 impl Site {
@@ -49,7 +51,8 @@ pub const SECRETS: &str = "/api/secrets";
 pub const STATUS: &str = "/api/status";
 
 pub fn serve(listener: TcpListener, site: Site) {
-    metrics::serve_readings(&site.node);
+    let site = Arc::new(site);
+    metrics::serve_readings(&site);
     let routes = console::routes()
         .merge(admin::routes())
         .route("/healthz", get("ok\n"))
@@ -66,12 +69,12 @@ pub fn serve(listener: TcpListener, site: Site) {
         .route(STATUS, get(status));
     let secrets = site.secrets.clone();
     let tls = move || secrets.load().http.clone();
-    tokio::spawn(listener::accept(listener, tls, routes.with_state(Arc::new(site))));
+    tokio::spawn(listener::accept(listener, tls, routes.with_state(site)));
 }
 
 async fn scrape(State(site): Shared) -> impl IntoResponse {
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, kind)], metrics::scrape(&site.node).await)
+    ([(header::CONTENT_TYPE, kind)], metrics::scrape(&site).await)
 }
 
 /// Whether a load balancer should send clients here.

@@ -115,8 +115,14 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         access: lg_sql::Access::new(secrets.sql.clone(), secrets.text.password.clone()),
     });
     let (secrets, sql_addr) = (Arc::new(ArcSwap::from_pointee(secrets)), addresses.sql_addr.clone());
-    let site =
-        http::Site { node: node.clone(), secrets: secrets.clone(), sql_addr, inventory: sql.inventory() };
+    let site = http::Site {
+        node: node.clone(),
+        secrets: secrets.clone(),
+        sql_addr,
+        inventory: sql.inventory(),
+        usage: sql.usage(),
+        dir: config.dir.clone(),
+    };
     http::serve(http_listener, site);
 
     let run = async {

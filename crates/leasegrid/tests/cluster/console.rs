@@ -212,7 +212,10 @@ async fn the_console_lists_holders_of_ranges_and_writes_and_says_what_it_leaves_
     wait_for(15).await;
     browser.open(&cluster);
     browser.log_in_to(&cluster);
-    browser.see("#contended", "transaction on node 2 (exclusive) with 9 to ");
+    let pid: i32 = holder.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    browser.see("#contended", &format!("leasegrid on node 2 (pid {pid}, exclusive) with 9 to "));
+    browser.see("#contended", &format!("SELECT pg_terminate_backend({pid})"));
+    browser.see("#statements", "INSERT INTO t SELECT i, $1 FROM");
     browser.see("#queries", "UPDATE t SET v = 2 WHERE id = 15");
     browser.see("#queries", "COPY t FROM STDIN");
     for id in 20..42 {

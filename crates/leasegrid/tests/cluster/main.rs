@@ -6,6 +6,7 @@ mod clocks;
 mod common;
 mod console;
 mod costly;
+mod diagnosis;
 mod faults;
 mod formats;
 mod full_disk;

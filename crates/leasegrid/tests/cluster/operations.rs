@@ -178,11 +178,20 @@ async fn metrics_are_public_and_the_console_data_is_not() {
     let client = cluster.connect(1).await;
     client.batch_execute("CREATE TABLE t (id int PRIMARY KEY); SELECT 1").await.unwrap();
     client.batch_execute("SELECT lease_acquire('t', 1, ttl => '60s'); SELECT lease_renew()").await.unwrap();
+    client.batch_execute("SELECT 1 / 0").await.unwrap_err();
     let metrics = get(&cluster, "/metrics", "");
     assert!(metrics.contains("\nleasegrid_renewal_seconds_count 1\n"), "{metrics}");
     // Prometheus finds no quantile in a histogram that lacks this bucket.
     assert!(metrics.contains("\nleasegrid_renewal_seconds_bucket{le=\"+Inf\"} 1\n"), "{metrics}");
     assert!(metrics.contains("\nleasegrid_nodes{state=\"up\"} 8\n"), "{metrics}");
+
+    assert!(metrics.contains("\nleasegrid_statement_seconds_count 4\n"), "{metrics}");
+    assert!(metrics.contains("\nleasegrid_sql_errors_total{class=\"22\"} 1\n"), "{metrics}");
+    let words = include_str!("../../../../dist/alerts.yml").split([' ', '\n', '(', ')', '[']);
+    for series in words.filter(|word| word.starts_with("leasegrid_")).flat_map(|word| word.split('~').next())
+    {
+        assert!(metrics.contains(&format!("\n{series}")), "a rule needs {series}: {metrics}");
+    }
 
     let password = std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap();
     for path in ["/api/status", "/api/readings", "/api/contended", "/api/queries"] {

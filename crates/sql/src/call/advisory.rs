@@ -24,6 +24,34 @@ fn key_of(database: lg_catalog::Oid, args: &[Value]) -> Key {
     key::encode(&[Value::Int(Section::Advisory as i64), Value::Text(name)])
 }
 
+/// What [`key_of`] was given.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AdvisoryKey {
+    pub database: lg_catalog::Oid,
+    first: i64,
+    second: Option<i32>,
+}
+
+impl AdvisoryKey {
+    pub fn read(key: &Key) -> Option<AdvisoryKey> {
+        let values =
+            key::decode(key).ok().filter(|all| all.first() == Some(&Value::Int(Section::Advisory as i64)))?;
+        let name = values.get(1)?.as_str()?.strip_prefix("advisory ")?;
+        let (numbers, database) = name.split_once(" in ").unwrap_or((name, ""));
+        let (first, second) = numbers.split_once(' ').unwrap_or((numbers, ""));
+        let database = database.parse().unwrap_or(lg_catalog::DATABASE_OID);
+        Some(AdvisoryKey { database, first: first.parse().ok()?, second: second.parse().ok() })
+    }
+
+    /// Its `classid`, `objid` and `objsubid` in `pg_locks`.
+    pub fn as_object(&self) -> [u32; 3] {
+        match self.second {
+            None => [(self.first >> 32) as u32, self.first as u32, 1],
+            Some(second) => [self.first as u32, second as u32, 2],
+        }
+    }
+}
+
 impl Executor<'_> {
     pub(super) async fn call_advisory(&mut self, call: Advisory, args: &[Value]) -> Result<Value> {
         let void = |()| Value::Text(String::new());

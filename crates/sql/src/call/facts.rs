@@ -13,7 +13,7 @@ use crate::settings::{self, Isolation, Settings};
 pub struct Facts {
     pub pid: u32,
     pub role: Arc<str>,
-    pub identity: Arc<str>,
+    pub role_oid: lg_catalog::Oid,
     pub superuser: bool,
     pub settings: Arc<Settings>,
     pub isolation: Isolation,

@@ -24,6 +24,7 @@ use lg_query::Effect;
 use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
+pub use advisory::AdvisoryKey;
 pub use clock::serve;
 pub use counter::{freeze_counter, freeze_restarted, start_counter};
 pub use facts::Facts;
@@ -70,12 +71,14 @@ pub enum Call {
     Sleep,
     Cancel,
     Terminate,
+    ResetStatements,
     Advisory(advisory::Advisory),
     // From here on they only tell facts.
     Setting,
     Role,
     Pid,
     StatementStart,
+    BlockingPids,
 }
 use crate::driver::Executor;
 
@@ -83,7 +86,7 @@ impl Call {
     fn effect(self) -> Effect {
         use Call::*;
         match self {
-            Setting | Role | Pid | StatementStart => Effect::None,
+            Setting | Role | Pid | StatementStart | BlockingPids => Effect::None,
             SetConfig => Effect::Configures,
             Acquire | TryAcquire | AcquireRange | TryAcquireRange | Renew | Release | Use | Revoke
             | RevokeRange => Effect::Leases,
@@ -194,6 +197,7 @@ impl Executor<'_> {
             (Call::SetConfig, [Value::Text(name), value, local, used @ ..]) => {
                 self.set_config(name, value.as_str(), *local == Value::Bool(true), used)
             }
+            (Call::ResetStatements, args) => Box::pin(self.session.reset_statements(args)).await,
             (Call::FirstBackup, [note]) => backup::first_backup(self.session, note.as_str()).await,
             (Call::KeepSnapshot, [earlier]) => backup::keep_snapshot(self.session, earlier).await,
             (Call::Feed, args) if let Some(args) = args.first_chunk() => {

@@ -72,6 +72,7 @@ macro_rules! with_terms {
 const NAMED_LEASE: &[(&str, Takes)] = &[("table", Takes::Text), ("key", Takes::Key), ("token", Takes::Int)];
 const FEED: &[(&str, Takes)] =
     &[("tables", Takes::Text), ("cursor", Takes::Text), ("snapshot", Takes::Bool), ("wait", Takes::Interval)];
+const SHAPE: &[(&str, Takes)] = &[("userid", Takes::Int), ("dbid", Takes::Int), ("queryid", Takes::Int)];
 const TEXT: (&str, Takes) = ("", Takes::Text);
 const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
@@ -127,6 +128,13 @@ static FUNCTIONS: &[Signature] = &[
     function("pg_sleep", Call::Sleep, &[("", Takes::Float)], Type::Void),
     function("pg_cancel_backend", Call::Cancel, &[INT], Type::Bool),
     function("pg_terminate_backend", Call::Terminate, &[INT], Type::Bool),
+    Signature {
+        name: "pg_stat_statements_reset",
+        call: Call::ResetStatements,
+        takes: SHAPE,
+        required: 0,
+        returns: Type::Void,
+    },
     locking("pg_advisory_lock", Advisory::Lock(LockScope::Session, Mode::Exclusive)),
     locking("pg_advisory_lock_shared", Advisory::Lock(LockScope::Session, Mode::Shared)),
     locking("pg_advisory_xact_lock", Advisory::Lock(LockScope::Transaction, Mode::Exclusive)),
@@ -145,6 +153,7 @@ static FUNCTIONS: &[Signature] = &[
     function("session_user", Call::Role, &[], Type::Name),
     function("user", Call::Role, &[], Type::Name),
     function("pg_backend_pid", Call::Pid, &[], Type::Int4),
+    function("pg_blocking_pids", Call::BlockingPids, &[INT], Type::Int4),
     function("statement_timestamp", Call::StatementStart, &[], Type::TimestampTz),
 ];
 
@@ -258,7 +267,13 @@ pub fn bind(
             Some(argument) => typer.coerce(argument, &ty, Coercion::Assignment)?,
         });
     }
-    Ok(Some(Expr::new(Kind::External(id), function.returns.clone(), bound)))
+    // An array's type cannot be a constant.
+    let returns = if function.call == Call::BlockingPids {
+        function.returns.clone().array()
+    } else {
+        function.returns.clone()
+    };
+    Ok(Some(Expr::new(Kind::External(id), returns, bound)))
 }
 
 fn constant(name: &str, catalog: &Catalog) -> Option<Expr> {

@@ -7,6 +7,7 @@ mod pipeline;
 mod portal;
 mod results;
 mod script;
+mod timing;
 mod untold;
 
 use std::future::poll_fn;
@@ -32,6 +33,7 @@ use crate::session::{Block, Promise, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement, same_result};
 use crate::syntax::Command;
+use crate::usage::Totals;
 use crate::watch::{Deadline, Watch};
 
 pub struct Connection {
@@ -42,6 +44,7 @@ pub struct Connection {
     attempt: Attempt,
     activity: Arc<Activity>,
     deadline: Deadline,
+    timing: timing::Timing,
     /// One timer, moved for each wait, costs less than a new one each time.
     idle: Pin<Box<Sleep>>,
     /// As the client knows them.
@@ -119,6 +122,7 @@ impl Connection {
             attempt: Attempt::default(),
             activity,
             deadline,
+            timing: Default::default(),
             idle,
             reported,
             skipping,
@@ -164,6 +168,7 @@ impl Connection {
         self.session.txn.statement_failed().await;
         self.session.rollback().await;
         if let Err(error) = ended {
+            self.session.node.usage.record_error(error.state);
             self.writer.report(Severity::Fatal, &error);
         }
         let closing = tokio::time::timeout(activity::PEER_TIMEOUT, self.socket.close(&mut self.writer));
@@ -298,6 +303,8 @@ impl Connection {
         } else if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(error = ?error.message, "a statement met an internal error");
         }
+        self.timing.stop();
+        self.session.node.usage.record_error(error.state);
         self.session.granted = Default::default();
         if let Some(statement) = self.unfinished.take() {
             self.note_unfinished(&statement.text);
@@ -343,6 +350,7 @@ impl Connection {
         {
             let mut doing = self.activity.doing();
             (doing.active, doing.failed) = (false, transaction.block == Block::Failed);
+            doing.statement_ended = Some(self.timing.ended).filter(|&at| at > 0);
             doing.transaction_started = transaction.started.then_some(transaction.now);
         }
         self.writer.ready(transaction.status());
@@ -368,7 +376,7 @@ impl Connection {
     fn start_statement(&mut self, text: Arc<str>) {
         self.session.venue.work().proceed(self.session.settings.statement_timeout);
         self.attempt = Attempt::default();
-        self.activity.start(text);
+        (self.timing.started, self.timing.rows) = (self.activity.start(text), 0);
         self.session.venue.starts_statement();
         if self.one_by_one == 0 {
             self.session.sequences.forget_surplus();
@@ -562,6 +570,7 @@ impl Connection {
                     let transaction = &mut self.session.transaction;
                     transaction.is_pipelined |= transaction.started && !output.command.is_empty();
                     portal.columns = bound.statement.columns.clone().or(portal.columns);
+                    portal.statement = output.may_have_rows().then(|| bound.statement.clone());
                     portal.state = State::Running(output);
                 }
             }
@@ -573,6 +582,8 @@ impl Connection {
                 self.session.transaction.check_not_failed()?;
                 self.start_statement(self.activity.statement());
                 Box::pin(self.resume(&mut portal, limit, last)).await?;
+                let cost = Totals::of_more(self.timing.stop(), self.timing.rows);
+                portal.statement.iter().for_each(|statement| self.count(statement, cost));
             }
         }
         self.session.portals.put_back(name, portal);

@@ -18,6 +18,7 @@ use crate::driver::{Later, Unit, Work};
 use crate::run::{Arguments, MAX_OWED, Output};
 use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose, Statement};
+use crate::usage::Totals;
 use crate::watch::{Deadline, Watch};
 
 /// One write whose messages are still in the reader.
@@ -173,10 +174,12 @@ impl Connection {
     }
 
     async fn answer_each(&mut self, writes: Vec<Ahead>, outputs: Vec<Output>) -> Result<()> {
+        let share = self.timing.stop() / writes.len() as u64;
         for (write, mut output) in writes.into_iter().zip(outputs) {
             self.acknowledge(&write);
             let columns = write.bound.statement.columns.clone();
             self.finish(&mut output, columns.as_deref(), &write.formats, None, false).await?;
+            self.count(&write.bound.statement, Totals::of_call(share, self.timing.rows));
             if self.session.transaction.started {
                 self.session.portals.open("", State::Running(output), columns, write.formats, false)?;
             }

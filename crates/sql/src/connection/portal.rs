@@ -33,7 +33,9 @@ impl Connection {
         {
             self.start_statement(bound.statement.shown.clone());
             (bound.arguments.wanted, bound.untold) = (Some(0), None);
-            portal.state = State::Running(self.execute_apart(bound, false).await?);
+            let output = self.execute_apart(bound, false).await?;
+            self.count_call(&bound.statement);
+            (portal.statement, portal.state) = (Some(bound.statement.clone()), State::Running(output));
         }
         self.session.portals.put_back(name, portal);
         Ok(())

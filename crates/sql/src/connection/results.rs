@@ -120,7 +120,9 @@ impl Connection {
         {
             self.retell(untold, bound.statement.clone(), formats);
         }
-        self.answer(bound, &mut output, formats, limit, last).await.map(|()| output)
+        self.answer(bound, &mut output, formats, limit, last).await?;
+        self.count_call(&bound.statement);
+        Ok(output)
     }
 
     /// Runs a statement that is about other statements, portals or the client's data.
@@ -142,6 +144,7 @@ impl Connection {
             {
                 let (mut output, columns) = Box::pin(self.fetch_to_keep(name, *count)).await?;
                 self.finish(&mut output, Some(&columns), formats, limit, last).await?;
+                self.count_call(&statement);
                 return Ok(output);
             }
             Kind::Utility(Command::Fetch { name, count, skip }) => {
@@ -180,7 +183,9 @@ impl Connection {
             }
             _ => return Err(Error::internal("this statement does not need the connection")),
         };
-        self.answer(bound, &mut output, formats, limit, last).await.map(|()| output)
+        self.answer(bound, &mut output, formats, limit, last).await?;
+        self.count_call(&bound.statement);
+        Ok(output)
     }
 
     async fn answer(
@@ -244,6 +249,13 @@ impl Connection {
         has_more: bool,
         last: bool,
     ) -> Result<()> {
+        self.timing.rows = if let Count::Affected(rows) = output.count
+            && !has_more
+        {
+            rows
+        } else {
+            sent
+        };
         if has_more {
             self.session.txn.statement_succeeded();
             self.writer.portal_suspended();

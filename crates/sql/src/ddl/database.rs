@@ -57,7 +57,13 @@ impl Editor<'_> {
     pub(super) fn configure_database(&mut self, name: &str, preset: &Preset) -> Result<()> {
         self.own_object(ObjectKind::Database, &Name::new(name))?;
         let mut database = Database::clone(self.catalog.database(name)?);
-        apply_preset(&mut database.settings, preset).map(|()| self.catalog.put(database))
+        apply_preset(&mut database.settings, preset)?;
+        if database.settings.get(settings::SLOW) != self.catalog.database(name)?.settings.get(settings::SLOW)
+        {
+            settings::check_right(settings::SLOW, || self.catalog.is_superuser(&self.session.role))?;
+        }
+        self.catalog.put(database);
+        Ok(())
     }
 
     pub(super) async fn empty_database(&mut self, database: &Database, force: bool) -> Result<()> {

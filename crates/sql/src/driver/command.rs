@@ -105,7 +105,7 @@ impl Executor<'_> {
                     Box::pin(self.define(&ast::Define::DiscardTemporary)).await?;
                 }
                 self.session.txn.advisory_unlock_all().await?;
-                self.session.txn.leases = Default::default();
+                self.session.txn.leases.discard();
                 self.session.portals.close_since(0);
                 self.session.statements.remove_named();
                 self.session.sequences.clear();

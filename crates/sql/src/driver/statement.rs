@@ -134,6 +134,9 @@ impl Executor<'_> {
     async fn prepare_to_run(&mut self, planning: &Planning, arguments: &Arguments) -> Result<()> {
         let Planning { program, catalog, meanings, .. } = planning;
         self.session.follow_catalog(catalog)?;
+        if let Some(subjects) = planning.surveys {
+            Box::pin(self.session.survey(subjects)).await;
+        }
         if let Some(command) = planning.writes() {
             self.session.check_writable(command)?;
             if self.session.portals.held_bases().next().is_some() {

@@ -14,6 +14,7 @@ impl Session {
     /// A value of `None` resets.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let (name, initial) = (name.to_ascii_lowercase(), self.initial.clone());
+        settings::check_right(&name, || self.catalog().is_superuser(&self.role))?;
         match (name.as_str(), value) {
             ("transaction_isolation", Some(level)) => {
                 let isolation = Some(Isolation::parse(level).ok_or_else(|| settings::invalid(&name, level))?);

@@ -69,6 +69,7 @@ impl Session {
         let (role, settings) = (activity.role.clone(), Arc::new(settings));
         let mut txn = node.gateway.session(&activity.identity);
         txn.number = activity.pid;
+        txn.leases = lg_txn::Leases::shown_in(activity.leases.clone());
         Session {
             txn,
             node,
@@ -127,7 +128,7 @@ impl Session {
         Facts {
             pid: self.activity.pid,
             role: self.role.clone(),
-            identity: self.activity.identity.clone(),
+            role_oid: self.activity.role_oid,
             superuser,
             settings: self.settings.clone(),
             isolation,

@@ -9,7 +9,7 @@ use lg_wire::Formats;
 use super::MAX_NAMED;
 use crate::heading::Heading;
 use crate::run::{Basis, Output};
-use crate::statement::Bound;
+use crate::statement::{Bound, Statement};
 
 pub struct Portal {
     pub state: State,
@@ -20,6 +20,8 @@ pub struct Portal {
     /// Its place among all that the session has opened, from 1.
     pub number: u64,
     pub promise: Option<Promise>,
+    /// Whose further rows these are, once it runs.
+    pub statement: Option<Arc<Statement>>,
 }
 
 /// A cursor's next rows belong to the portal of a `FETCH` that has yet to read them.
@@ -64,7 +66,10 @@ impl Portals {
             lg_memory::reserve(0)?;
         }
         self.opened += 1;
-        self.put_back(name, Portal { state, columns, formats, hold, number: self.opened, promise: None });
+        self.put_back(
+            name,
+            Portal { state, columns, formats, hold, number: self.opened, promise: None, statement: None },
+        );
         Ok(())
     }
 

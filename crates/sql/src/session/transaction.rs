@@ -63,6 +63,8 @@ pub struct Transaction {
     pub(super) meanings: Meanings,
     /// A backup is reading this table, and its scans cover only these keys.
     pub piece: Option<(TableId, lg_types::KeyRange)>,
+    /// For its latest statement that shows locks or sizes.
+    pub survey: Option<Arc<crate::system::Survey>>,
     savepoints: Vec<Savepoint>,
     /// The time of its snapshot, once others may import that.
     pub(super) exported: Option<Arc<lg_types::Timestamp>>,

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::iter::repeat;
 
 use lg_catalog::Privilege;
-use lg_tablet::protocol::{LeaseHolder, ListLeases};
+use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases};
 use lg_types::{KeyRange, Result, Span, SqlState, TableId};
 use lg_value::{Type, Value, key};
 
+use super::holders::Holders;
+use super::survey::label;
 use super::{Viewer, int, millis, text};
 use crate::activity::PEER_TIMEOUT;
 use crate::run::Values;
@@ -16,26 +18,39 @@ pub const TABLETS: &str = "table_name text, id text, start_key text, end_key tex
     open bool, stores _int4, bytes int8, requests_per_second float8, trouble text";
 
 pub const LEASES: &str = "table_name text, key text, end_key text, mode text, token int8, granted bool, kind text, role text, \
-    request_id text, gateway int4, ttl_ms float8, expires_in_ms float8";
+    request_id text, gateway int4, ttl_ms float8, expires_in_ms float8, pid int4";
 
 /// One tablet's answer must fit in a message.
 const MAX_LEASES: u32 = 200_000;
 
+/// Its `key` and `end_key`.
+pub(super) fn bounds(span: &Span, types: &[&Type]) -> [Value; 2] {
+    let end =
+        if let Span::Range(range) = span { Some(range.end.as_deref().unwrap_or_default()) } else { None };
+    [Some(&**span.start()), end].map(|key| key.map(|key| key::display_as(key, types)).into())
+}
+
+pub(super) fn kind(holder: &LeaseHolder) -> &'static str {
+    if let LeaseHolder::Txn(_) = holder { "transaction" } else { "explicit" }
+}
+
 impl Viewer {
     /// The name of each table and index, whether this role may see its keys, and their types.
-    fn storage(&self) -> BTreeMap<TableId, (String, bool, Vec<&Type>)> {
-        let mut all =
-            BTreeMap::from([(TableId::CATALOG, ("(catalog)".into(), self.facts.superuser, Vec::new()))]);
+    pub(super) fn storage(&self) -> BTreeMap<TableId, (String, bool, Vec<&Type>)> {
+        let mut all = BTreeMap::from([(
+            TableId::CATALOG,
+            (label(&self.catalog, TableId::CATALOG), self.facts.superuser, Vec::new()),
+        )]);
         for table in self.catalog.entries().filter_map(|entry| entry.table()) {
             let readable =
                 self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
             let types = Vec::from_iter(table.key.iter().map(|&at| &table.columns[at].ty));
-            all.insert(table.id, (self.catalog.label(&table.name), readable, types));
+            all.insert(table.id, (label(&self.catalog, table.id), readable, types));
             for index in &table.indexes {
                 all.insert(
                     index.id,
                     (
-                        self.catalog.label(&table.name.sibling(&index.name)),
+                        label(&self.catalog, index.id),
                         readable,
                         index.keys.iter().map(|key| key.ty(table)).collect(),
                     ),
@@ -114,7 +129,6 @@ impl Viewer {
     pub(super) async fn leases(&self) -> Result<Vec<Values>> {
         let mut rows = Vec::new();
         for (id, (name, _, types)) in self.storage().into_iter().filter(|(_, (_, readable, _))| *readable) {
-            let show = |key: &[u8]| key::display_as(key, &types);
             let list = |_: &KeyRange| ListLeases { limit: MAX_LEASES };
             let tablets =
                 match self.node.gateway.ask_each(lg_txn::Table::system(id), &KeyRange::default(), list).await
@@ -122,35 +136,29 @@ impl Viewer {
                     Err(dropped) if dropped.state == SqlState::STALE_PLAN => continue,
                     tablets => tablets?,
                 };
-            for lease in tablets.into_iter().flatten() {
-                let end = match &lease.span {
-                    Span::Key(_) => Value::Null,
-                    Span::Range(range) => text(range.end.as_deref().map_or_else(String::new, show)),
+            let ids = tablets.iter().flatten().map(|lease| lease.holder.id()).collect();
+            let holders = Holders::find(&self.node, ids).await;
+            for LeaseInfo { span, mode, token, holder, expires_in } in tablets.into_iter().flatten() {
+                let (request, ttl) = match &holder {
+                    LeaseHolder::Txn(_) => (None, Value::Null),
+                    LeaseHolder::Explicit { name, ttl, .. } => (name.clone(), millis(*ttl)),
                 };
-                let holder = match lease.holder {
-                    LeaseHolder::Txn(txn) => {
-                        [text("transaction"), Value::Null, Value::Null, int(txn.0.issuer().0), Value::Null]
-                    }
-                    LeaseHolder::Explicit { role, name, ttl, user } => [
-                        text("explicit"),
-                        text(role),
-                        name.map_or(Value::Null, text),
-                        int(user.0.issuer().0),
-                        millis(ttl),
-                    ],
-                };
-                let mode = text(lease.mode.name());
-                let (token, granted) = (
-                    lease.token.map_or(Value::Null, |token| int(token.0)),
-                    Value::Bool(lease.token.is_some()),
-                );
-                let what = [text(&name), text(show(lease.span.start())), end, mode, token, granted];
-                rows.push(
-                    what.into_iter()
-                        .chain(holder)
-                        .chain([lease.expires_in.map_or(Value::Null, millis)])
-                        .collect(),
-                );
+                let [key, end] = bounds(&span, &types);
+                rows.push(vec![
+                    text(&name),
+                    key,
+                    end,
+                    text(mode.name()),
+                    token.map_or(Value::Null, |token| int(token.0)),
+                    token.is_some().into(),
+                    text(kind(&holder)),
+                    holders.role(&holder),
+                    request.into(),
+                    int(holder.id().issuer().0),
+                    ttl,
+                    expires_in.map_or(Value::Null, millis),
+                    holders.pid(&holder).into(),
+                ]);
             }
         }
         Ok(rows)

@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{Viewer, int, millis, text};
-use crate::activity::PEER_TIMEOUT;
+use crate::activity::{PEER_TIMEOUT, Roles, role_of};
 use crate::run::Values;
 use crate::server::Node;
 
 pub const ACTIVITY: &str = "datname name, pid int4, node int4, usename name, application_name text, client_addr text, \
     client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state text, query text, \
-    backend_type text, wait_event_type text";
+    backend_type text, wait_event_type text, wait_event text, datid oid, usesysid oid, state_change timestamptz, \
+    leader_pid int4, client_hostname text, backend_xid int8, backend_xmin int8";
 
 pub const QUERIES: &str =
     "node int4, id int8, role text, state text, elapsed_ms float8, workers int4, rows_sent int8, query text";
@@ -44,8 +45,8 @@ pub enum Topic {
 #[derive(Serialize, Deserialize)]
 struct Gather {
     topic: Topic,
-    /// Sees only its own statements and addresses. `None` sees all.
-    identity: Option<Arc<str>>,
+    /// Whose statements and addresses it may see.
+    roles: Roles,
 }
 
 impl Call for Gather {
@@ -72,9 +73,12 @@ impl Viewer {
             .collect())
     }
 
+    pub(super) fn visible_roles(&self) -> Roles {
+        Roles::open_to(&self.catalog, self.facts.role_oid, |_| true)
+    }
+
     pub(super) async fn gather(&self, topic: Topic) -> Result<Vec<Values>> {
-        let identity = (!self.facts.superuser).then(|| self.facts.identity.clone());
-        let (request, map) = (Gather { topic, identity }, self.node.control.map());
+        let (request, map) = (Gather { topic, roles: self.visible_roles() }, self.node.control.map());
         let live = map.nodes.values().filter(|node| node.state.is_live());
         let answers = join_all(
             live.map(|node| timeout(PEER_TIMEOUT, self.node.net.call(node.id, Lane::Commit, &request))),
@@ -86,7 +90,7 @@ impl Viewer {
 
 impl Gather {
     fn private(&self, identity: &str, value: Value) -> Value {
-        if self.identity.as_deref().is_none_or(|own| own == identity) { value } else { Value::Null }
+        if self.roles.has(role_of(identity)) { value } else { Value::Null }
     }
 
     async fn own_rows(&self, node: &Node) -> Vec<Values> {
@@ -97,6 +101,7 @@ impl Gather {
             Topic::Activity => Vec::from_iter(node.sessions.all().into_iter().map(|session| {
                 let doing = session.doing().clone();
                 let private = |value| self.private(&session.identity, value);
+                let waits = |event| if waiting.contains(&session.pid) { text(event) } else { Value::Null };
                 let state = match doing.transaction_started {
                     _ if doing.active => "active",
                     _ if doing.failed => "idle in transaction (aborted)",
@@ -117,7 +122,15 @@ impl Gather {
                     text(state),
                     private(text(&doing.statement)),
                     text("client backend"),
-                    if waiting.contains(&session.pid) { text("Lock") } else { Value::Null },
+                    waits("Lock"),
+                    waits("lease"),
+                    int(session.database.oid),
+                    int(session.role_oid),
+                    time(doing.statement_started.max(doing.statement_ended)),
+                    Value::Null,
+                    Value::Null,
+                    Value::Null,
+                    Value::Null,
                 ]
             })),
             Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {

@@ -2,6 +2,10 @@
 
 mod cluster;
 mod gather;
+mod holders;
+mod locks;
+mod statements;
+mod survey;
 mod vocabulary;
 
 use std::sync::atomic::AtomicBool;
@@ -15,8 +19,9 @@ use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
+use parking_lot::Mutex;
 
-pub use gather::serve;
+pub use survey::{Subjects, Survey};
 pub use vocabulary::Vocabulary;
 
 use crate::call::{self, Call, Facts};
@@ -26,7 +31,7 @@ use crate::session::Session;
 use crate::settings;
 
 /// Each with its schema, and its columns as `name type, ..`.
-const TABLES: [(&str, &str, &str); 9] = [
+const TABLES: &[(&str, &str, &str)] = &[
     (
         "leasegrid",
         "nodes",
@@ -36,12 +41,23 @@ const TABLES: [(&str, &str, &str); 9] = [
     ("leasegrid", "health", "kind text, message text"),
     ("leasegrid", "tablets", cluster::TABLETS),
     ("leasegrid", "leases", cluster::LEASES),
+    ("leasegrid", "waits", locks::WAITS),
     ("leasegrid", "queries", gather::QUERIES),
     ("leasegrid", "loads", gather::LOADS),
     ("leasegrid", "links", gather::LINKS),
     ("pg_catalog", "pg_stat_activity", gather::ACTIVITY),
+    ("pg_catalog", "pg_stat_statements", statements::STATEMENTS),
+    // Where tools expect an extension's view.
+    ("public", "pg_stat_statements", statements::STATEMENTS),
+    ("pg_catalog", "pg_locks", locks::LOCKS),
     ("pg_catalog", "pg_settings", "name text, setting text"),
 ];
+
+pub fn serve(node: &Arc<Node>) {
+    gather::serve(node);
+    holders::serve(node);
+    statements::serve(node);
+}
 
 /// A session, as one statement finds it.
 #[derive(Clone)]
@@ -56,6 +72,9 @@ pub struct Viewer {
     /// Likewise for a type or an extension's function.
     names_definition: Arc<AtomicBool>,
     failing_constant: Arc<OnceLock<lg_types::Error>>,
+    /// What a statement has named, and must survey before it runs.
+    subjects: Arc<Mutex<Subjects>>,
+    survey: Survey,
 }
 
 impl Viewer {
@@ -72,6 +91,8 @@ impl Viewer {
             names_tables: Arc::default(),
             names_definition: Arc::default(),
             failing_constant: Arc::default(),
+            subjects: Arc::default(),
+            survey: session.transaction.survey.as_deref().cloned().unwrap_or_default(),
         }
     }
 
@@ -92,7 +113,18 @@ impl Viewer {
     }
 
     pub fn names_tables(&self) -> bool {
-        self.names_tables.load(Relaxed)
+        self.names_tables.load(Relaxed) || self.subjects().is_some()
+    }
+
+    pub fn subjects(&self) -> Option<Subjects> {
+        Some(*self.subjects.lock()).filter(|subjects| *subjects != Subjects::default())
+    }
+
+    fn locks(&self) -> Result<&locks::Locks> {
+        self.survey
+            .locks
+            .as_deref()
+            .ok_or_else(|| lg_types::Error::unsupported("looking at locks in this place"))
     }
 
     fn noting<T>(&self, found: Option<T>) -> Option<T> {
@@ -145,6 +177,7 @@ impl System for Viewer {
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
         let table = cluster_table(schema, name).or_else(|| self.noting(catalog_table(schema, name)))?;
         self.names_tables.fetch_or(["tablets", "leases"].contains(&name), Relaxed);
+        self.subjects.lock().locks |= ["waits", "pg_locks"].contains(&name);
         Some(table)
     }
 
@@ -154,10 +187,13 @@ impl System for Viewer {
             ("leasegrid", "health") => self.health().await,
             ("leasegrid", "tablets") => Ok(self.tablets().await),
             ("leasegrid", "leases") => self.leases().await,
+            ("leasegrid", "waits") => Ok(self.waits(self.locks()?)),
+            ("pg_catalog", "pg_locks") => Ok(self.locks()?.rows(&self.catalog)),
             ("leasegrid", "loads") => self.gather(gather::Topic::Loads).await,
             ("leasegrid", "queries") => self.gather(gather::Topic::Queries).await,
             ("leasegrid", "links") => self.gather(gather::Topic::Links).await,
             ("pg_catalog", "pg_stat_activity") => self.gather(gather::Topic::Activity).await,
+            (_, "pg_stat_statements") => Ok(self.statements().await),
             ("pg_catalog", "pg_settings") => {
                 settings::names().map(|name| Ok(vec![text(name), text(self.facts.setting(name)?)])).collect()
             }
@@ -175,6 +211,8 @@ impl System for Viewer {
     }
 
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
+        self.subjects.lock().locks |= name == "pg_blocking_pids";
+        self.subjects.lock().sizes |= lg_reflect::needs_sizes(name);
         match call::bind(typer, &self.catalog, name, args)? {
             Some(own) => Ok(Some(own)),
             None => lg_reflect::function(typer, name, args).map(|found| self.noting(found)),
@@ -199,7 +237,12 @@ impl System for Viewer {
 
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
         match id {
-            lg_reflect::FIRST_ID.. => lg_reflect::call(&self.catalog, &self.facts.role, id, args),
+            lg_reflect::FIRST_ID.. => {
+                lg_reflect::call(&self.catalog, &self.facts.role, self.survey.sizes.as_deref(), id, args)
+            }
+            _ if Call::numbered(id)? == Call::BlockingPids => {
+                args[0].as_int().map_or(Ok(Value::Null), |pid| Ok(self.locks()?.blocking_pids(pid)))
+            }
             _ => self.facts.tell(Call::numbered(id)?, args),
         }
     }

@@ -1,15 +1,14 @@
 //! Transaction leases, which live only in memory.
 
-use lg_lease::{ClaimView, Holder, Term, Turn};
+use lg_lease::{Holder, Term, Turn};
 use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
-use super::table_lock::bar;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Obstacle, Obstacles,
-    Reserve, Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor, role_name,
+    Blockers, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock, Untangle, Vouch,
+    Wait, WaitsAmong, WaitsFor,
 };
 use crate::tablet::Tablet;
 
@@ -197,37 +196,5 @@ impl Serve for Untangle {
             }
         }
         Ok(((), After::Nothing))
-    }
-}
-
-impl Serve for ListLeases {
-    type Answer = Vec<LeaseInfo>;
-
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<LeaseInfo>, After)> {
-        if tablet.locks.claim_count() > self.limit as usize {
-            let limit = self.limit;
-            return Err(error!(LIMIT_EXCEEDED, "a tablet has more than {limit} leases to list").into());
-        }
-        let describe = |ClaimView { holder, term, span, mode, token }| {
-            let holder = match holder {
-                Holder::Txn(txn) => LeaseHolder::Txn(txn),
-                Holder::Lease(token) => {
-                    let lease = tablet.ledger.leases.get(&token)?;
-                    let (role, name) =
-                        (role_name(&lease.role).into(), lease.name.as_deref().map(String::from));
-                    LeaseHolder::Explicit { role, name, ttl: lease.ttl, user: lease.user }
-                }
-            };
-            let expires_in = match term {
-                Term::Until(deadline) => Some(deadline.saturating_sub(tablet.uptime.now())),
-                Term::Saving | Term::Pinned { .. } => None,
-            };
-            Some(LeaseInfo { span: span.clone(), mode, token, holder, expires_in })
-        };
-        let bar = bar(&Key::default());
-        Ok((
-            tablet.locks.claims().filter(|claim| *claim.span != bar).filter_map(describe).collect(),
-            After::Settled,
-        ))
     }
 }

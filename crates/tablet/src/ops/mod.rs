@@ -6,6 +6,7 @@ mod commit;
 mod convert;
 mod count;
 mod explicit;
+mod inspect;
 mod load;
 mod lock;
 mod named;

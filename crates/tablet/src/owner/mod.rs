@@ -102,7 +102,7 @@ impl Node {
         serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Vouch);
         serve!(Unpin Count AcquireRow FindNamed LockNamed AreLive ReleaseLocal Convert);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst Watch BarWatchers);
-        serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges);
+        serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure);
         serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {

@@ -85,6 +85,10 @@ impl Locks {
         self.state.lock().tokens.contains(&token)
     }
 
+    pub fn users(&self) -> Vec<RequestId> {
+        self.state.lock().held.values().map(|held| held.user).collect()
+    }
+
     /// Takes back the transaction's latest lock, if it has any.
     pub fn undo_last(&self) -> bool {
         let mut state = self.state.lock();
@@ -117,6 +121,7 @@ impl Session {
         self.settle_advisory_locks().await?;
         let start = || Locks::start(self.gateway.session(&self.role), Box::new(on_loss));
         let locks = self.locks.get_or_insert_with(start).clone();
+        self.leases.show_advisory(&locks);
         let (held, count) = {
             let state = locks.state.lock();
             (state.held.get(&key).map(|held| (held.mode, held.safe_until)), state.held.len())

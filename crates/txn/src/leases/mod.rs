@@ -7,6 +7,7 @@ mod refused;
 #[cfg(test)]
 mod tests;
 mod undo;
+mod users;
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, 
 pub use refused::Heir;
 pub(crate) use refused::lost;
 pub(crate) use undo::Grant;
+pub use users::LeaseUsers;
 
 use crate::advisory::Locks;
 use crate::few::FewMap;
@@ -76,6 +78,7 @@ pub struct Leases {
     releases: FewMap<Token, Deferred>,
     refused: refused::Refused,
     statement: undo::Statement,
+    users: Option<Arc<LeaseUsers>>,
 }
 
 /// Where each lease begins, and its user. A wait shares it, and is over before it changes.
@@ -214,6 +217,7 @@ impl Leases {
         self.unsettled.extend((lease.state != State::Settled).then_some((lease.token, ())));
         self.borrowed.extend(lease.borrowed.then_some(lease.token));
         Arc::make_mut(&mut self.starts).insert(lease.token, (start.clone(), lease.user));
+        self.users.iter().for_each(|users| users.add(&lease));
         self.attached.insert(start, lease);
     }
 
@@ -221,6 +225,7 @@ impl Leases {
         self.unsettled.remove(&token);
         let lease = self.attached.remove(&Arc::make_mut(&mut self.starts).remove(&token)?.0)?;
         self.ranges -= usize::from(lease.is_range());
+        self.users.iter().for_each(|users| users.remove(&lease));
         Some(lease)
     }
 

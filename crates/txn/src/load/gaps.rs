@@ -69,6 +69,7 @@ impl Session {
     ) -> Result<Vec<Span>> {
         let spans = [Span::Range(range)];
         let holder = self.txn.holder(&self.gateway);
+        holder.with(|holding| holding.session = self.number);
         let ask = |leg: &Leg<Span>| {
             holder.visit(&leg.tablet);
             LockGaps { txn: holder.id, range: leg.spans()[0].to_range(), takes, for_load, found: None }

@@ -1,29 +1,21 @@
-//! The console's two lists. Each says what it leaves out.
+//! The console's lists. Each says what it leaves out.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::StreamExt;
-use lg_client::Row;
-use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases};
-use lg_types::cluster::Control;
-use lg_types::{KeyRange, Span, SqlState, TableId};
-use lg_value::key::display;
+use lg_client::{Answer, Row};
 use serde::Serialize;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use crate::http::Site;
-use crate::loss::names::Names;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+/// Longer than the views wait for silent nodes.
+pub const PATIENCE: Duration = Duration::from_secs(8);
 const MAX_ROWS: usize = 20;
 const MAX_NAMED: usize = 5;
 const MAX_CHARS: usize = 500;
-/// One tablet's answer must fit in a message.
-const MAX_LEASES: u32 = 200_000;
-const TABLES_AT_ONCE: usize = 8;
 
 /// Each fetches one character too many, which tells that there are more.
 const DISTRIBUTED: &str = "
@@ -33,19 +25,33 @@ const SESSIONS: &str = "
     SELECT node, usename, CASE WHEN wait_event_type = 'Lock' THEN 'asking for a lease' ELSE 'running' END,
            greatest(0, extract(epoch FROM now() - query_start)), NULL::int, left(query, $2::int + 1)
     FROM pg_stat_activity WHERE state = 'active' AND query <> $1";
+/// After the table come a waiter and a holder, with the same columns.
+const WAITS: &str = "
+    SELECT table_name, key, end_key, role, pid, gateway, mode,
+           holder_key, holder_end_key, holder_role, holder_pid, holder_gateway, holder_mode, holder_kind, remedy
+    FROM leasegrid.waits ORDER BY waited_ms DESC";
+const STATEMENTS: &str = "
+    SELECT pg_get_userbyid(userid), calls, round(mean_exec_time::numeric, 2), round(max_exec_time::numeric, 2),
+           round(total_exec_time::numeric / 1000, 2), query
+    FROM pg_stat_statements WHERE query !~ 'FROM (leasegrid[.]|pg_stat_)' ORDER BY mean_exec_time DESC";
+const WAITER: usize = 1;
+const HOLDER: usize = 7;
 
 #[derive(Default, Serialize)]
 pub struct Listing {
-    rows: Vec<[String; 5]>,
-    omissions: Vec<String>,
+    pub rows: Vec<Vec<String>>,
+    pub omissions: Vec<String>,
 }
 
 impl Listing {
-    fn cut_short(&mut self, total: usize) {
-        if total > MAX_ROWS {
-            self.rows.truncate(MAX_ROWS);
-            self.omissions.push(format!("{} more are not shown.", total - MAX_ROWS));
-        }
+    fn unknown(cause: anyhow::Error) -> Listing {
+        Listing { rows: Vec::new(), omissions: vec![format!("Unknown: {cause:#}")] }
+    }
+
+    pub fn first_of(rows: impl ExactSizeIterator<Item = Vec<String>>) -> Listing {
+        let omission =
+            (rows.len() > MAX_ROWS).then(|| format!("{} more are not shown.", rows.len() - MAX_ROWS));
+        Listing { rows: rows.take(MAX_ROWS).collect(), omissions: Vec::from_iter(omission) }
     }
 }
 
@@ -69,118 +75,86 @@ pub async fn queries(site: &Site) -> Result<Listing> {
         let (text, seconds) = (|column| row.text(column).unwrap_or_default().to_owned(), row.get::<f64>(3)?);
         timed.push((
             seconds,
-            [text(0), text(1), format!("{}, {seconds:.1} s", text(2)), text(4), shorten(text(5))],
+            vec![text(0), text(1), format!("{}, {seconds:.1} s", text(2)), text(4), shorten(text(5))],
         ));
     }
     timed.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let mut listing =
-        Listing { rows: timed.into_iter().map(|(_, row)| row).collect(), omissions: Vec::new() };
-    listing.cut_short(listing.rows.len());
-    Ok(listing)
+    Ok(Listing::first_of(timed.into_iter().map(|(_, row)| row)))
 }
 
-/// Asks the owners, since `leasegrid.leases` has keys only as text, which cannot tell what a range covers.
+pub async fn ask(site: &Site, sql: &str) -> Result<Answer> {
+    let ask = async { site.connect().await?.run(sql).await };
+    Ok(timeout(PATIENCE, ask).await.context("no answer in time")??)
+}
+
+/// The keys and ranges with the most waiters.
 pub async fn contended(site: &Site) -> Listing {
-    let (deadline, tables) =
-        (Instant::now() + PATIENCE, site.node.plane.map().tables.keys().copied().collect::<Vec<_>>());
-    let ask = |table| async move { (table, timeout_at(deadline, leases(site, table)).await) };
-    let mut answers = futures::stream::iter(tables).map(ask).buffer_unordered(TABLES_AT_ONCE);
-    let (mut total, mut found, mut failed) = (0, Vec::new(), Vec::new());
-    while let Some((table, answer)) = answers.next().await {
-        match answer {
-            Ok(Ok(leases)) => {
-                let (count, worst) = site.node.host.blocking(move || contention(&leases)).await;
-                total += count;
-                found.extend(worst.into_iter().map(|contention| (table, contention)));
-            }
-            Ok(Err(dropped)) if dropped.state == SqlState::STALE_PLAN => {}
-            Ok(Err(error)) => failed.push((table, error.message)),
-            Err(_) => failed.push((table, "no answer in time".into())),
-        }
-    }
-    if found.is_empty() && failed.is_empty() {
-        return Listing::default();
-    }
-    let names = Names::read(site).await.unwrap_or_default();
-    let name = |table| match names.of(table) {
-        Some(name) => name.to_owned(),
-        None if table == TableId::CATALOG => "(catalog)".into(),
-        None => format!("(storage {table})"),
+    let Answer { rows, notices, .. } = match ask(site, WAITS).await {
+        Ok(answer) => answer,
+        Err(error) => return Listing::unknown(error),
     };
-    found.sort_by_key(|(table, contention)| (Reverse(contention.waiting), *table));
-    let row = |(table, Contention { keys, holders, waiting, waiters })| {
-        [name(table), keys, holders, usize::to_string(&waiting), waiters]
-    };
-    let mut listing = Listing { rows: found.into_iter().map(row).collect(), omissions: Vec::new() };
-    listing.cut_short(total);
-    if !failed.is_empty() {
-        failed.sort();
-        let tables = some_of(&failed, |(table, reason)| format!("{} ({reason})", name(*table)));
-        listing.omissions.push(format!("Unknown for {tables}."));
-    }
+    let mut listing = site.node.host.blocking(move || contention(&rows)).await;
+    listing
+        .omissions
+        .extend((!notices.is_empty()).then(|| format!("Incomplete: {}.", some_of(notices, "; "))));
     listing
 }
 
-async fn leases(site: &Site, table: TableId) -> lg_types::Result<Vec<LeaseInfo>> {
-    let list = |_: &KeyRange| ListLeases { limit: MAX_LEASES };
-    let tablets =
-        site.node.gateway.ask_each(lg_txn::Table::system(table), &KeyRange::default(), list).await?;
-    Ok(tablets.into_iter().flatten().collect())
+/// The slowest on average, but for the console's own.
+pub async fn statements(site: &Site) -> Listing {
+    let cells =
+        |row: &Row| (0..6).map(|column| shorten(row.text(column).unwrap_or_default().into())).collect();
+    ask(site, STATEMENTS)
+        .await
+        .map_or_else(Listing::unknown, |all| Listing::first_of(all.rows.iter().map(cells)))
 }
 
-struct Contention {
-    keys: String,
-    holders: String,
-    waiting: usize,
-    waiters: String,
-}
-
-/// How many keys and ranges are waited for, and those with the most waiters.
-fn contention(leases: &[LeaseInfo]) -> (usize, Vec<Contention>) {
-    let mut queues = BTreeMap::<_, Vec<&LeaseInfo>>::new();
-    for waiter in leases.iter().filter(|lease| lease.token.is_none()) {
-        let KeyRange { start, end } = waiter.span.to_range();
-        queues.entry((start, end)).or_default().push(waiter);
-    }
-    let mut queues: Vec<_> = queues.into_values().collect();
-    queues.sort_by_key(|queue| Reverse(queue.len()));
-    let describe = |queue: &Vec<&LeaseInfo>| {
-        let span = &queue[0].span;
-        let held = leases.iter().filter(|lease| lease.token.is_some() && lease.span.overlaps(span));
-        let holder = |lease: &&LeaseInfo| match lease.span == *span {
-            true => who(lease),
-            false => format!("{} with {}", who(lease), keys(&lease.span)),
+fn contention(waits: &[Row]) -> Listing {
+    let mut lines = BTreeMap::<_, Vec<&Row>>::new();
+    waits.iter().for_each(|wait| lines.entry((wait.text(0), keys(wait, WAITER))).or_default().push(wait));
+    let describe = |((table, wanted), waits): ((Option<&str>, String), Vec<&Row>)| {
+        let holder = |wait: &&Row| match (who(wait, HOLDER), keys(wait, HOLDER)) {
+            (who, keys) if wait.text(13) == Some("waiter") => format!("{who} is ahead in line for {keys}"),
+            (who, keys) if keys != wanted => format!("{who} with {keys}"),
+            (who, _) => who,
         };
-        Contention {
-            keys: keys(span),
-            holders: some_of(&held.collect::<Vec<_>>(), holder),
-            waiting: queue.len(),
-            waiters: some_of(queue, |lease| who(lease)),
-        }
+        let waiters = distinct(waits.iter().map(|wait| who(wait, WAITER)));
+        let remedies = distinct(waits.iter().filter_map(|wait| Some(wait.text(14)?.to_owned())));
+        let (holders, count) = (some_of(distinct(waits.iter().map(holder)), ", "), waiters.len());
+        let table = table.unwrap_or_default().into();
+        (
+            count,
+            vec![table, wanted, holders, count.to_string(), some_of(waiters, ", "), some_of(remedies, "; ")],
+        )
     };
-    (queues.len(), queues.iter().take(MAX_ROWS).map(describe).collect())
+    let mut lines = Vec::from_iter(lines.into_iter().map(describe));
+    lines.sort_by_key(|(waiters, _)| Reverse(*waiters));
+    Listing::first_of(lines.into_iter().map(|(_, row)| row))
 }
 
-fn who(lease: &LeaseInfo) -> String {
-    let (name, node) = match &lease.holder {
-        LeaseHolder::Txn(txn) => ("transaction", txn.0.issuer()),
-        LeaseHolder::Explicit { role, user, .. } => (role.as_str(), user.0.issuer()),
-    };
-    format!("{name} on node {} ({})", node.0, lease.mode.name())
+fn who(wait: &Row, party: usize) -> String {
+    let [role, pid, node, mode] = [2, 3, 4, 5].map(|column| wait.text(party + column));
+    let session = pid.map_or("no session".into(), |pid| format!("pid {pid}"));
+    let (role, node, mode) =
+        (role.unwrap_or("a transaction"), node.unwrap_or_default(), mode.unwrap_or_default());
+    format!("{role} on node {node} ({session}, {mode})")
 }
 
-fn keys(span: &Span) -> String {
-    match span {
-        Span::Key(key) => shorten(display(key)),
-        Span::Range(KeyRange { start, end }) => {
-            let start = if start.is_empty() { "the start".into() } else { shorten(display(start)) };
-            format!("{start} to {}", end.as_ref().map_or("the end".into(), |end| shorten(display(end))))
-        }
+fn keys(wait: &Row, party: usize) -> String {
+    let bound = |key: &str, open: &str| shorten(if key.is_empty() { open } else { key }.into());
+    match (wait.text(party).unwrap_or_default(), wait.text(party + 1)) {
+        (key, None) => shorten(key.into()),
+        (start, Some(end)) => format!("{} to {}", bound(start, "the start"), bound(end, "the end")),
     }
 }
 
-fn some_of<T>(all: &[T], describe: impl Fn(&T) -> String) -> String {
-    let named = all.iter().take(MAX_NAMED).map(describe).collect::<Vec<_>>().join(", ");
+fn distinct(all: impl Iterator<Item = String>) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    all.filter(|one| seen.insert(one.clone())).collect()
+}
+
+fn some_of(all: Vec<String>, between: &str) -> String {
+    let named = all[..all.len().min(MAX_NAMED)].join(between);
     if all.len() > MAX_NAMED { format!("{named} and {} more", all.len() - MAX_NAMED) } else { named }
 }
 

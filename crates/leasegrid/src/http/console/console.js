@@ -165,7 +165,7 @@ function showReadings({ lanes, bounds_ms: bounds, members, readings }) {
 function pollListing(id, otherwise) {
   const show = ({ rows, omissions }) => {
     const row = (cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
-    const remark = (text) => element("tr", {}, element("td", { colspan: 5, class: "quiet" }, text));
+    const remark = (text) => element("tr", {}, element("td", { colspan: 6, class: "quiet" }, text));
     const lines = [...rows.map(row), ...omissions.map(remark)];
     byId(id).replaceChildren(...(lines.length > 0 ? lines : [remark(otherwise)]));
   };
@@ -180,6 +180,7 @@ function start() {
   poll("readings", 1, showReadings, showNoReadings);
   pollListing("contended", "Nobody is waiting for a lease.");
   pollListing("queries", "No query is running.");
+  pollListing("statements", "No statement has run.");
 }
 
 byId("login").addEventListener("submit", (event) => {

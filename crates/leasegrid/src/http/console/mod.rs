@@ -32,6 +32,7 @@ pub fn routes() -> Router<Arc<Site>> {
         .route("/api/readings", get(readings))
         .route("/api/contended", get(contended))
         .route("/api/queries", get(queries))
+        .route("/api/statements", get(statements))
 }
 
 fn file(kind: &'static str, body: &'static str) -> MethodRouter<Arc<Site>> {
@@ -48,6 +49,10 @@ async fn readings(State(site): Shared, _: Admin) -> Json<Value> {
 
 async fn contended(State(site): Shared, _: Admin) -> Json<Listing> {
     Json(activity::contended(&site).await)
+}
+
+async fn statements(State(site): Shared, _: Admin) -> Json<Listing> {
+    Json(activity::statements(&site).await)
 }
 
 async fn queries(State(site): Shared, _: Admin) -> Result<Json<Listing>, Refusal> {
