@@ -20,9 +20,6 @@ const ROWS_PER_WORKER: u64 = 400_000;
 /// The gateway fetches and processes this much sooner than workers could start.
 const GATEWAY_BYTES: u64 = 1 << 20;
 
-/// Fewer newer rows than this are cheaper to fetch than to scan as a part of their own.
-const SCATTER_BYTES: u64 = 128 << 10;
-
 /// A scan, and the parts that it must read.
 pub struct Located {
     pub options: ScanOptions,
@@ -83,7 +80,7 @@ pub fn share_out(scans: Vec<Located>, roster: &Roster) -> Vec<Vec<ScanWork>> {
     let mut shares: Vec<Vec<ScanWork>> = roster.nodes.iter().map(|_| Vec::new()).collect();
     for Located { mut options, mut parts } in scans {
         if roster.workers > 1 && options.overlay.is_empty() {
-            parts = parts.into_iter().flat_map(|part| part.scatter(SCATTER_BYTES)).collect();
+            parts = lg_rows::scatter(&parts);
         }
         let home = |part: &ScanPart| sites.clone().find(|&site| roster.nodes[site] == part.node);
         let (mut dealt, mut loads) = (vec![Vec::new(); shares.len()], vec![0; shares.len()]);

@@ -45,5 +45,5 @@ pub use manifest::Manifest;
 pub use memtable::Written;
 pub use read::{Page, Read, Version};
 pub use rows::Rows;
-pub use scan::{ScanOptions, ScanPart};
+pub use scan::{ScanOptions, ScanPart, packed as packed_parts, scatter};
 pub use storage::{Config, Storage};

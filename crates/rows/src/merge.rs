@@ -12,22 +12,17 @@ use lg_types::{Error, Key, Result};
 /// A key's newest version so far, by layer and row.
 type Winner<'a> = (&'a [u8], (usize, usize));
 
-/// The keys of the layers seen so far, newest first, which hide the same keys in older ones.
-#[derive(Default)]
-pub(crate) struct Newer<'a>(Vec<Winner<'a>>);
+/// The keys of newer layers, which hide the same keys in older ones.
+pub(crate) struct Newer(pub Vec<BinaryArray>);
 
-impl<'a> Newer<'a> {
-    pub fn add(&mut self, layer: &'a Layer) {
-        self.0 = add_older(&self.0, 0, &layer.keys);
-    }
-
+impl Newer {
     /// The rows of an older layer, or of a stretch of one, that are neither hidden nor deleted. No keys.
     pub fn visible(&self, older: &Batch) -> Result<Batch> {
         let mut live = BooleanBufferBuilder::new(older.len());
         live.append_buffer(&!older.deleted.values());
-        if !older.is_empty() {
-            let (mut next, first) = (0, self.0.partition_point(|(key, _)| *key < older.keys.value(0)));
-            for &(key, _) in &self.0[first..] {
+        for keys in self.0.iter().filter(|_| !older.is_empty()) {
+            let (mut next, (first, _)) = (0, seek(keys, 0, older.keys.value(0)));
+            for key in (first..keys.len()).map(|row| keys.value(row)) {
                 let found;
                 (next, found) = seek(&older.keys, next, key);
                 if found {

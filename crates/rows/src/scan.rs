@@ -1,12 +1,15 @@
 //! Scans: the owner plans small, self-contained parts, and any node runs one.
 //!
 //! A part names about one large file, and is best run where that file is. The newer runs' pages for its
-//! keys, and the owner's unflushed rows, are brought to it. Where those are many, the part can be
-//! scattered: they are then read where they are, and only their keys travel, to hide the older versions.
+//! keys, and the owner's unflushed rows, are brought to it. A scan that needs no order can be
+//! [scattered](scatter): all rows are then read where they are, and only keys travel, to hide the older versions.
+
+pub mod packed;
+mod scatter;
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{BinaryArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
 use async_stream::try_stream;
 use futures::stream::BoxStream;
@@ -17,6 +20,7 @@ use lg_value::Layout;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+pub use self::scatter::scatter;
 use crate::manifest::{Piece, Source, pieces};
 use crate::memtable::Recent;
 use crate::{Loaded, Rows, Stack, Storage, merge};
@@ -44,8 +48,12 @@ pub struct ScanPart {
     recent: Option<(NodeId, Recent)>,
     /// So many of the last sources are the reader's own loads, which go above the recent rows.
     loaded: usize,
-    /// For each source, and then for the recent rows. A part with loads has none, and shows all.
+    /// Or so many only hide older rows here, since other parts return theirs.
+    unshown: usize,
+    /// For each source, and then for the recent rows. Only a part as its owner planned it has them.
     shares: Vec<Share>,
+    /// It is not the first of its tablet's plan.
+    continues_plan: bool,
 }
 
 /// What one layer adds to a part.
@@ -54,11 +62,30 @@ struct Share {
     node: NodeId,
     rows: u64,
     bytes: u64,
-    /// Otherwise another part returns its rows, and here they only hide older ones.
-    is_shown: bool,
 }
 
 impl ScanPart {
+    fn new(
+        range: KeyRange,
+        sources: Vec<Source>,
+        recent: Option<(NodeId, Recent)>,
+        whole: Share,
+    ) -> ScanPart {
+        let (Share { node, rows, bytes }, shares) = (whole, Vec::new());
+        ScanPart {
+            range,
+            node,
+            rows,
+            bytes,
+            sources,
+            recent,
+            loaded: 0,
+            unshown: 0,
+            shares,
+            continues_plan: false,
+        }
+    }
+
     pub fn into_stack(self) -> Stack {
         Stack { range: self.range, sources: self.sources, recent: self.recent }
     }
@@ -74,56 +101,28 @@ impl ScanPart {
             (saved + own.iter().map(|source| u64::from(of(source.file()))).sum::<u64>()) / pieces.len() as u64
         };
         let (rows, bytes) = (share(self.rows, |file| file.rows), share(self.bytes, |file| file.bytes));
-        let (node, saved) = (self.node, self.into_stack());
-        let part = |Piece { range, sources: own }| {
+        let (node, continues_plan, saved) = (self.node, self.continues_plan, self.into_stack());
+        let part = |(nth, Piece { range, sources: own })| {
             let (Stack { range, mut sources, recent }, loaded) = (saved.within(&range), own.len());
             let is_live = |store: &NodeId| storage.control.map().state(*store).is_live();
             let node =
                 own.first().map(|own| own.segment.stores[own.position]).filter(is_live).unwrap_or(node);
             sources.extend(own);
-            ScanPart { range, node, rows, bytes, sources, recent, loaded, shares: Vec::new() }
+            let continues_plan = continues_plan || nth > 0;
+            ScanPart {
+                range,
+                node,
+                rows,
+                bytes,
+                sources,
+                recent,
+                loaded,
+                unshown: 0,
+                shares: Vec::new(),
+                continues_plan,
+            }
         };
-        pieces.into_iter().map(part).collect()
-    }
-
-    fn shows(&self, nth: usize) -> bool {
-        self.shares.get(nth).is_none_or(|share| share.is_shown)
-    }
-
-    /// Parts that together return the same rows. Each layer of `least_bytes` that is on another node gets
-    /// its own. They share a range, so they cannot be run in order, nor with an overlay.
-    pub fn scatter(self, least_bytes: u64) -> Vec<ScanPart> {
-        let is_apart = |share: &Share| share.node != self.node && share.bytes >= least_bytes;
-        let apart = self.shares.iter().enumerate().filter(|(_, share)| is_apart(share));
-        let mut parts: Vec<_> =
-            apart.map(|(own, share)| self.showing(share.node, |nth| nth == own)).collect();
-        if parts.is_empty() {
-            return vec![self];
-        }
-        parts.push(self.showing(self.node, |nth| !is_apart(&self.shares[nth])));
-        parts
-    }
-
-    fn showing(&self, node: NodeId, is_shown: impl Fn(usize) -> bool) -> ScanPart {
-        let mut part = ScanPart { node, ..self.clone() };
-        part.shares.iter_mut().enumerate().for_each(|(nth, share)| share.is_shown = is_shown(nth));
-        let needless =
-            part.shares.iter().take(part.sources.len()).take_while(|share| !share.is_shown).count();
-        part.sources.drain(..needless);
-        part.shares.drain(..needless);
-        if let Some((_, recent)) = &mut part.recent {
-            recent.keys_only = !is_shown(self.sources.len());
-        }
-        part.totalled()
-    }
-
-    fn totalled(self) -> ScanPart {
-        let shown = || self.shares.iter().filter(|share| share.is_shown);
-        ScanPart {
-            rows: shown().map(|share| share.rows).sum(),
-            bytes: shown().map(|share| share.bytes).sum(),
-            ..self
-        }
+        pieces.into_iter().enumerate().map(part).collect()
     }
 }
 
@@ -165,11 +164,10 @@ impl Rows {
             let mut stores = source.segment.stores.into_iter().cycle().skip(source.position).take(3);
             let live = stores.find(|store| map.nodes.get(store).is_some_and(|node| node.state.is_live()));
             let (rows, bytes) = (u64::from(file.rows) / sharers, u64::from(file.bytes) / sharers);
-            Share { node: live.unwrap_or(owner), rows, bytes, is_shown: true }
+            Share { node: live.unwrap_or(owner), rows, bytes }
         };
-        let plan = |Piece { range, sources }| {
-            let (mut unflushed, mut memtables) =
-                (Share { node: owner, rows: 0, bytes: 0, is_shown: true }, Vec::new());
+        let plan = |(nth, Piece { range, sources })| {
+            let (mut unflushed, mut memtables) = (Share { node: owner, rows: 0, bytes: 0 }, Vec::new());
             for generation in self.memtables_at(state, at) {
                 let keys = generation.memtable.keys.read();
                 let rows = match keys.range(&range).take(COUNTED_KEYS).count() {
@@ -186,9 +184,11 @@ impl Rows {
             let shares: Vec<_> =
                 sources.iter().map(stored).chain(recent.as_ref().map(|_| unflushed)).collect();
             let node = shares.iter().max_by_key(|share| share.bytes).map_or(owner, |share| share.node);
-            ScanPart { range, node, rows: 0, bytes: 0, sources, recent, loaded: 0, shares }.totalled()
+            let total = |of: fn(&Share) -> u64| shares.iter().map(of).sum();
+            let whole = Share { node, rows: total(|share| share.rows), bytes: total(|share| share.bytes) };
+            ScanPart { shares, continues_plan: nth > 0, ..ScanPart::new(range, sources, recent, whole) }
         };
-        Ok(pieces.into_iter().map(plan).collect())
+        Ok(pieces.into_iter().enumerate().map(plan).collect())
     }
 }
 
@@ -196,8 +196,10 @@ impl Rows {
 struct Layers<'a> {
     /// Usually far the largest, so it is decoded only as it is used.
     oldest: Option<Scan<'a>>,
-    /// Oldest first, each with whether its rows are wanted.
-    newer: Vec<(Layer<'a>, bool)>,
+    /// Oldest first.
+    newer: Vec<Layer<'a>>,
+    /// The keys of yet newer layers, whose rows other parts return.
+    elsewhere: Vec<BinaryArray>,
     /// They must be merged, and so they have their keys.
     overlap: bool,
 }
@@ -231,9 +233,9 @@ impl Storage {
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let storage = self.clone();
         Box::pin(try_stream! {
-            let Layers { oldest, newer, overlap } = storage.read_part(&part, &options, keeps_codes).await?;
+            let Layers { oldest, newer, elsewhere, overlap } = storage.read_part(&part, &options, keeps_codes).await?;
             if options.ordered && overlap {
-                let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer.into_iter().map(|(layer, _)| layer)).collect();
+                let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer).collect();
                 for merged in merge::ordered(&layers, false) {
                     for batch in to_arrow(merged?, &options.columns)? {
                         yield batch;
@@ -241,17 +243,15 @@ impl Storage {
                 }
                 return;
             }
-            let mut hiding = merge::Newer::default();
-            for (layer, is_shown) in newer.iter().rev() {
-                if *is_shown {
-                    for rows in layer.batches() {
-                        for batch in to_arrow(hiding.visible(&rows?)?, &options.columns)? {
-                            yield batch;
-                        }
+            let mut hiding = merge::Newer(elsewhere);
+            for layer in newer.iter().rev() {
+                for rows in layer.batches() {
+                    for batch in to_arrow(hiding.visible(&rows?)?, &options.columns)? {
+                        yield batch;
                     }
                 }
                 if overlap {
-                    hiding.add(layer);
+                    hiding.0.push(layer.keys.clone());
                 }
             }
             let Some(mut oldest) = oldest else { return };
@@ -281,12 +281,14 @@ impl Storage {
             || !overlay.is_empty()
             || (1..files.len()).any(|nth| *ordered || hides_older(nth));
 
-        let columns_if = |is_shown: bool| if is_shown { &columns[..] } else { &[] };
-        let stored = part.sources.iter().enumerate().map(|(nth, source)| {
+        let (shown, unshown) = part.sources.split_at(part.sources.len() - part.unshown);
+        let keys_of =
+            |source: &'a Source| self.segments.keys(&source.segment, source.position, &part.range, layout);
+        let stored = shown.iter().enumerate().map(|(nth, source)| {
             // A row that is passed over could not hide the older version of itself.
             let bounds =
                 if hides_older(nth) || nth + part.loaded >= files.len() { &[][..] } else { &options.bounds };
-            let wanted = Projection { layout, columns: columns_if(part.shows(nth)), keys: overlap, bounds };
+            let wanted = Projection { layout, columns, keys: overlap, bounds };
             self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
         });
         // The large, local file comes last, so that the other requests are under way while it is read.
@@ -295,21 +297,23 @@ impl Storage {
             let Some((owner, recent)) = &part.recent else { return Ok(Vec::new()) };
             self.recent(*owner, recent).await
         };
-        let (recent, mut stored) = futures::future::try_join(recent, stored).await?;
+        let elsewhere = futures::future::try_join_all(unshown.iter().map(keys_of));
+        let (recent, mut elsewhere, mut stored) =
+            futures::future::try_join3(recent, elsewhere, stored).await?;
         stored.iter_mut().for_each(|scan| scan.keeps_codes = keeps_codes);
         let (oldest, mut newer) = (stored.pop_if(|_| part.loaded < part.sources.len()), Vec::new());
-        for (scan, nth) in stored.into_iter().rev().zip(1..) {
-            newer.push((scan.rest()?, part.shows(nth)));
+        for scan in stored.into_iter().rev() {
+            newer.push(scan.rest()?);
         }
-        if !recent.is_empty() {
-            let is_shown = part.recent.as_ref().is_some_and(|(_, recent)| !recent.keys_only);
-            let layer = Layer::of_entries(layout, columns_if(is_shown), recent.into());
-            newer.insert(newer.len() - part.loaded, (layer, is_shown));
+        if part.recent.as_ref().is_some_and(|(_, recent)| recent.keys_only) {
+            elsewhere.push(Layer::of_entries(layout, &[], recent.into()).keys);
+        } else if !recent.is_empty() {
+            newer.insert(newer.len() - part.loaded, Layer::of_entries(layout, columns, recent.into()));
         }
         if !overlay.is_empty() {
-            newer.push((Layer::of_entries(layout, columns, overlay.into()), true));
+            newer.push(Layer::of_entries(layout, columns, overlay.into()));
         }
-        Ok(Layers { oldest, newer, overlap })
+        Ok(Layers { oldest, newer, elsewhere, overlap })
     }
 
     pub(crate) async fn recent(&self, owner: NodeId, recent: &Recent) -> Result<Vec<Entry>> {

@@ -18,6 +18,7 @@ use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released};
 use crate::rebuild::ScanPatience;
+use crate::scan::Keys;
 use crate::scrub::Scrubber;
 use crate::store::{Store, another_run};
 use crate::transfer::Transfers;
@@ -42,6 +43,7 @@ pub struct Segments {
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
     pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
     pub(crate) scan_bounds: Cache<ShardRef, Arc<Bounds>>,
+    pub(crate) scan_keys: Cache<(ShardRef, KeyRange), Keys>,
     pub(crate) mirrors: Cache<ShardRef, Arc<Mirror>>,
     /// The files that are on their way into `mirrors`, and whether each is still wanted there.
     pub(crate) copying: parking_lot::Mutex<BTreeMap<ShardRef, bool>>,
@@ -86,6 +88,7 @@ impl Segments {
             (crate::cache(config.index_cache_bytes, 4), Arc::new(Semaphore::new(MAX_HEDGES)));
         let segments = Arc::new(Segments {
             scan_bounds: crate::cache(config.index_cache_bytes / 4, 4),
+            scan_keys: crate::cache(config.index_cache_bytes / 2, 4),
             mirrors: crate::cache(config.block_cache_bytes, 1),
             host,
             net,

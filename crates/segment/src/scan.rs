@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BinaryArray, BooleanArray};
+use arrow::array::{Array, AsArray, BinaryArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use lg_mux::Lane;
@@ -48,7 +48,37 @@ pub struct Scan<'a> {
     bytes: Bytes,
 }
 
+#[derive(Clone)]
+pub(crate) struct Keys(BinaryArray);
+
+impl Weighed for Keys {
+    fn bytes(&self) -> usize {
+        // The ends of its range are about as long as its keys.
+        let range = 2 * self.0.value_data().len() / self.0.len().max(1);
+        size_of::<(ShardRef, KeyRange, Keys)>() + range + self.0.get_array_memory_size()
+    }
+}
+
 impl Segments {
+    /// A file's keys in `range`, deleted ones included. They are cached, since each scan of an older file needs them again.
+    pub async fn keys(
+        &self,
+        segment: &Segment,
+        position: usize,
+        range: &KeyRange,
+        layout: &Layout,
+    ) -> Result<BinaryArray> {
+        let own = range.intersect(&segment.files[position].range());
+        let name = (segment.shard(position), own.unwrap_or_else(|| range.clone()));
+        if let Some(Keys(keys)) = self.scan_keys.get(&name) {
+            return Ok(keys);
+        }
+        let wanted = Projection { layout, columns: &[], keys: true, bounds: &[] };
+        let keys = self.scan(segment, position, range, wanted, Lane::Exchange).await?.keys;
+        self.scan_keys.insert(name, Keys(keys.clone()));
+        Ok(keys)
+    }
+
     /// A file's rows in `range`. It blocks and computes, so poll it off the core thread.
     pub async fn scan<'a>(
         &self,

@@ -32,6 +32,7 @@ const AHEAD_PARTS: u64 = 8;
 #[derive(Serialize, Deserialize)]
 pub struct ScanWork {
     pub options: Arc<ScanOptions>,
+    #[serde(with = "lg_rows::packed_parts")]
     pub parts: Vec<ScanPart>,
     #[serde(skip)]
     pub taken: AtomicUsize,

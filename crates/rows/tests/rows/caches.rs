@@ -1,8 +1,11 @@
-//! Files stay in their owner's cache for as long as it needs them.
+//! Files stay in their owner's cache for as long as it needs them, and scans keep the keys that they have fetched.
 
 use std::ops::Range;
 
-use lg_rows::{Config, Read};
+use futures::future::join_all;
+use lg_mux::Lane;
+use lg_rows::{Config, Read, ScanOptions};
+use lg_types::KeyRange;
 
 use crate::cluster::*;
 
@@ -44,4 +47,25 @@ async fn a_tablet_that_rewrites_a_shared_segment_leaves_its_neighbours_files() {
     cluster.with(&key(0), |rows| rows.set_horizon(cluster.now()));
     assert!(cluster.with(&key(0), |rows| rows.prepare_to_join()));
     assert_eq!(count_cold(&cluster, 3200..4000), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scattered_scan_reads_each_file_once_and_fetches_newer_keys_only_the_first_time() {
+    let cluster = Cluster::start(1, Config { segment_bytes: 512 << 10, ..Config::default() }).await;
+    let (mut table, options) = (Table::new(), ScanOptions { ordered: false, ..cluster.options() });
+    for step in [1, 7, 11, 13, 17] {
+        cluster.load((0..20_000).step_by(step), &mut table).await;
+    }
+    let parts = lg_rows::scatter(&cluster.plan(&KeyRange::default(), cluster.now()).unwrap());
+    // Five segments for the first load, and one for each other.
+    assert!(parts.len() <= 9 * 4, "{} parts", parts.len());
+    let mut sent = Vec::new();
+    for _ in 0..2 {
+        let mut rows = cluster.run(parts.clone(), &options).await.unwrap();
+        rows.sort_by_key(|values| cluster.layout.key_of(values));
+        assert!(rows.iter().eq(table.values()));
+        let totals = join_all(cluster.nets.values().map(|net| net.totals())).await;
+        sent.push(totals.iter().map(|lanes| lanes[Lane::Exchange as usize].bytes_sent).sum::<u64>());
+    }
+    assert!(sent[0] > 0 && sent[1] == sent[0], "{sent:?}");
 }

@@ -26,6 +26,7 @@ pub struct Cluster {
     pub network: MemoryNetwork,
     pub control: LocalCluster,
     pub disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
+    pub nets: BTreeMap<NodeId, lg_mux::Net>,
     pub nodes: BTreeMap<NodeId, (Arc<Host>, Arc<Storage>)>,
     /// They run on node 1, which no test stops.
     pub tablets: Arc<Mutex<Vec<(KeyRange, Rows)>>>,
@@ -47,6 +48,7 @@ impl Cluster {
             network: MemoryNetwork::new(seed),
             control: LocalCluster::default(),
             disks: (1..=8).map(|id| (NodeId(id), MemoryDisk::new(seed + u64::from(id)))).collect(),
+            nets: BTreeMap::new(),
             nodes: BTreeMap::new(),
             tablets: Arc::default(),
             layout: Arc::new(Layout { version: 1, columns, key: vec![0], require_lease: false }),
@@ -75,6 +77,7 @@ impl Cluster {
             responder
                 .reply(&Some((0..shards.len()).map(|nth| answers.iter().any(|each| each[nth])).collect()));
         });
+        self.nets.insert(node, net.clone());
         let storage =
             Storage::start(host.clone(), net, self.disks[&node].clone(), control, self.config.clone());
         self.nodes.insert(node, (host, storage.await.unwrap()));

@@ -188,7 +188,7 @@ impl Run {
 
         let mut found = self.cluster.run(parts.clone(), &options).await.unwrap();
         if !options.ordered && options.overlay.is_empty() {
-            let scattered = parts.into_iter().flat_map(|part| part.scatter(at.0 % 3 * 300)).collect();
+            let scattered = lg_rows::scatter(&parts);
             let mut both = [found.clone(), self.cluster.run(scattered, &options).await.unwrap()];
             for rows in &mut both {
                 rows.iter_mut().for_each(|values| values.reverse());
