@@ -109,6 +109,7 @@ ops! {
     0x400 Read => Page,
     0x401 Lock => Locked,
     0x402 Unlock => (),
+    0x41f GiveBack => (),
     0x403 KeepAlive => (),
     0x404 Blockers => Vec<TxnId>,
     0x405 Commit => Timestamp,
@@ -392,6 +393,14 @@ pub struct Unlock {
     pub txn: TxnId,
     /// Only fail the queued requests, other than a commit.
     pub keep_leases: bool,
+}
+
+/// Ends the leases of a transaction that goes on, and may ask for them again. Needs no authority: a commit checks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GiveBack {
+    pub txn: TxnId,
+    /// So that a late copy harms no later lease.
+    pub granted_before: Timestamp,
 }
 
 /// Restarts the [`TRANSACTION_TERM`] of these transactions, and keeps participants from resolving their

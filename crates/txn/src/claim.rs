@@ -9,11 +9,15 @@ use futures::future::try_join_all;
 use lg_tablet::protocol::{Lock, Wait, Window, contended};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
 
+use crate::at_once::{Grants, Wanted};
 use crate::deadline::Deadline;
 use crate::few::FewMap;
 use crate::load::find_among;
 use crate::route::{Leg, Route};
 use crate::{Isolation, Locking, Session, Table};
+
+/// With more keys in a table, a round saves less than a try that fails would cost.
+const FEW_KEYS: usize = 256;
 
 /// Who else may want some keys. Two writers of the same row must meet at the same key first, or they deadlock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +38,14 @@ pub struct Claims {
     pub rivals: Rivals,
     /// Each with whether it must have no row.
     pub keys: Vec<(Key, bool)>,
+}
+
+impl Claims {
+    fn wanted(&self) -> Wanted {
+        let max_rows = if self.keys.iter().any(|(_, vacant)| *vacant) { u32::MAX } else { 0 };
+        let spans = self.keys.iter().map(|(key, _)| Span::Key(key.clone())).collect();
+        Wanted { table: self.table, spans, window: Window { max_rows, reverse: false } }
+    }
 }
 
 /// [`Claims`] that have been put off.
@@ -163,39 +175,27 @@ impl Session {
         Ok(())
     }
 
-    /// No round asks for two tables in which there may be rivals.
+    /// No round waits in two tables in which there may be rivals. But most keys are free, so the first may try for all.
     async fn take_in_rounds(&mut self, mut all: Vec<Claims>, wait: Wait, in_order: bool) -> Result<Occupied> {
         let (mut occupied, mut newest, mut in_time) = (Vec::new(), Timestamp::MIN, Ok(()));
         while !all.is_empty() {
             all.sort_unstable_by_key(|claims| (claims.rivals, claims.table.id));
             let contested = all.iter().find(|claims| claims.rivals != Rivals::None);
             let contested = contested.map(|claims| (claims.rivals, claims.table.id));
-            let round: Vec<_> = (all.extract_if(.., |claims| match claims.rivals {
+            let may_wait = |claims: &Claims| match claims.rivals {
                 Rivals::None => true,
                 Rivals::BehindRows => !matches!(contested, Some((Rivals::ForRows, _))),
                 rivals => contested == Some((rivals, claims.table.id)),
-            }))
-            .collect();
-            let spans = |claims: &Claims| claims.keys.iter().map(|(key, _)| Span::Key(key.clone())).collect();
-            let spans: Vec<Vec<_>> = round.iter().map(spans).collect();
-            let (gateway, asker, holder) = (&self.gateway, self.asker(), self.txn.holder(&self.gateway));
-            let deadline = Deadline::start(wait);
-            let asks = round.iter().zip(&spans).map(|(claims, spans)| async move {
-                let max_rows = if claims.keys.iter().any(|(_, vacant)| *vacant) { u32::MAX } else { 0 };
-                let lock = |leg: &Leg<Span>| {
-                    holder.visit(&leg.tablet);
-                    let window = Window { max_rows, reverse: false };
-                    Lock { window, ..holder.lock(leg.spans(), Mode::Exclusive, deadline.left()) }
-                };
-                let route = Route::reading(claims.table);
-                match claims.rivals {
-                    Rivals::ForRows | Rivals::ForValues if in_order => {
-                        gateway.in_order(route, spans, KeyRange::default(), &lock).await
-                    }
-                    _ => gateway.each(route, spans, lock).await,
-                }
-            });
-            let grants = holder.wait(asker, deadline, pin!(try_join_all(asks))).await??;
+            };
+            let tries_all = !all.iter().all(may_wait)
+                && all.iter().all(|claims| claims.keys.len() <= FEW_KEYS && self.may_try_for(claims.table.id));
+            let mut round = Vec::from_iter(all.extract_if(.., |claims| tries_all || may_wait(claims)));
+            let wanted = Vec::from_iter(round.iter().map(Claims::wanted));
+            let grants = match tries_all {
+                true => Box::pin(self.take_while_free(&wanted, wait)).await?,
+                false => self.take_round(&round, &wanted, wait, in_order).await?,
+            };
+            all.extend(round.drain(grants.len()..));
             for (Claims { table, keys, .. }, grants) in round.into_iter().zip(grants) {
                 for (leg, grant) in grants {
                     in_time = in_time.and(self.check_not_overtaken(table.id, &grant));
@@ -221,6 +221,31 @@ impl Session {
             Box::pin(self.vouch_for(newest)).await?;
         }
         Ok(occupied)
+    }
+
+    async fn take_round<'a>(
+        &mut self,
+        round: &[Claims],
+        wanted: &'a [Wanted],
+        wait: Wait,
+        in_order: bool,
+    ) -> Result<Vec<Grants<'a>>> {
+        let (gateway, asker, holder) = (&self.gateway, self.asker(), self.txn.holder(&self.gateway));
+        let deadline = Deadline::start(wait);
+        let asks = round.iter().zip(wanted).map(|(claims, Wanted { table, spans, window })| async move {
+            let lock = |leg: &Leg<Span>| {
+                holder.visit(&leg.tablet);
+                Lock { window: *window, ..holder.lock(leg.spans(), Mode::Exclusive, deadline.left()) }
+            };
+            let route = Route::reading(*table);
+            match claims.rivals {
+                Rivals::ForRows | Rivals::ForValues if in_order => {
+                    gateway.in_order(route, spans, KeyRange::default(), &lock).await
+                }
+                _ => gateway.each(route, spans, lock).await,
+            }
+        });
+        holder.wait(asker, deadline, pin!(try_join_all(asks))).await?
     }
 }
 

@@ -8,7 +8,7 @@ use lg_value::Value;
 
 use crate::deadline::Deadline;
 use crate::route::Route;
-use crate::{Isolation, Session, Table};
+use crate::{Session, Table};
 
 /// Rows as they were read, in the order of preference.
 pub struct Candidates<'a> {
@@ -20,16 +20,9 @@ pub struct Candidates<'a> {
 }
 
 impl Session {
-    /// Whether [`Session::lock_first`] may be used. It knows nothing of explicit leases, loads and snapshots.
-    pub fn can_lock_first(&self) -> bool {
-        self.txn.isolation == Isolation::ReadCommitted
-            && self.leases.count() == 0
-            && self.leases.are_plain()
-            && !self.txn.has_loaded
-    }
-
     /// Leases up to `count` candidates in one request, and returns for each that it came to whether it is now held.
     /// It passes over those that someone holds, or has changed since they were read and so has held meanwhile.
+    /// It needs [`Session::is_ordinary`].
     pub async fn lock_first(
         &mut self,
         candidates: Candidates<'_>,

@@ -33,6 +33,8 @@ pub(crate) struct Footprint {
     pub rekeys: bool,
     pub refills: Vec<Key>,
     pub locks_table: bool,
+    /// A key was not free when it [tried for it](crate::Session::may_try_for).
+    pub was_contended: bool,
     /// It was leased whole for a new layout. The leases stay if a savepoint takes that back.
     pub was_redefined: bool,
     /// The oldest lease in each tablet that has vouched. Later grants there have higher tokens, so it stays the oldest.

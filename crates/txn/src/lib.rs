@@ -11,6 +11,7 @@ mod acquire;
 mod admission;
 mod advisory;
 mod apply;
+mod at_once;
 mod atlas;
 mod changes;
 mod claim;

@@ -70,7 +70,7 @@ pub struct Locked {
 
 /// What is known so far about the rows of one [`Session::lock`].
 #[derive(Default)]
-struct Progress {
+pub(crate) struct Progress {
     locked: Locked,
     /// Held, but their rows must still be read.
     unread: Vec<Span>,
@@ -269,7 +269,7 @@ impl Session {
         self.record_all(table, grants, locking, progress)
     }
 
-    fn record_all(
+    pub(crate) fn record_all(
         &mut self,
         table: Table,
         grants: Vec<(Leg<Span>, Grant)>,

@@ -180,14 +180,8 @@ impl Session {
         snapshot: Option<Snapshot>,
         mut bytes: usize,
     ) -> Result<Option<Vec<(Key, Row)>>> {
-        let (spans, mut each) = (normalize(keys.into_iter().map(Span::Key).collect()), Vec::new());
-        let mut rest = &spans[..];
-        while !rest.is_empty() {
-            let leg = self.gateway.leg(Route::reading(table), rest, &KeyRange::default());
-            each.extend(rest.split_off(..leg.map_or(rest.len(), |leg| leg.items.len())).map(<[_]>::to_vec));
-        }
+        let (mut rows, each) = (Vec::with_capacity(keys.len()), self.by_tablet(table, keys));
         let mut scans = self.scans(table, each, Reading { snapshot, ..Reading::default() }).await?;
-        let mut rows = Vec::with_capacity(spans.len());
         while !scans.is_empty() {
             for (key, row) in self.next_pages(table, &mut scans, usize::MAX).await?.into_iter().flatten() {
                 let Some(left) = bytes.checked_sub(row.0.len()) else { return Ok(None) };
@@ -198,6 +192,17 @@ impl Session {
         }
         rows.sort_by(|a, b| a.0.cmp(&b.0));
         Ok(Some(rows))
+    }
+
+    /// `keys` in order, in a list for each tablet.
+    pub(crate) fn by_tablet(&self, table: Table, keys: Vec<Key>) -> Vec<Vec<Span>> {
+        let (spans, mut each) = (normalize(keys.into_iter().map(Span::Key).collect()), Vec::new());
+        let mut rest = &spans[..];
+        while !rest.is_empty() {
+            let leg = self.gateway.leg(Route::reading(table), rest, &KeyRange::default());
+            each.extend(rest.split_off(..leg.map_or(rest.len(), |leg| leg.items.len())).map(<[_]>::to_vec));
+        }
+        each
     }
 
     /// Does what the isolation level and explicit leases ask before a read, and returns its snapshot.

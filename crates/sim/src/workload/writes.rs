@@ -47,6 +47,10 @@ impl Client {
             let range = table::range(registers[0], registers[0] + self.rng.i64(1..30));
             self.session.lock(table, vec![range], Locking::new(mode, wait)).await?;
         }
+        if registers[0] % 2 == 0 && !registers.iter().any(|&register| table::roams(register)) {
+            let (keys, wait) = (registers.iter().map(|&register| table::key(register)), Wait::For(self.patience()));
+            self.session.lease_at_once(vec![(table, keys.collect())], wait).await?;
+        }
         let mut rows = Vec::new();
         for &register in registers {
             let locking = Locking::new(Mode::Exclusive, Wait::For(self.patience()));

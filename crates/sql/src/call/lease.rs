@@ -245,7 +245,7 @@ impl Executor<'_> {
         let tokens = self.session.txn.acquire_with_row(table, &spans, &terms, wanted_row).await?;
         self.session.node.token_limit.check(&tokens).await?;
         if let Some(row) = row {
-            self.session.granted.keep(table, spans[0].start().clone(), row);
+            self.session.granted.keep([(table, spans[0].start().clone(), row)].into_iter());
         }
         self.attempt.acted = true;
         self.tell_portals(&leased, &tokens).await?;

@@ -3,6 +3,7 @@
 mod acquires;
 mod copy;
 mod fetch;
+mod look_ahead;
 mod pipeline;
 mod portal;
 mod results;
@@ -195,7 +196,7 @@ impl Connection {
                 None if !self.skipping
                     && self.one_by_one == 0
                     && self.socket.reader.steps().nth(1).is_some()
-                    && let Some(result) = Box::pin(self.run_writes_ahead()).await =>
+                    && let Some(result) = Box::pin(self.run_ahead()).await =>
                 {
                     (result, false)
                 }

@@ -15,15 +15,20 @@ use lg_wire::{Formats, Step};
 
 use super::{Connection, executor, results, watch};
 use crate::driver::{Later, Unit, Work};
+use crate::heavy::LIGHT_BYTES;
+use crate::program::Program;
 use crate::run::{Arguments, MAX_OWED, Output};
-use crate::session::State;
+use crate::session::{Session, State};
 use crate::statement::{Bound, Kind, Purpose, Statement};
 use crate::usage::Totals;
 use crate::watch::{Deadline, Watch};
 
-/// One write whose messages are still in the reader.
-struct Ahead {
-    bound: Bound<'static>,
+/// Fewer take less time than a move to another thread and back.
+const LIGHT_WRITES: usize = 32;
+
+/// One statement whose messages are still in the reader.
+pub(super) struct Ahead {
+    pub bound: Bound<'static>,
     formats: Formats,
     parses: bool,
     describes: bool,
@@ -60,11 +65,18 @@ fn arguments_of(write: &Ahead) -> &Arguments {
 
 impl Connection {
     /// `None` if the next messages are still to be handled.
-    pub(super) async fn run_writes_ahead(&mut self) -> Option<Result<()>> {
-        if self.session.settings.skips_fast_paths || self.writes_ahead(2).len() < 2 {
+    pub(super) async fn run_ahead(&mut self) -> Option<Result<()>> {
+        if self.session.settings.skips_fast_paths {
             return None;
         }
-        self.session.venue.heavy_if(self.socket.reader.unread_bytes() > crate::heavy::LIGHT_TEXT_BYTES).await;
+        self.session.venue.heavy_if(self.socket.reader.unread_bytes() > LIGHT_BYTES).await;
+        if let Err(error) = self.look_ahead().await {
+            return Some(Err(error));
+        } else if self.writes_ahead(2).len() < 2 {
+            return None;
+        }
+        let is_long = self.socket.reader.steps().nth(LIGHT_WRITES).is_some();
+        self.session.venue.heavy_if(is_long).await;
         // Whoever reads next finds out if the client has gone.
         let _ = poll_fn(|context| Poll::Ready(self.socket.poll_closed(context))).await;
         let mut writes = self.writes_ahead(usize::MAX);
@@ -86,13 +98,30 @@ impl Connection {
         }
     }
 
-    /// Up to the first step that is anything else, or unusual in any way.
     fn writes_ahead(&mut self, most: usize) -> Vec<Ahead> {
-        let (session, mut writes) = (&mut self.session, Vec::new());
-        let mut unnamed = session.statements.get("").cloned();
         // `Some(None)` among plain inserts.
         let mut kind = None;
-        let mut bind = |Step { parse, bind, describe, length }: Step| {
+        let mut writes = self.steps_ahead(most, |_, statement, program| {
+            let own_kind = (!program.inserts_values()).then_some(Arc::as_ptr(statement));
+            (own_kind.is_none() || program.writes_one_key().is_some()) && *kind.get_or_insert(own_kind) == own_kind
+        });
+        let mut counts = HashMap::<*const Statement, usize>::default();
+        for write in writes.iter_mut().rev() {
+            let count = counts.entry(Arc::as_ptr(&write.bound.statement)).or_default();
+            (write.repeats, *count) = (*count, *count + 1);
+        }
+        writes
+    }
+
+    /// Up to the first step that `fits` does not accept, or that is unusual in any way.
+    pub(super) fn steps_ahead(
+        &mut self,
+        most: usize,
+        mut fits: impl FnMut(&Session, &Arc<Statement>, &Program) -> bool,
+    ) -> Vec<Ahead> {
+        let session = &mut self.session;
+        let mut unnamed = session.statements.get("").cloned();
+        let bind = |Step { parse, bind, describe, length }: Step| {
             if let Some((text, oids)) = &parse {
                 let declared = oids.iter().map(|&oid| super::declared_type(oid, session).ok());
                 unnamed = Some(session.cached(text, &declared.collect::<Option<Vec<Type>>>()?)?);
@@ -103,24 +132,14 @@ impl Connection {
             };
             let Kind::Planned(planning) = &statement.kind else { return None };
             let is_usual = matches!(planning.purpose, Purpose::Send) && session.may_run(planning);
-            let own_kind = match planning.program.inserts_values() {
-                true => None,
-                false => Some(planning.program.writes_one_key().map(|_| Arc::as_ptr(&statement))?),
-            };
-            if !is_usual || *kind.get_or_insert(own_kind) != own_kind {
+            if !is_usual || !fits(session, &statement, &planning.program) {
                 return None;
             }
             statement.columns.iter().try_for_each(|own| bind.result_formats.check_count(own.len())).ok()?;
             let (bound, formats) = (session.bind(statement, &bind).ok()?, bind.result_formats);
             Some(Ahead { bound, formats, parses: parse.is_some(), describes: describe, length, repeats: 0 })
         };
-        writes.extend(self.socket.reader.steps().take(most).map_while(&mut bind));
-        let mut counts = HashMap::<*const Statement, usize>::default();
-        for write in writes.iter_mut().rev() {
-            let count = counts.entry(Arc::as_ptr(&write.bound.statement)).or_default();
-            (write.repeats, *count) = (*count, *count + 1);
-        }
-        writes
+        self.socket.reader.steps().take(most).map_while(bind).collect()
     }
 
     /// If they are a whole transaction, this may commit it.
@@ -161,7 +180,7 @@ impl Connection {
         Ok(outputs)
     }
 
-    fn acknowledge(&mut self, write: &Ahead) {
+    pub(super) fn acknowledge(&mut self, write: &Ahead) {
         if write.parses {
             self.session.statements.insert("", write.bound.statement.clone());
             self.writer.parse_complete();

@@ -45,7 +45,7 @@ impl Cursor {
 }
 
 /// In rows that are sorted by key.
-pub(super) fn find<'a>(rows: &'a [(Key, Row)], key: &Key) -> Option<&'a Row> {
+pub fn find<'a>(rows: &'a [(Key, Row)], key: &Key) -> Option<&'a Row> {
     rows.binary_search_by(|(own, _)| own.cmp(key)).ok().map(|position| &rows[position].1)
 }
 

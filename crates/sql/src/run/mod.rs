@@ -38,6 +38,7 @@ pub use eval::count_calls;
 pub use foreign::{Deferred, Duties, Link};
 pub use hints::Hints;
 pub use load::Loads;
+pub use lookup::find;
 pub use rework::{Fate, Product, Rework};
 pub use shares::Shares;
 use stages::Execution;

@@ -7,7 +7,7 @@ use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock, Untangle, Vouch,
+    Blockers, GiveBack, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock, Untangle, Vouch,
     Wait, WaitsAmong, WaitsFor,
 };
 use crate::tablet::Tablet;
@@ -101,6 +101,18 @@ impl Serve for Unlock {
         if self.keep_leases {
             tablet.stop_waiting(self.txn);
         } else {
+            tablet.end_unless_pinned(self.txn);
+        }
+        Ok(((), After::Nothing))
+    }
+}
+
+impl Serve for GiveBack {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        let status = tablet.locks.status(Holder::Txn(self.txn));
+        if status.is_some_and(|(since, _)| since < Token(self.granted_before.0)) {
             tablet.end_unless_pinned(self.txn);
         }
         Ok(((), After::Nothing))
