@@ -124,6 +124,7 @@ ops! {
     0x44a Convert => bool,
     0x40d Revoke => (),
     0x40e Now => Timestamp,
+    0x42f NodeNow => (),
     0x40f Pin => (),
     0x41b Keep => (),
     0x418 Unpin => (),
@@ -718,6 +719,10 @@ pub struct Revoke {
 /// Writes that were already prepared are resolved first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Now;
+
+/// Brings the owner's clock, as any answer does, for a snapshot of all its tablets. It waits for no prepare.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeNow;
 
 /// Keeps a snapshot readable for another [`SNAPSHOT_TERM`]. Needs no authority: a read checks.
 #[derive(Clone, Debug, Serialize, Deserialize)]

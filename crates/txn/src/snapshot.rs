@@ -1,14 +1,18 @@
 //! Snapshots: a timestamp at or above the clocks of the owners that will be read, kept readable.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use lg_mux::Lane;
-use lg_tablet::protocol::{Keep, MAX_SPANS, Op, Pin, SNAPSHOT_TERM, Unpin};
-use lg_types::{HashMap, KeyRange, Result, TableId, Timestamp, error};
+use lg_tablet::protocol::{Keep, MAX_SPANS, NodeNow, Op, Pin, SNAPSHOT_TERM, Unpin};
+use lg_types::cluster::{ClusterMap, TabletInfo};
+use lg_types::{HashMap, HashSet, KeyRange, Result, SqlState, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::route::Route;
 use crate::{Gateway, Session, Table};
 
 /// At this age a snapshot is kept, before owners that are short of memory would give it up. Keeping can cost each
@@ -88,7 +92,8 @@ impl Gateway {
     }
 
     pub(crate) async fn snapshot_of(&self, ranges: Vec<(TableId, KeyRange)>) -> Result<Snapshot> {
-        Ok(self.register(self.take_snapshot(ranges, false).await?, None, false))
+        let at = self.time_in(&ranges).await?;
+        Ok(self.register(Taken { at, ranges: ranges.into(), is_guess: false, is_partial: false }, false))
     }
 
     /// A snapshot of one table that outlasts changes of owner from the start.
@@ -98,14 +103,10 @@ impl Gateway {
         Ok(snapshot)
     }
 
-    async fn take_snapshot(&self, ranges: Vec<(TableId, KeyRange)>, is_partial: bool) -> Result<Taken> {
-        Ok(Taken { at: self.time_in(&ranges).await?, ranges: ranges.into(), is_guess: false, is_partial })
-    }
-
-    fn register(&self, taken: Taken, told: Option<Instant>, is_portable: bool) -> Snapshot {
+    fn register(&self, taken: Taken, is_portable: bool) -> Snapshot {
         let (at, ranges, snapshot) = (taken.at, taken.ranges.clone(), Snapshot(Arc::new(taken)));
         let (taken, since) = (Arc::downgrade(&snapshot.0), Instant::now());
-        self.snapshots.0.lock().push(InUse { taken, at, ranges, since, told, is_portable });
+        self.snapshots.0.lock().push(InUse { taken, at, ranges, since, told: None, is_portable });
         self.busy.notify_one();
         snapshot
     }
@@ -113,11 +114,32 @@ impl Gateway {
     pub(crate) async fn snapshot_of_everything(&self) -> Result<Snapshot> {
         // A table that this node has not heard of yet would be left unasked.
         let is_partial = self.control.refresh().await.is_err();
-        let tables = self.control.map().tables.keys().map(|&table| (table, KeyRange::default())).collect();
-        let taken = self.take_snapshot(tables, is_partial).await?;
-        // At once, since a tablet that moves takes along only the snapshots that it has heard of.
-        self.tell_all(&taken.ranges, &Pin { at: taken.at });
-        Ok(self.register(taken, Some(Instant::now()), false))
+        let map = self.control.map();
+        let ranges = Vec::from_iter(map.tables.keys().map(|&table| (table, KeyRange::default())));
+        let unheard = if is_partial { ranges.clone() } else { self.hear_owners(&map).await? };
+        let at = self.time_in(&unheard).await?;
+        Ok(self.register(Taken { at, ranges: ranges.into(), is_guess: false, is_partial }, false))
+    }
+
+    /// Passes the clock of each owner in `map`, which is fresh. Returns the tablets that must still be asked themselves.
+    ///
+    /// A commit's time is one that some tablet issued, and whoever has opened a tablet is past all that it has issued
+    /// (journal/rounds-of-orders.md).
+    async fn hear_owners(&self, map: &ClusterMap) -> Result<Ranges> {
+        let tablets = || map.tables.values().flat_map(|tablets| tablets.values());
+        let owners = BTreeMap::from_iter(tablets().filter(|own| own.is_open()).map(|own| (own.owner.node, own)));
+        let hear = async |tablet: &Arc<TabletInfo>| {
+            let route = Route::reading(Table::system(tablet.table));
+            match self.ask(route, &tablet.range.start, |_| NodeNow).await {
+                Err(dropped) if dropped.state == SqlState::STALE_PLAN => Ok(None),
+                // A successor may have answered.
+                answer => answer.map(|(answered, ())| Some(answered.owner)),
+            }
+        };
+        let asks = Vec::from_iter(owners.into_values().map(hear));
+        let heard = HashSet::from_iter(try_join_all(asks).await?.into_iter().flatten());
+        let unheard = tablets().filter(|own| !own.is_open() || !heard.contains(&own.owner));
+        Ok(unheard.map(|own| (own.table, own.range.clone())).collect())
     }
 
     fn tell_all<O: Op + Clone>(&self, ranges: &Ranges, op: &O) {
@@ -188,7 +210,7 @@ impl Session {
         }
         self.gateway.tell_all(&own.0.ranges, &Keep { at, term: PORTABLE_TERM });
         self.txn.snapshot =
-            Some(self.gateway.register(Taken { at, ranges: own.0.ranges.clone(), ..*own.0 }, None, true));
+            Some(self.gateway.register(Taken { at, ranges: own.0.ranges.clone(), ..*own.0 }, true));
         Ok(at)
     }
 }

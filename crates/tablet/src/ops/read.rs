@@ -9,7 +9,7 @@ use lg_types::{Key, NodeId, Span, Timestamp};
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Unpin,
+    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NodeNow, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Unpin,
     Window,
 };
 use crate::tablet::Tablet;
@@ -202,6 +202,14 @@ impl Serve for Now {
             Some(prepared) => Err(Need::Holder(Holder::Txn(prepared.txn)).into()),
             None => Ok((tablet.host.clock.now(), After::Confirmed)),
         }
+    }
+}
+
+impl Serve for NodeNow {
+    type Answer = ();
+
+    fn step(&mut self, _: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        Ok(((), After::Confirmed))
     }
 }
 

@@ -54,6 +54,8 @@ struct Node {
     partings: Mutex<HashMap<(TabletId, Epoch), Arc<Parting>>>,
     /// Over all its tablets.
     requests_per_second: AtomicU32,
+    /// When a gateway last took a snapshot of them all.
+    last_snapshot: Mutex<Option<Instant>>,
     /// How long paused tablets wait for their successors' first records before they give up.
     recuts: Patience<2000>,
 }
@@ -67,7 +69,7 @@ impl Tablets {
         storage: Arc<Storage>,
         config: Config,
     ) -> Tablets {
-        let (slots, partings, requests_per_second, recuts) = Default::default();
+        let (slots, partings, requests_per_second, last_snapshot, recuts) = Default::default();
         let node = Arc::new(Node {
             host,
             net,
@@ -78,6 +80,7 @@ impl Tablets {
             slots,
             partings,
             requests_per_second,
+            last_snapshot,
             recuts,
         });
         node.serve_all();
@@ -103,7 +106,7 @@ impl Node {
         serve!(Unpin Count AcquireRow FindNamed LockNamed AreLive ReleaseLocal Convert);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst GiveBack Watch BarWatchers);
         serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure);
-        serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
+        serve!(NodeNow FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {
             if let Some(node) = node.upgrade() {
@@ -156,6 +159,9 @@ impl Node {
 
     fn accept<O: Op + Serve<Answer = <O as Op>::Output>>(&self, call: Option<(Request<O>, Answering<O>)>) {
         if let Some((request, reply)) = self.admit(call) {
+            if O::METHOD == protocol::NodeNow::METHOD {
+                *self.last_snapshot.lock() = Some(Instant::now());
+            }
             self.submit(request, reply);
         }
     }

@@ -104,7 +104,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         }
         // Only now, since most young snapshots end during the flush.
         if matches!(change, Some(Change::Move(_))) {
-            await_pins(slot, flushed_at).await;
+            await_pins(node, slot, flushed_at).await;
             slot.on(Tablet::keep_snapshots_for_move).await;
         }
         if (!flush_due || change.is_some() && !failed)
@@ -137,9 +137,10 @@ fn run_out_of_room(tablet: &mut Tablet) {
 }
 
 /// A successor cannot read a snapshot that the last flush has passed, and this owner may not have heard of it yet.
-async fn await_pins(slot: &Arc<Slot>, flushed_at: Instant) {
+async fn await_pins(node: &Node, slot: &Arc<Slot>, flushed_at: Instant) {
+    let of_all = *node.last_snapshot.lock();
     let pins_due = slot.on(move |tablet| {
-        let due = tablet.snapshots.last_taken?.min(flushed_at) + PIN_DELAY;
+        let due = tablet.snapshots.last_taken.max(of_all)?.min(flushed_at) + PIN_DELAY;
         tablet.write_limit.get_or_insert(tablet.saving.appended() + LAST_GROWTH);
         Some(due)
     });
