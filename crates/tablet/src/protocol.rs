@@ -366,7 +366,8 @@ impl Watchers {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteTableLock(pub Vouch);
 
-/// Reads the latest rows as candidates for [`LockFirst`]. It may show some whose deletion was acknowledged.
+/// Reads the latest rows as candidates for [`LockFirst`]. It may show some whose deletion was acknowledged, and
+/// leave out some whose deletion is only prepared.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Glance {
     pub spans: Vec<Span>,

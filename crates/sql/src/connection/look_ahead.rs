@@ -60,13 +60,13 @@ impl Connection {
         self.session.granted.pass_over(rows.len());
         let fetched = match all_write {
             _ if !self.session.transaction.level.is_read_committed() => Ok(()),
-            Some(true) => self.lease_rows(&steps[0].bound.statement, &rows).await,
-            _ => self.read_rows(rows).await,
+            Some(true) => self.lease_all_ahead(&steps[0].bound.statement, &rows).await,
+            _ => self.read_all_ahead(rows).await,
         };
         fetched.inspect_err(|_| self.acknowledge(&steps[0]))
     }
 
-    async fn lease_rows(&mut self, first: &Arc<Statement>, rows: &[(Table, Key)]) -> Result<()> {
+    async fn lease_all_ahead(&mut self, first: &Arc<Statement>, rows: &[(Table, Key)]) -> Result<()> {
         let Kind::Planned(planning) = &first.kind else { return Ok(()) };
         if self.session.check_writable("").and(self.session.follow_catalog(&planning.catalog)).is_err() {
             return Ok(());
@@ -78,7 +78,7 @@ impl Connection {
         watch!(self).over(self.session.txn.lease_at_once(tables, patience)).await
     }
 
-    async fn read_rows(&mut self, rows: Vec<(Table, Key)>) -> Result<()> {
+    async fn read_all_ahead(&mut self, rows: Vec<(Table, Key)>) -> Result<()> {
         let mut sorted = rows.clone();
         sorted.sort_by_key(|(table, _)| table.id);
         let tables = by_table(&sorted);

@@ -3,13 +3,41 @@
 use lg_syntax::ast::IfTaken;
 use lg_txn::Candidates;
 use lg_types::Result;
+use lg_value::{Expr, Kind};
 
 use super::{ALL, Execution, Values};
 use crate::driver::Executor;
-use crate::program::{Pipeline, Source, Step, Target};
+use crate::program::{Body, Pipeline, Program, Source, Stage, StageResult, Step, Target};
 
 /// A request names this many more candidates than are wanted.
 pub(super) const SPARE_CANDIDATES: usize = 63;
+
+impl Program {
+    /// Whether its one stage claims rows with `SKIP LOCKED`, and its body reads only those, by their keys. They are held
+    /// by then, so the two need no snapshot to agree.
+    pub(super) fn writes_its_claim(&self) -> bool {
+        let [Stage { body: Body::Select(claim), result: StageResult::Param { number, .. } }] = &self.stages[..]
+        else {
+            return false;
+        };
+        let (Some((claimed, lock)), Some((written, _))) = (claim.locked_lookup(), self.body.source().locked_lookup())
+        else {
+            return false;
+        };
+        let column = claim.steps.iter().try_rfold(0, |column, step| match step {
+            Step::Project(all) if let Kind::Column(source) = all.get(column)?.kind => Some(source),
+            Step::Project(_) => None,
+            _ => Some(column),
+        });
+        let is_claimed = |value: &Expr| value.kind == Kind::Param(*number);
+        lock.if_taken == IfTaken::Skip
+            && lock.mode.keeps_row()
+            && claimed.stored.table.id == written.stored.table.id
+            && column.as_slice() == claimed.stored.table.key
+            && !self.body.source().needs_snapshot()
+            && written.access.exprs().all(is_claimed)
+    }
+}
 
 impl Executor<'_> {
     /// The table whose rows go straight from the source to a lock that skips, if `wanted` of them will do.

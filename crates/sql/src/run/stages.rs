@@ -134,7 +134,7 @@ impl Executor<'_> {
         execution.arguments.params.resize(params, Value::Null);
         leave_out(program, unreached, execution)?;
         for (place, Stage { body, result }) in stages.into_iter().enumerate() {
-            if execution.seen.is_none() {
+            if execution.seen.is_none() && !program.writes_its_claim() {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;

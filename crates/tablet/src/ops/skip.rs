@@ -3,6 +3,8 @@
 //! The rows ahead of its own are those that other workers are committing. A prepared write may have been acknowledged,
 //! so other requests wait for it. These wait only if it could give them a row.
 
+use std::time::Duration;
+
 use lg_lease::Holder;
 use lg_rows::{Read as Cached, Version};
 use lg_types::{Error, Key, KeyRange, Span, Timestamp, Token, TxnId};
@@ -14,7 +16,17 @@ use crate::ledger::Batch;
 use crate::protocol::{Glance, LockFirst, Locked, MAX_SPANS, Page, Wait, Window};
 use crate::tablet::Tablet;
 
+/// A gateway waits for owners before it tells of an abort, and gives up on one only after far longer than this.
+const YOUNG_PREPARE: Duration = Duration::from_millis(250);
+
 impl Tablet {
+    /// Whether a young prepare `spoils` the row. If that commits, the row is of no use, and if not, it is still held.
+    fn is_being_taken(&self, span: &Span, arrived: Timestamp, spoils: impl Fn(&Option<Row>) -> bool) -> bool {
+        let mut batches = self.ledger.prepared.values().map(|open| &open.batch);
+        self.locks.pinned_in(span).next().is_some()
+            && batches.any(|own| own.at > arrived.minus(YOUNG_PREPARE) && own.rows_in(span).any(&spoils))
+    }
+
     /// Waits for the writes in `span` that were prepared by `arrived`, but for those that are `harmless`.
     fn await_prepared(&self, span: &Span, arrived: Timestamp, harmless: impl Fn(&Batch) -> bool) -> Step<()> {
         for (holder, at, prepared) in self.locks.pinned_in(span) {
@@ -46,7 +58,9 @@ impl Serve for Glance {
         check_count(self.spans.len(), MAX_SPANS)?;
         tablet.check_inside(self.spans.iter())?;
         let arrived = *progress.arrived.get_or_insert_with(|| tablet.host.clock.now());
-        let page = tablet.page(&self.spans, None, self.window, progress)?;
+        // Most prepares take one row each, which is then left out.
+        let max_rows = self.window.max_rows.saturating_add(tablet.ledger.prepared.len() as u32);
+        let mut page = tablet.page(&self.spans, None, Window { max_rows, ..self.window }, progress)?;
         let covered = match page.rest.clone() {
             None => KeyRange::default(),
             Some(rest) if self.window.reverse => KeyRange { start: rest.end.unwrap_or_default(), end: None },
@@ -55,6 +69,7 @@ impl Serve for Glance {
         for span in self.spans.iter().filter_map(|span| span.clip(&covered)) {
             tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).all(Option::is_none))?;
         }
+        page.rows.retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), arrived, Option::is_none));
         // Counted at the start of its span, it would have the tablet cut off each stretch that it has drained.
         if let Some((first, _)) = page.rows.first() {
             tablet.load.count(first, tablet.uptime.instant());
@@ -77,6 +92,9 @@ impl LockFirst {
         };
         let span = Span::Key(key.clone());
         tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).any(differs))?;
+        if tablet.is_being_taken(&span, arrived, differs) {
+            return Ok(false);
+        }
         // A row that is cold was not written lately, and its taker checks it again in any case.
         Ok(!matches!(tablet.rows.get(key, None, None)?, Cached::Ready(Version { row, .. }) if differs(&row)))
     }
