@@ -57,7 +57,7 @@ impl Trial<'_> {
         mut rows: Vec<Tagged>,
     ) -> BoxFuture<'a, Tried<Vec<Tagged>>> {
         Box::pin(async move {
-            for step in steps {
+            for (place, step) in steps.iter().enumerate() {
                 rows = match step {
                     _ if rows.is_empty() => break,
                     Step::Filter(condition) => self.filter(condition, rows)?,
@@ -68,7 +68,7 @@ impl Trial<'_> {
                         }
                         rows
                     }
-                    Step::Walk(walk) => self.walk(walk, rows).await?,
+                    Step::Walk(walk) => self.walk_before(walk, steps.get(place + 1), rows).await?,
                     Step::Choice { ways, best } => self.choose(ways, best, rows).await?,
                     _ => self.for_each(step, rows).await?,
                 };

@@ -6,6 +6,7 @@ use lg_types::{Error, KeyRange, Result, SqlState, shrunk};
 use lg_value::Value;
 
 use super::eval::Evaluation;
+use super::walk::ReadAhead;
 use super::{Execution, Values};
 use crate::driver::Executor;
 use crate::session::Session;
@@ -31,6 +32,7 @@ pub(super) struct Trial<'a> {
     pub rows_read: &'a mut usize,
     /// The last round of each recursion that is under way.
     pub working: Vec<(usize, Vec<Values>)>,
+    pub read_ahead: Option<ReadAhead>,
 }
 
 pub(super) enum Stop {
@@ -134,6 +136,7 @@ impl Executor<'_> {
                 allowed,
                 rows_read: &mut self.attempt.rows_read,
                 working: Vec::new(),
+                read_ahead: None,
             };
             match trial.rows_of(shortcut).await {
                 Ok(rows) => return Ok(Some(rows)),

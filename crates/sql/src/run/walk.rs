@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::join;
 use lg_catalog::Table;
 use lg_query::plan::BoundIndex;
 use lg_query::shortcut::{Enough, Walk};
@@ -24,8 +25,13 @@ const REQUEST: usize = 2;
 const LEAP: usize = 32;
 const FEW_COLUMNS: usize = 4;
 const PAGE_GROWTH: usize = 4;
+/// A parent that has more children has them read again in their turn.
+const FEW_CHILDREN: usize = 128;
 
 type Page = Vec<(Key, Row)>;
+
+/// All that a table or an index has in some spans, in key order.
+pub(super) struct ReadAhead(lg_txn::Table, Vec<Span>, Page);
 
 /// A scan on behalf of one row, which may stop early.
 struct Search {
@@ -36,7 +42,37 @@ struct Search {
 }
 
 impl Trial<'_> {
-    pub async fn walk(&mut self, walk: &Walk, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
+    /// As [`Trial::walk`]. If the step after it needs only the key of its one row, their reads share a round.
+    pub async fn walk_before(&mut self, walk: &Walk, next: Option<&Step>, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
+        let Some((storage, spans)) = self.children_of(walk, next, &rows) else {
+            return self.walk(walk, rows).await;
+        };
+        let reading = Reading { snapshot: self.snapshot.clone(), ..Reading::default() };
+        let mut scan = self.session.txn.scans(storage, vec![spans.clone()], reading).await?.remove(0);
+        let (found, children) = Box::pin(join(self.walk(walk, rows), scan.next(FEW_CHILDREN))).await;
+        let children = children.ok().filter(|_| scan.is_finished());
+        self.read_ahead = children.map(|page| ReadAhead(storage, spans, page.unwrap_or_default()));
+        found
+    }
+
+    /// A guess at what `next` will read whole.
+    fn children_of(&self, parent: &Walk, next: Option<&Step>, rows: &[Tagged]) -> Option<(lg_txn::Table, Vec<Span>)> {
+        let next = if let Step::Join { steps, .. } = next? { steps.first()? } else { next? };
+        let (Step::Walk(child), [(_, row)]) = (next, rows) else { return None };
+        let is_whole = child.enough.is_none() && child.distinct.is_none() && child.too_large.is_none();
+        (is_whole && parent.access.is_one_row() && self.session.txn.is_ordinary()).then_some(())?;
+        let mut row = row.clone();
+        for (part, value) in parent.layout.key.iter().zip(parent.access.exprs()) {
+            if let Some((column, _)) = parent.columns.iter().find(|(_, position)| position == part) {
+                row[column.id] = self.value(value, &row).ok()?;
+            }
+        }
+        // Its other columns are still NULL, which gives no span.
+        let spans = child.access.spans_up_to(1, &self.env(&row)).ok()??;
+        (!spans.is_empty()).then(|| (storage(child), spans))
+    }
+
+    async fn walk(&mut self, walk: &Walk, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
         if walk.access.index.is_some() {
             self.session.txn.check_before_index(rows_of(&walk.table)).await?;
         }
@@ -126,6 +162,17 @@ impl Trial<'_> {
     /// Every row or entry in each list of spans. Equal lists share a page, so it also says which page each has.
     async fn read_whole(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
         let storage = storage(walk);
+        let fits = |own: &mut ReadAhead| {
+            walk.distinct.is_none() && own.0 == storage && std::slice::from_ref(&own.1) == each
+        };
+        if let Some(ReadAhead(.., mut page)) = self.read_ahead.take_if(fits) {
+            *self.rows_read += page.len();
+            self.spend(REQUEST + page.len() + bulk(page.iter())).await?;
+            if walk.access.reverse {
+                page.reverse();
+            }
+            return Ok((vec![page], vec![0]));
+        }
         if walk.distinct.is_none() && each.iter().flatten().all(|span| matches!(span, Span::Key(_))) {
             let keys: Vec<_> = each.iter().flatten().map(|span| span.start().clone()).collect();
             self.spend(keys.len()).await?;
