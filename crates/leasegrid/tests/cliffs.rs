@@ -122,6 +122,38 @@ const CHAIN: &str = "
     CREATE INDEX ON legs (after);
     INSERT INTO legs SELECT g, nullif(g - 1, 0) FROM generate_series(1, 2000) g";
 
+const JOBS: &str = "
+    DROP TABLE IF EXISTS jobs;
+    CREATE TABLE jobs (id int PRIMARY KEY, done int, due int);
+    CREATE INDEX ON jobs (done, id);
+    INSERT INTO jobs SELECT g, 0, 0 FROM generate_series(1, 200) g";
+
+/// Each reads the index, leases its rows, and leases their entries.
+const CLAIMS: [&str; 3] = [
+    "UPDATE jobs SET done = 1
+     WHERE id = (SELECT id FROM jobs WHERE done = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING done",
+    "DELETE FROM jobs
+     WHERE id IN (SELECT id FROM jobs WHERE done = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING 1",
+    "WITH next AS (SELECT id FROM jobs WHERE done = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)
+     UPDATE jobs SET done = 1 FROM next WHERE jobs.id = next.id RETURNING done",
+];
+
+/// Each asks its two tables once.
+const PIPELINES: [[&str; 4]; 2] = [
+    [
+        "SELECT due FROM jobs WHERE id = 9",
+        "SELECT n FROM empty1500 WHERE id = 1",
+        "SELECT done FROM jobs WHERE id = 3",
+        "SELECT id FROM jobs WHERE id = 999",
+    ],
+    [
+        "UPDATE jobs SET due = 1 WHERE id = 9",
+        "UPDATE jobs SET due = 2 WHERE id = 3",
+        "UPDATE empty1500 SET n = 1 WHERE id = 2",
+        "DELETE FROM empty1500 WHERE id = 1",
+    ],
+];
+
 #[derive(Clone, Copy, Debug)]
 struct Cost {
     bytes: u64,
@@ -167,6 +199,22 @@ impl Scales {
                 least.requests = least.requests.min(gateway.meters.owner_requests.get() - requests);
             }
             client.run("ROLLBACK").await.map(|_| least)
+        })
+        .await
+    }
+
+    /// The least of five runs, of which the first prepares its statements.
+    async fn requests_of(&mut self, pipeline: [&'static str; 4]) -> u64 {
+        self.patiently(async |Scales { client, gateway, .. }| {
+            let mut least = u64::MAX;
+            for _ in 0..5 {
+                client.run("BEGIN").await?;
+                let before = gateway.meters.owner_requests.get();
+                client.pipeline(pipeline.map(|sql| (sql, &[][..]))).await?;
+                least = least.min(gateway.meters.owner_requests.get() - before);
+                client.run("ROLLBACK").await?;
+            }
+            Ok(least)
         })
         .await
     }
@@ -220,6 +268,16 @@ impl Scales {
         let cascade = "SAVEPOINT s; DELETE FROM legs WHERE id = 4; SELECT max(id) FROM legs; ROLLBACK TO s";
         let cost = self.cost("", (cascade, |_| 3), 0).await;
         self.check(cascade, "requests", cost.requests, 600);
+
+        self.patiently(async |own| own.client.run(JOBS).await).await;
+        for claim in CLAIMS {
+            let cost = self.cost("", (claim, |_| 1), 0).await;
+            self.check(claim, "requests", cost.requests, 3);
+        }
+        for pipeline in PIPELINES {
+            let requests = self.requests_of(pipeline).await;
+            self.check(pipeline[0], "requests in its pipeline", requests, 2);
+        }
         self.faults
     }
 }

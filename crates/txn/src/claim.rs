@@ -188,7 +188,9 @@ impl Session {
                 rivals => contested == Some((rivals, claims.table.id)),
             };
             let tries_all = !all.iter().all(may_wait)
-                && all.iter().all(|claims| claims.keys.len() <= FEW_KEYS && self.may_try_for(claims.table.id));
+                && all
+                    .iter()
+                    .all(|claims| claims.keys.len() <= FEW_KEYS && self.may_try_for(claims.table.id));
             let mut round = Vec::from_iter(all.extract_if(.., |claims| tries_all || may_wait(claims)));
             let wanted = Vec::from_iter(round.iter().map(Claims::wanted));
             let grants = match tries_all {

@@ -127,7 +127,8 @@ impl Gateway {
     /// (journal/rounds-of-orders.md).
     async fn hear_owners(&self, map: &ClusterMap) -> Result<Ranges> {
         let tablets = || map.tables.values().flat_map(|tablets| tablets.values());
-        let owners = BTreeMap::from_iter(tablets().filter(|own| own.is_open()).map(|own| (own.owner.node, own)));
+        let owners =
+            BTreeMap::from_iter(tablets().filter(|own| own.is_open()).map(|own| (own.owner.node, own)));
         let hear = async |tablet: &Arc<TabletInfo>| {
             let route = Route::reading(Table::system(tablet.table));
             match self.ask(route, &tablet.range.start, |_| NodeNow).await {

@@ -71,3 +71,45 @@ async fn racing_inserts_of_one_row_have_one_winner_and_no_deadlock() {
     let indexed = cluster.connect(2).await.query("SELECT id FROM t WHERE c = 7", &[]).await.unwrap();
     assert_eq!(indexed.len() as i64, ROWS);
 }
+
+/// Writers take two rows in one order, with or without a pipeline, so a deadlock would be the node's own making.
+#[tokio::test(flavor = "multi_thread")]
+async fn pipelines_keep_their_order_of_leases_and_never_read_back_in_time() {
+    const ROUNDS: i64 = 25;
+    const WRITES: [&str; 2] = ["UPDATE a SET n = n + 1 WHERE id = 1", "UPDATE b SET n = n + 1 WHERE id = 1"];
+    const READS: [&str; 2] = ["SELECT n FROM a WHERE id = 1", "SELECT n FROM b WHERE id = 1"];
+    let cluster = Cluster::start();
+    let connect = async |node| lg_client::Client::connect(&cluster.url(node).parse().unwrap()).await.unwrap();
+    let send = async |client: &mut lg_client::Client, all: &[&'static str]| {
+        let answer = client.pipeline(all.iter().map(|&sql| (sql, &[][..]))).await?;
+        answer.rows.iter().map(|row| row.get(0)).collect::<lg_types::Result<Vec<i64>>>()
+    };
+    let mut client = connect(1).await;
+    let tables = "CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0);
+                  CREATE TABLE b (id int PRIMARY KEY, n int); INSERT INTO b VALUES (1, 0)";
+    client.run(tables).await.unwrap();
+    let work = async |node: u16| {
+        let (mut client, mut saved) = (connect(node).await, 0);
+        while saved < ROUNDS {
+            let written = match node {
+                1 => client.run(&WRITES.join(";")).await.map(drop),
+                _ => send(&mut client, &WRITES).await.map(drop),
+            };
+            match written {
+                Ok(()) => saved += 1,
+                // A stalled machine may cost a lease.
+                Err(error) => assert_eq!(error.state, lg_types::SqlState::SERIALIZATION_FAILURE, "{error}"),
+            }
+            let seen = send(&mut client, &[READS[0], READS[1], READS[0]]).await.unwrap();
+            assert!(saved <= seen[0] && seen.is_sorted(), "{seen:?} after {saved}");
+        }
+    };
+    futures::future::join_all((1..=4).map(work)).await;
+
+    let (total, own) =
+        (4 * ROUNDS, [&["BEGIN"][..], &READS, &WRITES[1..], &READS, &["ROLLBACK"], &READS].concat());
+    // The first run prepares them.
+    for _ in 0..2 {
+        assert_eq!(send(&mut client, &own).await.unwrap(), [total, total, total, total + 1, total, total]);
+    }
+}

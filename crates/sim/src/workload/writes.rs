@@ -48,7 +48,8 @@ impl Client {
             self.session.lock(table, vec![range], Locking::new(mode, wait)).await?;
         }
         if registers[0] % 2 == 0 && !registers.iter().any(|&register| table::roams(register)) {
-            let (keys, wait) = (registers.iter().map(|&register| table::key(register)), Wait::For(self.patience()));
+            let (keys, wait) =
+                (registers.iter().map(|&register| table::key(register)), Wait::For(self.patience()));
             self.session.lease_at_once(vec![(table, keys.collect())], wait).await?;
         }
         let mut rows = Vec::new();

@@ -103,7 +103,8 @@ impl Connection {
         let mut kind = None;
         let mut writes = self.steps_ahead(most, |_, statement, program| {
             let own_kind = (!program.inserts_values()).then_some(Arc::as_ptr(statement));
-            (own_kind.is_none() || program.writes_one_key().is_some()) && *kind.get_or_insert(own_kind) == own_kind
+            (own_kind.is_none() || program.writes_one_key().is_some())
+                && *kind.get_or_insert(own_kind) == own_kind
         });
         let mut counts = HashMap::<*const Statement, usize>::default();
         for write in writes.iter_mut().rev() {

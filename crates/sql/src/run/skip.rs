@@ -16,11 +16,13 @@ impl Program {
     /// Whether its one stage claims rows with `SKIP LOCKED`, and its body reads only those, by their keys. They are held
     /// by then, so the two need no snapshot to agree.
     pub(super) fn writes_its_claim(&self) -> bool {
-        let [Stage { body: Body::Select(claim), result: StageResult::Param { number, .. } }] = &self.stages[..]
+        let [Stage { body: Body::Select(claim), result: StageResult::Param { number, .. } }] =
+            &self.stages[..]
         else {
             return false;
         };
-        let (Some((claimed, lock)), Some((written, _))) = (claim.locked_lookup(), self.body.source().locked_lookup())
+        let (Some((claimed, lock)), Some((written, _))) =
+            (claim.locked_lookup(), self.body.source().locked_lookup())
         else {
             return false;
         };

@@ -43,7 +43,12 @@ struct Search {
 
 impl Trial<'_> {
     /// As [`Trial::walk`]. If the step after it needs only the key of its one row, their reads share a round.
-    pub async fn walk_before(&mut self, walk: &Walk, next: Option<&Step>, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
+    pub async fn walk_before(
+        &mut self,
+        walk: &Walk,
+        next: Option<&Step>,
+        rows: Vec<Tagged>,
+    ) -> Tried<Vec<Tagged>> {
         let Some((storage, spans)) = self.children_of(walk, next, &rows) else {
             return self.walk(walk, rows).await;
         };
@@ -56,7 +61,12 @@ impl Trial<'_> {
     }
 
     /// A guess at what `next` will read whole.
-    fn children_of(&self, parent: &Walk, next: Option<&Step>, rows: &[Tagged]) -> Option<(lg_txn::Table, Vec<Span>)> {
+    fn children_of(
+        &self,
+        parent: &Walk,
+        next: Option<&Step>,
+        rows: &[Tagged],
+    ) -> Option<(lg_txn::Table, Vec<Span>)> {
         let next = if let Step::Join { steps, .. } = next? { steps.first()? } else { next? };
         let (Step::Walk(child), [(_, row)]) = (next, rows) else { return None };
         let is_whole = child.enough.is_none() && child.distinct.is_none() && child.too_large.is_none();

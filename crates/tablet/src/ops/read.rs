@@ -9,8 +9,8 @@ use lg_types::{Key, NodeId, Span, Timestamp};
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NodeNow, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Unpin,
-    Window,
+    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NodeNow, Now, PAGE_BYTES, Page, Pin, PlanScan, Read,
+    Unpin, Window,
 };
 use crate::tablet::Tablet;
 

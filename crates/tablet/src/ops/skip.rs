@@ -69,7 +69,8 @@ impl Serve for Glance {
         for span in self.spans.iter().filter_map(|span| span.clip(&covered)) {
             tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).all(Option::is_none))?;
         }
-        page.rows.retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), arrived, Option::is_none));
+        page.rows
+            .retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), arrived, Option::is_none));
         // Counted at the start of its span, it would have the tablet cut off each stretch that it has drained.
         if let Some((first, _)) = page.rows.first() {
             tablet.load.count(first, tablet.uptime.instant());

@@ -116,6 +116,28 @@ async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_copy_of_what_a_try_gave_back_spares_its_later_leases() {
+    let (c, table) = (start().await, Table::new(TABLE, 1));
+    let (mut rival, mut trier) = (c.gateway.session("test"), c.gateway.session("test"));
+    let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::For(SECOND));
+    // Whichever of the try's messages the cut catches.
+    for cut_after in 0..16 {
+        rival.lock(table, vec![at(1)], locking).await.unwrap();
+        let (tried, ()) =
+            tokio::join!(trier.lease_at_once(vec![(table, vec![key(1), key(2)])], locking.wait), async {
+                sleep(cut_after * SECOND / 1000).await;
+                c.network.partition(&[c.gateway.host.node], &[c.owner()]);
+            });
+        tried.unwrap();
+        rival.lock(table, vec![at(2)], locking).await.expect("it was given back");
+        rival.rollback().await;
+        trier.lock(table, vec![at(1), at(2)], locking).await.unwrap();
+        deliver_strays(&c).await;
+        assert_eq!(trier.commit().await.map_err(|error| error.state), Ok(()), "cut after {cut_after} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_cancellation_does_not_fail_the_transactions_next_wait() {
     let (c, table) = (start().await, Table::new(TABLE, 1));
     let (mut holder, mut waiter) = (c.gateway.session("test"), c.gateway.session("test"));

@@ -47,6 +47,46 @@ async fn with_all_votes_saved_it_commits_at_the_highest_even_if_both_owners_die(
     }
 }
 
+/// The reader's own clock is far behind.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_everything_passes_a_commit_that_only_its_owner_knew_of() {
+    for dies in [false, true] {
+        let c = Cluster::start().await;
+        let (host, node) = (lg_types::Host::simulated(NodeId(97), SECOND, 0), NodeId(97));
+        let control = c.control.join(&host);
+        c.control.set_state(node, lg_types::cluster::NodeState::Removed);
+        let mut reader = lg_txn::Gateway::start(host, c.network.start(node), control).session("test");
+        let [first, second] = begin(&c).await;
+        let at = vote(&c, OTHER, &second).await.max(vote(&c, TABLE, &first).await);
+        if dies {
+            c.kill(c.tablet(TABLE, 1).owner.node);
+        }
+        assert!(reader.transaction_snapshot().await.unwrap().at() > at, "dies: {dies}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_passes_over_a_row_that_is_being_finished_unless_that_may_have_been_aborted() {
+    let c = Cluster::start().await;
+    c.load(1..3, 0).await;
+    let [first, _] = begin(&c).await;
+    vote(&c, TABLE, &first).await;
+    let claim = async || {
+        let candidates = Vec::from_iter([1, 2].map(|id| (key(id), vec![lg_value::Value::Int(0)])));
+        let (txn, mode) = (c.txn(), lg_types::Mode::Exclusive);
+        let claim =
+            LockFirst { txn, mode, count: 1, columns: vec![1], candidates, passes_table_locks: false };
+        c.ask(TABLE, 1, claim).await.unwrap().0
+    };
+    assert_eq!(tokio::time::timeout(SECOND / 10, claim()).await, Ok(vec![false, true]));
+    sleep(SECOND).await;
+    let (taken, _) = tokio::join!(claim(), async {
+        sleep(SECOND / 10).await;
+        c.ask(TABLE, 1, Decide { id: first.once.id, txn: first.txn, commit: None }).await
+    });
+    assert_eq!(taken, [true]);
+}
+
 /// Asks for row 1 in one of the three ways that do not queue.
 async fn is_granted_unqueued(c: &Cluster, txn: TxnId, way: usize) -> bool {
     let at_once = Wait::For(Default::default());
