@@ -83,6 +83,9 @@ pub struct Prepared {
     /// When that was last asked, if it had not. Also in uptime.
     #[serde(skip)]
     pub undecided_at: Duration,
+    /// When this owner prepared it.
+    #[serde(skip)]
+    pub since: Option<tokio::time::Instant>,
 }
 
 /// One transaction's writes to one tablet.

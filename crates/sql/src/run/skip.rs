@@ -1,5 +1,6 @@
 //! `SKIP LOCKED` under a limit. Tried one by one, each row that another worker holds would cost a round trip.
 
+use lg_query::plan::{self, Column, Join, JoinKind, Op, Plan, RowLock, expr};
 use lg_syntax::ast::IfTaken;
 use lg_txn::Candidates;
 use lg_types::Result;
@@ -7,7 +8,7 @@ use lg_value::{Expr, Kind};
 
 use super::{ALL, Execution, Values};
 use crate::driver::Executor;
-use crate::program::{Body, Pipeline, Program, Source, Stage, StageResult, Step, Target};
+use crate::program::{Body, Lookup, Pipeline, Program, Source, Stage, StageResult, Step, Target};
 
 /// A request names this many more candidates than are wanted.
 pub(super) const SPARE_CANDIDATES: usize = 63;
@@ -16,29 +17,65 @@ impl Program {
     /// Whether its one stage claims rows with `SKIP LOCKED`, and its body reads only those, by their keys. They are held
     /// by then, so the two need no snapshot to agree.
     pub(super) fn writes_its_claim(&self) -> bool {
-        let [Stage { body: Body::Select(claim), result: StageResult::Param { number, .. } }] =
-            &self.stages[..]
-        else {
-            return false;
-        };
-        let (Some((claimed, lock)), Some((written, _))) =
-            (claim.locked_lookup(), self.body.source().locked_lookup())
-        else {
-            return false;
-        };
-        let column = claim.steps.iter().try_rfold(0, |column, step| match step {
-            Step::Project(all) if let Kind::Column(source) = all.get(column)?.kind => Some(source),
-            Step::Project(_) => None,
-            _ => Some(column),
-        });
-        let is_claimed = |value: &Expr| value.kind == Kind::Param(*number);
-        lock.if_taken == IfTaken::Skip
-            && lock.mode.keeps_row()
-            && claimed.stored.table.id == written.stored.table.id
-            && column.as_slice() == claimed.stored.table.key
-            && !self.body.source().needs_snapshot()
-            && written.access.exprs().all(is_claimed)
+        let [Stage { body: Body::Select(claim), result }] = &self.stages[..] else { return false };
+        let skips = |(_, lock): &(_, RowLock)| lock.if_taken == IfTaken::Skip && lock.mode.keeps_row();
+        let Some((claimed, _)) = claim.locked_lookup().filter(skips) else { return false };
+        let (table, body) = (&claimed.stored.table, self.body.source());
+        let is_key = |column: Option<usize>| column.is_some_and(|column| table.key == [column]);
+        let gives_key = |position| is_key(claim.source_of(position));
+        match (*result, &body.source) {
+            (StageResult::Param { number, .. }, Source::Lookup(Lookup { stored, access, .. })) => {
+                stored.table.id == table.id
+                    && gives_key(0)
+                    && !body.needs_snapshot()
+                    && access.exprs().all(|value| value.kind == Kind::Param(number))
+            }
+            (StageResult::Shared(index), Source::Query(part)) => {
+                let pairs = equated_in_join(&part.root.plan, index).unwrap_or_default();
+                part.common.tables.iter().all(|own| own.id == table.id)
+                    && pairs.into_iter().any(|[stored, given]| is_key(Some(stored)) && gives_key(given))
+            }
+            _ => false,
+        }
     }
+}
+
+impl Pipeline {
+    /// The source's column that it passes on in this `position`.
+    fn source_of(&self, position: usize) -> Option<usize> {
+        self.steps.iter().try_rfold(position, |position, step| match step {
+            Step::Project(all) => expr::as_column(all.get(position)?),
+            _ => Some(position),
+        })
+    }
+}
+
+/// If `plan` only joins a table to the shared rows of this `index`: the positions in each that must be equal.
+fn equated_in_join(plan: &Plan, index: usize) -> Option<Vec<[usize; 2]>> {
+    let (mut scan, mut held, mut conditions) = (None, None, Vec::new());
+    for op in plan.ops() {
+        match op {
+            Op::Scan(own) if scan.is_none() => scan = Some(&own.columns),
+            Op::Held(own) if held.is_none() && own.source == plan::Source::Shared(index) => {
+                held = Some(&own.columns)
+            }
+            Op::Join(Join { kind: JoinKind::Inner, on: own, .. }) | Op::Filter(own) => conditions.extend(own),
+            Op::Compute(_) => {}
+            _ => return None,
+        }
+    }
+    let (scan, held) = (scan?, held?);
+    let [left, right] = [scan, held].map(|columns| columns.iter().map(|(column, _)| column.id).collect());
+    let position = |columns: &[(Column, usize)], value| {
+        columns
+            .iter()
+            .find_map(|(column, position)| (expr::as_column(value)? == column.id).then_some(*position))
+    };
+    let pair = |condition| {
+        let [stored, given] = expr::equated(condition, &left, &right)?;
+        Some([position(scan, stored)?, position(held, given)?])
+    };
+    Some(conditions.into_iter().flat_map(Expr::conjuncts).filter_map(pair).collect())
 }
 
 impl Executor<'_> {

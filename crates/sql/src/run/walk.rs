@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join;
 use lg_catalog::Table;
 use lg_query::plan::BoundIndex;
-use lg_query::shortcut::{Enough, Walk};
+use lg_query::shortcut::{Enough, Step, Walk};
 use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
 use lg_value::{Row, key};

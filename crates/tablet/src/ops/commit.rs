@@ -344,9 +344,19 @@ impl Serve for Prepare {
         progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));
         let resolve_at = tablet.uptime.now() + GATEWAY_PATIENCE;
+        let since = Some(tablet.uptime.instant());
         let (loads, is_in_doubt, undecided_at) = Default::default();
-        let prepared =
-            Prepared { txn, batch, grants, participants, loads, resolve_at, is_in_doubt, undecided_at };
+        let prepared = Prepared {
+            txn,
+            batch,
+            grants,
+            participants,
+            loads,
+            resolve_at,
+            is_in_doubt,
+            undecided_at,
+            since,
+        };
         tablet.log(Entry::Prepare(self.once.id, prepared));
         if !self.writes.loads.is_empty() {
             tablet.log(Entry::Loads(

@@ -21,10 +21,10 @@ const YOUNG_PREPARE: Duration = Duration::from_millis(250);
 
 impl Tablet {
     /// Whether a young prepare `spoils` the row. If that commits, the row is of no use, and if not, it is still held.
-    fn is_being_taken(&self, span: &Span, arrived: Timestamp, spoils: impl Fn(&Option<Row>) -> bool) -> bool {
-        let mut batches = self.ledger.prepared.values().map(|open| &open.batch);
-        self.locks.pinned_in(span).next().is_some()
-            && batches.any(|own| own.at > arrived.minus(YOUNG_PREPARE) && own.rows_in(span).any(&spoils))
+    fn is_being_taken(&self, span: &Span, spoils: impl Fn(&Option<Row>) -> bool) -> bool {
+        let is_young = |since| self.uptime.instant() - since < YOUNG_PREPARE;
+        let mut young = self.ledger.prepared.values().filter(|open| open.since.is_some_and(is_young));
+        self.locks.pinned_in(span).next().is_some() && young.any(|open| open.batch.rows_in(span).any(&spoils))
     }
 
     /// Waits for the writes in `span` that were prepared by `arrived`, but for those that are `harmless`.
@@ -69,8 +69,7 @@ impl Serve for Glance {
         for span in self.spans.iter().filter_map(|span| span.clip(&covered)) {
             tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).all(Option::is_none))?;
         }
-        page.rows
-            .retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), arrived, Option::is_none));
+        page.rows.retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), Option::is_none));
         // Counted at the start of its span, it would have the tablet cut off each stretch that it has drained.
         if let Some((first, _)) = page.rows.first() {
             tablet.load.count(first, tablet.uptime.instant());
@@ -93,7 +92,7 @@ impl LockFirst {
         };
         let span = Span::Key(key.clone());
         tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).any(differs))?;
-        if tablet.is_being_taken(&span, arrived, differs) {
+        if tablet.is_being_taken(&span, differs) {
             return Ok(false);
         }
         // A row that is cold was not written lately, and its taker checks it again in any case.

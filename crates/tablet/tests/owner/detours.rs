@@ -123,11 +123,13 @@ async fn a_late_copy_of_what_a_try_gave_back_spares_its_later_leases() {
     // Whichever of the try's messages the cut catches.
     for cut_after in 0..16 {
         rival.lock(table, vec![at(1)], locking).await.unwrap();
-        let (tried, ()) =
-            tokio::join!(trier.lease_at_once(vec![(table, vec![key(1), key(2)])], locking.wait), async {
+        let (tried, ()) = tokio::join!(
+            trier.lease_at_once(vec![(table, vec![key(1), key(2)])], lg_txn::Wait::Forever),
+            async {
                 sleep(cut_after * SECOND / 1000).await;
                 c.network.partition(&[c.gateway.host.node], &[c.owner()]);
-            });
+            }
+        );
         tried.unwrap();
         rival.lock(table, vec![at(2)], locking).await.expect("it was given back");
         rival.rollback().await;
