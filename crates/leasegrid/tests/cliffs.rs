@@ -128,7 +128,7 @@ const JOBS: &str = "
     CREATE INDEX ON jobs (done, id);
     INSERT INTO jobs SELECT g, 0, 0 FROM generate_series(1, 200) g";
 
-/// Each reads the index, leases its rows, and leases their entries.
+/// Each reads the index, leases its rows, and leases their entries. The join also reads those rows.
 const CLAIMS: [&str; 3] = [
     "UPDATE jobs SET done = 1
      WHERE id = (SELECT id FROM jobs WHERE done = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING done",
@@ -270,9 +270,9 @@ impl Scales {
         self.check(cascade, "requests", cost.requests, 600);
 
         self.patiently(async |own| own.client.run(JOBS).await).await;
-        for claim in CLAIMS {
+        for (claim, requests) in CLAIMS.into_iter().zip([3, 3, 4]) {
             let cost = self.cost("", (claim, |_| 1), 0).await;
-            self.check(claim, "requests", cost.requests, 3);
+            self.check(claim, "requests", cost.requests, requests);
         }
         for pipeline in PIPELINES {
             let requests = self.requests_of(pipeline).await;

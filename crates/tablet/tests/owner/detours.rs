@@ -119,19 +119,18 @@ async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
 async fn a_late_copy_of_what_a_try_gave_back_spares_its_later_leases() {
     let (c, table) = (start().await, Table::new(TABLE, 1));
     let (mut rival, mut trier) = (c.gateway.session("test"), c.gateway.session("test"));
-    let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::For(SECOND));
+    let locking = Locking::without_rows(Mode::Exclusive);
     // Whichever of the try's messages the cut catches.
     for cut_after in 0..16 {
         rival.lock(table, vec![at(1)], locking).await.unwrap();
-        let (tried, ()) = tokio::join!(
-            trier.lease_at_once(vec![(table, vec![key(1), key(2)])], lg_txn::Wait::Forever),
-            async {
+        let (tried, ()) =
+            tokio::join!(trier.lease_at_once(vec![(table, vec![key(1), key(2)])], locking.wait), async {
                 sleep(cut_after * SECOND / 1000).await;
                 c.network.partition(&[c.gateway.host.node], &[c.owner()]);
-            }
-        );
+            });
         tried.unwrap();
-        rival.lock(table, vec![at(2)], locking).await.expect("it was given back");
+        let if_free = Locking { wait: lg_txn::Wait::Skip, ..locking };
+        assert_eq!(rival.lock(table, vec![at(2)], if_free).await.unwrap().skipped, [], "it was given back");
         rival.rollback().await;
         trier.lock(table, vec![at(1), at(2)], locking).await.unwrap();
         deliver_strays(&c).await;
