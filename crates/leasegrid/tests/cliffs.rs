@@ -203,14 +203,15 @@ impl Scales {
         .await
     }
 
-    /// The least of five runs, of which the first prepares its statements.
-    async fn requests_of(&mut self, pipeline: [&'static str; 4]) -> u64 {
+    /// The least of many runs, since the node's own requests count too.
+    async fn requests_of(&mut self, pipeline: &[&'static str], rows: usize) -> u64 {
         self.patiently(async |Scales { client, gateway, .. }| {
             let mut least = u64::MAX;
-            for _ in 0..5 {
+            for _ in 0..20 {
                 client.run("BEGIN").await?;
                 let before = gateway.meters.owner_requests.get();
-                client.pipeline(pipeline.map(|sql| (sql, &[][..]))).await?;
+                let statements = Vec::from_iter(pipeline.iter().map(|&sql| (sql, &[][..])));
+                assert_eq!(client.pipeline(statements).await?.rows.len(), rows, "{pipeline:?}");
                 least = least.min(gateway.meters.owner_requests.get() - before);
                 client.run("ROLLBACK").await?;
             }
@@ -270,12 +271,12 @@ impl Scales {
         self.check(cascade, "requests", cost.requests, 600);
 
         self.patiently(async |own| own.client.run(JOBS).await).await;
-        for (claim, requests) in CLAIMS.into_iter().zip([3, 3, 4]) {
-            let cost = self.cost("", (claim, |_| 1), 0).await;
-            self.check(claim, "requests", cost.requests, requests);
+        for (claim, limit) in CLAIMS.into_iter().zip([3, 3, 4]) {
+            let requests = self.requests_of(&[claim], 1).await;
+            self.check(claim, "requests", requests, limit);
         }
-        for pipeline in PIPELINES {
-            let requests = self.requests_of(pipeline).await;
+        for (pipeline, rows) in PIPELINES.into_iter().zip([2, 0]) {
+            let requests = self.requests_of(&pipeline, rows).await;
             self.check(pipeline[0], "requests in its pipeline", requests, 2);
         }
         self.faults

@@ -10,6 +10,7 @@ use super::{Connection, watch};
 use crate::program::{Lookup, Point};
 use crate::run::find;
 use crate::statement::{Kind, Reliance, Statement};
+use crate::usage::Totals;
 use crate::watch::Watch;
 
 /// Their rows are all in memory at once.
@@ -63,6 +64,8 @@ impl Connection {
             Some(true) => self.lease_all_ahead(&steps[0].bound.statement, &rows).await,
             _ => self.read_all_ahead(rows).await,
         };
+        let share = self.timing.stop() / steps.len() as u64;
+        steps.iter().for_each(|step| self.count(&step.bound.statement, Totals::of_more(share, 0)));
         fetched.inspect_err(|_| self.acknowledge(&steps[0]))
     }
 

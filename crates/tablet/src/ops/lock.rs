@@ -7,8 +7,8 @@ use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, GiveBack, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock, Untangle, Vouch,
-    Wait, WaitsAmong, WaitsFor,
+    Blockers, GiveBack, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock, Untangle,
+    Vouch, Wait, WaitsAmong, WaitsFor,
 };
 use crate::tablet::Tablet;
 
