@@ -98,11 +98,24 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
     Err((StatusCode::SERVICE_UNAVAILABLE, reason + "\n"))
 }
 
-async fn status(State(site): Shared, _: Admin) -> Json<Status> {
+async fn status(State(site): Shared, _: console::Viewer) -> Json<Status> {
     let (mut status, archive) =
         tokio::join!(Status::gather(&site.node.plane), lg_sql::Archiving::note(&site.node.gateway));
     status.notes.extend(archive);
     Json(status)
+}
+
+fn header_text<'a>(request: &'a Parts, name: &str) -> Option<&'a str> {
+    str::from_utf8(request.headers.get(name)?.as_bytes()).ok()
+}
+
+/// Empty if there is none.
+fn credential(request: &Parts) -> Result<&str, Refusal> {
+    if !request.extensions.get().is_some_and(|listener::Private(private)| *private) {
+        return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
+    }
+    let header = header_text(request, header::AUTHORIZATION.as_str());
+    Ok(header.and_then(|header| header.strip_prefix("Bearer ")).unwrap_or_default())
 }
 
 /// A request that carries the administrator's password.
@@ -112,15 +125,9 @@ impl FromRequestParts<Arc<Site>> for Admin {
     type Rejection = Refusal;
 
     async fn from_request_parts(request: &mut Parts, site: &Arc<Site>) -> Result<Admin, Refusal> {
-        if !request.extensions.get().is_some_and(|listener::Private(private)| *private) {
-            return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
-        }
-        let header = |name| request.headers.get(name).and_then(|value| str::from_utf8(value.as_bytes()).ok());
-        let password =
-            header(header::AUTHORIZATION.as_str()).and_then(|header| header.strip_prefix("Bearer "));
+        let header = |name| header_text(request, name);
         let (host, mut speaks) = (&site.node.host, header(SPEAKS).unwrap_or_default().split(", "));
-        let known = password.is_some_and(|password| site.secrets.load().text.is_password(password));
-        if !known {
+        if !site.secrets.load().text.is_password(credential(request)?) {
             return Err((StatusCode::UNAUTHORIZED, "the password is wrong".into()));
         } else if let Some(command) = header(RELEASE)
             && !speaks.any(|version| version.parse() == Ok(host.active_version()))

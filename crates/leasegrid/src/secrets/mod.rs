@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use lg_mux::Credentials;
 use lg_types::NodeId;
+use ring::hmac;
 use ring::rand::{SystemRandom, generate};
 
 pub use self::make::{InitArgs, IssueArgs, init, issue};
@@ -111,6 +112,14 @@ impl Secrets {
         format!(
             "postgresql://leasegrid:{}@{address}/leasegrid",
             self.password.bytes().map(escape).collect::<String>()
+        )
+    }
+
+    /// Signs the console's tickets. It changes with the password, and the node's key keeps a weak one from being guessed.
+    pub fn ticket_key(&self) -> hmac::Key {
+        hmac::Key::new(
+            hmac::HMAC_SHA256,
+            format!("console\n{}\n{}", self.password, self.cluster_pem).as_bytes(),
         )
     }
 

@@ -1,10 +1,11 @@
 //! The console in a real browser, driven over WebDriver.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Cursor, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use futures::SinkExt;
 use serde_json::{Value, json};
 
 use crate::common::{Cluster, free_ports};
@@ -67,7 +68,7 @@ impl Browser {
     }
 
     fn log_in_to(&self, cluster: &Cluster) {
-        self.log_in(std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap().trim());
+        self.log_in(&password(cluster));
         self.see("#node-count", "8 of 8 up");
     }
 
@@ -83,6 +84,16 @@ impl Browser {
     /// Waits until the text is visible there.
     fn see(&self, selector: &str, text: &str) {
         eventually(text, || self.text(selector).contains(text));
+    }
+
+    fn assert_fits_a_phone(&self) {
+        let screen = json!({ "width": 320, "height": 640, "deviceScaleFactor": 1, "mobile": true });
+        self.call(
+            "POST",
+            "/goog/cdp/execute",
+            json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": screen }),
+        );
+        assert_eq!(self.evaluate("String(document.documentElement.scrollWidth)", ""), "320");
     }
 
     /// How many unconnected pieces the plot of commits has.
@@ -102,6 +113,10 @@ impl Drop for Browser {
     }
 }
 
+fn password(cluster: &Cluster) -> String {
+    std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap().trim().into()
+}
+
 fn eventually(what: &str, reached: impl Fn() -> bool) {
     let started = Instant::now();
     while !reached() {
@@ -113,7 +128,7 @@ fn eventually(what: &str, reached: impl Fn() -> bool) {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Chromium and chromedriver"]
 async fn the_console_needs_a_login_and_shows_markup_as_text() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start_with(8, &["--", "--zone", MARKUP]);
     let (holder, waiter, analyst) =
         (cluster.connect(2).await, cluster.connect(3).await, cluster.connect(4).await);
     holder.batch_execute("CREATE TABLE tags (name text PRIMARY KEY)").await.unwrap();
@@ -128,17 +143,20 @@ async fn the_console_needs_a_login_and_shows_markup_as_text() {
     browser.open(&cluster);
     browser.log_in("guess");
     browser.see("#refusal", "the password is wrong");
-    assert!(browser.find("#nodes div").is_empty());
+    assert!(browser.find("#nodes li").is_empty());
 
     browser.log_in_to(&cluster);
     browser.see("body", "All data is writable");
     browser.see("#contended", MARKUP);
     browser.see("#queries", MARKUP);
     browser.see("#traffic", "exchange");
+    browser.see("#nodes h3", MARKUP);
     assert!(browser.find("main img, main b").is_empty());
+    browser.assert_fits_a_phone();
 
     cluster.kill(8);
     browser.see("#node-count", "7 of 8 up");
+    browser.see("#nodes h3", "7 of 8 up");
 }
 
 #[test]
@@ -148,12 +166,19 @@ fn the_console_withdraws_its_figures_while_its_node_is_silent() {
     browser.open(&cluster);
     browser.log_in_to(&cluster);
     eventually("a line", || browser.pieces() > 0);
+    let second = format!("http://{}/", cluster.status()["nodes"][1]["http_addr"].as_str().unwrap());
+    let (now, mut last_heard) = (|| browser.evaluate("new Date().toISOString()", ""), String::new());
     for is_killed in [false, true] {
         if is_killed {
             cluster.kill(1)
         } else {
             cluster.pause(1)
         }
+        browser.see("body", "This console's node has not answered since");
+        let since = browser.evaluate("document.querySelector('#last-heard').dateTime", "");
+        assert!(last_heard < since && since < now(), "{since}");
+        last_heard = since;
+        assert_eq!(browser.evaluate("document.querySelector('#consoles a').href", ""), second);
         browser.see("#node-count", "unknown");
         browser.see("#redundancy-text", "unknown");
         browser.see("#commits", "commits –");
@@ -168,22 +193,29 @@ fn the_console_withdraws_its_figures_while_its_node_is_silent() {
         }
         eventually("a new line", || browser.pieces() > pieces);
         browser.see("#node-count", "8 of 8 up");
+        eventually("the notice to go", || !browser.text("body").contains("has not answered"));
     }
 }
 
 #[test]
 #[ignore = "needs Chromium and chromedriver"]
-fn without_a_leader_the_states_of_nodes_are_unknown() {
+fn without_a_leader_the_console_shows_which_nodes_and_voters_answer() {
     let (cluster, browser) = (Cluster::start(), Browser::start());
     let address = browser.open(&cluster);
     browser.log_in_to(&cluster);
     let status = cluster.wait_until_healthy();
     let voters =
         status["nodes"].as_array().unwrap().iter().filter(|node| node["voter"] == true && node["id"] != 1);
-    voters.take(3).for_each(|node| cluster.kill(node["id"].as_u64().unwrap() as u16));
+    let killed = Vec::from_iter(voters.take(3).map(|node| node["id"].as_u64().unwrap() as u16));
+    // All stop at once, or the leader might give the vote of the first to another.
+    killed.iter().for_each(|&node| cluster.pause(node));
+    killed.iter().for_each(|&node| cluster.kill(node));
 
     browser.see("#findings", "no leader answers");
-    browser.see("#node-count", "unknown");
+    browser.see("#node-count", "5 of 8 answer");
+    browser.see("#node-count", &format!("Silent voters: {}.", lg_types::list(killed)));
+    browser.see("#nodes", "answers, voter");
+    browser.see("#nodes", "silent, voter");
     browser.see("#silent", "Only 5 of 8 nodes answer");
     assert!(browser.find("#nodes .up").is_empty());
     let (mut stream, mut metrics) = (TcpStream::connect(address).unwrap(), String::new());
@@ -227,7 +259,7 @@ async fn the_console_lists_holders_of_ranges_and_writes_and_says_what_it_leaves_
 
 #[test]
 #[ignore = "needs Chromium and chromedriver"]
-fn a_password_may_be_in_any_script() {
+fn a_login_takes_any_script_starts_once_and_lasts_until_the_password_changes() {
     let (cluster, browser) = (Cluster::start(), Browser::start());
     cluster.succeed("down", &[]);
     std::fs::write(cluster.dir().join("secrets/password"), "пароль-é-密码").unwrap();
@@ -235,8 +267,57 @@ fn a_password_may_be_in_any_script() {
     browser.open(&cluster);
     browser.log_in("догадка");
     browser.see("#refusal", "the password is wrong");
-    browser.log_in_to(&cluster);
+    // Without timers, each poll asks once.
+    let twice = "(setTimeout = () => {}, performance.clearResourceTimings(), password.value = arguments[0],
+        login.requestSubmit(), login.requestSubmit())";
+    browser.evaluate(twice, &password(&cluster));
+    let answers =
+        |path| browser.evaluate("String(performance.getEntriesByName(location + arguments[0]).length)", path);
+    eventually("both logins and their polls", || answers("api/login").as_str() >= "3");
+    browser.see("#commits", "now");
+    eventually("the jobs", || !browser.text("#jobs").is_empty());
+    assert_eq!(["api/login", "api/readings"].map(answers), ["3", "1"]);
+
+    browser.call("POST", "/refresh", json!({}));
     browser.see("#queries", "No query is running");
+    assert!(
+        !browser
+            .evaluate("JSON.stringify([sessionStorage, localStorage, document.cookie])", "")
+            .contains("密码")
+    );
+    browser.call("POST", &format!("/element/{}/click", browser.find("#logout")[0]), json!({}));
+    browser.see("body", "Administrator's password");
+
+    browser.log_in_to(&cluster);
+    cluster.succeed("down", &[]);
+    std::fs::write(cluster.dir().join("secrets/password"), "another").unwrap();
+    cluster.up();
+    browser.see("body", "Administrator's password");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Chromium and chromedriver"]
+async fn the_console_shows_disks_and_background_jobs() {
+    let cluster = Cluster::start_with(8, &["--", "--rebuild-after-secs", "600"]);
+    let (browser, loader) = (Browser::start(), cluster.connect(2).await);
+    loader.batch_execute("CREATE TABLE t (id int PRIMARY KEY, v text)").await.unwrap();
+    let mut copy = Box::pin(loader.copy_in("COPY t FROM STDIN").await.unwrap());
+    copy.send(Cursor::new(String::from_iter((0..100_000).map(|id| format!("{id}\t{id:0100}\n")))))
+        .await
+        .unwrap();
+    browser.open(&cluster);
+    browser.log_in_to(&cluster);
+    browser.see("#nodes", "% full");
+    browser.see("#disks", "iB free");
+    browser.see("#jobs", "Loading t\tnode 2");
+    copy.as_mut().finish().await.unwrap();
+
+    let holder = |status: &Value| {
+        let mut others = status["nodes"].as_array()?.iter().skip(1);
+        others.find(|node| node["shard_bytes"].as_i64() > Some(0))?["id"].as_u64()
+    };
+    cluster.kill(holder(&cluster.wait_for("shards", |status| holder(status).is_some())).unwrap() as u16);
+    browser.see("#jobs", "Rebuilding shards");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -194,11 +194,16 @@ async fn metrics_are_public_and_the_console_data_is_not() {
     }
 
     let password = std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap();
-    for path in ["/api/status", "/api/readings", "/api/contended", "/api/queries"] {
-        assert!(get(&cluster, path, "guess").starts_with("HTTP/1.0 401"));
-        let answer = get(&cluster, path, password.trim());
-        assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
+    let login = get(&cluster, "/api/login", password.trim());
+    let login: serde_json::Value = serde_json::from_str(login.lines().last().unwrap()).unwrap();
+    let ticket = login["ticket"].as_str().unwrap();
+    for name in ["login", "status", "readings", "contended", "queries", "statements", "jobs"] {
+        for (credential, code) in [("", 401), ("guess", 401), (password.trim(), 200), (ticket, 200)] {
+            let answer = get(&cluster, &format!("/api/{name}"), credential);
+            assert!(answer.starts_with(&format!("HTTP/1.0 {code}")), "{answer}");
+        }
     }
+    assert!(get(&cluster, "/api/losses", ticket).starts_with("HTTP/1.0 401"));
     assert!((1..=8).all(|node| !cluster.log(node).contains(password.trim())));
 
     cluster.wait_until_healthy();
