@@ -93,7 +93,9 @@ impl Browser {
             "/goog/cdp/execute",
             json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": screen }),
         );
-        assert_eq!(self.evaluate("String(document.documentElement.scrollWidth)", ""), "320");
+        eventually("a narrow page", || {
+            self.evaluate("String(document.documentElement.scrollWidth)", "") == "320"
+        });
     }
 
     /// How many unconnected pieces the plot of commits has.

@@ -9,6 +9,7 @@ use lg_client::{Answer, Row};
 use serde::Serialize;
 use tokio::time::timeout;
 
+use super::jobs::LOADS;
 use crate::http::Site;
 
 /// Longer than the views wait for silent nodes.
@@ -19,12 +20,12 @@ const MAX_CHARS: usize = 500;
 
 /// Each fetches one character too many, which tells that there are more.
 const DISTRIBUTED: &str = "
-    SELECT node, role, state, elapsed_ms / 1000, workers, left(query, $2::int + 1)
-    FROM leasegrid.queries WHERE query <> $1";
+    SELECT node, role, state, elapsed_ms / 1000, workers, left(query, $1::int + 1)
+    FROM leasegrid.queries";
 const SESSIONS: &str = "
     SELECT node, usename, CASE WHEN wait_event_type = 'Lock' THEN 'asking for a lease' ELSE 'running' END,
-           greatest(0, extract(epoch FROM now() - query_start)), NULL::int, left(query, $2::int + 1)
-    FROM pg_stat_activity WHERE state = 'active' AND query <> $1";
+           greatest(0, extract(epoch FROM now() - query_start)), NULL::int, left(query, $1::int + 1)
+    FROM pg_stat_activity WHERE state = 'active'";
 /// After the table come a waiter and a holder, with the same columns.
 const WAITS: &str = "
     SELECT table_name, key, end_key, role, pid, gateway, mode,
@@ -34,6 +35,8 @@ const STATEMENTS: &str = "
     SELECT pg_get_userbyid(userid), calls, round(mean_exec_time::numeric, 2), round(max_exec_time::numeric, 2),
            round(total_exec_time::numeric / 1000, 2), query
     FROM pg_stat_statements WHERE query !~ 'FROM (leasegrid[.]|pg_stat_)' ORDER BY mean_exec_time DESC";
+/// The console's own queries, some of which are always running when it looks.
+const OWN: [&str; 5] = [DISTRIBUTED, SESSIONS, WAITS, STATEMENTS, LOADS];
 const WAITER: usize = 1;
 const HOLDER: usize = 7;
 
@@ -58,9 +61,12 @@ impl Listing {
 pub async fn queries(site: &Site) -> Result<Listing> {
     let ask = async {
         let mut client = site.connect().await?;
-        // Without the console's own query, which is always running when it looks.
-        let distributed = client.query(DISTRIBUTED, &[&DISTRIBUTED, &MAX_CHARS]).await?.rows;
-        anyhow::Ok((distributed, client.query(SESSIONS, &[&SESSIONS, &MAX_CHARS]).await?.rows))
+        let of_others = |Answer { mut rows, .. }| {
+            rows.retain(|row| !OWN.map(str::trim).contains(&row.text(5).unwrap_or_default().trim()));
+            rows
+        };
+        let distributed = of_others(client.query(DISTRIBUTED, &[&MAX_CHARS]).await?);
+        anyhow::Ok((distributed, of_others(client.query(SESSIONS, &[&MAX_CHARS]).await?)))
     };
     let (distributed, mut sessions) = timeout(PATIENCE, ask).await.context("no answer in time")??;
     // A distributed query is also the statement of a session.
@@ -75,7 +81,7 @@ pub async fn queries(site: &Site) -> Result<Listing> {
         let (text, seconds) = (|column| row.text(column).unwrap_or_default().to_owned(), row.get::<f64>(3)?);
         timed.push((
             seconds,
-            vec![text(0), text(1), format!("{}, {seconds:.1} s", text(2)), text(4), shorten(text(5))],
+            vec![text(0), text(1), format!("{}, {seconds:.1}\u{a0}s", text(2)), text(4), shorten(text(5))],
         ));
     }
     timed.sort_by(|a, b| b.0.total_cmp(&a.0));

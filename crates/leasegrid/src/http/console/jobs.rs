@@ -7,7 +7,7 @@ use lg_types::cluster::{Control, NodeState};
 use super::activity::{Listing, ask};
 use crate::http::{Site, metrics};
 
-const LOADS: &str = "
+pub const LOADS: &str = "
     SELECT 'Loading ' || name, 'node ' || node,
            format('%s: %s rows sorted, %s merged, %s s', phase, rows_sorted, rows_merged, round(elapsed_ms / 1000))
     FROM leasegrid.loads ORDER BY elapsed_ms DESC";

@@ -68,7 +68,7 @@ export function plotNoReadings() {
 export function plotReadings({ lanes, bounds_ms: bounds, members, readings }) {
   renewalCeiling = bounds.at(-1);
   byId("silent").hidden = readings.length >= members;
-  byId("silent").textContent = `Only ${readings.length} of ${members} nodes answer. The plots and the running queries leave out the others.`;
+  byId("silent").textContent = `Only ${readings.length} of ${members} nodes answer. The plots and the lists leave out the others.`;
   const pairs = readings.map((now) => [now, earlier.get(now.node)]).filter(([now, then]) => now.seconds > then?.seconds);
   earlier = new Map(readings.map((reading) => [reading.node, reading]));
   if (pairs.length === 0) return plotGap();
