@@ -13,8 +13,10 @@ from cluster import BIN
 from lib import ask, cluster, verdict
 
 NOBODY = 65534
+# Only root may enter the one that the runner gives.
+tempfile.tempdir = "/tmp"
 
-with cluster("--memory-mib 256 --row-cache-mib 8") as c, tempfile.TemporaryDirectory(dir="/tmp") as root:
+with cluster("--memory-mib 256 --row-cache-mib 8") as c, tempfile.TemporaryDirectory() as root:
     assert asyncio.run(ask(c, 1, "CREATE TABLE t AS SELECT 1 AS k")) == []
     os.chmod(root, 0o755)
     program, errors = shutil.copy(BIN, root), []
