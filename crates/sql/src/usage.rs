@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use lg_catalog::Oid;
@@ -62,22 +62,44 @@ impl Totals {
     }
 }
 
-/// One thread's [`Totals`], after the era that they belong to.
+/// One thread's [`Totals`], and the era that they belong to.
 #[derive(Default)]
 #[repr(align(64))]
-struct Counters([AtomicU64; 7]);
+struct Counters {
+    era: AtomicU64,
+    calls: AtomicU64,
+    rows: AtomicU64,
+    time: AtomicU64,
+    shortest: AtomicU64,
+    longest: AtomicU64,
+    squares: AtomicU64,
+}
 
 impl Counters {
+    #[inline]
     fn get(&self, era: u64) -> Totals {
-        let [own, calls, rows, time, shortest, longest, squares] =
-            self.0.each_ref().map(|word| word.load(Relaxed));
-        let totals = Totals { calls, rows, time, shortest, longest, squares: f64::from_bits(squares) };
-        if own == era { totals } else { Totals::NONE }
+        if self.era.load(Acquire) != era {
+            return Totals::NONE;
+        }
+        Totals {
+            calls: self.calls.load(Relaxed),
+            rows: self.rows.load(Relaxed),
+            time: self.time.load(Relaxed),
+            shortest: self.shortest.load(Relaxed),
+            longest: self.longest.load(Relaxed),
+            squares: f64::from_bits(self.squares.load(Relaxed)),
+        }
     }
 
-    fn set(&self, era: u64, Totals { calls, rows, time, shortest, longest, squares }: Totals) {
-        let values = [era, calls, rows, time, shortest, longest, squares.to_bits()];
-        self.0.iter().zip(values).rev().for_each(|(word, value)| word.store(value, Relaxed));
+    #[inline]
+    fn set(&self, era: u64, totals: Totals) {
+        self.calls.store(totals.calls, Relaxed);
+        self.rows.store(totals.rows, Relaxed);
+        self.time.store(totals.time, Relaxed);
+        self.shortest.store(totals.shortest, Relaxed);
+        self.longest.store(totals.longest, Relaxed);
+        self.squares.store(totals.squares.to_bits(), Relaxed);
+        self.era.store(era, Release);
     }
 }
 

@@ -62,7 +62,7 @@ impl Session {
         table: Table,
         rivalry: Option<Rivalry>,
     ) -> Result<Loading> {
-        let mut marker = self.gateway.session("");
+        let mut marker = Session { number: self.number, ..self.gateway.session("") };
         if let Some(Rivalry { anchor, gate }) = &rivalry {
             let own = Key::from(&[gate, &self.gateway.host.random().to_be_bytes()[..]].concat()[..]);
             let locking = Locking { wait: Wait::Skip, ..Locking::without_rows(Mode::Exclusive) };
