@@ -1,6 +1,8 @@
 a> CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE INDEX by_body ON notes (body); CREATE VIEW few AS SELECT 1
 b until> SELECT pg_total_relation_size('notes'), pg_table_size('few'), pg_table_size('pg_class'), pg_table_size(999999)
 0|0|0|NULL
+b until> SELECT pg_size_pretty(sum(pg_table_size(oid))), pg_size_pretty(10239.5), pg_size_pretty(-20480), pg_size_pretty(1e20) FROM pg_class
+0 bytes|10239.5 bytes|-20 kB|88818 PB
 
 # 20,000 hashes cannot take less than 16 bytes each.
 a> INSERT INTO notes SELECT i, md5(i::text) FROM generate_series(1, 20000) AS i

@@ -22,8 +22,9 @@ fn named(section: Section, name: &str) -> Vec<Span> {
 }
 
 impl Guard {
-    pub async fn take(node: &Node) -> Result<Guard> {
+    pub async fn take(node: &Node, pid: u32) -> Result<Guard> {
         let (mut side, version) = (node.gateway.session(""), node.store.known().catalog.version);
+        side.number = pid;
         let own = named(Section::Guards, &node.host.clock.now().to_string());
         side.lock(store::TABLE, own, Locking::without_rows(Mode::Exclusive)).await?;
         Ok(Guard { side, version })

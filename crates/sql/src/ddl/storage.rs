@@ -81,9 +81,10 @@ impl Editor<'_> {
     /// It comes with a guard if the catalog is not leased yet.
     async fn create_storage(&mut self) -> Result<(TableId, Option<Guard>)> {
         let (node, draft) = (&self.session.node, &mut self.session.transaction.draft);
-        let guard = if draft.is_none() { Some(Guard::take(node).await?) } else { None };
+        let pid = self.session.activity.pid;
+        let guard = if draft.is_none() { Some(Guard::take(node, pid).await?) } else { None };
         if let Some(draft) = draft.as_mut().filter(|draft| !draft.holds_catalog() && draft.guard.is_none()) {
-            draft.guard = Some(Box::new(Guard::take(node).await?));
+            draft.guard = Some(Box::new(Guard::take(node, pid).await?));
         }
         let id = node.gateway.create_table().await?;
         draft.iter_mut().for_each(|draft| draft.created.push(id));

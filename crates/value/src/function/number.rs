@@ -120,13 +120,17 @@ pub const TABLE: Table = &[
             range => Ok(fastrand::i64(range).into()),
         }
     }),
-    ("pg_size_pretty(int8) text", |c| {
-        let mut halves = i128::from(c.int(0)?) * 2;
+    // PostgreSQL has one for `bigint` too, which would make a call with an `integer` ambiguous.
+    ("pg_size_pretty(numeric) text", |c| {
+        let bytes = c.numeric(0)?;
+        let mut halves = bytes.with_scale(0).into_bigint_and_exponent().0 * 2_i32;
         let mut units = ["bytes", "kB", "MB", "GB", "TB", "PB"].as_slice();
-        while halves.abs() >= 20 * 1024 - 1 && units.len() > 1 {
+        while halves.abs() >= (20 * 1024 - 1).into() && units.len() > 1 {
             (halves, units) = (halves / 1024, &units[1..]);
         }
-        Ok(format!("{} {}", (halves + halves.signum()) / 2, units[0]).into())
+        let rounded = BigDecimal::from((halves.signum() + halves) / 2_i32);
+        Ok(format!("{} {}", numeric::to_string(if units[0] == "bytes" { bytes } else { &rounded }), units[0])
+            .into())
     }),
 ];
 
