@@ -11,3 +11,10 @@
 - **Not done:** the same refusal for `leasegrid restore`. [No such restore has a proof](tokens_fall_when_dates_are_behind.md), so every program that runs it as 0.3.0 documents would fail.
   One line for all backups of 0.2.0 and before, counted from 2026, would order those among themselves, but put them months above the same cluster's later backups.
 - **Tests:** `tests/faults/fixed/tokens_fall_after_a_later_backups_restore.py`, and `test_a_restore_asks_for_the_highest_token_unless_the_archive_bounds_it`.
+
+## The same again, in a restored cluster on old disks
+
+- **Showed:** a new cluster was restored from an archive, put back on its disks from before, and restored again. It issued the same tokens a second time.
+- **Cause:** a cluster's own file in `successors/` was taken to mean that it still knew its tokens.
+- **Fix:** that file names the time that it leapt to. A cluster whose clock is before it must be given `--highest-token`.
+- **Test:** `test_a_cluster_on_disks_from_before_a_restore_does_not_repeat_its_tokens`.

@@ -438,6 +438,18 @@ def restart(cluster, source, target):
 
 
 @pytest.mark.long
+def test_a_cluster_on_disks_from_before_a_restore_does_not_repeat_its_tokens(
+    shared, db, archive, follower, own_cluster, tmp_path
+):
+    insert(shared, "a")
+    await_archived(archive, db)
+    restart(own_cluster, own_cluster.dir, tmp_path / "disks")
+    archive("restore", cluster=own_cluster)
+    restart(own_cluster, tmp_path / "disks", own_cluster.dir)
+    assert "before an earlier restore" in archive.refuses("restore", cluster=own_cluster)
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("undone, afterwards", [("follow", "follow"), ("follow", "backup"), ("backup", "follow")])
 def test_a_cluster_on_old_disks_does_not_mix_two_histories(archive, own_cluster, tmp_path, undone, afterwards):
     def save(row, verb):

@@ -19,6 +19,11 @@ fn stop_file(last: &Round) -> String {
     format!("stopped/{:016x}", last.began.0)
 }
 
+/// Those of one cluster sort by time.
+fn successor_file(source: &Source, leapt_to: Timestamp) -> String {
+    format!("{SUCCESSORS}/{}-{:016x}", source.cluster, leapt_to.0)
+}
+
 pub(super) async fn note_stop(backups: &Backups) -> Result<()> {
     if let Some(last) = backups.rounds().await?.last().await? {
         backups.archive.write(stop_file(&last), Default::default()).await?;
@@ -50,7 +55,7 @@ pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens)
     }
     let floor = tokens::leaving_enough(reached.plus(TOKEN_LEAD).max(highest))?;
     if tokens != Tokens::RiseAbove(0) {
-        match backups.archive.write(format!("{SUCCESSORS}/{}", source.cluster), Default::default()).await {
+        match backups.archive.write(successor_file(source, floor), Default::default()).await {
             Err(cause) if tokens == Tokens::Rise => {
                 return Err(cause)
                     .context("a later restore would not know of this one")
@@ -68,10 +73,15 @@ pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens)
 
 async fn check_bound(source: &mut Source, backups: &Backups, reached: Timestamp) -> Result<()> {
     let Backups { archive, label, .. } = backups;
+    let now = tokens::raise_clock(&mut source.connect().await?, Timestamp::MIN).await?;
     for (path, _) in archive.list(SUCCESSORS).try_collect::<Vec<_>>().await? {
         ensure!(
-            path.ends_with(&source.cluster),
+            path.contains(&source.cluster),
             "the archive has been restored into another cluster ({path})"
+        );
+        ensure!(
+            path <= successor_file(source, now),
+            "the cluster is on disks from before an earlier restore ({path})"
         );
     }
     let last = backups.rounds().await?.last().await?.context("the archive was not followed")?;
