@@ -37,7 +37,7 @@ pub fn request_as_admin(
     let mut socket = connect(address, limit).with_context(|| silent(address))?;
     tls.complete_io(&mut socket).map_err(|error| match error.kind() {
         ErrorKind::InvalidData => {
-            anyhow!("what listens at {address} is no node of this cluster, or has other secrets")
+            anyhow!("what listens at {address} is no node of this cluster, has other secrets, or is older than 0.3.0")
         }
         _ => anyhow!(error).context(silent(address)),
     })?;
