@@ -8,7 +8,7 @@ import signal
 import sys
 
 from lib import ask, cluster, connect, verdict
-from loss import accept_loss
+from loss import accept_loss, until_lost
 
 TABLES = [f"t{n}" for n in range(24)]
 
@@ -36,10 +36,20 @@ async def main():
             c.start(i)
         await asyncio.sleep(5)
         print(said := await asyncio.to_thread(accept_loss, c, via))
-        print("COMMIT:", await asyncio.gather(commit, return_exceptions=True))
+        print("COMMIT:", outcome := await asyncio.gather(commit, return_exceptions=True))
+        if not os.environ.get("SPARED") and "the catalog" not in said:
+            # Spares had the other shards. Then the catalog must be whole, and agree with what COMMIT said.
+            is_saved = outcome == [[]]
+            assert is_saved or "40001" in str(outcome)
+            for sql in [f"SELECT n FROM {table}", "SELECT FROM v", "DROP ROLE bob"]:
+                assert isinstance(await ask(c, via, sql), list) == is_saved, sql
+            tables = await ask(c, via, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
+            assert {name for [name] in tables} == set(TABLES)
+            assert await ask(c, via, "CREATE VIEW later AS SELECT 1") == []
+            return None
         expected = [f'table "{table}": the latest changes', 'view "v"', 'role "bob"']
         got = [name for name in expected if name in said]
         return verdict(expected, got, got == expected)
 
 
-sys.exit(asyncio.run(main()))
+sys.exit(until_lost(main))

@@ -13,6 +13,7 @@ import sys
 
 from cluster import cli
 from lib import ask, cluster, connect, verdict
+from loss import until_lost
 
 ROWS = 20000
 
@@ -37,8 +38,10 @@ async def main():
             for file in glob.glob(f"{c.dir(i)}/segments/*"):
                 holders.setdefault(os.path.basename(file).split("-")[1], []).append(i)
         threes = [three for nodes in holders.values() for three in itertools.combinations(nodes, 3)]
-        lost = [three for three in threes if all(len(group & set(three)) < 3 for group in spared)][0]
-        lost = lost[: 2 if os.environ.get("CONTROL") else 3]
+        threes = [three for three in threes if all(len(group & set(three)) < 3 for group in spared)]
+        if not threes:
+            return None
+        lost = threes[0][: 2 if os.environ.get("CONTROL") else 3]
         c.kill(*lost)
         for i in lost:
             shutil.rmtree(c.dir(i))
@@ -54,4 +57,4 @@ async def main():
         return verdict("3 rows by a scan, and 3 by the index", got, got == [[["3"]]] * 2)
 
 
-sys.exit(asyncio.run(main()))
+sys.exit(until_lost(main))
