@@ -23,6 +23,8 @@ pub struct Load {
     /// A key that divided the last two windows' requests.
     cut: Option<Key>,
     candidate: Option<Key>,
+    /// How many of the window's requests that would have parted.
+    parted: usize,
     /// The last window's samples, sorted.
     last_samples: Vec<Key>,
     /// Those of the window before.
@@ -42,6 +44,7 @@ impl Load {
             earlier_samples: Vec::new(),
             cut: None,
             candidate: None,
+            parted: 0,
             requests: 0,
             samples: Vec::new(),
             since: Instant::now(),
@@ -70,10 +73,20 @@ impl Load {
         self.requests += 1;
     }
 
+    /// A queue's worker asks for these in turn. With a cut among them, each job would take a round trip of every worker.
+    pub fn keep_together<'a>(&mut self, mut keys: impl Iterator<Item = &'a Key>) {
+        if let Some((cut, first)) = self.candidate.as_ref().zip(keys.next()) {
+            self.parted += usize::from(keys.any(|key| (key < cut) != (first < cut)));
+        }
+    }
+
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now - self.since;
         if elapsed < LEAST_WINDOW {
             return;
+        }
+        if 8 * std::mem::take(&mut self.parted) > self.requests {
+            self.candidate = None;
         }
         let rate = std::mem::take(&mut self.requests) as f32 / elapsed.as_secs_f32();
         // Smoothed over about a second, so that control does not chase noise; but starts and stops are sharp.
@@ -158,6 +171,21 @@ mod tests {
         }
         let cuts = load.cuts(8).unwrap();
         assert!(cuts.iter().all(|cut| cut.len() == 1));
+    }
+
+    #[test]
+    fn a_cut_may_lie_between_queues_but_not_among_the_next_jobs_of_one() {
+        for (jobs, is_cut) in [([[b"a", b"b"], [b"y", b"z"]], true), ([[b"a", b"z"], [b"y", b"b"]], false)] {
+            let (mut load, claims) = (Load::new(0.0), jobs.map(|keys| keys.map(|key| Key::from(&key[..]))));
+            for _ in 0..3 {
+                for keys in claims.iter().cycle().take(1000) {
+                    load.count(&keys[0], load.since);
+                    load.keep_together(keys.iter());
+                }
+                load.tick(load.since + LEAST_WINDOW);
+            }
+            assert_eq!(load.cuts(2).is_some(), is_cut);
+        }
     }
 
     #[test]

@@ -135,6 +135,7 @@ impl Serve for LockFirst {
         spans.sort_by(|a, b| a.start().cmp(b.start()));
         spans.dedup();
         let page = tablet.page(&spans, None, Window { max_rows: u32::MAX, reverse: false }, progress)?;
+        tablet.load.keep_together(self.candidates.iter().map(|(key, _)| key));
         let grant = Locked {
             token: Token(fresh.0),
             skipped: Vec::new(),
