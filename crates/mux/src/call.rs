@@ -4,8 +4,10 @@ use std::borrow::Cow;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
+use lg_threads::crowd;
+use lg_threads::prefetch::Lines;
 use lg_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,8 +57,15 @@ impl<R: DeserializeOwned> Future for Reply<R> {
     type Output = Result<R, NetError>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let body = ready!(Pin::new(&mut self.receiver).poll(cx)).unwrap_or(Err(NetError::Broken));
-        Poll::Ready(body.and_then(|body| decode(&body)))
+        lg_threads::prefetch::continue_ahead();
+        let Poll::Ready(body) = Pin::new(&mut self.receiver).poll(cx) else {
+            // The channel has its counts and two wakers beside the value.
+            crowd::resume_with(Lines::behind(&self.receiver, 0, 64 + size_of::<Encoded>()));
+            return Poll::Pending;
+        };
+        let reply = body.unwrap_or(Err(NetError::Broken)).and_then(|body| decode(&body));
+        lg_threads::prefetch::continue_ahead();
+        Poll::Ready(reply)
     }
 }
 

@@ -73,7 +73,11 @@ pub fn batch<T>(work: impl FnOnce() -> T) -> T {
 
     let _end = End;
     IS_IN_BATCH.set(true);
-    work()
+    let began = std::time::Instant::now();
+    let result = work();
+    crate::crowd::trial::count(1, began.elapsed().as_nanos() as u64);
+    crate::crowd::trial::count(3, 1);
+    result
 }
 
 #[cfg(test)]

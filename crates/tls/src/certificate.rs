@@ -24,7 +24,12 @@ pub fn provider() -> CryptoProvider {
         rustls::crypto::aws_lc_rs::default_provider();
     #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
     let ring = rustls::crypto::ring::default_provider();
-    CryptoProvider { key_provider, signature_verification_algorithms, ..ring }
+    CryptoProvider {
+        key_provider,
+        signature_verification_algorithms,
+        cipher_suites: crate::keys::suites(),
+        ..ring
+    }
 }
 
 /// Both are PEM, and `chain` starts with the server's own certificate.

@@ -4,6 +4,7 @@
 //! stack and the allocator's most recently freed block have not.
 
 pub mod certificate;
+mod keys;
 mod session;
 
 use std::future::poll_fn;
@@ -11,7 +12,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use lg_threads::crowd::Socket;
+use lg_threads::crowd::{self, Socket};
 use lg_threads::prefetch::Lines;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
@@ -75,6 +76,12 @@ impl Stream {
         let _ = self.poll_records(context)?;
         if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
             return Poll::Ready(Err(closed()));
+        }
+        if let Some(tls) = self.tls.as_ref().filter(|_| crowd::trial::on(0)) {
+            if crowd::is_reading() {
+                tls.keys.opening.prefetch();
+            }
+            crowd::resume_with(tls.keys.sealing);
         }
         self.socket.poll_read::<READ_BYTES, _>(context, |bytes| {
             match (bytes, &mut self.tls) {

@@ -13,6 +13,7 @@ use rustls::unbuffered::{
 use rustls::{ClientConfig, CommonState, Error, ServerConfig};
 
 use crate::invalid;
+use crate::keys::Keys;
 
 /// The longest handshake message that rustls takes, with room for the records that carry it.
 const MAX_PARTIAL_BYTES: usize = 80 << 10;
@@ -33,6 +34,7 @@ enum Side {
 
 pub(crate) struct Session {
     side: Side,
+    pub keys: Keys,
     /// The start of a record or handshake message.
     partial: Vec<u8>,
     /// Records that the socket has yet to take.
@@ -65,7 +67,14 @@ impl Session {
     }
 
     fn new(side: Side) -> Session {
-        Session { side, partial: Vec::new(), unsent: Vec::new(), is_closed: false, failure: None }
+        Session {
+            side,
+            keys: Keys::default(),
+            partial: Vec::new(),
+            unsent: Vec::new(),
+            is_closed: false,
+            failure: None,
+        }
     }
 
     fn state(&self) -> &CommonState {
@@ -113,10 +122,10 @@ impl Session {
             }
         };
         let mut turn = Turn { take, then, unsent: &mut self.unsent, is_closed: &mut self.is_closed };
-        let used = match &mut self.side {
+        let used = self.keys.follow(|| match &mut self.side {
             Side::Client(client) => turn.run(client, |side, bytes| side.process_tls_records(bytes), incoming),
             Side::Server(server) => turn.run(server, |side, bytes| side.process_tls_records(bytes), incoming),
-        };
+        });
         match used {
             Ok(used) if incoming.len() - used <= MAX_PARTIAL_BYTES => self.partial = incoming[used..].into(),
             Ok(_) => self.failure = Some(Error::General("a TLS handshake message is too long".into())),

@@ -12,6 +12,7 @@ mod pace;
 mod socket;
 #[cfg(test)]
 mod tests;
+pub mod trial;
 mod wishes;
 
 use std::pin::Pin;
@@ -25,7 +26,9 @@ use self::line::{Line, Member};
 use self::pace::Pace;
 pub use self::socket::Socket;
 use self::socket::{OUTBOX, Outbox};
-pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, take_step};
+pub use self::wishes::{
+    Stage, is_reading, poll_step, reach, resume_by_reading, resume_first, resume_with, take_step,
+};
 use crate::doorbell::{self, Doorbell};
 use crate::prefetch::Lines;
 
@@ -90,22 +93,47 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
 
     /// Sends the messages that `hand_over` leaves, and returns how many members are ready afterwards.
     fn serve(&self, Batch(batch): &mut Batch<T>, most: usize, hand_over: impl FnOnce(&mut Outbox)) -> usize {
-        self.line.lock().take(most, |member| batch[member.wishes.stage as usize].push(member));
-        let (began, count) = (Instant::now(), batch.iter().map(Vec::len).sum());
-        for stage in [Stage::Read, Stage::Run] {
-            let mut members = std::mem::take(&mut batch[stage as usize]);
-            members.first().into_iter().for_each(Member::prefetch);
-            let mut rest = members.drain(..);
-            doorbell::batch(|| {
-                while let Some(mut member) = rest.next() {
-                    rest.as_slice().first().into_iter().for_each(Member::prefetch);
-                    member.poll(stage);
-                    batch[if member.wishes.at_once { member.wishes.stage as usize } else { 2 }].push(member);
-                }
+        let (began, mut count) = (Instant::now(), 0);
+        let part = if trial::on(3) { 16 } else { most };
+        let mut serve_part = |most: usize| {
+            let straight = trial::on(5);
+            self.line.lock().take(most, |member| {
+                batch[if straight { 1 } else { member.wishes.stage as usize }].push(member)
             });
-            drop(rest);
-            batch[stage as usize] = members;
-        }
+            let count = batch[0].len() + batch[1].len();
+            for stage in [Stage::Read, Stage::Run] {
+                let mut members = std::mem::take(&mut batch[stage as usize]);
+                members.first().into_iter().for_each(Member::prefetch);
+                let mut rest = members.drain(..);
+                let mut work = || {
+                    while let Some(mut member) = rest.next() {
+                        if trial::on(4) {
+                            crate::prefetch::start_ahead(
+                                rest.as_slice().first().map_or(&[], Member::cold_state),
+                            );
+                            crate::prefetch::continue_ahead();
+                        } else if !trial::on(7) {
+                            rest.as_slice().first().into_iter().for_each(Member::prefetch);
+                        }
+                        member.poll(stage);
+                        batch[if member.wishes.at_once { member.wishes.stage as usize } else { 2 }]
+                            .push(member);
+                    }
+                };
+                work();
+                drop(rest);
+                batch[stage as usize] = members;
+            }
+            count
+        };
+        let ready = self.line.lock().gather();
+        doorbell::batch(|| {
+            let most = most.min(ready);
+            for done in (0..most).step_by(part.max(1)) {
+                count += serve_part(part.min(most - done));
+            }
+        });
+        trial::count(2, OUTBOX.with_borrow(Outbox::len) as u64);
         let mut line = self.line.lock();
         batch[2].drain(..).for_each(|member| line.give_back(member));
         drop(line);

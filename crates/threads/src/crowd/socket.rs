@@ -54,6 +54,7 @@ impl Outbox {
     }
 
     pub fn send(&mut self) {
+        let began = std::time::Instant::now();
         self.messages.iter().for_each(|(socket, _)| Lines::of(&**socket).prefetch());
         for (socket, place) in self.messages.drain(..) {
             let bytes = &self.bytes[place];
@@ -65,6 +66,7 @@ impl Outbox {
             }
         }
         self.bytes.clear();
+        crate::crowd::trial::count(4, began.elapsed().as_nanos() as u64);
     }
 }
 
@@ -83,7 +85,9 @@ impl Socket {
         }
         OUTBOX.with_borrow_mut(|Outbox { bytes, messages }| {
             let start = bytes.len();
+            crate::prefetch::continue_ahead();
             append(bytes);
+            crate::prefetch::continue_ahead();
             messages.push((self.shared.clone(), start..bytes.len()));
         });
         (self.has_queued, self.shared.queued.lock().is_in_outbox) = (true, true);
@@ -129,10 +133,17 @@ impl Socket {
         let _ = self.poll_queued(context, false)?;
         let (tcp, mut taken) = (&self.shared.tcp, None);
         loop {
-            ready!(tcp.poll_read_ready(context))?;
+            if tcp.poll_read_ready(context)?.is_pending() {
+                if crate::crowd::trial::on(1) {
+                    wishes::resume_with(Lines::behind(tcp, 2, 256));
+                }
+                return Poll::Pending;
+            }
+            crate::prefetch::continue_ahead();
             let read = tcp.try_io(Interest::READABLE, || {
                 let mut room = [MaybeUninit::uninit(); MOST];
                 let ((bytes, unused), _) = recv(tcp, &mut room, RecvFlags::empty())?;
+                crate::prefetch::continue_ahead();
                 taken = Some(take(bytes));
                 // A short read has emptied the socket, and saying so saves the call that would find that out.
                 if unused.is_empty() { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
