@@ -14,8 +14,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use lg_threads::crowd::{self, Stage};
-use lg_threads::prefetch::Lines;
+use lg_threads::prefetch::{self, Lines};
 use lg_tls::Stream;
 use lg_types::{Error, Result, SqlState, error};
 use postgres_protocol::IsNull;
@@ -87,13 +86,14 @@ impl Client {
         self.output.reserve(USUAL_BYTES);
         for (sql, params) in statements {
             let known = self.prepared.iter().position(|text| std::ptr::eq(*text, sql) || *text == sql);
-            let name = format!("s{}", known.unwrap_or(self.prepared.len()));
+            let mut digits = itoa::Buffer::new();
+            let name = digits.format(known.unwrap_or(self.prepared.len()));
             if known.is_none() {
-                Box::pin(self.prepare(&name, sql)).await?;
+                Box::pin(self.prepare(name, sql)).await?;
             }
             let as_text =
                 |param: &Param, out: &mut BytesMut| Ok(write!(out, "{param}").map(|()| IsNull::No)?);
-            frontend::bind("", &name, [], params, as_text, [], &mut self.output)
+            frontend::bind("", name, [], params, as_text, [], &mut self.output)
                 .map_err(|_| broken("a parameter is too large"))?;
             frontend::execute("", 0, &mut self.output).map_err(broken)?;
         }
@@ -187,7 +187,6 @@ impl Client {
                 // By the time that the answer comes, this buffer would have left the caches.
                 self.input = BytesMut::new();
             }
-            crowd::resume_by_reading();
             let reading = poll_fn(|context| {
                 self.socket.poll_read(context, |bytes| self.input.extend_from_slice(bytes))
             });
@@ -199,7 +198,7 @@ impl Client {
                 ErrorKind::UnexpectedEof => broken("the server closed the connection"),
                 _ => broken(error),
             })?;
-            crowd::reach(Stage::Run).await;
+            prefetch::step();
         }
     }
 }

@@ -4,10 +4,8 @@ use std::borrow::Cow;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use lg_threads::crowd;
-use lg_threads::prefetch::Lines;
 use lg_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -57,14 +55,10 @@ impl<R: DeserializeOwned> Future for Reply<R> {
     type Output = Result<R, NetError>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        lg_threads::prefetch::continue_ahead();
-        let Poll::Ready(body) = Pin::new(&mut self.receiver).poll(cx) else {
-            // The channel has its counts and two wakers beside the value.
-            crowd::resume_with(Lines::behind(&self.receiver, 0, 64 + size_of::<Encoded>()));
-            return Poll::Pending;
-        };
-        let reply = body.unwrap_or(Err(NetError::Broken)).and_then(|body| decode(&body));
-        lg_threads::prefetch::continue_ahead();
+        lg_threads::prefetch::step();
+        let body = ready!(Pin::new(&mut self.receiver).poll(cx)).unwrap_or(Err(NetError::Broken));
+        let reply = body.and_then(|body| decode(&body));
+        lg_threads::prefetch::step();
         Poll::Ready(reply)
     }
 }

@@ -73,11 +73,7 @@ pub fn batch<T>(work: impl FnOnce() -> T) -> T {
 
     let _end = End;
     IS_IN_BATCH.set(true);
-    let began = std::time::Instant::now();
-    let result = work();
-    crate::crowd::trial::count(1, began.elapsed().as_nanos() as u64);
-    crate::crowd::trial::count(3, 1);
-    result
+    work()
 }
 
 #[cfg(test)]

@@ -2,8 +2,16 @@
 //!
 //! Hundreds of other sessions have run since it last did. Left alone, each pointer that it follows would wait
 //! for memory in turn. Asked for together, the lines arrive together.
+//!
+//! But a core has room for only about two dozen misses, and one session has over a hundred lines. So the next
+//! session's lines are asked for a few at a time, from several places on this one's way (journal/paced-prefetch.md).
+
+use std::cell::RefCell;
 
 const LINE_BYTES: usize = 64;
+const LINES_PER_STEP: usize = 20;
+
+thread_local!(static AHEAD: RefCell<Vec<Lines>> = const { RefCell::new(Vec::new()) });
 
 /// Where something lay in memory. It is never read, so it may have moved or gone since.
 #[derive(Clone, Copy, Default)]
@@ -26,68 +34,59 @@ impl Lines {
         Lines { bytes: self.bytes.min(bytes), ..self }
     }
 
-    /// `bytes` from the address in the `nth` word of `handle`, for a library's type that hides its pointers.
-    pub fn behind<T>(handle: &T, nth: usize, bytes: usize) -> Lines {
-        let mut address = 0;
-        #[cfg(target_arch = "x86_64")]
-        if nth < size_of::<T>() / size_of::<usize>() {
-            let word = std::ptr::from_ref(handle).cast::<usize>().wrapping_add(nth);
-            // SAFETY: the word lies within `handle`. It may be padding, which assembly can read and Rust cannot.
-            unsafe {
-                std::arch::asm!("mov {}, [{}]", out(reg) address, in(reg) word, options(readonly, nostack, preserves_flags));
-            }
-        }
-        Lines { address, bytes }
-    }
-
     #[inline]
-    pub fn prefetch(mut self) {
-        self.prefetch_first(usize::MAX);
-    }
-
-    /// Keeps the lines that are left, and counts the others.
-    #[inline]
-    pub(crate) fn prefetch_first(&mut self, most: usize) -> usize {
-        let before = self.address % LINE_BYTES;
-        let (start, bytes) = (self.address - before, self.bytes + before);
-        let count = bytes.div_ceil(LINE_BYTES).min(most);
-        let nta = crate::crowd::trial::on(6);
+    pub fn prefetch(self) {
         #[cfg(target_arch = "x86_64")]
-        for nth in 0..count {
-            use std::arch::x86_64::{_MM_HINT_NTA, _MM_HINT_T0, _mm_prefetch};
-            let line = std::ptr::without_provenance(start.wrapping_add(nth * LINE_BYTES));
+        for nth in 0..self.count() {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
             // SAFETY: a prefetch is a hint that cannot fault, and every x86-64 processor has it.
             unsafe {
-                if nta { _mm_prefetch::<_MM_HINT_NTA>(line) } else { _mm_prefetch::<_MM_HINT_T0>(line) }
+                _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(self.address + nth * LINE_BYTES))
             }
         }
-        *self = Lines {
-            address: start.wrapping_add(count * LINE_BYTES),
-            bytes: bytes.saturating_sub(count * LINE_BYTES),
-        };
-        count
+    }
+
+    fn count(self) -> usize {
+        (self.address % LINE_BYTES + self.bytes).div_ceil(LINE_BYTES)
+    }
+
+    /// Takes off its first `count` lines, or all that it has.
+    fn take(&mut self, count: usize) -> Lines {
+        let first = self.first(count * LINE_BYTES - self.address % LINE_BYTES);
+        *self = Lines { address: self.address + first.bytes, bytes: self.bytes - first.bytes };
+        first
     }
 }
 
-thread_local!(static AHEAD: std::cell::RefCell<Vec<Lines>> = const { std::cell::RefCell::new(Vec::new()) });
-
-/// Leaves `state` to be prefetched by [`continue_ahead`], once what is left of the last has been.
-pub(crate) fn start_ahead(state: &[Lines]) {
+/// Prefetches whatever is left of the last `state`, and leaves this one to [`step`].
+pub(crate) fn begin(state: &[Lines]) {
     AHEAD.with_borrow_mut(|ahead| {
         ahead.drain(..).for_each(Lines::prefetch);
         ahead.extend_from_slice(state);
     });
 }
 
-/// Prefetches as much of the next session's state as the processor can ask for without waiting.
-pub fn continue_ahead() {
+/// Prefetches a little more of the next session's state. It gains most just before a microsecond of other work.
+pub fn step() {
     AHEAD.with_borrow_mut(|ahead| {
-        let mut room = 20;
+        let mut room = LINES_PER_STEP;
         while room > 0
-            && let Some(lines) = ahead.last_mut()
+            && let Some(rest) = ahead.last_mut()
         {
-            room -= lines.prefetch_first(room);
-            ahead.pop_if(|lines| lines.bytes == 0);
+            let lines = rest.take(room);
+            lines.prefetch();
+            room -= lines.count();
+            ahead.pop_if(|rest| rest.bytes == 0);
         }
     });
+}
+
+#[test]
+fn steps_take_equal_shares_until_no_line_is_left() {
+    let left = || AHEAD.with_borrow(|ahead| ahead.iter().map(|lines| lines.count()).sum::<usize>());
+    begin(&[(63, 2), (0, 0), (6400, 640), (100_001, 2000)].map(|(address, bytes)| Lines { address, bytes }));
+    for expected in [44, 24, 4, 0, 0] {
+        assert_eq!(left(), expected);
+        step();
+    }
 }

@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use lg_threads::crowd::{self, Socket};
+use lg_threads::crowd::Socket;
 use lg_threads::prefetch::Lines;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
@@ -76,12 +76,6 @@ impl Stream {
         let _ = self.poll_records(context)?;
         if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
             return Poll::Ready(Err(closed()));
-        }
-        if let Some(tls) = self.tls.as_ref().filter(|_| crowd::trial::on(0)) {
-            if crowd::is_reading() {
-                tls.keys.opening.prefetch();
-            }
-            crowd::resume_with(tls.keys.sealing);
         }
         self.socket.poll_read::<READ_BYTES, _>(context, |bytes| {
             match (bytes, &mut self.tls) {
@@ -152,8 +146,10 @@ impl Stream {
     }
 
     /// The state that it keeps elsewhere in memory.
-    pub fn state(&self) -> [Lines; 2] {
-        [self.socket.state(), self.tls.as_deref().map(Lines::of).unwrap_or_default()]
+    pub fn state(&self) -> [Lines; 4] {
+        let of_tls = |tls: &Session| [Lines::of(tls), tls.keys.opening, tls.keys.sealing];
+        let [tls, opening, sealing] = self.tls.as_deref().map(of_tls).unwrap_or_default();
+        [self.socket.state(), tls, opening, sealing]
     }
 }
 

@@ -160,6 +160,10 @@ impl Turn<'_> {
                         used += record.discard;
                         (self.take)(record.payload);
                     }
+                    // The usual request. Another step would only find that nothing is left.
+                    if used == incoming.len() && matches!(self.then, Then::Wait) && !side.wants_write() {
+                        return Ok(used);
+                    }
                 }
                 (Ok(ConnectionState::WriteTraffic(traffic)), then) => {
                     return encrypt(traffic, then, self.unsent).map(|()| used);

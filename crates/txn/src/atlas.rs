@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use lg_threads::crowd;
-use lg_threads::prefetch::Lines;
 use lg_types::cluster::{ClusterMap, Control, TabletInfo};
 use lg_types::{Key, TableId};
 use parking_lot::{Mutex, MutexGuard};
@@ -163,7 +161,6 @@ impl Future for Superseded<'_> {
                 self.note = Some(view.waiting.insert(note));
             }
         }
-        self.note.into_iter().for_each(|note| crowd::resume_with(Lines::of(&view.waiting[note])));
         Poll::Pending
     }
 }

@@ -144,7 +144,7 @@ impl Socket {
     }
 
     /// The state that it keeps elsewhere in memory.
-    pub fn state(&self) -> [Lines; 2] {
+    pub fn state(&self) -> [Lines; 4] {
         self.stream.state()
     }
 }

@@ -9,6 +9,7 @@ mod routes;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::{JoinHandle, JoinSet, LocalSet, spawn_local};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::arrivals::Arrivals;
 use self::routes::Routes;
@@ -301,6 +302,8 @@ impl Pool {
     async fn serve(self: Rc<Self>, node: usize, client: Client, pace: Pace) {
         let mut connection = Connection { node, client: Some(client) };
         let queue = &self.queues[node % self.queues.len()];
+        // Putting one timer off costs less than setting a new one.
+        let mut timer = pin!(sleep(DEADLINE));
         while let Some((arrival, mut order)) = self.next(queue, pace).await {
             let sent = Instant::now();
             let mut deadline = sent + DEADLINE;
@@ -317,8 +320,13 @@ impl Pool {
                 acknowledged = true;
                 self.record(arrival..sent, order, Fate::Acknowledged);
             };
-            let fate = timeout_at(deadline, self.fulfil(&mut connection, order, on_acknowledged)).await;
-            if fate.is_err() {
+            timer.as_mut().reset(deadline);
+            let fate = tokio::select! {
+                biased;
+                fate = self.fulfil(&mut connection, order, on_acknowledged) => Some(fate),
+                () = &mut timer => None,
+            };
+            if fate.is_none() {
                 self.count_error("timeout");
                 connection.abandon();
             }

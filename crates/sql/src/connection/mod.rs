@@ -18,8 +18,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use lg_syntax::ast::Define;
-use lg_threads::crowd::{self, Stage};
-use lg_threads::prefetch::Lines;
+use lg_threads::crowd;
+use lg_threads::prefetch::{self, Lines};
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Type;
 use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
@@ -139,16 +139,14 @@ impl Connection {
     }
 
     /// What each of its statements touches, wherever that lies.
-    pub fn state(&self) -> [Lines; 6] {
-        let ([socket, tls], session) = (self.socket.state(), &self.session);
-        [
+    pub fn state(&self) -> Vec<Lines> {
+        let own = [
             Lines::of(self),
-            socket,
-            tls,
             Lines::of(&*self.activity),
-            Lines::of(&*session.settings),
+            Lines::of(&*self.session.settings),
             Lines::of(&*self.idle),
-        ]
+        ];
+        [own, self.socket.state()].concat()
     }
 
     pub async fn serve(mut self: Box<Self>) {
@@ -186,7 +184,7 @@ impl Connection {
             self.start_message();
             let left_open = self.portal_left_open();
             let mut execution = if left_open.is_none() { self.take_execution() } else { None };
-            crowd::reach(Stage::Run).await;
+            prefetch::step();
             let (result, ends_request) = match &mut execution {
                 None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),
                 Some((bound, formats)) => {
@@ -263,7 +261,6 @@ impl Connection {
             if done.is_ready() {
                 return done;
             }
-            crowd::resume_by_reading();
             let pending = [self.socket.reader.unread_bytes(), self.writer.unsent().len()];
             limited.take_if(|(before, _)| *before != pending);
             let (_, limited) = *limited.get_or_insert_with(|| {

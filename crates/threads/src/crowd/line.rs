@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use parking_lot::Mutex;
 use slab::Slab;
 
-use super::wishes::{self, Stage, Wishes};
+use super::wishes::{self, Wishes};
 use crate::doorbell::Doorbell;
 use crate::prefetch::Lines;
 
@@ -37,10 +37,8 @@ pub(super) struct Member<T: ?Sized> {
     bell: Arc<Bell>,
     waker: Waker,
     number: usize,
-    /// Its own, and then what its last poll asked to resume with.
-    state: Vec<Lines>,
-    own_state: usize,
-    pub wishes: Wishes,
+    pub state: Vec<Lines>,
+    wishes: Wishes,
 }
 
 /// All that other threads touch.
@@ -87,15 +85,7 @@ impl<T: ?Sized> Line<T> {
         let bell = Arc::new(Bell { has_rung: true.into(), member: number, woken: self.woken.clone() });
         state.push(Lines::of(&*task));
         let (waker, wishes) = (Waker::from(bell.clone()), Wishes::default());
-        self.places.insert(Place::Here(Member {
-            task: Some(task),
-            bell,
-            waker,
-            number,
-            own_state: state.len(),
-            state,
-            wishes,
-        }));
+        self.places.insert(Place::Here(Member { task: Some(task), bell, waker, number, state, wishes }));
         announce(&self.woken, number);
     }
 
@@ -149,24 +139,11 @@ impl<T: ?Sized> Line<T> {
 }
 
 impl<T: Future<Output = ()> + ?Sized> Member<T> {
-    pub fn prefetch(&self) {
-        self.cold_state().iter().for_each(|lines| lines.prefetch());
-    }
-
-    /// What may have left the caches since its last poll.
-    pub fn cold_state(&self) -> &[Lines] {
-        if self.wishes.at_once { &[] } else { &self.state }
-    }
-
-    pub fn poll(&mut self, stage: Stage) {
-        if !self.wishes.at_once {
-            self.bell.has_rung.swap(false, AcqRel);
-        }
+    pub fn poll(&mut self) {
+        self.bell.has_rung.swap(false, AcqRel);
         let task = self.task.as_mut().expect("one that has ended is not polled").as_mut();
         let polled;
-        (polled, self.wishes) = wishes::hear(stage, || task.poll(&mut Context::from_waker(&self.waker)));
-        self.state.truncate(self.own_state);
-        wishes::NEEDS.with_borrow_mut(|needs| self.state.append(needs));
+        (polled, self.wishes) = wishes::hear(|| task.poll(&mut Context::from_waker(&self.waker)));
         if polled == Poll::Ready(()) {
             self.bell.has_rung.store(true, Relaxed);
             (self.task, self.wishes) = (None, Wishes::default());

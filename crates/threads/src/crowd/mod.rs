@@ -1,7 +1,7 @@
-//! Runs the hundreds of connections that share a thread, a batch at a time and a stage at a time.
+//! Runs the hundreds of connections that share a thread, a batch at a time.
 //!
-//! One statement passes through more code than a core's caches hold, half of it the kernel's. So a pass first lets
-//! each member of its batch read, then lets each run, and then sends what they have queued.
+//! Their state is far larger than a core's caches. So a pass prefetches each member's state while the one before it
+//! runs, and at its end sends what they all have queued.
 //!
 //! A pass takes only a few of those that are ready, and the rest keep their place in line. Urgent members, and the
 //! thread's other tasks, therefore never wait behind more than one pass, even when 10,000 are woken at once.
@@ -12,7 +12,6 @@ mod pace;
 mod socket;
 #[cfg(test)]
 mod tests;
-pub mod trial;
 mod wishes;
 
 use std::pin::Pin;
@@ -26,11 +25,9 @@ use self::line::{Line, Member};
 use self::pace::Pace;
 pub use self::socket::Socket;
 use self::socket::{OUTBOX, Outbox};
-pub use self::wishes::{
-    Stage, is_reading, poll_step, reach, resume_by_reading, resume_first, resume_with, take_step,
-};
+pub use self::wishes::{poll_step, resume_first, take_step};
 use crate::doorbell::{self, Doorbell};
-use crate::prefetch::Lines;
+use crate::prefetch::{self, Lines};
 
 pub struct Crowd<T: ?Sized> {
     line: Mutex<Line<T>>,
@@ -38,19 +35,13 @@ pub struct Crowd<T: ?Sized> {
     pace: Pace,
 }
 
-/// The members that one thread has taken, by the stage that each waits for, and then those that are done.
-struct Batch<T: ?Sized>([Vec<Member<T>>; 3]);
+/// The members that one thread has taken.
+type Batch<T> = Vec<Member<T>>;
 
 impl<T: ?Sized> Default for Crowd<T> {
     fn default() -> Self {
         let line = Line::default();
         Crowd { doorbell: line.doorbell(), line: Mutex::new(line), pace: Pace::default() }
-    }
-}
-
-impl<T: ?Sized> Default for Batch<T> {
-    fn default() -> Self {
-        Batch(Default::default())
     }
 }
 
@@ -68,7 +59,7 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
         }
     }
 
-    /// Waits until some members are ready, and takes its `share` of them through the stages.
+    /// Waits until some members are ready, and runs its `share` of them.
     async fn pass(
         &self,
         batch: &mut Batch<T>,
@@ -92,50 +83,20 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
     }
 
     /// Sends the messages that `hand_over` leaves, and returns how many members are ready afterwards.
-    fn serve(&self, Batch(batch): &mut Batch<T>, most: usize, hand_over: impl FnOnce(&mut Outbox)) -> usize {
-        let (began, mut count) = (Instant::now(), 0);
-        let part = if trial::on(3) { 16 } else { most };
-        let mut serve_part = |most: usize| {
-            let straight = trial::on(5);
-            self.line.lock().take(most, |member| {
-                batch[if straight { 1 } else { member.wishes.stage as usize }].push(member)
-            });
-            let count = batch[0].len() + batch[1].len();
-            for stage in [Stage::Read, Stage::Run] {
-                let mut members = std::mem::take(&mut batch[stage as usize]);
-                members.first().into_iter().for_each(Member::prefetch);
-                let mut rest = members.drain(..);
-                let mut work = || {
-                    while let Some(mut member) = rest.next() {
-                        if trial::on(4) {
-                            crate::prefetch::start_ahead(
-                                rest.as_slice().first().map_or(&[], Member::cold_state),
-                            );
-                            crate::prefetch::continue_ahead();
-                        } else if !trial::on(7) {
-                            rest.as_slice().first().into_iter().for_each(Member::prefetch);
-                        }
-                        member.poll(stage);
-                        batch[if member.wishes.at_once { member.wishes.stage as usize } else { 2 }]
-                            .push(member);
-                    }
-                };
-                work();
-                drop(rest);
-                batch[stage as usize] = members;
-            }
-            count
-        };
-        let ready = self.line.lock().gather();
+    fn serve(&self, batch: &mut Batch<T>, most: usize, hand_over: impl FnOnce(&mut Outbox)) -> usize {
+        self.line.lock().take(most, |member| batch.push(member));
+        let (began, count) = (Instant::now(), batch.len());
+        let look_ahead = |next: Option<&Member<T>>| prefetch::begin(next.map_or(&[], |next| &next.state));
+        look_ahead(batch.first());
         doorbell::batch(|| {
-            let most = most.min(ready);
-            for done in (0..most).step_by(part.max(1)) {
-                count += serve_part(part.min(most - done));
+            for nth in 0..count {
+                look_ahead(batch.get(nth + 1));
+                prefetch::step();
+                batch[nth].poll();
             }
         });
-        trial::count(2, OUTBOX.with_borrow(Outbox::len) as u64);
         let mut line = self.line.lock();
-        batch[2].drain(..).for_each(|member| line.give_back(member));
+        batch.drain(..).for_each(|member| line.give_back(member));
         drop(line);
         OUTBOX.with_borrow_mut(hand_over);
         OUTBOX.with_borrow_mut(Outbox::send);

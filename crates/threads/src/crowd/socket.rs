@@ -16,7 +16,7 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 use super::wishes;
-use crate::prefetch::Lines;
+use crate::prefetch::{self, Lines};
 
 thread_local!(pub(super) static OUTBOX: RefCell<Outbox> = RefCell::default());
 
@@ -54,7 +54,6 @@ impl Outbox {
     }
 
     pub fn send(&mut self) {
-        let began = std::time::Instant::now();
         self.messages.iter().for_each(|(socket, _)| Lines::of(&**socket).prefetch());
         for (socket, place) in self.messages.drain(..) {
             let bytes = &self.bytes[place];
@@ -66,7 +65,6 @@ impl Outbox {
             }
         }
         self.bytes.clear();
-        crate::crowd::trial::count(4, began.elapsed().as_nanos() as u64);
     }
 }
 
@@ -85,9 +83,9 @@ impl Socket {
         }
         OUTBOX.with_borrow_mut(|Outbox { bytes, messages }| {
             let start = bytes.len();
-            crate::prefetch::continue_ahead();
+            prefetch::step();
             append(bytes);
-            crate::prefetch::continue_ahead();
+            prefetch::step();
             messages.push((self.shared.clone(), start..bytes.len()));
         });
         (self.has_queued, self.shared.queued.lock().is_in_outbox) = (true, true);
@@ -133,17 +131,12 @@ impl Socket {
         let _ = self.poll_queued(context, false)?;
         let (tcp, mut taken) = (&self.shared.tcp, None);
         loop {
-            if tcp.poll_read_ready(context)?.is_pending() {
-                if crate::crowd::trial::on(1) {
-                    wishes::resume_with(Lines::behind(tcp, 2, 256));
-                }
-                return Poll::Pending;
-            }
-            crate::prefetch::continue_ahead();
+            ready!(tcp.poll_read_ready(context))?;
+            prefetch::step();
             let read = tcp.try_io(Interest::READABLE, || {
                 let mut room = [MaybeUninit::uninit(); MOST];
                 let ((bytes, unused), _) = recv(tcp, &mut room, RecvFlags::empty())?;
-                crate::prefetch::continue_ahead();
+                prefetch::step();
                 taken = Some(take(bytes));
                 // A short read has emptied the socket, and saying so saves the call that would find that out.
                 if unused.is_empty() { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }

@@ -9,24 +9,6 @@ use tokio::sync::oneshot;
 
 use super::*;
 
-#[tokio::test]
-async fn a_batch_finishes_each_stage_before_any_member_begins_the_next() {
-    let (crowd, steps) = (Crowd::default(), &Mutex::new(String::new()));
-    for _ in 0..3 {
-        let member = async move {
-            resume_by_reading();
-            tokio::task::yield_now().await;
-            for (stage, letter) in [(Stage::Read, 'r'), (Stage::Run, 'x')] {
-                reach(stage).await;
-                steps.lock().push(letter);
-            }
-        };
-        crowd.add(Box::pin(member), Vec::new());
-    }
-    crowd.run().await;
-    assert_eq!(*steps.lock(), "rrrxxx");
-}
-
 async fn socket_and_peer() -> (Socket, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -110,9 +92,7 @@ async fn spares_share_a_long_line_and_lose_no_wake_up() {
         let (batons, ran) = (batons.clone(), ran.clone());
         let member = async move {
             loop {
-                resume_by_reading();
                 batons[own].acquire().await.unwrap().forget();
-                reach(Stage::Run).await;
                 batons[(own + 7) % batons.len()].add_permits(1);
                 tokio::task::yield_now().await;
                 if ran.send(std::thread::current().id()).is_err() {
