@@ -58,3 +58,5 @@ run, because one update in a hundred is a range transfer with more statements, a
 The next step that we can see is for the gateway to ask for confirmations beside its request. That would save two of a read's four hops, or about a tenth of an update.
 
 [A later entry](the-gateways-cost.md) changed the last stage, the size of a pass and the work of the spares.
+
+The stages were [later removed](paced-prefetch.md).
