@@ -23,9 +23,11 @@ pub struct Placer {
 
 /// The store that a shard was on, and whether it is the first choice among equals or the last.
 #[derive(Clone, Copy)]
-pub(crate) struct Former {
+pub(crate) struct Former<'a> {
     pub store: NodeId,
     pub is_preferred: bool,
+    /// How many shards each of its possible successors has yet to rebuild.
+    pub backlogs: &'a BTreeMap<NodeId, usize>,
 }
 
 impl Segments {
@@ -86,6 +88,7 @@ impl Placer {
                 company,
                 !is_in_set,
                 former.map(|former| (former.store == node.id) != former.is_preferred),
+                former.and_then(|former| former.backlogs.get(&node.id)),
                 lot(if is_in_set || set.is_empty() { segment.0 } else { number as u64 }, node.id),
             )
         });

@@ -37,6 +37,7 @@ calls! {
     0x30b Forward => Option<Result<()>>,
     0x30c HasFile => bool,
     0x30d HasStalled => bool,
+    0x30e Backlog => usize,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -80,6 +81,10 @@ pub struct HasFile(pub ShardRef);
 /// Has the store's disk stopped finishing its writes of shards?
 #[derive(Serialize, Deserialize)]
 pub struct HasStalled;
+
+/// How many calls of [`Restore`] has the store yet to answer?
+#[derive(Serialize, Deserialize)]
+pub struct Backlog;
 
 /// Raw bytes of a shard, end to end. The caller checks them.
 #[derive(Serialize, Deserialize)]

@@ -1,9 +1,13 @@
 //! Bringing a shard to a new store: from the store that has it, or else from four others. Its owner only asks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lg_mux::Lane;
 use lg_shard::coding::DATA;
 use lg_types::cluster::Member;
@@ -12,7 +16,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::descriptor::Extent;
-use crate::protocol::{Forward, HasFile, HasStalled, Restore};
+use crate::protocol::{Backlog, Forward, HasFile, HasStalled, Restore};
 use crate::rebuild::BULK_PATIENCE;
 use crate::store::{another_run, stalled_disk};
 use crate::writer::no_answer;
@@ -30,6 +34,7 @@ pub(crate) struct Transfers {
     /// Tablets that share a segment ask for the same shard, and take turns here.
     segments: [Mutex<()>; SEGMENT_LOCKS],
     restores: Semaphore,
+    backlog: AtomicUsize,
     forwards: Semaphore,
     inbound: Pacer,
     outbound: Pacer,
@@ -40,6 +45,7 @@ impl Default for Transfers {
         Transfers {
             segments: std::array::from_fn(|_| Mutex::default()),
             restores: Semaphore::new(MAX_RESTORES),
+            backlog: AtomicUsize::new(0),
             forwards: Semaphore::new(MAX_FORWARDS),
             inbound: Pacer::default(),
             outbound: Pacer::default(),
@@ -55,9 +61,16 @@ impl Segments {
             if boot != this.host.boot {
                 return responder.reply(&Err(another_run()));
             }
-            this.host
-                .clone()
-                .spawn_upkeep(async move { responder.reply(&this.restore(&segment, position).await) });
+            this.transfers.backlog.fetch_add(1, Relaxed);
+            this.host.clone().spawn_upkeep(async move {
+                responder.reply(&this.restore(&segment, position).await);
+                this.transfers.backlog.fetch_sub(1, Relaxed);
+            });
+        });
+        let weak = Arc::downgrade(self);
+        self.net.serve(move |_, Backlog, responder| {
+            let Some(this) = weak.upgrade() else { return };
+            responder.reply(&this.transfers.backlog.load(Relaxed));
         });
         let weak = Arc::downgrade(self);
         self.net.serve(move |_, Forward { segment, position, to }, responder| {
@@ -74,6 +87,21 @@ impl Segments {
     /// Whether several tablets have rows in the segment, since a split.
     fn is_shared(&self, segment: &Segment) -> bool {
         self.control.map().tablets_in(segment.table, &segment.range()).nth(1).is_some()
+    }
+
+    /// Those of the stores that could rebuild this shard. A new store is a spare of nearly all its sets' segments,
+    /// and by lot alone every owner would soon be waiting for it, or for a slow one.
+    pub(crate) async fn backlogs(&self, segment: &Segment, position: usize) -> BTreeMap<NodeId, usize> {
+        // Tablets that share a segment must pick the same store, so that it is rebuilt once.
+        if self.is_shared(segment) {
+            return BTreeMap::new();
+        }
+        let ask = |store| async move {
+            let answer = timeout(ASK_AGAIN, self.ask(store, Lane::Commit, &Backlog)).await;
+            (store, answer.ok().and_then(Result::ok).unwrap_or(usize::MAX))
+        };
+        let asks = join_all(self.placer(&self.control.map()).spares(segment, position).map(ask));
+        asks.await.into_iter().collect()
     }
 
     /// Whether the shard's store answers, and has a file for it, sound or not.

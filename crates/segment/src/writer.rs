@@ -52,6 +52,7 @@ enum Source {
     /// Its present store if that `has_file`, or else the other shards.
     Stores {
         has_file: bool,
+        backlogs: BTreeMap<NodeId, usize>,
     },
 }
 
@@ -96,7 +97,9 @@ impl Segments {
     ) -> Result<Segment> {
         let mut sources = BTreeMap::new();
         for &position in positions {
-            sources.insert(position, Source::Stores { has_file: self.has_file(segment, position).await });
+            let has_file = self.has_file(segment, position).await;
+            let backlogs = if has_file { BTreeMap::new() } else { self.backlogs(segment, position).await };
+            sources.insert(position, Source::Stores { has_file, backlogs });
         }
         self.place(segment.clone(), sources, aim, sent, Lane::Background).await
     }
@@ -131,8 +134,8 @@ impl Segments {
                 // there would bring four times its disk through one link.
                 let former = match *body {
                     Source::Body(_) => None,
-                    Source::Stores { has_file } => {
-                        Some(Former { store: labelled.stores[position], is_preferred: has_file })
+                    Source::Stores { has_file, ref backlogs } => {
+                        Some(Former { store: labelled.stores[position], is_preferred: has_file, backlogs })
                     }
                 };
                 shunned.extend(late);
@@ -184,7 +187,7 @@ impl Segments {
                         Source::Body(body) => {
                             self.put(labelled, position, to, body, lane, uses_reserve).await
                         }
-                        Source::Stores { has_file } => {
+                        Source::Stores { has_file, .. } => {
                             self.transfer(labelled, position, has_file, to, is_last_resort).await
                         }
                     }

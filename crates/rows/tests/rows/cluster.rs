@@ -31,7 +31,7 @@ pub struct Cluster {
     /// They run on node 1, which no test stops.
     pub tablets: Arc<Mutex<Vec<(KeyRange, Rows)>>>,
     pub layout: Arc<Layout>,
-    config: Config,
+    pub config: Config,
     seed: u64,
     started: tokio::time::Instant,
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use lg_rows::Config;
 use lg_types::cluster::{NodePlan, NodeState, PlacementEdit};
 use lg_types::{NodeId, Timestamp};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::cluster::{Cluster, SECOND, Table};
+use crate::cluster::{Cluster, SECOND, Table, key};
 
 const DISK: u64 = 1 << 40;
 
@@ -82,6 +82,27 @@ async fn a_wiped_node_is_rebuilt_by_many_and_then_refilled() {
     assert_even_and_at_rest(&cluster, &table).await;
     assert!((lost / 2..=lost).contains(&rebuilt(&cluster).sum()));
     assert!(rebuilt(&cluster).filter(|bytes| *bytes > 0).count() >= 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_goes_round_a_store_that_is_behind_with_another() {
+    let config = Config { tidy_after: 10_000 * SECOND, rebuild_after: Duration::ZERO, ..Config::tiny() };
+    let mut cluster = Cluster::start(1, config).await;
+    cluster.split_last(2000);
+    cluster.load(0..4000, &mut Table::new()).await;
+    cluster.control.place(PlacementEdit::Pause(true));
+    cluster.settle(20).await;
+    cluster.config.segments.repair_rate = 1;
+    add(&mut cluster, 9..=9, DISK).await;
+    cluster.kill(NodeId(7));
+    let rebuild = async |id| {
+        while let Some(job) = cluster.with(&key(id), |rows| rows.maintain(&cluster.control.map())) {
+            cluster.finish(&key(id), job).await.unwrap();
+        }
+        cluster.with(&key(id), |rows| rows.trouble(&cluster.control.map()))
+    };
+    assert!(timeout(10 * SECOND, rebuild(0)).await.is_err());
+    assert_eq!(timeout(10 * SECOND, rebuild(2000)).await, Ok(None));
 }
 
 #[tokio::test(start_paused = true)]
