@@ -34,6 +34,10 @@ const MAX_NOISE_MICROS: f64 = 8000.0;
 const BURST_MICROS: f64 = TARGET_MICROS / 6.0;
 /// The least on a link that has shown that it carries this much without a long queue.
 const FLOOR: f64 = 6.0 * PACKET_BYTES as f64;
+/// On a fast link the floor rises with the queue, while its bytes could make only this part of that, and no more
+/// than this long a one. To hold back more would stall every query that needs this node, and hardly shorten the queue.
+const OWN_PART: f64 = 0.25;
+const MAX_OWN_MICROS: f64 = 2000.0;
 /// A renewal meets up to eight queues. Only one that is this long takes the limit under its floor, down to a packet.
 const LONG_QUEUE_MICROS: f64 = 20_000.0;
 /// A queue is taken for foreign this much a round, so that a passing one is not; and then this part is kept each round.
@@ -120,6 +124,11 @@ impl Limit {
     pub fn micros_a_mib(&self, now: u64) -> u64 {
         let is_fresh = now - self.round.start < 1_000_000;
         if is_fresh { self.queueing.saturating_mul(1 << 20) / self.bytes() } else { 0 }
+    }
+
+    /// How long bytes count as in flight, with the queues both ways.
+    pub fn flight_micros(&self) -> u64 {
+        self.round_trip + 2 * self.queueing.min(LONG_QUEUE_MICROS as u64)
     }
 
     /// Somebody had to wait. Otherwise a short queue says nothing about a higher limit.
@@ -212,13 +221,15 @@ impl Limit {
         let believed =
             if is_at_bottom { self.foreign + FOREIGN_STEP_MICROS } else { self.foreign * FOREIGN_KEPT };
         self.foreign = believed.min(queueing);
+        let own_queue = (OWN_PART * queueing).min(MAX_OWN_MICROS) / lg_threads::local_nodes() as f64;
+        let floor = FLOOR.max(self.best_rate * own_queue);
         let least = match was_full {
             _ if shortest > LONG_QUEUE_MICROS.max(1.25 * self.foreign) => packet,
             true if self.is_starting => (2.0 * before).min(START),
             // The queue may yet prove to be its own, and that shows only a round later.
             true if self.foreign > LONG_QUEUE_MICROS => (before + packet / 2.0).min(FLOOR),
-            true => (MAX_GROWTH * before).min(FLOOR),
-            false => before.min(FLOOR),
+            true => (MAX_GROWTH * before).min(floor),
+            false => before.min(floor),
         };
         if self.is_serving { least.max(FLOOR) } else { least }
     }
@@ -247,6 +258,44 @@ mod tests {
             let queueing = if arrival % 3 == 0 { 2000 } else { 25_000 + arrival * 7919 % 35_000 };
             limit.observe(PACKET_BYTES, &News { queueing, ..News::default() }, arrival * 15_000);
             assert!(arrival < 200 || !limit.is_thin(), "{} bytes", limit.bytes());
+        }
+    }
+
+    /// It has carried 100 bytes a microsecond, for a second.
+    fn on_a_fast_link() -> (Limit, u64) {
+        let mut limit = Limit::default();
+        for arrival in 1..=10_000 {
+            limit.was_reached();
+            limit.observe(10_000, &News { queueing: limit.bytes() / 100, ..News::default() }, arrival * 100);
+        }
+        (limit, 1_000_000)
+    }
+
+    #[test]
+    fn a_queue_that_its_own_bytes_cannot_explain_does_not_stall_a_fast_link() {
+        let (mut limit, start) = on_a_fast_link();
+        for arrival in 1..=3000 {
+            limit.was_reached();
+            limit.observe(
+                PACKET_BYTES,
+                &News { queueing: 15_000, ..News::default() },
+                start + arrival * 1000,
+            );
+        }
+        assert!((190_000..=200_000).contains(&limit.bytes()), "{} bytes", limit.bytes());
+    }
+
+    #[test]
+    fn a_fast_link_that_turns_slow_keeps_no_long_queue() {
+        for bytes_a_micro in [0.125, 1.25, 12.5] {
+            let (mut limit, mut now) = on_a_fast_link();
+            while now < 60_000_000 {
+                now += (PACKET_BYTES as f64 / bytes_a_micro) as u64;
+                let queueing = (limit.bytes() as f64 / bytes_a_micro) as u64;
+                limit.was_reached();
+                limit.observe(PACKET_BYTES, &News { queueing, ..News::default() }, now);
+                assert!(now < 30_000_000 || queueing < 40_000, "{queueing} µs at {bytes_a_micro} bytes a µs");
+            }
         }
     }
 
