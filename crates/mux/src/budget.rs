@@ -267,7 +267,7 @@ impl Budget {
 
     pub fn note_turn(&mut self, micros: u64, now: u64) {
         match self.limit.is_serving {
-            true => self.ration.note_turn(micros, self.limit.bytes(), self.limit.round_trip, now),
+            true => self.ration.note_turn(micros, self.limit.bytes(), self.limit.flight_micros(), now),
             false => self.ration = Ration::default(),
         }
     }

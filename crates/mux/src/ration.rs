@@ -8,7 +8,7 @@
 const TURN_MICROS: u64 = 1000;
 /// With turns of a millisecond, about 10 MB/s each way, for a twentieth of the thread.
 const FLOOR: u64 = 32 << 10;
-/// That rate in bytes a microsecond, which a long path needs more bytes in flight to reach.
+/// That rate in bytes a microsecond, which a long or crowded path needs more bytes in flight to reach.
 const FLOOR_RATE: u64 = 10;
 /// A change shows within a few turns.
 const ROUND_MICROS: u64 = 10_000;
@@ -29,7 +29,7 @@ impl Ration {
     }
 
     /// Notes a turn of a node that is serving. `limit` is what its link allows.
-    pub fn note_turn(&mut self, micros: u64, limit: u64, round_trip: u64, now: u64) {
+    pub fn note_turn(&mut self, micros: u64, limit: u64, flight_micros: u64, now: u64) {
         // One stall says nothing of bulk.
         let micros = micros.min(2 * TURN_MICROS);
         (self.sum, self.squares) = (self.sum + micros, self.squares + micros * micros);
@@ -39,7 +39,7 @@ impl Ration {
         let bytes = self.bytes().min(limit);
         let bytes = if self.squares > self.sum * TURN_MICROS { bytes - bytes / 4 } else { bytes + bytes / 8 };
         *self = Ration {
-            bytes: Some(bytes.max(FLOOR + FLOOR_RATE * round_trip)),
+            bytes: Some(bytes.max(FLOOR + FLOOR_RATE * flight_micros)),
             since: now,
             sum: 0,
             squares: 0,
