@@ -226,7 +226,7 @@ struct Pool {
     rng: RefCell<Rng>,
     /// One for each node with `--route`, and otherwise one for all.
     queues: Vec<Queue>,
-    /// Connections that wait, less the orders that are queued.
+    /// How many more orders it may queue: without `--route`, as many as connections wait.
     free: Cell<usize>,
     freed: Notify,
     outcomes: RefCell<Outcomes>,
@@ -239,7 +239,9 @@ impl Pool {
         let queues = 0..if job.options.route { job.options.url.len() } else { 1 };
         let queues =
             queues.map(|_| Queue { orders: RefCell::default(), permits: Semaphore::new(0) }).collect();
-        let (free, freed, outcomes) = Default::default();
+        // Or the orders that wait for one node would hold up those for the others.
+        let free = Cell::new(if job.options.route { usize::MAX / 2 } else { 0 });
+        let (freed, outcomes) = Default::default();
         Rc::new(Pool { job, signals, rng, queues, free, freed, outcomes })
     }
 
@@ -278,7 +280,7 @@ impl Pool {
             let due = std::iter::from_fn(|| arrivals.take(until, per_second, &mut self.rng.borrow_mut()));
             for arrival in due.take(self.free.get()) {
                 let order = self.draw();
-                let owner = self.job.options.route.then(|| routes.of(order, self.job.ledger.newest()));
+                let owner = self.job.options.route.then(|| routes.of(order, self.queues.len()));
                 let queue = &self.queues[owner.unwrap_or(0)];
                 queue.orders.borrow_mut().push_back((arrival, order));
                 self.free.update(|free| free - 1);

@@ -25,12 +25,13 @@ impl Routes {
     }
 
     /// The node's position among the URLs.
-    pub fn of(&self, order: Order, newest: u64) -> usize {
+    pub fn of(&self, order: Order, nodes: usize) -> usize {
         match order {
             Order::Update { id, .. } | Order::Transfer { first: id, .. } | Order::Track { id } => {
                 self.shipments.borrow().of(id)
             }
-            Order::Insert { .. } => self.shipments.borrow().of(newest),
+            // Its key is not known yet, and one node's connections could not carry them all.
+            Order::Insert { .. } => fastrand::usize(..nodes),
             Order::CountScan { hub } => self.hubs.borrow().of(hub),
         }
     }
