@@ -27,7 +27,8 @@ def check(record: Record) -> Violations:
                 yield "xact-status", f"{op} has an id that was given out before"
             truth[op["xid"]] = "committed" if times[entry] and attempts[entry] is op else "aborted"
     yield from check_statuses(record.ok("status"), truth)
-    yield from check_audits(record.ok("audit"), saved)
+    copies = [op for op in record.ok("page", "revisit") if "rows" in op.data]
+    yield from check_audits(record.ok("audit") + copies, saved)
 
 
 def check_statuses(questions: list[Op], truth: dict[int, str]) -> Violations:
@@ -51,7 +52,7 @@ def check_audits(audits: list[Op], saved: dict[str, list[Op]]) -> Violations:
             continue
         cuts.append((cut.total(), cut, audit))
         for series, ends in acks.items():
-            if cut[series] < bisect.bisect_left(ends, audit.start):
+            if audit.data.get("current", True) and cut[series] < bisect.bisect_left(ends, audit.start):
                 yield "stale-read", f"{audit} saw only {cut[series]} entries of {series}"
 
     # In order of size, each snapshot must hold the one before it; the balances follow along.

@@ -6,13 +6,15 @@ from record import Op, Record, Violations
 
 def check(record: Record) -> Violations:
     start = Op("load", 0, 0, "ok", data={"state": ABSENT, "size": 0}, commit_sent=0)
-    writes = [start, *record.of("load")]
     for op in record.ok("load"):
         if op.data.get("duplicate"):
             yield "unique-index", f"{op} repeats a key"
+    yield from check_register([start, *record.of("load")], record.ok("look"))
 
+
+def check_register(writes: list[Op], looks: list[Op]) -> Violations:
     known = [(op.end, index) for index, op in enumerate(writes) if op.ok and op.may_be_saved]
-    for look in sorted(record.ok("look"), key=lambda op: op.end):
+    for look in sorted(looks, key=lambda op: op.end):
         same = [index for index, op in enumerate(writes) if op["state"] == look["state"] and op.start < look.end]
         saved = [index for index in same if writes[index].may_be_saved]
         oldest = max((index for since, index in known if since < look.start), default=0)

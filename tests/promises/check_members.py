@@ -1,9 +1,10 @@
-"""Checks what the cluster did about removals, foreign disks and wrong dates. Other checks cover the data."""
+"""Checks what the cluster did about removals, foreign disks, wrong dates and rollouts. Other checks cover the data."""
 
 from record import Record, Violations
 from upheavals import EARLIER
 
 FOREIGN = 5  # the exit code of a node whose disk is another cluster's
+LONG_READ = 5  # seconds after which a node that is stopping may fail it
 
 
 def check(record: Record) -> Violations:
@@ -18,6 +19,13 @@ def check(record: Record) -> Violations:
             yield "foreign-disk-altered", str(op)
         if op.data.get("unnamed"):
             yield "clock-unnamed", str(op)
+        if op.data.get("finalized_early"):
+            yield "finalized-early", str(op)
+    for step in record.of("handover"):
+        for op in record.ops:
+            meanwhile = step.start < op.start < step.end and op.node != step.node
+            if meanwhile and op.outcome in ("40003", "58000", "72000") and op.end - op.start < LONG_READ:
+                yield "restart-failed-request", f"{op} during {step}"
     for op in record.ok("earlier"):
         if op["rows"][0][0] != EARLIER:
             yield "foreign-data-lost", str(op)

@@ -7,7 +7,7 @@ DOCUMENTED = {"55L01", "55P03", "40001", "40P01", "40003", "58000", "72000"}
 
 def documented(op: Op, faults: list[Op]) -> bool:
     if op.outcome in ("broken", "57P01"):  # only a node that a fault has ended may drop its clients
-        return any(op.node in fault["ended"] and fault.start < op.end for fault in faults)
+        return any(op.node in f["ended"] and f.start < op.end and op.connected < f.end for f in faults)
     return (
         op.outcome in DOCUMENTED
         or op.outcome in op.data.get("expected", [])

@@ -22,6 +22,7 @@ class Client:
         self.connection: psycopg.Connection[Any] | None = None
         self.node = 0
         self.ids = 0
+        self.connected = 0.0
 
     def sibling(self, suffix: str) -> "Client":
         return Client(self.name + suffix, self.urls, self.record, self.seed)
@@ -46,6 +47,7 @@ class Client:
     def connect(self) -> psycopg.Connection[Any]:
         while not self.connection:
             self.node = self.random.randrange(len(self.urls)) + 1
+            self.connected = time.monotonic()
             try:
                 url = psycopg.conninfo.make_conninfo(self.urls[self.node - 1], **self.login())
                 self.connection = psycopg.connect(url, autocommit=True, connect_timeout=2)
@@ -94,6 +96,7 @@ class Client:
         """Records the block as one operation. A database error ends the block and becomes the outcome."""
         connection = self.connect()
         op = self.record.begin(kind, self.node, **data)
+        op.connected = self.connected
         try:
             yield op
         except psycopg.Error as error:

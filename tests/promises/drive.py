@@ -1,20 +1,24 @@
 """One run: loads the tables, runs the clients through one fault after another, and reads what is left."""
 
+import contextlib
+import functools
 import threading
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import cargo
 import chains
 import ledger
 import links
 import loads
+import mirrors
 import names
 import tide
 from client import Client
 from cluster import Cluster, Lab
 from mixes import Mix, Workload
+from record import Op
 from upheavals import Upheavals
 
 PATIENCE = 90  # seconds to recover from a fault; the documented waits are 20 s each
@@ -100,22 +104,24 @@ class Load:
 
     def complete(self, workload: Workload) -> None:
         final = self.record.begin("ending")
-        reader = spawn(workload, self.admin.sibling(""), threading.Event())
+        reader = spawn(workload, self.admin.sibling(self.admin.new_id()), threading.Event())
         reader.join(PATIENCE)
         if not reader.is_alive():
             final.finish("ok")
 
 
-def restore(cluster: Cluster) -> bool:
-    """Replaces the cluster by a new one, made from its backup."""
+def restore(cluster: Cluster, archived: bool) -> bool:
+    """Replaces the cluster by a new one, made from its archive or a backup."""
     op, backup = cluster.record.begin("restore"), str(cluster.directory / "backup")
     try:
-        cluster.command("backup", backup)
+        if not archived:
+            cluster.command("backup", backup)
         cluster.end(cluster.members)
         for node in cluster.members:
             cluster.node_directory(node).rename(cluster.directory / f"before-restore-{node}")
         cluster.start()
-        cluster.command("restore", backup)
+        source = mirrors.archive(cluster, "restore") if archived else ["restore", backup]
+        cluster.run(*source, "--dir", str(cluster.directory))
     except RuntimeError as error:
         op.finish("refused", str(error))
     else:
@@ -131,22 +137,39 @@ def use_restored(client: Client) -> Iterator[None]:
             yield
 
 
+def inflict(cluster: Cluster, faults: Upheavals, mix: Mix, seconds: float) -> None:
+    def schedule() -> Iterator[tuple[Callable[[Op], None], int]]:
+        plan: list[tuple[Callable[[Op], None], int]] = []
+        while time.monotonic() < deadline:
+            plan = plan or faults.plan(isinstance(cluster, Lab), mix.often, mix.faults)
+            yield plan.pop()
+        yield from ((getattr(faults, name), count) for name, count in mix.finale)
+
+    deadline, coming = time.monotonic() + seconds, schedule()
+    while recover(cluster, mix) and (fault := next(coming, None)):
+        faults.linger(0, 3)
+        op = faults.strike(*fault)
+        print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
+        if not op.ok:
+            break
+
+
 def drive(cluster: Cluster, faults: Upheavals, mix: Mix, seconds: float, seed: int) -> None:
     if mix.earlier_cluster:
         faults.shelve_disks()
     cluster.start()
-    load = Load(cluster, mix, seed)
+    load, await_archive = Load(cluster, mix, seed), functools.partial(mirrors.await_archive, cluster)
     links.watch(cluster.record, cluster.pids, faults.mbit, mix.calm)
-    plan, deadline = faults.plan(isinstance(cluster, Lab), mix.often, mix.faults), time.monotonic() + seconds
-    while recover(cluster, mix) and time.monotonic() < deadline:
-        faults.linger(0, 3)
-        op = faults.strike(*plan.pop())
-        print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
-        if not op.ok:
-            break
-        plan = plan or faults.plan(isinstance(cluster, Lab), mix.often, mix.faults)
-    load.finish()
-    if mix.restores and restore(cluster):
+    with contextlib.ExitStack() as following:
+        if mix.archived:
+            following.enter_context(mirrors.followed(cluster))
+            load.complete(await_archive)
+            following.callback(load.complete, await_archive)
+        inflict(cluster, faults, mix, seconds)
+        load.finish()
+    for _ in range(mirrors.MOMENTS if mix.archived else 0):
+        load.complete(functools.partial(mirrors.revisit, cluster))
+    if (mix.restores or mix.archived) and restore(cluster, mix.archived):
         load.complete(use_restored)
     if mix.earlier_cluster and faults.strike(faults.revive_earlier, 0).ok:
         load.complete(lambda client: client.read_until_ok("earlier", "SELECT count(DISTINCT id) FROM earlier"))

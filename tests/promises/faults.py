@@ -82,18 +82,24 @@ class Faults:
         self.linger(0, 2)
         self.cluster.start()
 
-    def roll_back(self, op: Op, killed: list[int] | None = None) -> None:
-        for node in op["nodes"]:
+    def copy_disks(self, nodes: list[int]) -> None:
+        for node in nodes:
             self.cluster.send([node], signal.SIGSTOP)
             time.sleep(0.05)
             subprocess.run(["cp", "-a", self.cluster.node_directory(node), self.scratch / f"old-{node}"], check=True)
             self.cluster.send([node], signal.SIGCONT)
-        self.linger(2, 5)
-        self.end(op, killed or op["nodes"])
-        for node in op["nodes"]:
+
+    def put_back(self, nodes: list[int]) -> None:
+        for node in nodes:
             shutil.rmtree(self.cluster.node_directory(node))
             shutil.move(self.scratch / f"old-{node}", self.cluster.node_directory(node))
         self.cluster.start()
+
+    def roll_back(self, op: Op, killed: list[int] | None = None) -> None:
+        self.copy_disks(op["nodes"])
+        self.linger(2, 5)
+        self.end(op, killed or op["nodes"])
+        self.put_back(op["nodes"])
 
     def blackout(self, op: Op) -> None:
         """Every node dies, and two come back with old disks."""

@@ -12,6 +12,7 @@ import drums
 import kin
 import ledger
 import loads
+import mirrors
 import names
 import orders
 import parcels
@@ -20,6 +21,7 @@ import roles
 import rules
 import tide
 import twins
+import yard
 from client import Client
 from upheavals import TIMER
 
@@ -31,7 +33,7 @@ class Mix:
     clients: dict[Workload, int]
     work: list[str]  # the operations that must succeed again after each fault
     calm: float = 0  # seconds before the first fault, in which the lab's links are watched
-    often: Literal["fill", "kill", "drain"] | None = None  # a fault that comes before each of the others
+    often: Literal["fill", "kill", "drain", "mingle"] | None = None  # a fault that comes before each of the others
     schema: list[str] = dataclasses.field(default_factory=list)  # tables that other mixes lack
     endings: list[Workload] = dataclasses.field(default_factory=list)  # read those tables at the end
     node_flags: list[str] = dataclasses.field(default_factory=list)
@@ -39,6 +41,12 @@ class Mix:
     zones: int = 0  # if any, the faults strike whole zones
     faults: list[tuple[str, int]] = dataclasses.field(default_factory=list)  # instead of the usual, with their sizes
     restores: bool = False  # whether the run ends with a backup, and its restore
+    archived: bool = False  # whether an archive follows the run, and is restored at its end
+    finale: list[tuple[str, int]] = dataclasses.field(default_factory=list)  # faults that come last, in this order
+
+    @property
+    def loopback_only(self) -> bool:
+        return bool(self.small_disk or self.faults or self.finale or self.archived)
 
     @property
     def earlier_cluster(self) -> bool:
@@ -148,6 +156,22 @@ MIXES = {
         schema=kin.SCHEMA,
         endings=[kin.read_all],
     ),
+    "yard": Mix(
+        FEW | {yard.clearer: 1, yard.stacker: 1, yard.toucher: 3, yard.builder: 1, yard.guard: 3},
+        [*WORK, "restack", "touch", "patrol"],
+        schema=yard.SCHEMA,
+        endings=[yard.read_all],
+    ),
+    "mirrors": Mix(
+        FEW | {ledger.teller: 8, mirrors.subscriber: 2, mirrors.newcomer: 1, mirrors.timekeeper: 1},
+        [*WORK, "page", "moment"],
+        schema=mirrors.SCHEMA,
+        archived=True,
+    ),
+    "upgrade": Mix(
+        CONTENDED, WORK, often="mingle", finale=[("finalize", 8), ("wipe", 2), ("blackout", 2), ("pause", 2)]
+    ),
+    "secrets": Mix(CONTENDED, WORK, faults=[("rekey", 0), ("rekey", 0), ("rekey", 2), ("rekey", 8)]),
     "stalls": Mix(
         FEW | {rules.weigher: 3, rules.tipper: 1, rules.inspector: 1, roles.warden: 1, roles.guest: 8},
         [*WORK, "weigh", "tip", "permit", "visit"],

@@ -24,6 +24,7 @@ class Op:
     data: dict[str, Any] = dataclasses.field(default_factory=dict)
     message: str = ""
     commit_sent: float | None = None  # when the COMMIT, or the one statement that commits itself, was sent
+    connected: float = 0  # when its connection was begun
 
     def __getitem__(self, name: str) -> Any:
         return self.data[name]

@@ -12,6 +12,7 @@ import check_kin
 import check_ledger
 import check_loads
 import check_members
+import check_mirrors
 import check_names
 import check_orders
 import check_parcels
@@ -19,6 +20,7 @@ import check_rules
 import check_service
 import check_tide
 import check_twins
+import check_yard
 import links
 from feeder import key_at
 from record import Op, Record, Violations
@@ -37,6 +39,8 @@ def violations(record: Record) -> Violations:
     yield from check_berths.check(record)
     yield from check_twins.check(record)
     yield from check_kin.check(record)
+    yield from check_yard.check(record)
+    yield from check_mirrors.check(record)
     yield from check_members.check(record)
     yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:

@@ -16,7 +16,7 @@ from faults import link
 from mixes import MIXES
 from record import Record
 from report import report
-from upheavals import Upheavals
+from rollouts import Rollouts
 from zones import ZoneFaults
 
 LABS = Path("/var/lib/leasegrid-lab")
@@ -36,13 +36,13 @@ def arguments() -> argparse.Namespace:
     args = parser.parse_args()
     if MIXES[args.mix].calm and not args.lab:
         parser.error(f"--mix {args.mix} needs --lab")
-    if (MIXES[args.mix].small_disk or MIXES[args.mix].faults) and args.lab:
+    if MIXES[args.mix].loopback_only and args.lab:
         parser.error(f"--mix {args.mix} runs only on loopback")
     return args
 
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
-    faults = (ZoneFaults if cluster.zones else Upheavals)(cluster, out, args.seed, args.mbit)
+    faults = (ZoneFaults if cluster.zones else Rollouts)(cluster, out, args.seed, args.mbit)
     try:
         drive(cluster, faults, MIXES[args.mix], args.seconds, args.seed)
     finally:

@@ -11,11 +11,13 @@ from check_cargo import EXPECTED
 from feeder import key_at
 from ledger import ACCOUNTS
 from loads import ABSENT, EMPTY
+from mirrors import Mirror
 from record import Op, Record
 from remote import add_outside_events
 from report import violations
 from rules import SCALES
 from upheavals import EARLIER
+from yard import CLEARED, KEPT, SLOTS
 
 Ops = dict[str, Op]
 
@@ -186,6 +188,15 @@ def honest() -> Ops:
         "earlier": op("earlier", 100, rows=[[EARLIER]]),
         "wrong date": op("fault", 63, ended=[], unnamed=[]),
         "restore": op("restore", 100),
+        "page": op("page", 3, rows=audit(3)["rows"], current=False, following=True),
+        "revisit": op("revisit", 99, rows=audit(3, "s")["rows"], current=False, entries=[1, 1]),
+        "restack": op("restack", 1, bay=KEPT, state=2, size=SLOTS),
+        "clear": op("restack", 1, bay=CLEARED, state=EMPTY, size=SLOTS),
+        "touch": op("touch", 1),
+        "patrol": op("patrol", 2, bay=KEPT, state=2, rows=[[2, SLOTS, SLOTS * (SLOTS + 1) // 2]], touches=1),
+        "empty patrol": op("patrol", 2, bay=CLEARED, state=EMPTY),
+        "mingle": op("fault", 64, ended=[], finalized_early=False),
+        "handover": Op("handover", 64, 65, "ok", node=2),
         "recovery": op("recovery", 50),
     }
 
@@ -365,6 +376,24 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("lost-write", change("census", indexes=0)),
     ("refused-write-saved", change("census", build="23505")),
     ("false-holder", change("prospect", token=None)),
+    ("stale-read", change("page", current=True)),
+    ("not-a-snapshot", change("page", rows=audit(3, "s")["rows"][1:])),
+    ("read-of-unsaved", change("page", rows=audit(3, "u")["rows"])),
+    ("feed-broken", change("page", outcome="72000")),
+    ("not-a-snapshot", change("revisit", rows=audit(3, "s")["rows"][:-1])),
+    ("wrong-moment", change("revisit", entries=[2, 2])),
+    ("wrong-moment", change("revisit", entries=[0, 0])),
+    ("stale-read", change("empty patrol", state=1)),
+    ("refused-write-saved", change("restack", outcome="40001")),
+    ("partial-or-duplicate-rows", change("patrol", rows=[[2, 1, 1], [1, SLOTS - 1, 0]])),
+    ("lost-write", change("patrol", touches=0)),
+    ("write-applied-twice", change("patrol", touches=2)),
+    ("finalized-early", change("mingle", finalized_early=True)),
+    ("restart-failed-request", add(op("echo", 64.2, "58000"))),
+    (
+        "undocumented-error",
+        lambda ops: ops.update(kill=op("fault", 70, ended=[1]), echo=Op("echo", 72, 73, "broken", 1, connected=71)),
+    ),
     ("slow-renewals", flood(0.21)),
     ("links-not-saturated", flood(0.01, share=0.5)),
 ]
@@ -407,3 +436,15 @@ def test_outside_faults_and_gauges_are_checked(ended: list[int], busy: float, ex
     samples = [json.dumps([1000 + tick / 2, 0, tick * 62_500 * busy]) for tick in range(100)]
     add_outside_events(record, [json.dumps(fault)], [samples], mbit=1)
     assert {name for name, _ in violations(record)} == expected
+
+
+@pytest.mark.parametrize(("kind", "commit", "flaws"), [("u", 8, set()), ("c", 8, {"intact"}), ("u", 7, {"ordered"})])
+def test_a_mirror_notices_repeated_and_late_changes(kind: str, commit: int, flaws: set[str]) -> None:
+    def page(kind: str, commit: int) -> str:
+        line = {"op": kind, "after": {"id": 0, "balance": 1}, "source": {"table": "payers", "commit": str(commit)}}
+        return json.dumps(line) + "\n" + json.dumps({"cursor": "c", "resolved": str(commit + 2)})
+
+    mirror, second = Mirror(), op("page", 2)
+    mirror.apply(op("page", 1), page("r", 5))
+    mirror.apply(second, page(kind, commit))
+    assert {name for name in ("intact", "ordered") if not second[name]} == flaws

@@ -42,6 +42,10 @@ class Upheavals(Faults):
         if not within(PATIENCE, lambda: all(self.cluster.states().get(node) in wanted for node in nodes)):
             raise RuntimeError(f"nodes {nodes} are not all {wanted}: {self.cluster.states()}")
 
+    def await_health(self) -> None:
+        if not within(PATIENCE, lambda: self.cluster.status().returncode == 0):
+            raise RuntimeError(self.cluster.status().stdout)
+
     def refill(self) -> None:
         """Starts what is down, waits until each node is in or out, and replaces those that are out."""
         self.cluster.start()

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from faults import listed
 from record import Op
-from upheavals import PATIENCE, Upheavals, within
+from upheavals import Upheavals
 
 
 class ZoneFaults(Upheavals):
@@ -27,8 +27,7 @@ class ZoneFaults(Upheavals):
         self.cluster.send(paused, signal.SIGSTOP)
         self.linger(0.3, 3)
         self.cluster.send(paused, signal.SIGCONT)
-        if not within(PATIENCE, lambda: self.cluster.status().returncode == 0):
-            raise RuntimeError(self.cluster.status().stdout)
+        self.await_health()
         self.wipe(op, wiped)
 
     def cut_between(self, op: Op) -> None:
