@@ -83,3 +83,9 @@ accepts the last.
 After a few thousand clean seeds for each of those changes, the first full run failed two. In 16588 every voter was draining, and nobody replaced them
 ([removal.md](removal.md)). In 33048 repeated damage made a cluster refuse its own disk ([cluster-identity.md](cluster-identity.md)). Neither lost data.
 With both fixed, seeds 0 to 99,999 passed at `c8c9934`.
+
+## How many seeds the quick test needs
+
+It demands that its seeds reach enough splits, merges and so on. One build made only 5 merges in seeds 0 to 199, where 8 were demanded, though every seed kept every promise.
+Merging had not broken: the same build made 96 in the next 400. A few seeds make most merges. In 48 other runs of 200 seeds, on a build that passed, there were 5 to 184.
+So the test now runs seeds 0 to 399, and demands twice as much of everything.

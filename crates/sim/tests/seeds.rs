@@ -16,17 +16,17 @@ fn total_of(name: &str, totals: &str) -> u64 {
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let totals = simulate(&["run", "--count", "200"]);
+    let totals = simulate(&["run", "--count", "400"]);
     for (name, least) in [
-        ("faults=", 1000),
-        ("splits=", 200),
-        ("merges=", 8),
-        ("removals=", 10),
-        ("loads=", 100),
-        ("copies_compared=", 1000),
-        ("moved_bytes=", 100_000),
-        ("succeeded=", 40_000),
-        ("unknown=", 1000),
+        ("faults=", 2000),
+        ("splits=", 400),
+        ("merges=", 16),
+        ("removals=", 20),
+        ("loads=", 200),
+        ("copies_compared=", 2000),
+        ("moved_bytes=", 200_000),
+        ("succeeded=", 80_000),
+        ("unknown=", 2000),
     ] {
         assert!(total_of(name, &totals) >= least, "the seeds reached too little to mean much: {totals}");
     }
