@@ -47,6 +47,7 @@ impl WeakNet {
 pub(crate) struct Paths {
     pub round_trip_micros: AtomicU64,
     pub micros_a_mib: AtomicU64,
+    pub turn_nanos: AtomicU64,
 }
 
 struct Inner {
@@ -227,6 +228,11 @@ impl Net {
     /// The distance to this node's farther peers, without queueing. A time limit that spans round trips allows for it.
     pub fn round_trip(&self) -> Duration {
         Duration::from_micros(self.0.paths.round_trip_micros.load(Relaxed)).min(LONGEST_ROUND_TRIP)
+    }
+
+    /// How long its turns have lately taken. A request waits for about one at each hop.
+    pub fn usual_turn(&self) -> Duration {
+        Duration::from_nanos(self.0.paths.turn_nanos.load(Relaxed))
     }
 
     /// How long this much bulk takes to leave while the link is full. A time limit on a large write allows for it.

@@ -36,6 +36,7 @@ const TURN_BULK_BYTES: u64 = 256 << 10;
 const SERVING_MESSAGES: u64 = 4000;
 /// Enough for a request to oneself, the batch that it joins, and the answers to both.
 const ROUNDS_BEFORE_WRITE: usize = 4;
+const TURNS_AVERAGED: u64 = 128;
 
 struct Node {
     id: NodeId,
@@ -164,6 +165,9 @@ impl Node {
             budgets.inbound.note_turn(self.shared.now - began, self.shared.now);
             budgets.outbound.note_turn(self.shared.now - began, self.shared.now);
         }
+        let sum =
+            self.paths.turn_nanos.load(Relaxed) * (TURNS_AVERAGED - 1) + (self.shared.now - began) * 1000;
+        self.paths.turn_nanos.store(sum / TURNS_AVERAGED, Relaxed);
         if self.is_behind {
             self.behind_since.get_or_insert(began);
         }

@@ -39,6 +39,8 @@ const SWEEP_PAUSE: Duration = Duration::from_millis(200);
 const BUSY_RATE: u32 = 4 << 20;
 /// The longest from the start of one write to that of the next.
 const LONGEST_GATHER: Duration = Duration::from_millis(2);
+/// The same in the transport's turns. While those are short there is CPU to spare, and clients would notice the wait.
+const GATHER_TURNS: u32 = 5;
 /// Nothing gathers for this long after a request that hurries: a few hand-overs of a hot key.
 const HURRY: Duration = Duration::from_millis(10);
 /// A frame of this size is worth its write.
@@ -175,7 +177,7 @@ impl Store {
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
-        let commit = Box::pin(shared.clone().commit(host, disk.clone(), ring, first));
+        let commit = Box::pin(shared.clone().commit(host, net.clone(), disk.clone(), ring, first));
         tokio::spawn(shared.clone().stop_after(async move { disk.host(commit).await }));
         Ok(())
     }
@@ -215,9 +217,13 @@ impl Store {
 }
 
 /// How long after the start of a write of `bytes` the next may start.
-fn gathering(bytes: usize) -> Duration {
+fn gathering(bytes: usize, turn: Duration) -> Duration {
     let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
-    if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
+    if bytes < AMPLE_BYTES {
+        at_busy_rate().min(GATHER_TURNS * turn).min(LONGEST_GATHER)
+    } else {
+        Duration::ZERO
+    }
 }
 
 impl Shared {
@@ -305,6 +311,7 @@ impl Shared {
     async fn commit(
         self: Arc<Self>,
         host: Arc<Host>,
+        net: Net,
         disk: Arc<dyn Disk>,
         mut ring: Ring,
         unwritten: Option<Frame>,
@@ -339,7 +346,7 @@ impl Shared {
             };
             let (number, oldest, blocks) = (frame.number, frame.oldest, frame.blocks.clone());
             let began = Instant::now();
-            let next_write = began + gathering(frame.entries().len());
+            let next_write = began + gathering(frame.entries().len(), net.usual_turn());
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
             self.state.lock().shelf.queue.reuse(blocks);
@@ -427,6 +434,13 @@ mod tests {
     use super::*;
     use crate::MemoryDisk;
     use crate::protocol::LogId;
+
+    #[test]
+    fn appends_gather_only_while_they_are_many_and_turns_are_long() {
+        let micros = |bytes, turn| gathering(bytes, Duration::from_micros(turn)).as_micros();
+        assert_eq!([micros(30_000, 600), micros(30_000, 60)], [2000, 300]);
+        assert_eq!([micros(420, 600), micros(AMPLE_BYTES, 600)], [100, 0]);
+    }
 
     #[tokio::test]
     async fn it_confirms_and_reports_while_the_journals_thread_is_busy() {
