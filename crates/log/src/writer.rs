@@ -381,8 +381,8 @@ impl Link {
 
     fn rank(&self, kind: Kind) -> Rank {
         let channel = &self.channels[kind as usize];
-        // This node's own store confirms without a message, so its past is not held against it.
-        let troubled_at = channel.troubled_at().filter(|_| !(self.is_local && kind == Kind::Confirm));
+        // This node's own store answers without a message, so its past is not held against it.
+        let troubled_at = channel.troubled_at().filter(|_| !self.is_local);
         (!channel.is_prompt(), self.is_set_aside, troubled_at)
     }
 }

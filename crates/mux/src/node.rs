@@ -152,11 +152,9 @@ impl Node {
 
     fn turn(&mut self, inputs: &mut Inputs) {
         let began = self.shared.now;
-        // Those who get replies are woken before the writes, and work beside them.
-        doorbell::batch(|| {
-            self.read_all();
-            self.finish_local_work(inputs);
-        });
+        // Those who get replies are woken before the chores and the writes, and work beside them.
+        doorbell::batch(|| self.read_all());
+        doorbell::batch(|| self.finish_local_work(inputs));
         if !inputs.stopped {
             self.write_all();
         }
