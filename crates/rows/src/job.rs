@@ -1,6 +1,6 @@
 //! Background work: a tablet hands out a [`Job`], and installs the [`Edit`] that comes of it.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,10 @@ const TURN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A busy tablet may soon split again, so it keeps shared segments this many times as long as a quiet one.
 const SHARING_LASTS: u32 = 6;
+
+/// When a tablet caches its files unasked, counted from its last write. A smaller one is soon cached by its lookups.
+const WARM_UP: Range<Duration> = Duration::from_millis(900)..Duration::from_secs(60);
+const WARM_UP_BYTES: u64 = 8 << 20;
 
 /// How much of a flush is turned into columns at a time, which keeps it in the processor's cache.
 const FLUSH_STEP_BYTES: usize = 1 << 20;
@@ -95,7 +99,7 @@ pub(crate) enum Change {
     Flushed(Flushed),
     Frozen(Vec<(Timestamp, Flushed)>),
     Compacted {
-        replaced: std::ops::Range<usize>,
+        replaced: Range<usize>,
         run: Run,
     },
     Audited(Findings),
@@ -147,7 +151,9 @@ impl Rows {
     /// Call it about once a second and after each install.
     pub fn maintain(&mut self, map: &ClusterMap) -> Option<Job> {
         let now = Instant::now();
-        let is_quiet = now - *self.quiet_since.get_or_insert(now) >= self.storage.config.tidy_after;
+        let quiet_for = now - *self.quiet_since.get_or_insert(now);
+        let is_quiet = quiet_for >= self.storage.config.tidy_after;
+        self.warm_up(quiet_for);
         if self.maintaining.strong_count() > 0 || now < self.maintain_at {
             return None;
         }
@@ -187,6 +193,14 @@ impl Rows {
         let job = self.job(work);
         (self.maintaining, self.maintain_at) = (Arc::downgrade(&job.claim), now + RETRY_AFTER);
         Some(job)
+    }
+
+    /// Rows that were just loaded are likely to be read next, and under that load their files would take a minute to copy.
+    fn warm_up(&self, quiet_for: Duration) {
+        let is_fresh = || self.storage.host.clock.now() < self.current().manifest.newest.plus(WARM_UP.end);
+        if quiet_for >= WARM_UP.start && self.bytes() >= WARM_UP_BYTES && is_fresh() {
+            self.sources().for_each(|file| self.storage.segments.prefetch(&file.segment, file.position));
+        }
     }
 
     fn next_compaction(&self, is_quiet: bool) -> Option<Compaction> {

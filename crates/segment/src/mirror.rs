@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lg_mux::Lane;
+use lg_types::cluster::NodeState;
 use lg_types::{Error, Key, KeyRange, Result, Span};
 use lg_value::Row;
 
@@ -100,6 +101,17 @@ impl Segments {
         let (index, search) = (&mirror.index, Search::new(&mirror.index, spans, limit));
         let block = search.first_block().filter(|_| search.is_quick(index))?;
         Some(search.finish(index, &mirror.pieces.slice_ref(mirror.bytes_of(block))))
+    }
+
+    /// Starts to mirror a file that nobody has asked for yet. A quarter of the cache is left for those that are asked for.
+    pub fn prefetch(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
+        let weight = self.mirrors.weight() + u64::from(segment.bodies[file].len);
+        if weight <= self.mirrors.capacity() / 4 * 3
+            && !self.mirrors.contains_key(&segment.shard(file))
+            && self.state(segment.stores[file]) == NodeState::Up
+        {
+            self.start_mirror(segment, file);
+        }
     }
 
     /// Evicts its files in `range`. Since a split, another tablet here may have the rest.

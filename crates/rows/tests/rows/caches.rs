@@ -14,10 +14,13 @@ fn count_cold(cluster: &Cluster, ids: Range<i64>) -> usize {
     ids.map(key).filter(is_cold).count()
 }
 
+fn few_rows_cached() -> Config {
+    Config { row_cache_bytes: Config::tiny().row_cache_bytes, ..Config::default() }
+}
+
 /// Its one segment is cached, and hardly any of its 4,000 rows.
 async fn warm_cluster() -> Cluster {
-    let config = Config { row_cache_bytes: Config::tiny().row_cache_bytes, ..Config::default() };
-    let cluster = Cluster::start(1, config).await;
+    let cluster = Cluster::start(1, few_rows_cached()).await;
     cluster.load(0..4000, &mut Table::new()).await;
     cluster.with(&key(0), |rows| rows.set_horizon(cluster.now()));
     assert!(count_cold(&cluster, 0..4000) > 3000);
@@ -68,4 +71,15 @@ async fn a_scattered_scan_reads_each_file_once_and_fetches_newer_keys_only_the_f
         sent.push(totals.iter().map(|lanes| lanes[Lane::Exchange as usize].bytes_sent).sum::<u64>());
     }
     assert!(sent[0] > 0 && sent[1] == sent[0], "{sent:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_tablet_is_cached_unasked_only_while_it_is_fresh() {
+    for (age, cold) in [(0, 0), (70, 1000)] {
+        let cluster = Cluster::start(1, few_rows_cached()).await;
+        cluster.load(0..80_000, &mut Table::new()).await;
+        tokio::time::sleep(age * SECOND).await;
+        cluster.settle(4).await;
+        assert_eq!(count_cold(&cluster, 0..1000), cold);
+    }
 }
