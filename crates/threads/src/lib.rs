@@ -12,6 +12,7 @@ pub mod pools;
 pub mod prefetch;
 mod quota;
 mod relay;
+pub mod seats;
 mod sleeper;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};

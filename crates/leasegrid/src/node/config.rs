@@ -59,8 +59,8 @@ pub struct NodeArgs {
     /// How many nodes share this machine's cores and memory. Each sizes itself to its share [default: 1]
     #[arg(long, env = "LEASEGRID_LOCAL_NODES")]
     local_nodes: Option<usize>,
-    /// It has no effect, but must not stop a node whose settings were written for 0.3
-    #[arg(long, hide = true)]
+    /// With four cores for each of several local nodes, pin this one's two main threads while busy [default: true]
+    #[arg(long, env = "LEASEGRID_SEAT")]
     seat: Option<bool>,
     /// With one core for this node at most, wait up to 0.2 ms a turn to gather larger batches [default: true]
     #[arg(long, env = "LEASEGRID_NAPS")]
@@ -110,6 +110,7 @@ pub struct Config {
     pub listen: Option<std::net::IpAddr>,
     pub quick_retransmits: bool,
     pub threads: busy::Config,
+    pub seat: bool,
     pub memory: Limits,
     pub query_memory_bytes: usize,
     pub services: lg_node::Config,
@@ -209,6 +210,7 @@ impl NodeArgs {
             )?,
             listen: self.listen.or(file.listen),
             quick_retransmits: self.quick_retransmits.or(file.quick_retransmits).unwrap_or(true),
+            seat: self.seat.or(file.seat).unwrap_or(true),
             threads: busy::Config { threads, local_nodes, naps: self.naps.or(file.naps).unwrap_or(true) },
             memory: Limits { clients: memory_mib << 20, process: process_mib << 20 },
             query_memory_bytes: query_memory_mib << 20,

@@ -54,6 +54,9 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
     abort_on_panic();
     resident::watch(config.memory)?;
+    if config.seat && config.threads.threads > 1 {
+        lg_threads::seats::keep(config.id.0.into(), config.threads.local_nodes)?;
+    }
 
     let host = Host::real(config.id);
     lg_threads::busy::run(config.threads, |home| serve(config, host, home))?
