@@ -41,9 +41,9 @@ const DEADLINE: Duration = Duration::from_secs(10);
 const INSERT_DEADLINE: Duration = Duration::from_secs(120);
 /// For each thread, so that it computes one login's keys while the node answers another.
 const LOGINS_AT_ONCE: usize = 4;
-/// A thread that has worked for a quarter of this rests before it waits for more. Answers that come meanwhile
+/// A thread that has worked for this long rests as long before it waits for more. Answers that come meanwhile
 /// share one wake-up. The rest counts against the cluster, as part of each latency.
-const NAP: Duration = Duration::from_micros(200);
+const NAP: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Pace {
@@ -165,7 +165,7 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
 fn runtime_with_naps() -> std::io::Result<Runtime> {
     thread_local!(static WORKED_SINCE: Cell<Instant> = Cell::new(Instant::now()));
     let nap = || {
-        if WORKED_SINCE.get().elapsed() > NAP / 4 {
+        if WORKED_SINCE.get().elapsed() > NAP {
             std::thread::sleep(NAP);
         }
     };
