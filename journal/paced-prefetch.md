@@ -46,6 +46,9 @@ core threads went from 201 to 191. Adding A or B to them gained nothing there ei
 
 Three small things were not timed: a read no longer asks rustls for a second record that cannot be there, the generator moves one timer instead of setting one for each order, and its client formats no statement's name.
 
+One pair of profiles on the busy machine compared the finished code with `296c0632`, so other changes are in it too. Against the generator's sends, time outside the kernel fell by 12% for sessions,
+17% for the generator and 6% for the core threads. The ciphers went from 5.2 to 2.7% of the sessions' part. **Prefetching itself rose from 8 to 12%,** so it is still far from free, perhaps for its misses of the TLB.
+
 ## What gained too little
 
 The same six runs. Each build had two, and the figure is the rate of setting C over 3 s.
