@@ -1,6 +1,6 @@
 //! A gateway that is cut off from an owner whom everyone else reaches.
 
-use lg_tablet::protocol::{LeaseHolder, ListLeases, Revoke, Unlock};
+use lg_tablet::protocol::{GiveBack, LeaseHolder, ListLeases, Revoke, Unlock};
 use lg_txn::{LeaseName, Locking, Table, Terms};
 use lg_types::cluster::NodeState;
 use lg_types::{Mode, NodeId, SqlState};
@@ -129,11 +129,15 @@ async fn a_late_copy_of_what_a_try_gave_back_spares_its_later_leases() {
                 c.network.partition(&[c.gateway.host.node], &[c.owner()]);
             });
         tried.unwrap();
+        let granted_before = c.gateway.host.clock.now();
         let if_free = Locking { wait: lg_txn::Wait::Skip, ..locking };
         assert_eq!(rival.lock(table, vec![at(2)], if_free).await.unwrap().skipped, [], "it was given back");
         rival.rollback().await;
         trier.lock(table, vec![at(1), at(2)], locking).await.unwrap();
         deliver_strays(&c).await;
+        let leases = c.ask(TABLE, 1, ListLeases { limit: 9 }).await.unwrap();
+        let LeaseHolder::Txn(txn) = leases[0].holder else { panic!("{leases:?}") };
+        c.ask(TABLE, 1, GiveBack { txn, granted_before }).await.unwrap();
         assert_eq!(trier.commit().await.map_err(|error| error.state), Ok(()), "cut after {cut_after} ms");
     }
 }
