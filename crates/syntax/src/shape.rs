@@ -21,17 +21,23 @@ fn is_constant(token: &Token) -> bool {
     matches!(token.kind, Kind::PlainString | Kind::String | Kind::Bits | Kind::Integer | Kind::Decimal)
 }
 
-/// It ignores spacing, comments, the case of words, and the length of a list of values after `IN` or `VALUES`.
+/// It ignores spacing, comments, the case of words, a number's sign, and the length of a list of values.
 pub fn shape_id(text: &str) -> u64 {
-    let (mut hash, mut is_in_list) = (Hash::EMPTY, false);
+    let (mut hash, mut is_in_list, mut lacks_operand) = (Hash::EMPTY, false, false);
     for token in tokens(text) {
         let own = &text[token.start..token.end];
         let is = |words: &[&str]| words.iter().any(|word| own.eq_ignore_ascii_case(word));
         let is_value = is_constant(&token) || token.kind == Kind::Parameter;
-        if own == ";" || is_in_list && (is_value || is(&["(", ",", ")", "-", "null", "true", "false"])) {
+        let is_sign =
+            lacks_operand && own == "-" && text[token.end..].starts_with(|next: char| next.is_ascii_digit());
+        lacks_operand = token.kind == Kind::Operator || matches!(own, "(" | ",");
+        if own == ";"
+            || is_sign
+            || is_in_list && (is_value || is(&["(", "[", ",", ")", "-", "null", "true", "false"]))
+        {
             continue;
         }
-        is_in_list = is(&["in", "values"]);
+        is_in_list = is(&["in", "values", "array"]);
         hash = match token.kind {
             _ if is_value => hash.with(*b"$"),
             Kind::Word => hash.with(own.bytes().map(|byte| byte.to_ascii_lowercase())),
@@ -80,6 +86,10 @@ mod tests {
                 "SELECT a FROM \"T\" WHERE b IN (-1, 3) AND c = 2",
             ],
             ["INSERT INTO t VALUES (1, 'a')", "INSERT INTO t VALUES (2, NULL), (3, 'c')"],
+            ["UPDATE t SET a = a + -5 WHERE b = 1", "UPDATE t SET a = a + 5 WHERE b=-1"],
+            ["SELECT a = ANY (ARRAY[1])", "SELECT a = ANY (ARRAY[-1, 2])"],
+            ["SELECT a = -b", "SELECT a=-b"],
+            ["SELECT a = b", "SELECT a=b"],
             ["SELECT 1, 2", "SELECT 3,4"],
             ["SELECT 1", "SELECT 2"],
             ["SELECT a b", "SELECT a  b"],
