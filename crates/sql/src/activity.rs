@@ -4,16 +4,16 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use lg_catalog::{Catalog, Database, Oid, Role};
 use lg_mux::{Call, Lane};
-use lg_types::{Error, NodeId, Result, SqlState, error};
+use lg_types::{Error, NodeId, Result, SqlState, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
@@ -45,12 +45,20 @@ pub struct Activity {
     pub connected: i64,
     doing: Mutex<Doing>,
     /// The snapshot that its open transaction has exported.
-    pub exported: Mutex<std::sync::Weak<lg_types::Timestamp>>,
+    pub exported: Mutex<Weak<Timestamp>>,
+    pub awaited: Mutex<Weak<AwaitedTable>>,
     pub leases: Arc<lg_txn::LeaseUsers>,
     venue: Venue,
     terminated: AtomicBool,
     has_lost_lock: AtomicBool,
     waker: AtomicWaker,
+}
+
+/// A table whose line a session leaves now and then, to let writers pass. Meanwhile no owner knows that it waits.
+pub struct AwaitedTable {
+    pub id: TableId,
+    /// Also names the waiter, whose transaction changes with each turn.
+    pub since: Timestamp,
 }
 
 /// Times are in microseconds since 1970.
@@ -105,7 +113,7 @@ pub fn shortened(text: &str) -> &str {
 pub fn shown(text: &str) -> &str {
     let text = shortened(text);
     let defines = text.get(..2).is_some_and(|start| {
-        !["se", "up", "in", "de", "be", "co"].iter().any(|verb| start.eq_ignore_ascii_case(verb))
+        !["se", "up", "in", "de", "be", "co", "wi", "me"].iter().any(|verb| start.eq_ignore_ascii_case(verb))
     });
     let secret = defines
         .then(|| text.as_bytes().windows(8).position(|word| word.eq_ignore_ascii_case(b"password")))
@@ -215,6 +223,7 @@ impl Sessions {
             connected,
             doing,
             exported: Default::default(),
+            awaited: Default::default(),
             leases: Arc::default(),
             venue,
             terminated,

@@ -37,6 +37,29 @@ async fn a_holder_of_250_000_rows_is_found_and_ended() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_index_build_is_still_a_waiter_while_it_lets_writers_pass() {
+    let cluster = Cluster::start();
+    let (holder, operator) = (cluster.connect(1).await, cluster.connect(3).await);
+    holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY, v int)").await.unwrap();
+    let pid = first_text(&holder, "SELECT pg_backend_pid()::text").await;
+    let blocked = format!("SELECT query FROM pg_stat_activity WHERE {pid} = ANY (pg_blocking_pids(pid))");
+    for (hold, release) in [
+        ("BEGIN; INSERT INTO t VALUES (9)", "ROLLBACK"),
+        ("SELECT lease_acquire('t', 9, ttl => '5 min')", "SELECT lease_release()"),
+    ] {
+        holder.batch_execute(hold).await.unwrap();
+        let builder = cluster.connect(2).await;
+        let build = tokio::spawn(async move { builder.batch_execute("CREATE INDEX ON t (v)").await });
+        first_text(&operator, &blocked).await;
+        // This gets through only once the build has left the line.
+        operator.batch_execute("DELETE FROM t WHERE id = 1").await.unwrap();
+        assert_eq!(operator.query(&blocked, &[]).await.unwrap().len(), 1, "{hold}");
+        holder.batch_execute(release).await.unwrap();
+        build.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn slow_statements_are_logged_as_text_and_portals_count_once() {
     let cluster = Cluster::start();
     let setting = "ALTER DATABASE leasegrid SET log_min_duration_statement = '20ms'";
@@ -47,9 +70,11 @@ async fn slow_statements_are_logged_as_text_and_portals_count_once() {
         .batch_execute("SET log_min_duration_statement = 0; CREATE ROLE app PASSWORD 'hunter2'")
         .await
         .unwrap();
+    client.batch_execute("WITH users AS (SELECT 1 AS password) SELECT 'whole'").await.unwrap();
     client.batch_execute("SET log_min_duration_statement = '1h'; SELECT 'brief'").await.unwrap();
     let log = cluster.log(1);
     assert!(log.contains(r#"statement="SELECT pg_sleep(0.03), 'two\nlines'""#), "{log}");
+    assert!(log.contains("'whole'"), "{log}");
     assert!(log.contains("CREATE ROLE app") && !log.contains("hunter2") && !log.contains("'brief'"), "{log}");
 
     let transaction = client.transaction().await.unwrap();

@@ -1,5 +1,6 @@
 //! Leases a whole table without keeping its writers in line behind a long transaction.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lg_syntax::ast::Define;
@@ -9,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Editor;
 use super::build::snapshot_of;
+use crate::activity::AwaitedTable;
 
 /// How long it waits before it lets the writers behind it pass, and how long they then have.
 const TURN: Duration = Duration::from_millis(500);
@@ -20,6 +22,8 @@ const LONGEST_TRIAL: Duration = Duration::from_secs(3);
 pub(super) struct Courtesy {
     turns: u32,
     deadline: Option<Instant>,
+    /// Keeps its wait in the views of locks.
+    awaited: Option<Arc<AwaitedTable>>,
 }
 
 impl Editor<'_> {
@@ -34,6 +38,7 @@ impl Editor<'_> {
     pub(super) fn courtesy(&self) -> Courtesy {
         Courtesy {
             turns: 0,
+            awaited: None,
             deadline: self.session.settings.lock_timeout.map(|limit| Instant::now() + limit),
         }
     }
@@ -47,12 +52,16 @@ impl Editor<'_> {
         } else {
             Duration::MAX
         };
+        let since = self.session.node.host.clock.now();
+        let awaited = courtesy.awaited.take().unwrap_or_else(|| Arc::new(AwaitedTable { id, since }));
+        *self.session.activity.awaited.lock() = Arc::downgrade(&awaited);
         match timeout(turn, self.try_whole(id, courtesy.deadline.map_or(Wait::Forever, left))).await {
             Ok(leased) => leased?
                 .then_some(true)
                 .ok_or_else(|| error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")),
             Err(_) => {
                 courtesy.turns += 1;
+                courtesy.awaited = Some(awaited);
                 self.give_way().await;
                 sleep(TURN).await;
                 Ok(false)

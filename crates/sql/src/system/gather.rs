@@ -5,13 +5,13 @@ use std::sync::Arc;
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::role_name;
-use lg_types::Result;
+use lg_types::{Result, TableId, Timestamp};
 use lg_value::Value;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{Viewer, int, millis, text};
-use crate::activity::{PEER_TIMEOUT, Roles, role_of};
+use crate::activity::{AwaitedTable, PEER_TIMEOUT, Roles, role_of};
 use crate::run::Values;
 use crate::server::Node;
 
@@ -40,6 +40,7 @@ pub enum Topic {
     Queries,
     Links,
     Loads,
+    AwaitedTables,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +74,16 @@ impl Viewer {
             .collect())
     }
 
+    pub(super) async fn awaited_tables(&self) -> Vec<AwaitedTable> {
+        let read = |row: Values| {
+            Some(AwaitedTable {
+                id: TableId(row[0].as_int()? as u64),
+                since: Timestamp(row[1].as_int()? as u64),
+            })
+        };
+        self.gather(Topic::AwaitedTables).await.into_iter().flatten().filter_map(read).collect()
+    }
+
     pub(super) fn visible_roles(&self) -> Roles {
         Roles::open_to(&self.catalog, self.facts.role_oid, |_| true)
     }
@@ -101,7 +112,8 @@ impl Gather {
             Topic::Activity => Vec::from_iter(node.sessions.all().into_iter().map(|session| {
                 let doing = session.doing().clone();
                 let private = |value| self.private(&session.identity, value);
-                let waits = |event| if waiting.contains(&session.pid) { text(event) } else { Value::Null };
+                let is_waiting = waiting.contains(&session.pid) || session.awaited.lock().strong_count() > 0;
+                let waits = |event| if is_waiting { text(event) } else { Value::Null };
                 let state = match doing.transaction_started {
                     _ if doing.active => "active",
                     _ if doing.failed => "idle in transaction (aborted)",
@@ -132,6 +144,9 @@ impl Gather {
                     Value::Null,
                     Value::Null,
                 ]
+            })),
+            Topic::AwaitedTables => Vec::from_iter(node.sessions.all().iter().filter_map(|session| {
+                session.awaited.lock().upgrade().map(|table| vec![int(table.id.0 as i64), int(table.since.0)])
             })),
             Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {
                 let (state, statement) = (

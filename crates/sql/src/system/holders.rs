@@ -36,6 +36,7 @@ impl WhoAre {
             HashMap::from_iter(node.gateway.transactions().into_iter().map(|(txn, pid)| (txn.0, pid)));
         for session in node.sessions.all() {
             pids.extend(session.leases.all().into_iter().map(|user| (user.0, session.pid)));
+            pids.extend(session.awaited.lock().upgrade().map(|table| (table.since, session.pid)));
         }
         let backend = |id| {
             node.sessions.get(*pids.get(id)?).map(|own| Backend { pid: own.pid, role: own.role.clone() })

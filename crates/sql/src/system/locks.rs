@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{Catalog, Oid, Table};
 use lg_tablet::protocol::{LeaseHolder, LeaseInfo, Line, Outline, Waiter};
-use lg_types::{HashMap, HashSet, Mode, Span, TableId, Timestamp};
+use lg_types::{HashMap, HashSet, Mode, Span, TableId, Timestamp, TxnId};
 use lg_value::{Value, key, quote_literal};
 
 use super::cluster::{bounds, kind};
 use super::holders::Holders;
 use super::{Viewer, int, millis, text};
+use crate::activity::AwaitedTable;
 use crate::call::AdvisoryKey;
 use crate::run::Values;
 use crate::server::Node;
@@ -64,8 +65,27 @@ fn locks_table(outline: &Outline, span: &Span, mode: Mode) -> bool {
     matches!(mode, Mode::Shared | Mode::Total) && span.to_range().covers(&outline.range)
 }
 
+/// What a tablet would add to its outline, if the session that awaits its `table` stood in line.
+fn as_if_in_line(
+    table: &AwaitedTable,
+    tablet: Outline,
+    holders: &Holders,
+    now: Timestamp,
+) -> Option<Outline> {
+    let (txn, Outline { range, mut held, .. }) = (TxnId(table.since), tablet);
+    let pid = holders.pid(&LeaseHolder::Txn(txn))?;
+    held.retain(|lease| holders.pid(&lease.holder) != Some(pid));
+    let waiters = vec![Waiter { txn, waited: now.since(table.since), follows: held.first()?.clone() }];
+    let line = Line { span: Span::Range(range.clone()), mode: Mode::Exclusive, holders: held, waiters };
+    Some(Outline { range, held: Vec::new(), bars_readers: None, lines: vec![line] })
+}
+
 impl Locks {
-    pub async fn of(node: &Node, outlines: Vec<(TableId, Outline)>) -> Locks {
+    pub async fn of(
+        node: &Node,
+        mut outlines: Vec<(TableId, Outline)>,
+        mut awaited: Vec<(AwaitedTable, Vec<Outline>)>,
+    ) -> Locks {
         let (mut ids, seen) = (HashSet::default(), micros_since_1970());
         for (_, Outline { held, lines, .. }) in &outlines {
             ids.extend(
@@ -73,9 +93,21 @@ impl Locks {
             );
         }
         ids.extend(waits(&outlines).flat_map(|(.., waiter)| [waiter.txn.0, waiter.follows.holder.id()]));
+        for (table, tablets) in &mut awaited {
+            tablets.iter_mut().for_each(|tablet| tablet.held.truncate(Line::MAX_HOLDERS));
+            let held = tablets.iter().flat_map(|tablet| &tablet.held);
+            ids.extend(held.map(|lease| lease.holder.id()).chain([table.since]));
+        }
         let (holders, mut blockers) = (Holders::find(node, ids).await, HashMap::<_, BTreeSet<_>>::default());
+        let (pid_of, now) = (|txn| holders.pid(&LeaseHolder::Txn(txn)), node.host.clock.now());
+        let in_line = HashSet::from_iter(waits(&outlines).map(|(.., waiter)| pid_of(waiter.txn)));
+        awaited.retain(|(table, _)| !in_line.contains(&pid_of(TxnId(table.since))));
+        for (table, tablets) in awaited {
+            let added = tablets.into_iter().filter_map(|tablet| as_if_in_line(&table, tablet, &holders, now));
+            outlines.extend(added.map(|outline| (table.id, outline)));
+        }
         for (.., line, waiter) in waits(&outlines) {
-            let Some(pid) = holders.pid(&LeaseHolder::Txn(waiter.txn)) else { continue };
+            let Some(pid) = pid_of(waiter.txn) else { continue };
             let ahead = holders_before(line, waiter).chain([&waiter.follows]);
             let pids = ahead.map(|lease| holders.pid(&lease.holder).unwrap_or(NO_PID));
             blockers.entry(pid).or_default().extend(pids.filter(|&other| other != pid));

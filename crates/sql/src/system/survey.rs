@@ -7,11 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use lg_catalog::Catalog;
 use lg_tablet::protocol::{Measure, Op, OutlineLeases};
+use lg_txn::Gateway;
 use lg_types::{KeyRange, Result, SqlState, TableId, error};
 use tokio::time::timeout;
 
+use super::Viewer;
 use super::locks::Locks;
 use crate::session::Session;
 
@@ -49,20 +52,7 @@ impl Session {
         let mut survey = self.transaction.survey.as_deref().cloned().unwrap_or_default();
         self.venue.heavy().await;
         if subjects.locks {
-            let mut outlines = Vec::new();
-            // The catalog's explicit leases are the advisory locks.
-            for (table, answer) in
-                self.ask_all(|id| OutlineLeases { lists_explicit: id == TableId::CATALOG }).await
-            {
-                match answer {
-                    Ok(tablets) => outlines.extend(tablets.into_iter().map(|outline| (table, outline))),
-                    Err(cause) => {
-                        let (name, cause) = (label(&self.catalog(), table), cause.message);
-                        self.warn(error!(WARNING, "the locks of {name} are unknown: {cause}"));
-                    }
-                }
-            }
-            survey.locks = Some(Arc::new(Locks::of(&self.node, outlines).await));
+            survey.locks = Some(Arc::new(self.survey_locks().await));
         }
         if subjects.sizes {
             let answers = self.ask_all(|_| Measure).await.into_iter();
@@ -72,21 +62,44 @@ impl Session {
         self.transaction.survey = Some(Arc::new(survey));
     }
 
+    async fn survey_locks(&mut self) -> Locks {
+        let (viewer, mut outlines) = (Viewer::of(self), Vec::new());
+        // The catalog's explicit leases are the advisory locks.
+        let answers = self.ask_all(|id| OutlineLeases { lists_explicit: id == TableId::CATALOG });
+        let (answers, awaited) = join(answers, viewer.awaited_tables()).await;
+        for (table, answer) in answers {
+            match answer {
+                Ok(tablets) => outlines.extend(tablets.into_iter().map(|outline| (table, outline))),
+                Err(cause) => {
+                    let (name, cause) = (label(&self.catalog(), table), cause.message);
+                    self.warn(error!(WARNING, "the locks of {name} are unknown: {cause}"));
+                }
+            }
+        }
+        let mut between_turns = Vec::new();
+        for table in awaited {
+            let tablets = ask(&self.node.gateway, table.id, |_| OutlineLeases { lists_explicit: true }).await;
+            between_turns.push((table, tablets.unwrap_or_default()));
+        }
+        Locks::of(&self.node, outlines, between_turns).await
+    }
+
     async fn ask_all<O: Op>(&self, op: fn(TableId) -> O) -> BTreeMap<TableId, Result<Vec<O::Output>>> {
         let (catalog, gateway) = (self.catalog(), &self.node.gateway);
         let mut all = vec![TableId::CATALOG];
         for table in catalog.entries().filter_map(|entry| entry.table()) {
             all.extend(table.indexes.iter().map(|index| index.id).chain([table.id]));
         }
-        let ask = |id| async move {
-            let (table, keys) = (lg_txn::Table::system(id), KeyRange::default());
-            let answer = match timeout(PATIENCE, gateway.ask_each(table, &keys, |_| op(id))).await {
-                Ok(Err(dropped)) if dropped.state == SqlState::STALE_PLAN => Ok(Vec::new()),
-                Ok(answer) => answer,
-                Err(_) => Err(error!(SYSTEM_ERROR, "an owner of its tablets did not answer in time")),
-            };
-            (id, answer)
-        };
+        let ask = |id| async move { (id, ask(gateway, id, op).await) };
         futures::stream::iter(all).map(ask).buffer_unordered(TABLES_AT_ONCE).collect().await
+    }
+}
+
+async fn ask<O: Op>(gateway: &Arc<Gateway>, id: TableId, op: fn(TableId) -> O) -> Result<Vec<O::Output>> {
+    let (table, keys) = (lg_txn::Table::system(id), KeyRange::default());
+    match timeout(PATIENCE, gateway.ask_each(table, &keys, |_| op(id))).await {
+        Ok(Err(dropped)) if dropped.state == SqlState::STALE_PLAN => Ok(Vec::new()),
+        Ok(answer) => answer,
+        Err(_) => Err(error!(SYSTEM_ERROR, "an owner of its tablets did not answer in time")),
     }
 }
