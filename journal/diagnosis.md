@@ -28,8 +28,8 @@ PostgreSQL lists every waiter that is ahead, which for 3,000 at one hot key is 4
 With one holder of 250,000 keys and 500 waiters, half of them for ranges, `pg_locks` took 20 to 27 ms, `leasegrid.waits` 34 ms, and `pg_blocking_pids` for
 all sessions 37 ms. Just after an owner was frozen, `pg_locks` took 0.7 s. That is one run of eight `quick` nodes on a busy machine.
 
-An index build leaves the line for half of each second, so at first it was missing from 10 of 22 looks. Its session now notes the table, and each survey asks all nodes for such notes
-while it asks the owners. With 600 sessions, the usual join on `= ANY (pg_blocking_pids(..))` took 1.4 s, since it tries all pairs; the manual shows one with `unnest`.
+An index build leaves the line for half of each second, so at first it was missing from 9 of 22 looks. Its session now notes the table, and each survey asks all nodes for such notes
+while it asks the owners. With 600 sessions, the usual join on `= ANY (pg_blocking_pids(..))` took 437 ms, since it tries all pairs. The manual shows one with `unnest`, which took 47 ms. Each is one run on a busy machine.
 
 ## Counting statements
 
