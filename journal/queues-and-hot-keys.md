@@ -35,6 +35,19 @@ That was half of it. Entries rise in two places, `ready` and `done`, and a split
 What is left is two round trips with their confirmations, and prepares at two or three tablets, whose stores share one disk. PostgreSQL alone does one
 local fsync, and its whole statement takes 1.1 ms. Candidates that alternate between tablets still cost a request for each run.
 
+### The short path was lost
+
+Timed again, the queue did 1,806 a second with a p99 of 36 ms. A log of its requests had not one `Glance`. No test had counted them, and `tests/cliffs.rs` now does.
+
+| Cause | Change |
+|---|---|
+| The fix for [half a transaction](bugs/locked_subquery_half_transaction.md) gave the claim and its write one snapshot. That asked every tablet, waited for their prepares, and read the row again | A write of just the claimed keys needs none |
+| The fix for a committed sharer had a claim wait for the decision of every worker ahead of it | It passes over a row that a prepare of under 250 ms would spoil. An older one may have been aborted, and its client told, so that is still waited for |
+| At a few hundred jobs a second the head moved slowly enough to be split for load. Candidates then alternated between tablets, at nine requests a job, which kept it slow | No cut among one claim's candidates |
+
+Together they gave 3,423 to 3,444 a second in three runs, with a p50 of 4.5 ms and a p99 of 7. They were not timed apart. One PostgreSQL server did 13,800.
+A queue whose next jobs lie in many tablets anyway, as under random keys, still takes a round trip for each run of them.
+
 ## A hot key under `FOR UPDATE`
 
 Under zipf 0.99 the hottest key has about 6.5% of all transactions, so its hand-over sets the rate. That waits in sequence for:
