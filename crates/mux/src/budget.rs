@@ -26,8 +26,6 @@ const MAX_SHARE: u64 = 128 << 10;
 const OTHERS_PART: u64 = 4;
 /// One flow may have one part in this many of the writers' reserve, whatever its own queue.
 const FLOWS_PART: u64 = 4;
-/// How many flows in line are compared for each share.
-const CANDIDATES: usize = 8;
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
@@ -210,7 +208,7 @@ impl Budget {
             };
             let (limit, share) = self.limit_and_share(class, now);
             let line = &mut self.lines[class as usize];
-            let peer = line.take_next()?;
+            let peer = line.waiting.pop_front()?;
             let flow = line.flows.get_mut(&peer)?;
             flow.waiting = false;
             if flow.wants_more() {
@@ -274,6 +272,12 @@ impl Budget {
         }
     }
 
+    /// How much of a rationed backlog a sender asks one receiver for. Grants that it could not use soon would fill
+    /// that receiver's limit, and so one busy node would set the pace between all others.
+    pub fn most_asked(&self) -> u64 {
+        self.ration.bytes() / self.lines[Class::Others as usize].waiting.len().clamp(1, 2) as u64
+    }
+
     pub fn is_contended(&self) -> bool {
         self.lines.iter().any(|line| !line.waiting.is_empty())
     }
@@ -295,13 +299,6 @@ impl Budget {
 }
 
 impl Line {
-    /// Of the first few in line, the one with the least in flight. In strict turns, a sender that is slow to use its
-    /// shares would gather the whole limit, and set the pace of all the others.
-    fn take_next(&mut self) -> Option<NodeId> {
-        let charge = |&place: &usize| self.flows.get(&self.waiting[place]).map(|flow| flow.charged);
-        self.waiting.remove((0..self.waiting.len().min(CANDIDATES)).min_by_key(charge)?)
-    }
-
     fn allow(&mut self, peer: NodeId, bytes: u64, now: u64) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
         if flow.charged == 0 {

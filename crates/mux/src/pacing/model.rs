@@ -282,9 +282,10 @@ impl Model {
                 link.large.len() as u64 * flood.large.1 - link.pacing.flows[Class::Writers as usize].sent;
             [large, u64::from(now >= START && flood.sends(own, peer)) << 22]
         };
-        if own < flood.rationed {
-            budgets.inbound.note_turn(u64::MAX, now);
-            budgets.outbound.note_turn(u64::MAX, now);
+        if flood.rationed > 0 {
+            let turn = if own < flood.rationed { u64::MAX } else { flood.work };
+            budgets.inbound.note_turn(turn, now);
+            budgets.outbound.note_turn(turn, now);
         }
         for &peer in &*due {
             let link = links.get_mut(&peer).unwrap();
