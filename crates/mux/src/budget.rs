@@ -77,7 +77,7 @@ struct Line {
 #[derive(Default)]
 pub(crate) struct Budget {
     pub limit: Limit,
-    ration: Ration,
+    pub ration: Ration,
     pub reserve: Reserve,
     /// By class.
     lines: [Line; 2],

@@ -130,7 +130,8 @@ impl Pacing {
     /// Tells the budgets what has changed. `backlog` waits in this process.
     pub fn account(&mut self, peer: NodeId, backlog: ByClass, budgets: &mut Budgets, now: u64) {
         let round_trip = self.delays.round_trip();
-        self.most_asked = Some(budgets.outbound.most_asked());
+        self.most_asked = Some(budgets.outbound.most_asked())
+            .filter(|_| lg_threads::knobs::knob(lg_threads::knobs::Knob::A, 0) == 0);
         let work = now - self.read_at;
         let idle = (u64::from(self.heard.idle) + self.lag.map_or(0, |(_, idle, _)| idle.into())) / 2;
         let (queueing, small) = ([self.delays.inbound, self.delays.outbound], &self.small);

@@ -176,6 +176,7 @@ impl Holder {
             let mut renewals = self.renewals.lock();
             if healthy {
                 renewals.timings.record(held.then(|| due.elapsed()));
+                lg_threads::knobs::renewal(due.elapsed());
             }
             match (held, healthy) {
                 (true, _) => continue,

@@ -65,7 +65,9 @@ impl Inbox {
             _ if is_sorted => (roster.workers, 1),
             _ => (1, nodes),
         };
-        let shared = Room::new(consumers * ROOM_BYTES);
+        let shared = Room::new(
+            consumers * lg_threads::knobs::knob(lg_threads::knobs::Knob::Room, ROOM_BYTES as u64) as usize,
+        );
         let queue = |_| {
             let (pieces, receiver) = mpsc::unbounded_channel();
             // A merge chooses whose rows it takes next, so the others' must not fill that one's room.

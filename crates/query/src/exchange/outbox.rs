@@ -63,7 +63,10 @@ impl Outbox {
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
         let room = match exchange.op {
-            Op::Exchange(Route::Hash { .. }) => (producers * ROOM_BYTES[0]).min(ROOM_BYTES[1]),
+            Op::Exchange(Route::Hash { .. }) => lg_threads::knobs::knob(
+                lg_threads::knobs::Knob::B,
+                (producers * ROOM_BYTES[0]).min(ROOM_BYTES[1]) as u64,
+            ) as usize,
             // Enough for a piece to leave for all nodes at once.
             _ => destinations.len().saturating_sub(1) * PIECE_BYTES,
         };
@@ -198,7 +201,8 @@ impl Producer {
     }
 
     async fn give_way(&self) {
-        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed) > HEAD_START_BYTES;
+        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed)
+            > lg_threads::knobs::knob(lg_threads::knobs::Knob::Head, HEAD_START_BYTES);
         if let Some(earlier) = self.outbox.earlier.as_ref().filter(|_| is_ahead) {
             earlier.finished.wait().await;
         }
@@ -250,6 +254,7 @@ impl Producer {
                 self.worker.site.inboxes[&self.number].end_source(None).await;
             }
             room.until_mostly_free().await;
+            lg_threads::knobs::mark(lg_threads::knobs::Mark::Sent, 1);
             let _ = finished.set(());
         }
     }
