@@ -77,7 +77,7 @@ struct Line {
 #[derive(Default)]
 pub(crate) struct Budget {
     pub limit: Limit,
-    pub ration: Ration,
+    ration: Ration,
     pub reserve: Reserve,
     /// By class.
     lines: [Line; 2],
@@ -270,12 +270,6 @@ impl Budget {
             true => self.ration.note_turn(micros, self.limit.bytes(), self.limit.flight_micros(), now),
             false => self.ration = Ration::default(),
         }
-    }
-
-    /// How much of a rationed backlog a sender asks one receiver for. Grants that it could not use soon would fill
-    /// that receiver's limit, and so one busy node would set the pace between all others.
-    pub fn most_asked(&self) -> u64 {
-        self.ration.bytes() / self.lines[Class::Others as usize].waiting.len().clamp(1, 2) as u64
     }
 
     pub fn is_contended(&self) -> bool {

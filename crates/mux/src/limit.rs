@@ -105,9 +105,7 @@ impl Default for Limit {
 
 impl Limit {
     pub fn bytes(&self) -> u64 {
-        switches()
-            .fixed_budget
-            .unwrap_or(lg_threads::knobs::knob(lg_threads::knobs::Knob::Fixed, self.bytes as u64))
+        switches().fixed_budget.unwrap_or(self.bytes as u64)
     }
 
     pub fn set_serving(&mut self, is_serving: bool) {
@@ -190,11 +188,7 @@ impl Limit {
         let cycle = round_trip + 2.0 * (self.idle + self.work);
 
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let base = if self.is_serving {
-            lg_threads::knobs::knob(lg_threads::knobs::Knob::Target, SERVING_TARGET_MICROS as u64) as f64
-        } else {
-            TARGET_MICROS
-        };
+        let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
         // What leaves in one turn is a burst, so long turns make some queue at any rate.
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + cycle * TARGET_OF_PATH

@@ -41,7 +41,6 @@ pub(crate) struct Shared {
     pub now: u64,
     /// How long the bytes being read waited on this machine before the transport got to run.
     pub idle: u32,
-    pub seen: [u64; 5],
 }
 
 impl Shared {
@@ -55,7 +54,6 @@ impl Shared {
             past_bytes: [(0, 0); 4],
             now: 0,
             idle: 0,
-            seen: [0; 5],
         }
     }
 }
@@ -64,8 +62,6 @@ pub(crate) struct Link {
     pub session: Arc<Session>,
     outbox: Outbox,
     calls: Slab<Waiter>,
-    methods: Vec<u16>,
-    even_at: u64,
     incoming: HashMap<u64, Incoming>,
     credits_due: Vec<Header>,
     bytes_received: [u64; 4],
@@ -119,8 +115,6 @@ impl Link {
             session: Arc::new(Session { commands, peer, id, alive: AtomicBool::new(true) }),
             outbox: Outbox::default(),
             calls: Slab::new(),
-            methods: vec![0; 8192],
-            even_at: 0,
             incoming: HashMap::default(),
             credits_due: Vec::new(),
             bytes_received: [0; 4],
@@ -169,9 +163,6 @@ impl Link {
             Some(waiter) => Kind::Call { method, id: self.calls.insert(waiter) as u64 },
             None => Kind::Notify { method },
         };
-        if let Kind::Call { id, .. } = kind {
-            self.methods[id as usize % 8192] = method;
-        }
         match is_independent {
             true => self.outbox.push_independent(lane, kind, body, now),
             false => self.outbox.push(lane, kind, body, now),
@@ -269,19 +260,12 @@ impl Link {
             state.frames_sent += 1;
         }
         let before_messages = state.frames_sent;
-        let rate = lg_threads::knobs::knob(lg_threads::knobs::Knob::Even, 0);
-        let mut even =
-            if rate == 0 || state.nearby { u64::MAX } else { (now - self.even_at).min(2000) * rate / 7 };
-        self.even_at = now;
         loop {
-            let mut allowance = state.pacing.allowance();
-            allowance[1] = allowance[1].min(even);
             // A paced message that has left may have held up small ones.
             state.frames_sent += self.outbox.write_unpaced(out, TURN_BYTES, now);
             let has_room = out.len() < TURN_BYTES;
-            let paced = has_room.then(|| self.outbox.write_paced_frame(out, allowance, now));
+            let paced = has_room.then(|| self.outbox.write_paced_frame(out, state.pacing.allowance(), now));
             let Some((class, bytes)) = paced.flatten() else { break };
-            even = even.saturating_sub(if class == Class::Others { bytes } else { 0 });
             state.pacing.sent(class, bytes);
             state.frames_sent += 1;
         }
@@ -300,7 +284,6 @@ impl Link {
                     if paced {
                         self.state.pacing.received(Class::of(lane), payload.len().max(1) as u64, shared.now);
                     }
-                    shared.seen[lane as usize] += if self.state.nearby { 0 } else { payload.len() as u64 };
                     self.bytes_received[lane as usize] += payload.len() as u64;
                     self.receive_piece((lane, line), kind, payload, rest as usize, shared)?;
                 }
@@ -383,14 +366,6 @@ impl Link {
         shared: &mut Shared,
     ) -> Result<(), Violation> {
         let peer = self.session.peer;
-        if !self.state.nearby {
-            let (method, is_reply) = match kind {
-                Kind::Reply { id } => (self.methods[id as usize % 8192], true),
-                Kind::Open { method, .. } => (method, false),
-                kind => (kind.method().unwrap_or(lane as u16), false),
-            };
-            lg_threads::knobs::method(method, is_reply, body.len());
-        }
         let is_barred = shared.barred.contains(&peer);
         match kind {
             Kind::Call { method, id } => match shared.handlers.get_mut(&method) {
@@ -472,10 +447,6 @@ impl Link {
             return Tick::Transmit;
         }
         Tick::Nothing
-    }
-
-    pub fn has_backlog(&self) -> bool {
-        self.outbox.backlog()[1] > 0
     }
 
     pub fn lanes(&self) -> [LaneStats; 4] {

@@ -166,35 +166,6 @@ impl Node {
         let sum =
             self.paths.turn_nanos.load(Relaxed) * (TURNS_AVERAGED - 1) + (self.shared.now - began) * 1000;
         self.paths.turn_nanos.store(sum / TURNS_AVERAGED, Relaxed);
-        {
-            use lg_threads::knobs::{Count::*, count};
-            let (micros, both) = (self.shared.now - began, &self.shared.budgets[0]);
-            let links =
-                self.peers.iter().filter(|(id, peer)| **id != self.id && peer.link.has_backlog()).count()
-                    as u64;
-            count(self.id.0, Turns, 1);
-            for (what, level) in [
-                (TurnSum, 1),
-                (TurnSquares, micros.min(4000)),
-                (Backlogged, links.min(1)),
-                (Links, links),
-                (RationIn, both.inbound.ration.bytes().min(1 << 20)),
-                (RationOut, both.outbound.ration.bytes().min(1 << 20)),
-                (LimitIn, both.inbound.limit.bytes()),
-                (LimitOut, both.outbound.limit.bytes()),
-                (QueueIn, both.inbound.limit.queueing),
-                (QueueOut, both.outbound.limit.queueing),
-                (Behind, self.is_behind.into()),
-            ] {
-                count(self.id.0, what, level * micros);
-            }
-            for (what, bytes) in [Lease, Commit, Exchange, Background, Writes]
-                .into_iter()
-                .zip(std::mem::take(&mut self.shared.seen))
-            {
-                count(self.id.0, what, bytes);
-            }
-        }
         if self.is_behind {
             self.behind_since.get_or_insert(began);
         }
@@ -347,17 +318,9 @@ impl Node {
     }
 
     fn write_all(&mut self) {
-        if lg_threads::knobs::knob(lg_threads::knobs::Knob::Even, 0) > 0 {
-            self.peers
-                .values_mut()
-                .filter(|peer| peer.link.has_backlog())
-                .for_each(|peer| peer.mark(&mut self.dirty));
-        }
         self.account();
         // Small messages must not queue behind the bulk of their own turn. A long turn can afford to write twice.
-        if self.shared.budgets[0].outbound.limit.is_bursty()
-            && lg_threads::knobs::knob(lg_threads::knobs::Knob::OneWrite, 0) == 0
-        {
+        if self.shared.budgets[0].outbound.limit.is_bursty() {
             self.write_dirty();
             // Writing to oneself is also reading, and nothing else would tell the budgets of what came.
             self.account();
@@ -442,7 +405,6 @@ impl Node {
                 if connection.flush()?.is_ready() {
                     peer.link.transmit(out, self.shared.now);
                 }
-                self.shared.seen[4] += u64::from(!out.is_empty());
                 !out.is_empty() && connection.write(out)?.is_ready() && out.len() >= TURN_BYTES
             }
             Phase::Loopback => {

@@ -52,8 +52,6 @@ pub(crate) struct Pacing {
     probed_at: u64,
     /// When a report or paced bytes were last read.
     read_at: u64,
-    /// See [`Budget::most_asked`].
-    most_asked: Option<u64>,
 }
 
 /// One class's bytes, each way.
@@ -130,8 +128,6 @@ impl Pacing {
     /// Tells the budgets what has changed. `backlog` waits in this process.
     pub fn account(&mut self, peer: NodeId, backlog: ByClass, budgets: &mut Budgets, now: u64) {
         let round_trip = self.delays.round_trip();
-        self.most_asked = Some(budgets.outbound.most_asked())
-            .filter(|_| lg_threads::knobs::knob(lg_threads::knobs::Knob::A, 0) == 0);
         let work = now - self.read_at;
         let idle = (u64::from(self.heard.idle) + self.lag.map_or(0, |(_, idle, _)| idle.into())) / 2;
         let (queueing, small) = ([self.delays.inbound, self.delays.outbound], &self.small);
@@ -176,12 +172,7 @@ impl Pacing {
     }
 
     /// The report to write ahead of this turn's frames, if there is news or bulk to stamp.
-    pub fn report(&mut self, mut backlog: ByClass, now: u64) -> Option<Report> {
-        if let Some(most) = self.most_asked {
-            let others = Class::Others as usize;
-            let asked = self.told.counts[others].wanted.saturating_sub(self.flows[others].sent);
-            backlog[others] = backlog[others].min(most.saturating_add(self.allowance()[others]).max(asked));
-        }
+    pub fn report(&mut self, backlog: ByClass, now: u64) -> Option<Report> {
         let counts = [0, 1].map(|class| {
             let Flows { sent, granted, received, .. } = self.flows[class];
             Counts { wanted: sent + backlog[class], granted, received }

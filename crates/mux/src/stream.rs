@@ -56,10 +56,7 @@ impl Gate {
     }
 
     pub fn sent(&self, message_bytes: usize) {
-        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst)
-            >= lg_threads::knobs::knob(lg_threads::knobs::Knob::Unsent, MAX_UNSENT as u64)
-                .min(MAX_UNSENT as u64) as i64
-        {
+        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst) >= MAX_UNSENT {
             self.waker.wake();
         }
     }
@@ -154,9 +151,7 @@ impl Sender {
     }
 
     pub fn has_credit(&self) -> bool {
-        self.gate.credit.load(SeqCst) > 0
-            && self.gate.unsent.load(SeqCst)
-                < lg_threads::knobs::knob(lg_threads::knobs::Knob::Unsent, MAX_UNSENT as u64) as i64
+        self.gate.credit.load(SeqCst) > 0 && self.gate.unsent.load(SeqCst) < MAX_UNSENT
     }
 
     /// Queues `message`. Call it once after each successful [`Sender::poll_ready`].

@@ -79,7 +79,6 @@ impl Run {
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));
                 orders.push((node, sender));
             }
-            lg_threads::knobs::mark(lg_threads::knobs::Mark::Admitted, 1);
             statement.progress.workers.fetch_max(roster.workers, Relaxed);
         }
         let orders = Arc::new(Mutex::new(orders));

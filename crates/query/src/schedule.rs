@@ -158,9 +158,7 @@ impl Tasks {
                 Tier::Background => &self.scheduler.background_micros,
                 Tier::Prompt | Tier::Reserve => &self.spent_micros,
             };
-            let micros = (thread_time() - before).as_micros() as u64;
-            lg_threads::knobs::mark(lg_threads::knobs::Mark::Micros, micros);
-            spent.fetch_add(micros, Relaxed);
+            spent.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
             step
         })));
     }

@@ -226,7 +226,6 @@ impl Statement {
             _ => {}
         });
         let located = try_join_all(scans.iter().map(|scan| self.locate(scan))).await?;
-        lg_threads::knobs::mark(lg_threads::knobs::Mark::Located, 1);
         let roster =
             placement::roster(&self.engine, &root.plan, &located, self.request.workers, &self.avoided.lock());
         let roster = if self.stays_home.load(Relaxed) { roster.at_home() } else { roster };
@@ -237,7 +236,6 @@ impl Statement {
         let facts =
             join_all(scans.iter().zip(&located).map(|(scan, located)| self.facts(scan, located, sampled)))
                 .await;
-        lg_threads::knobs::mark(lg_threads::knobs::Mark::Sampled, 1);
         let mut estimator = Estimator::new(facts, self.request.evaluator());
         let width = Width { workers: roster.workers, nodes: roster.worker_sites().len() };
         let root = optimize::arrange(root, &mut estimator, width, &mut names);

@@ -255,7 +255,7 @@ impl Storage {
                 }
             }
             let Some(mut oldest) = oldest else { return };
-            while let Some(stretch) = oldest.next(BATCH_ROWS, lg_threads::knobs::knob(lg_threads::knobs::Knob::Batch, BATCH_STORED_BYTES as u64) as usize)? {
+            while let Some(stretch) = oldest.next(BATCH_ROWS, BATCH_STORED_BYTES)? {
                 for rows in stretch.batches() {
                     for batch in to_arrow(hiding.visible(&rows?)?, &options.columns)? {
                         yield batch;

@@ -64,12 +64,6 @@ impl Turns {
 extern "C" fn give_way(_: libc::c_int) {
     TURNS.set(TURNS.get().map(|turns| turns.after_signal(Instant::now())));
     if TURNS.get().is_none_or(Turns::gives_way) {
-        if crate::knobs::knob(crate::knobs::Knob::Courtesy, 0) == 1 && TURNS.get().is_some() {
-            let errno = std::io::Error::last_os_error().raw_os_error().unwrap_or(0);
-            std::thread::sleep(Duration::from_micros(20));
-            // SAFETY: it is this thread's own.
-            return unsafe { *libc::__errno_location() = errno };
-        }
         // SAFETY: a bare system call with no arguments, which cannot fail and so leaves `errno` alone.
         unsafe { libc::sched_yield() };
     }

@@ -8,7 +8,6 @@ mod cores;
 mod courtesy;
 pub mod crowd;
 pub mod doorbell;
-pub mod knobs;
 pub mod pools;
 pub mod prefetch;
 mod quota;

@@ -132,9 +132,7 @@ pub async fn join(job: &Shared, client: &mut Client) -> lg_types::Result<Duratio
     set_workers(job, client).await?;
     let (started, least_shipments, least_versions) =
         (Instant::now(), ledger.count.low(), ledger.versions.low());
-    lg_threads::knobs::mark(lg_threads::knobs::Mark::Began, 1);
     let rows = client.run(JOIN).await?.rows;
-    lg_threads::knobs::mark(lg_threads::knobs::Mark::Ended, 1);
     let time = started.elapsed();
     job.assistants.catch_up().await;
     let (mut unseen, mut shipments, mut versions, mut balance) = (job.scans_by_region, 0, 0, 0);

@@ -389,7 +389,6 @@ impl Pool {
                 outcomes.by_second.resize_with(outcomes.by_second.len().max(second + 1), Timings::default);
                 outcomes.by_second[second].record(latency);
                 outcomes.updates.record(latency);
-                latency.into_iter().for_each(lg_threads::knobs::update);
                 outcomes.pool_waits.record(Some(sent - arrival));
                 match fate {
                     Fate::Acknowledged => outcomes.admitted.record(Some(sent.elapsed())),

@@ -176,7 +176,6 @@ impl Holder {
             let mut renewals = self.renewals.lock();
             if healthy {
                 renewals.timings.record(held.then(|| due.elapsed()));
-                lg_threads::knobs::renewal(due.elapsed());
             }
             match (held, healthy) {
                 (true, _) => continue,

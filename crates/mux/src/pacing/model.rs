@@ -31,8 +31,6 @@ pub struct Flood {
     /// After its first second, the path takes this much longer each way.
     pub noise: u64,
     pub is_serving: bool,
-    /// So many nodes are too busy for more than the least ration.
-    pub rationed: usize,
     /// The part of each link that small messages take.
     pub small: f64,
     /// The part that writers' large messages ask for, and their size.
@@ -138,7 +136,6 @@ impl Flood {
             work: 0,
             noise: 0,
             is_serving: false,
-            rationed: 0,
             small: 0.0,
             batched_from: None,
             large,
@@ -282,11 +279,6 @@ impl Model {
                 link.large.len() as u64 * flood.large.1 - link.pacing.flows[Class::Writers as usize].sent;
             [large, u64::from(now >= START && flood.sends(own, peer)) << 22]
         };
-        if flood.rationed > 0 {
-            let turn = if own < flood.rationed { u64::MAX } else { flood.work };
-            budgets.inbound.note_turn(turn, now);
-            budgets.outbound.note_turn(turn, now);
-        }
         for &peer in &*due {
             let link = links.get_mut(&peer).unwrap();
             link.pacing.account(NodeId(peer as u16), backlog(peer, link), budgets, now);

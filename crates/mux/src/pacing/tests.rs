@@ -54,13 +54,6 @@ fn beside_updates_bulk_takes_most_of_what_they_leave_and_adds_little_to_their_qu
 }
 
 #[test]
-fn a_node_that_is_too_busy_for_bulk_slows_only_its_own_flows() {
-    let flood = Flood { is_serving: true, small: 0.25, wake_every: 500, work: 350, ..all_to_all() };
-    let outcome = Flood { rationed: 1, ..flood }.run();
-    assert!(outcome.paced[1] >= 0.5, "{outcome:?}");
-}
-
-#[test]
 fn large_rows_go_before_queries() {
     for (is_serving, round_trip) in [(false, 0), (true, 0), (false, 2000)] {
         let slow = Flood::new(Pattern::AllToAll, 200.0, round_trip);

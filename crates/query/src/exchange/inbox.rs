@@ -8,11 +8,10 @@ use bytes::Bytes;
 use lg_memory::Charged;
 use lg_mux::Receiver;
 use lg_types::{Error, NodeId, Result};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::codec;
 use super::frame::{self, Frame, Kind};
-use super::room::{Room, Taken};
 use super::symbols::{Remembered, Tables};
 use crate::batch::{Batch, Batches};
 use crate::plan::{Op, Plan, Route};
@@ -42,16 +41,18 @@ impl Piece {
     }
 }
 
-type Queued = (Piece, Taken);
+type Queued = (Piece, OwnedSemaphorePermit);
 
 struct Queue {
     pieces: mpsc::UnboundedSender<Queued>,
-    room: Room,
+    /// A permit for each byte that may still be queued.
+    room: Arc<Semaphore>,
 }
 
 /// One exchange's consumers on one node.
 pub struct Inbox {
     queues: Vec<Queue>,
+    room_bytes: usize,
     unclaimed: parking_lot::Mutex<Vec<Option<mpsc::UnboundedReceiver<Queued>>>>,
     sources: usize,
 }
@@ -65,16 +66,15 @@ impl Inbox {
             _ if is_sorted => (roster.workers, 1),
             _ => (1, nodes),
         };
-        let shared = Room::new(
-            consumers * lg_threads::knobs::knob(lg_threads::knobs::Knob::Room, ROOM_BYTES as u64) as usize,
-        );
+        // A merge chooses whose rows it takes next, so the others' must not fill that one's room.
+        let room_bytes = if is_sorted { 1 } else { (consumers * ROOM_BYTES).min(u32::MAX as usize) };
+        let (shared, room) = (Arc::new(Semaphore::new(room_bytes)), || Arc::new(Semaphore::new(room_bytes)));
         let queue = |_| {
             let (pieces, receiver) = mpsc::unbounded_channel();
-            // A merge chooses whose rows it takes next, so the others' must not fill that one's room.
-            (Queue { pieces, room: if is_sorted { Room::new(1) } else { shared.clone() } }, Some(receiver))
+            (Queue { pieces, room: if is_sorted { room() } else { shared.clone() } }, Some(receiver))
         };
         let (queues, receivers): (_, Vec<_>) = (0..consumers).map(queue).unzip();
-        Inbox { queues, unclaimed: receivers.into(), sources }
+        Inbox { queues, room_bytes, unclaimed: receivers.into(), sources }
     }
 
     pub fn claim(&self, consumer: usize, schema: SchemaRef) -> Result<Batches> {
@@ -96,9 +96,11 @@ impl Inbox {
     /// A consumer that has stopped reading wants no more rows.
     pub(super) async fn deliver(&self, consumer: usize, piece: Piece) {
         let Queue { pieces, room } = &self.queues[consumer];
+        // However large a piece is, it fits an empty room.
+        let bytes = (PIECE_BYTES + piece.bytes()).min(self.room_bytes) as u32;
         tokio::select! { biased;
             () = pieces.closed() => {}
-            taken = room.take(PIECE_BYTES + piece.bytes()) => drop(pieces.send((piece, taken))),
+            Ok(taken) = room.clone().acquire_many_owned(bytes) => drop(pieces.send((piece, taken))),
         }
     }
 

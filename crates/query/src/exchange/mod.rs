@@ -1,8 +1,8 @@
 //! Moves rows from one fragment's workers to the next one's.
 //!
 //! An exchange has one credit-controlled stream for each pair of nodes, which their workers share, and a
-//! queue before each stream and each consumer. A node's queues of either kind share their room, so that one slow
-//! stream or late consumer stops nobody. A producer waits when a room is full, so memory is bounded.
+//! queue before each consumer. A node's queues share their room, so that one late consumer stops nobody.
+//! A producer waits when a stream or that room is full, so memory is bounded.
 //!
 //! Waiting cannot deadlock. A plan is a tree; every worker reads its inputs in the same order, each to
 //! its end or until it drops it; and it takes an input's rows from all producers in whatever order they
@@ -18,10 +18,8 @@ pub mod bits;
 pub mod codec;
 mod frame;
 mod inbox;
-mod link;
 mod outbox;
 pub mod pile;
-mod room;
 pub mod sieve;
 pub mod split;
 pub mod symbols;

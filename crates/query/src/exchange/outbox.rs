@@ -4,22 +4,23 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
+use lg_mux::{Lane, Sender};
 use lg_types::Result;
-use tokio::sync::SetOnce;
+use tokio::sync::{Mutex, SetOnce};
 
 use super::frame::{self, Kind};
 use super::inbox::Piece;
-use super::link::{Link, Message};
-use super::room::Room;
 use super::split::Splitter;
-use super::symbols::Coders;
+use super::symbols::{Coders, Remembered, Tables};
 use super::{Channel, codec};
 use crate::batch::Batch;
 use crate::hash::Keys;
 use crate::operator::{Worker, positions};
 use crate::plan::{Op, Plan, Route, expr};
-use crate::site::{Site, SiteId};
+use crate::site::{Site, SiteId, lost};
 
 /// Frames for one node share a message, since each message wakes the transport's thread at both ends. A producer
 /// divides this much among the nodes, within the bounds below.
@@ -30,15 +31,11 @@ const PIECE_BYTES: usize = 256 << 10;
 /// A node sends this much of a join's probing side before it has sent the side that is built. A small query
 /// then waits for nothing, and a large one keeps its consumers' room for the time in which they build.
 const HEAD_START_BYTES: u64 = 2 << 20;
-/// What each producer of a shuffle adds to the room before the streams, and the most in all. One node can then be too
-/// busy for its share for a second or two, while the others go on at 1 Gbit/s.
-const ROOM_BYTES: [usize; 2] = [2 << 20, 16 << 20];
 
 /// One exchange's producers on one node.
 pub struct Outbox {
     /// By site. It has none for its own.
-    links: Vec<Option<Link>>,
-    room: Room,
+    links: Vec<Option<Mutex<Link>>>,
     destinations: std::ops::Range<usize>,
     sorter: Option<usize>,
     unfinished: AtomicUsize,
@@ -46,6 +43,14 @@ pub struct Outbox {
     /// The exchange that its consumers read first.
     earlier: Option<Arc<Outbox>>,
     coders: Coders,
+}
+
+struct Link {
+    stream: Sender,
+    rows: u64,
+    /// Those that the receiver will decode the next rows by.
+    tables: Tables,
+    remembered: Remembered,
 }
 
 impl Outbox {
@@ -58,21 +63,17 @@ impl Outbox {
     ) -> Outbox {
         let destinations = if exchange.spread { site.roster.worker_sites() } else { 0..1 };
         let link = |index| {
-            Link::open(site, Channel { site: SiteId { index, ..site.id }, exchange: exchange.number, sorter })
+            let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number, sorter };
+            let to = site.roster.nodes[index];
+            let (stream, mut receipt) = site.engine.net.open(to, Lane::Exchange, &header);
+            // A few rows are sent without waiting, and a node that never hears of the stream cannot miss them.
+            site.spawn(async move { receipt.recv().await.map(drop).map_err(|cause| lost(to, cause)) });
+            Mutex::new(Link { stream, rows: 0, tables: Tables::new(), remembered: Remembered::default() })
         };
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
-        let room = match exchange.op {
-            Op::Exchange(Route::Hash { .. }) => lg_threads::knobs::knob(
-                lg_threads::knobs::Knob::B,
-                (producers * ROOM_BYTES[0]).min(ROOM_BYTES[1]) as u64,
-            ) as usize,
-            // Enough for a piece to leave for all nodes at once.
-            _ => destinations.len().saturating_sub(1) * PIECE_BYTES,
-        };
         Outbox {
             links,
-            room: Room::new(room),
             destinations,
             sorter,
             unfinished: producers.into(),
@@ -110,7 +111,7 @@ pub fn produce(
         while let Some(batch) = batches.try_next().await? {
             let Some((keys, splitter)) = &mut hashed else {
                 for chunk in batch.select(&kept).chunks(usize::MAX, PIECE_BYTES) {
-                    producer.to_all(&chunk).await;
+                    producer.to_all(&chunk).await?;
                 }
                 continue;
             };
@@ -121,16 +122,15 @@ pub fn produce(
                 shares.extend(splitter.drain()?);
             }
             producer.load(shares, &mut loads).await?;
-            producer.deal(&mut loads, false).await;
+            producer.deal(&mut loads, false).await?;
             producer.give_way().await;
         }
         drop(batches);
         if let Some((_, splitter)) = &mut hashed {
             producer.load(splitter.drain()?, &mut loads).await?;
-            producer.deal(&mut loads, true).await;
+            producer.deal(&mut loads, true).await?;
         }
-        producer.finish().await;
-        Ok(())
+        producer.finish().await
     })
 }
 
@@ -138,6 +138,14 @@ struct Producer {
     worker: Worker,
     outbox: Arc<Outbox>,
     number: usize,
+}
+
+/// Rows for one node, as they will be sent.
+#[derive(Clone, Default)]
+struct Message<B = Bytes> {
+    bytes: B,
+    rows: u64,
+    tables: Tables,
 }
 
 impl Message<Vec<u8>> {
@@ -187,29 +195,31 @@ impl Producer {
         Ok(())
     }
 
-    async fn deal(&self, loads: &mut [Load], is_last: bool) {
-        let mut own = Vec::new();
-        for (link, Load { open, full, plain }) in self.outbox.links.iter().zip(loads) {
-            own.append(plain);
-            let Some(link) = link else { continue };
+    /// Sends to all nodes at once, so that one full stream leaves no other link idle.
+    async fn deal(&self, loads: &mut [Load], is_last: bool) -> Result<()> {
+        let send = async |(to, Load { open, full, plain }): (usize, &mut Load)| {
+            let Some(link) = &self.outbox.links[to] else { return self.keep(std::mem::take(plain)).await };
             full.extend((is_last && open.rows > 0).then(|| open.take()));
-            for message in full.drain(..) {
-                self.send(link, message).await;
+            for message in std::mem::take(full) {
+                self.send(to, link, message).await?;
             }
-        }
-        self.keep(own).await
+            Ok(())
+        };
+        let is_due =
+            |(_, load): &(usize, &mut Load)| is_last || !load.full.is_empty() || !load.plain.is_empty();
+        let sends: Vec<_> = loads.iter_mut().enumerate().filter(is_due).map(send).collect();
+        try_join_all(sends).await.map(drop)
     }
 
     async fn give_way(&self) {
-        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed)
-            > lg_threads::knobs::knob(lg_threads::knobs::Knob::Head, HEAD_START_BYTES);
+        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed) > HEAD_START_BYTES;
         if let Some(earlier) = self.outbox.earlier.as_ref().filter(|_| is_ahead) {
             earlier.finished.wait().await;
         }
     }
 
     /// Sends the same rows to the one consumer on every destination.
-    async fn to_all(&self, batch: &Batch) {
+    async fn to_all(&self, batch: &Batch) -> Result<()> {
         self.count_and_learn(&[batch], self.outbox.destinations.len()).await;
         let (consumer, message) = (self.outbox.sorter.unwrap_or(0), OnceLock::new());
         let encode = || {
@@ -217,12 +227,11 @@ impl Producer {
             message.add(consumer, batch, &self.outbox.coders);
             message.take()
         };
-        for link in &self.outbox.links[self.outbox.destinations.clone()] {
-            match link {
-                Some(link) => self.send(link, message.get_or_init(encode).clone()).await,
-                None => self.keep(vec![(consumer, batch.clone())]).await,
-            }
-        }
+        let send = async |to: usize| match &self.outbox.links[to] {
+            Some(link) => self.send(to, link, message.get_or_init(encode).clone()).await,
+            None => self.keep(vec![(consumer, batch.clone())]).await,
+        };
+        try_join_all(self.outbox.destinations.clone().map(send)).await.map(drop)
     }
 
     async fn count_and_learn(&self, batches: &[&Batch], copies: usize) {
@@ -234,28 +243,48 @@ impl Producer {
     }
 
     /// For the consumers on this node.
-    async fn keep(&self, pieces: Vec<(usize, Batch)>) {
+    async fn keep(&self, pieces: Vec<(usize, Batch)>) -> Result<()> {
         for (consumer, batch) in pieces {
             self.worker.site.inboxes[&self.number].deliver(consumer, Piece::Local(batch)).await;
         }
+        Ok(())
     }
 
-    async fn send(&self, link: &Link, message: Message) {
-        let room = self.outbox.room.take(message.bytes.len()).await;
-        link.send(message, room);
+    async fn send(&self, to: usize, link: &Mutex<Link>, message: Message) -> Result<()> {
+        let link = &mut *link.lock().await;
+        if !link.tables.starts_with(&message.tables) {
+            let mut tables = Vec::new();
+            frame::append(&mut tables, Kind::Symbols, 0, 0, |body| {
+                link.remembered.describe(&message.tables, body)
+            });
+            self.transmit(to, link, tables.into()).await?;
+            link.tables = message.tables;
+        }
+        link.rows += message.rows;
+        self.transmit(to, link, message.bytes).await
     }
 
     /// The last producer on the node ends its streams.
-    async fn finish(&self) {
-        let Outbox { links, room, destinations, unfinished, finished, .. } = &*self.outbox;
-        if unfinished.fetch_sub(1, AcqRel) == 1 {
-            links.iter().flatten().for_each(Link::end);
-            if destinations.contains(&self.worker.site.id.index) {
+    async fn finish(&self) -> Result<()> {
+        let end = async |to: usize| {
+            let Some(link) = &self.outbox.links[to] else {
                 self.worker.site.inboxes[&self.number].end_source(None).await;
-            }
-            room.until_mostly_free().await;
-            lg_threads::knobs::mark(lg_threads::knobs::Mark::Sent, 1);
-            let _ = finished.set(());
+                return Ok(());
+            };
+            let (link, mut message) = (&mut *link.lock().await, Vec::new());
+            frame::append(&mut message, Kind::End, 0, link.rows, |_| ());
+            self.transmit(to, link, message.into()).await
+        };
+        if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
+            let _ = self.outbox.finished.set(());
+            try_join_all(self.outbox.destinations.clone().map(end)).await?;
         }
+        Ok(())
+    }
+
+    async fn transmit(&self, to: usize, link: &mut Link, message: Bytes) -> Result<()> {
+        let site = &self.worker.site;
+        site.counters[self.number].wire_bytes.fetch_add(message.len() as u64, Relaxed);
+        link.stream.send(message).await.map_err(|cause| lost(site.roster.nodes[to], cause))
     }
 }

@@ -82,7 +82,6 @@ pub fn build(
     let expected_rows = plan.inputs[1].rows as usize / joiner.shares;
     Ok(async move {
         let built = joiner.build(right, 1, expected_rows).await?;
-        lg_threads::knobs::mark(lg_threads::knobs::Mark::Built, 1);
         if let (Some(promise), Built::Table(Indexed { table, .. })) = (promise, &*built) {
             promise.keep(Summary::new(&table.keys, table.rows_with_every_key(), joiner.shares));
         }
