@@ -89,6 +89,8 @@ It was the largest gain in the code. But a power cut could then end a lease that
 
 ## What is left
 
+[A later entry](long-runs.md) follows these up.
+
 - **An update crosses a link 17 times and waits for 1.5 syncs,** and no step is long. On a quiet host p50 is 27 ms at 42,000 a second, so p99 under 50 leaves no room for any stall.
 - **Saves take 6 ms where a sync takes 0.7.** Journal threads wait for a core as long as they run, while four cores stand idle.
 - **The cache of files does not stay warm.** Over 115 s, owners copied 5.5 GB and still fetched 6,000 to 9,500 rows a second from stores. We did not find whether moves or compactions empty it.

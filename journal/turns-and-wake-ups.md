@@ -61,7 +61,7 @@ Runs of one build differ by about 6%, and by up to a core at 2,000 a second. The
 
 p99 at 40,000 a second was between 49 and 307 ms, with no pattern. Such short runs say nothing of it. The first two rows show that the saved instructions are lost in the noise.
 
-- **Seats are removed.** They won no column, and cost 150 lines and lock files that containers could not share.
+- **Seats are removed.** They won no column, and cost 150 lines and lock files that containers could not share. [Others](long-runs.md#seats-a-third-time) came later.
 - **Naps remain only where a node has one core at most.** With four cores they save under one of 18, and add about 1 ms. The crowded case was not timed again, and rests on [older runs](hot-path.md).
 - **Sessions that begin on the core thread** save up to a core at light load. But that thread then watches the clients' sockets, so under load each statement also waits for its turn.
 - **A thread that sends** frees one core of the core threads' eight, and uses over two. It is a fifth busy thread for four cores, and queued as long as it ran. It might win where a node has cores to spare, which we did not try.
