@@ -98,6 +98,13 @@ impl Ledger {
         let totals = client.run("SELECT count(*), max(id), sum(version) FROM bench_shipments").await?;
         let totals = totals.only_row()?;
         let (count, newest): (u64, u64) = (totals.get(0)?, totals.get(1)?);
+        if count != newest {
+            return Err(lg_types::error!(
+                DATA_CORRUPTED,
+                "there are {count} shipments with ids up to {newest}; a run that was interrupted leaves such gaps, \
+                 and its tables cannot be reused"
+            ));
+        }
         Ok(Ledger::new(count, newest, totals.get(2)?, hub_counts(client).await?))
     }
 

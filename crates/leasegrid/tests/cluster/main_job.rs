@@ -55,7 +55,7 @@ async fn lose_an_update(assistants: u32) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_checker_catches_a_duplicate_row() {
+async fn the_checker_catches_a_duplicate_row_and_a_gap() {
     let cluster = Cluster::start();
     let (job, mut client) = after_a_short_run(&cluster, 0).await;
     let duplicate = "INSERT INTO bench_events
@@ -63,6 +63,10 @@ async fn the_checker_catches_a_duplicate_row() {
     assert_eq!(client.run(duplicate).await.unwrap().affected(), 1);
     let complaints = complaints(&job).await;
     assert!(complaints.contains("duplicate rows"), "{complaints}");
+
+    client.run("DELETE FROM bench_shipments WHERE id = 9").await.unwrap();
+    let again = Options { reuse: true, ..Options::new(vec![cluster.url(1).parse().unwrap()]) };
+    assert!(MainJob::prepare(&again).await.err().unwrap().to_string().contains("cannot be reused"));
 }
 
 #[test]
