@@ -25,8 +25,8 @@ These entries overrule each other in places. This is what stands.
 | The compiler | Link-time and profile-guided optimization, for the shipped program | [shipped-build](shipped-build.md) |
 | Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md), [the-logs-cpu](the-logs-cpu.md) |
 | Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
-| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md), [the-gateways-cost](the-gateways-cost.md) |
-| Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md) |
+| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md), [the-gateways-cost](the-gateways-cost.md), [paced-prefetch](paced-prefetch.md) |
+| Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md), [scans-of-written-tables](scans-of-written-tables.md), [one-busy-node](one-busy-node.md), [long-runs](long-runs.md), [cpu-quotas](cpu-quotas.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
 | The figures of earlier releases | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
@@ -36,7 +36,7 @@ These entries overrule each other in places. This is what stands.
 | Topic | Entries |
 |---|---|
 | Leases | [lock-table](lock-table.md), [waiting](waiting.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md), [queues-and-hot-keys](queues-and-hot-keys.md), [advisory-locks](advisory-locks.md) |
-| Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [write-rounds](write-rounds.md), [rights](rights.md), [rounds-of-orders](rounds-of-orders.md), [shared-writes-and-values](shared-writes-and-values.md) |
+| Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [write-rounds](write-rounds.md), [rights](rights.md), [diagnosis](diagnosis.md), [rounds-of-orders](rounds-of-orders.md), [shared-writes-and-values](shared-writes-and-values.md) |
 | Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md), [rolling-upgrades](rolling-upgrades.md), [zones](zones.md), [slow-nodes](slow-nodes.md), [many-founders](many-founders.md), [replacing-secrets](replacing-secrets.md) |
 | Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [scrub-period](scrub-period.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md), [parallel-backups](parallel-backups.md), [change-feed](change-feed.md), [placement](placement.md), [quiet-compaction](quiet-compaction.md), [slow-stores](slow-stores.md) |
 | SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md), [foreign-keys](foreign-keys.md), [user-types](user-types.md), [schemas](schemas.md), [temporary-tables](temporary-tables.md), [merge](merge.md) |
