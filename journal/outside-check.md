@@ -296,3 +296,60 @@ It was a fault of the product, and [is fixed](serializable-reads.md#a-read-of-th
 100,000 seeds passed, and so did 25 of 26 runs. **`crush` with seed 118 reported a doubled grant.** A range of three keys, with a term of 150 ms and no renewal, lay in two tablets. It expired at one, where
 its last key was granted again. 70 ms later its holder read its first key at the other tablet, and was not refused. No key had two holders. The manual allows this for a range that is left to expire, and the check
 does not, since it takes any use of a range as a use of all its keys. Neither has been changed: one of the two must be.
+The product [has since been](bugs/half_a_range_outlives.md).
+
+## Round 9
+
+For 0.4.0 the checker gained four mixes: `upgrade`, `secrets`, `mirrors` and `yard`. They were written from the documents, by a model that had written none of the product.
+It read the source for the size at which all nodes share a change. A feed's copy and an archive's restore are recorded as audits of the ledger, so the exact check
+of snapshots applies to them. A dropped connection used to be excused by any earlier death of its node, and now only by one that it lived through.
+
+**Each new check can fail.** All fail doctored records, and three real runs were sabotaged:
+
+| Sabotage | Reported |
+|---|---|
+| A rolling upgrade with SIGKILL for SIGTERM | 4 `restart-failed-request` |
+| A feed's reader that sometimes keeps its old cursor; restores to a slightly later moment | 24 `wrong-answer`; 4 `wrong-moment` of 4 |
+| A zone is wiped, but the nodes were told of no zones | `no-progress` |
+
+**One check was given up.** It asked whether nodes refuse an old key. Its first form took "0 of 8 nodes are up" for a yes, and failed seed 202. The second
+could not load the key, whose form OpenSSL does not read. The cluster tests cover refusals of old secrets.
+
+The host was shared, at load averages of 26 to 225. In several later samples its hypervisor also took 42 to 56% of the processor time.
+
+| Build | Mixes and seeds | Result |
+|---|---|---|
+| 2cd1db75 | `yard` 201, `mirrors` 203 | Passed |
+| 7453c59a | `secrets` 206, `upgrade` 207, `orders` 208, `yard` 209, `zones` 210 in the lab and 215, `mirrors` 211, `archive` 212, `kin` 213, `bulk` 214 | Passed |
+| 7e92b5a8, three threads | `crush` 219, `rules` 220, `remodel` 221, `turnover` 222, `cold` 223, `parcels` 224, `stalls` 225, `rising` 226 | Passed |
+| cc60bc95 | `twins` 227, `strangers` 228, `dates` 229, `full` 231, `squeeze` 232, `yard` 233 | Passed |
+| cc60bc95 | `contended` 230, in the lab | **Failed**: `no-progress` |
+
+**Joins crawled on a starved host.** In seed 230 two joins took 125 s, where 90 are allowed. Their answers were right. Three labs then ran those clients side by side with no fault,
+on 0.3.0, 2cd1db75 and cc60bc95. The median join took 22 to 23 s on each, with bulk budgets of 8 to 43 kB. So it is not new. That fits a transport that takes the
+lab's starved delay line for a queue, which is inferred. Loads starve too: a change of 250,000 rows took up to 61 s in seed 209.
+
+### The lab's scenarios
+
+Each ran once on that host, beside the mixes. None gave a wrong answer or lost a write. Those that missed a time limit are not judged by this: they need an idle machine.
+
+| Build | Scenarios | Result |
+|---|---|---|
+| 7e92b5a8 | `failover`, `zone-loss`, `rebuild`, `restart`, `machine-loss` | Passed |
+| 7e92b5a8, at a load of 50 to 100 | `paused-holder`, `partitions` | **Missed**: renewal p99 1,036 ms; updates over 1 s after healing |
+| cc60bc95, at a load of 12 to 44 | Those two again, `main-job`, `slow-coordinator`, `placement`, `growth` | Passed |
+| cc60bc95 | `shuffle-flood` | **Missed**: renewal p99 212 to 641 ms in three phases, on links that were 7 to 17% used |
+| cc60bc95 | `packet-loss --size 100000 --rate 100mbit` | **Missed**: 240 and 1,794 ms. Then, beside four other clusters, renewals fell 50 s behind their schedule and never caught up. No lease was lost |
+| cc60bc95 | `writers --machines 12 --rate 200mbit` | **Missed**: p99 22 s beside joins and 6 s without; `COPY` at 9 and 24% of its speed |
+| cc60bc95 | `slow-node` | **Missed**: 87% of a peak of only 1,742 a second |
+| cc60bc95 | `overload --packets 16000` | **Missed** its latencies, as is known. It kept 93 and 97% of its peak |
+
+### Earlier releases
+
+Each of 0.1.0, 0.2.0 and 0.3.0 wrote 254,546 rows, with indexes, a view, a role and a lease, took a backup, and was stopped. 7453c59a gave the same checksums from its
+directories, again after two were wiped, and from the backup. The lease could be renewed, and tokens and the sequence rose.
+
+### Power cuts
+
+A small commit now takes one round of syncs. Is every acknowledged one still there when unsynced writes are dropped, on two machines and on all eight? A killed process keeps
+those writes, so only separate machines can say: eight, and one for the clients.
