@@ -296,7 +296,7 @@ It was a fault of the product, and [is fixed](serializable-reads.md#a-read-of-th
 100,000 seeds passed, and so did 25 of 26 runs. **`crush` with seed 118 reported a doubled grant.** A range of three keys, with a term of 150 ms and no renewal, lay in two tablets. It expired at one, where
 its last key was granted again. 70 ms later its holder read its first key at the other tablet, and was not refused. No key had two holders. The manual allows this for a range that is left to expire, and the check
 does not, since it takes any use of a range as a use of all its keys. Neither has been changed: one of the two must be.
-The product [has since been](bugs/half_a_range_outlives.md).
+The product [was changed](bugs/half_a_range_outlives.md) later.
 
 ## Round 9
 
@@ -348,6 +348,11 @@ Each ran once on that host, beside the mixes. None gave a wrong answer or lost a
 
 Each of 0.1.0, 0.2.0 and 0.3.0 wrote 254,546 rows, with indexes, a view, a role and a lease, took a backup, and was stopped. 7453c59a gave the same checksums from its
 directories, again after two were wiped, and from the backup. The lease could be renewed, and tokens and the sequence rose.
+
+### The repeat on the last code
+
+On a release build of ec3b69c1 every mix ran once, starting faults for 60 s, up to seven at a time (seeds 240 to 265). All passed but `flood`, which should run alone and **failed**: `links-not-saturated`.
+Seed 230 passed in the lab, though nothing had been changed for it. The three earlier releases opened whole again.
 
 ### Power cuts
 
