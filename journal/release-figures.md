@@ -101,3 +101,66 @@ Three alternating runs of each, of 2 to 8 s; cells are the median and the range.
 
 A bare program that only sends and syncs the same messages took 87 µs (87–98) an update in those runs, so 0.2.0's cost is 4.0 times that floor.
 0.1.0's peak was 2.1 times that of `first-version` on another machine, which makes 0.2.0's about 2.6 times.
+
+## Before 0.4.0: the main job at full size
+
+8 nodes with default settings and the generator ran in the lab, on an otherwise idle 32-core AMD EPYC virtual machine with one disk. Each run loads 10 million shipments
+into a fresh cluster, and goes straight on to these trials.
+
+```sh
+joins='--connections 3072 --seconds 15 --warmup 3'
+alone='--connections 3072 --seconds 15 --warmup 2 --analysts 0'
+scripts/measure PLAIN --lab 1gbit "$joins --rate 35000" "$alone --saturate" "$joins --rate 20000"
+scripts/measure SHIPPED --lab 1gbit "$joins --rate "{35000,42000,50000} "$alone --saturate"
+```
+
+A *plain* release build of `a50d29b4` had three runs, which cells list in order. The *shipped* program, from `dist/optimize.sh` at `32b4d635`, had **only one, on another machine whose host was busier.**
+No answer was wrong, and no lease was lost.
+
+### Beside joins
+
+| Updates a second | Build | p50, ms | p99, ms | Renewal p99, ms | A join, s | Joins' speed against alone, % |
+|--:|---|--:|--:|--:|--:|--:|
+| 20,000 | Plain | 15; 14; 15 | 33; 32; 34 | 14; 16; 15 | 1.97; 2.45; 2.30 | 47; 38; 43 |
+| 35,000 | Plain | 18; 19; 21 | 48; 44; 49 | 21; 18; 20 | 4.23; 3.29; 4.34 | 22; 28; 23 |
+| 35,000 | Shipped | 23 | 70 | 30 | 5.41 | 18 |
+| 42,000, of which it served 39,400 | Shipped | 91 | 1,057 | 34 | 7.13 | 14 |
+| 50,000, of which it served 43,400 | Shipped | 1,966 | 2,900 | 34 | 8.06 | 12 |
+| **Goal: 75,000, and at least 50,000** | | | Under 50: **missed** | Under 200: met | | 70: **missed** |
+
+**The highest rate with p99 under 50 ms was 35,000 a second,** narrowly, and on the quiet host only. The trials are shorter than the goal's 60 s, and a longer one may have a worse p99.
+Joins are held against the run's quickest time alone, which is below. Around the later trials a join alone took up to 1.12 s.
+
+### Updates alone, and joins alone
+
+| | Plain | Shipped | Goal |
+|---|--:|--:|--:|
+| Saturated, a second | 58,000; 58,000; 54,700 | 49,500 | |
+| The nodes' CPU for each, µs | 344; 345; 368 | 404 | Twice the floor: **missed** |
+| A join alone, s | 0.93; 0.92; 0.98 | 0.99 | |
+
+The *floor* is a bare program that only sends and syncs the same messages. In other runs it took 81 µs an update on loopback, and 94 in the lab. The plain build costs 4.3 and 3.7 times those.
+
+[Other runs, of `8e09a34f`](roofline.md#the-shipped-program), had all builds on one machine:
+
+- The shipped program peaked at 65,800 to 69,200, a fifth above the plain build. **The run above does not repeat that,** probably because [a busy host costs up to a fifth](roofline.md#was-it-the-host).
+- The plain build had 1.14 times 0.3.0's peak, and the shipped program 1.36. At 20,000 a second they had 0.60 and 0.52 of its p99.
+- At 2,000 a second the shipped program had a p50 of 5.0 to 5.4 ms, on 6.2 to 6.6 cores. That **misses** the goals of 4 ms and 3 cores.
+
+## 0.2.0 against PostgreSQL and etcd
+
+These figures are from 0.2.0: `CLIENTS="16 64 256" SECONDS_EACH=3 scripts/compare/run`, on an idle 32-core Zen 3 machine with one disk. Each system survives two losses: 8 Leasegrid nodes,
+PostgreSQL 18.6 with two synchronous standbys, and five members of etcd. The table has 1 million rows of 300 bytes. Each runs at its fastest number of clients.
+Ranges are of three alternating runs of only 3 s.
+
+| Work | Leasegrid: a second; p99 in ms (clients) | Peer | Ratio | Goal |
+|---|---|---|--:|--:|
+| `FOR UPDATE` transaction, uniform | 31,500–32,300; 12–14 (256) | 18,500–19,700; 31–33 (256) | **1.6** | 3 |
+| The same, zipf 0.99 | 5,100–5,400; **684–721** (256) | 6,300–6,400; 9 (16) | **0.82** | 1.5 |
+| Uniform, beside joins | 27,700–28,000; 26–29 (256) | 19,300–20,200; 31–37 (256) | **1.4** | 3 |
+| One-statement `UPDATE`, uniform | 50,200–53,000; 7–8 (256) | 23,300–24,200; 22–29 (256) | **2.2** | 5 |
+| The same, zipf 0.99 | 48,100–49,700; 9–10 (256) | 7,400–7,900; 171–185 (64) | **6.3** | 10 |
+| Explicit acquire, read, write, release | 44,000–46,200; 52–57 (1,024) | etcd 3.4.16: 2,500–2,600; 133–170 (256) | See below | 10 |
+
+The last row is 18 times, but that etcd has done only a third of what 3.5 does, so the goal is not shown to be met. 0.1.0 did 4 times etcd 3.5.16.
+Leasegrid is cheap only in batches, so it needs many clients: explicit updates ran at 2,000 a second with 16, 6,200 with 64 and 16,800 with 256.

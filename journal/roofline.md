@@ -129,7 +129,7 @@ These shares are from call graphs of those runs, with each sample counted for ou
 
 ## The shipped program
 
-This is `8e09a34f` against 0.3.0, at full size in the lab. The method is [the manual's](../docs/performance.md#the-main-job-at-full-size), but with the plain build as the generator for all,
+This is `8e09a34f` against 0.3.0, at full size in the lab. The method is [that of the time](release-figures.md#before-040-the-main-job-at-full-size), but with the plain build as the generator for all,
 and trials in the order 20,000, saturated, 35,000, 2,000 and 50,000. The builds took turns. Time ran out before this version's third run.
 
 | Updates a second | Build | p50, ms | p99, ms | Renewal p99, ms | A join, s | Joins' speed against alone, % |
@@ -185,7 +185,7 @@ The slowest 1% were mostly one thread of the generator, explicit ranges, and the
 
 ## Before and after the work on the tail
 
-These are plain builds of `31262c38` and `a50d29b4`, in three alternating runs by [the manual's method](../docs/performance.md#the-main-job-at-full-size). The later was the generator for both,
+These are plain builds of `31262c38` and `a50d29b4`, in three alternating runs by [the same method](release-figures.md#before-040-the-main-job-at-full-size). The later was the generator for both,
 so its shared queue is no part of the difference. The host took at most 0.02 cores.
 
 | | Before | After |

@@ -39,7 +39,7 @@ of a node's own code for cold. It gives no warning of that. The script now inter
 
 ## With the nodes in the profile
 
-This is `8e09a34f` at full size in the lab, with the plain build as the generator for both, in two alternating runs ([method](../docs/performance.md#the-main-job-at-full-size)).
+This is `8e09a34f` at full size in the lab, with the plain build as the generator for both, in two alternating runs ([method](release-figures.md#before-040-the-main-job-at-full-size)).
 
 | | Plain release | Shipped | Change in each pair |
 |---|--:|--:|--:|
