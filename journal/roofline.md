@@ -223,3 +223,50 @@ Plain builds of `a50d29b4` and the later `2f380d84` took turns, saturated for 8 
 | `2f380d84` | 47,400; 23 | 46,100; 11 | 58,100; 0.5 |
 
 With like waits the two are alike, and a busy host costs either 14 to 20%. So the later code shows no loss. The shipped program's own gain has still not been measured again.
+
+## 0.4.0
+
+This is `7b9d288d`, by [the manual's method](../docs/performance.md#the-main-job-at-full-size). Since `2cd1db75` it has gained [a warm cache of files and seats](long-runs.md),
+[cheaper scans](scans-of-written-tables.md) and [paced prefetching](paced-prefetch.md). The shipped program peaked at 72,200 a second, in one quiet run.
+
+| CPU for an update, µs | Shipped at `8e09a34f` | Now | Cores now |
+|---|--:|--:|--:|
+| Core threads | 113–119 | 109 | 7.9 of 8 |
+| Sessions' threads | 107–113 | 107 | 7.7 of 8 |
+| Their spare threads | 30–32 | 25 | 1.8 |
+| Threads named `worker` | 26–29 | 28 | 2.0 |
+| The nodes in all | 281–298 | 279 | 20.2 |
+
+**CPU hardly moved,** and is 3.4 times the floor. **The tail did:** 50,000 a second beside joins had a p99 of 256 to 287 ms, and now 36, for 10 s. Part of that is the generator's own mending.
+Joins get 5.6 cores at 20,000 a second, 3.4 at 42,000 and 2.7 at 50,000. The core threads are full at all three, and are [the joins' limit too](one-busy-node.md#the-roofline).
+
+| Plain builds: the quiet run (the busy ones) | `2cd1db75` | `7b9d288d` |
+|---|--:|--:|
+| Full size, 42,000 a second for 15 s after loading: served | 42,000 (28,000) | 42,000 (25,100) |
+| p50, p99 in ms | 22, 52 | 20, 45 |
+| A join, s | 3.70 (10.4) | 3.25 (11.8) |
+| A join alone, s | 0.95 (1.24) | 0.87 (1.05) |
+| A million rows, saturated, a second | 55,500 (23,600; 31,100) | 62,600 (30,100; 29,900) |
+| CPU for each, µs | 347 (499; 447) | 313 (465; 475) |
+| A million rows, 10,000 a second beside joins: p99, ms | 24 (84; 66) | 27 (74; 67) |
+| A join then, s | 0.35 (1.36; 0.58) | 0.20 (0.62; 0.50) |
+
+Time ran out during the third pair at full size. On the small table the shipped program's peak was only 3% above the plain build's, where [it had gained a fifth](shipped-build.md) at full size.
+That is one run of 5 s with 2,048 connections, and we have no cause.
+
+### The host turned busy
+
+A check before the builds found the host quiet, and we wrongly took that to last. These are the steps in order, with the seconds for which the host kept the machine's cores waiting.
+
+| Step | Took, s | Waited, s |
+|---|--:|--:|
+| Choosing the rate | 109 | 17 |
+| Shipped at full size; all builds on the small table; the plain pair | 260; 220; 219 | 1,353; 894; 969 |
+| `demo` from the unpacked archive, and the floor | 53 | 323 |
+| Shipped; the small table | 250; 205 | 1,228; 736 |
+| PostgreSQL; etcd | 171; 45 | 1.5; 4.2 |
+| Shipped; the small table; the plain pair | 227; 191; 171 | 4.9; 2.2; 7.5 |
+
+- **Such a host halves the peak,** far more than the fifth that we saw before. It took little from `first-version`, which uses only nine cores, so the plain build's ratio to that fell from 4.6 to 2.1 and 2.4.
+- **The rate was chosen too low.** The rule was the highest with p99 under 46 ms for 10 s, and 47,000 had 49. The host was already taking a little, and the quiet run had room to spare at 50,000.
+  Three minutes at 50,000 and above, with the host checked before each, are the next thing to time.
