@@ -232,7 +232,8 @@ impl Net {
 
     /// How long its turns have lately taken. A request waits for about one at each hop.
     pub fn usual_turn(&self) -> Duration {
-        Duration::from_nanos(self.0.paths.turn_nanos.load(Relaxed))
+        // Turns are timed in whole microseconds, and none takes no time.
+        Duration::from_nanos(self.0.paths.turn_nanos.load(Relaxed)).max(Duration::from_micros(1))
     }
 
     /// How long this much bulk takes to leave while the link is full. A time limit on a large write allows for it.
