@@ -354,7 +354,14 @@ directories, again after two were wiped, and from the backup. The lease could be
 On a release build of ec3b69c1 every mix ran once, starting faults for 60 s, up to seven at a time (seeds 240 to 265). All passed but `flood`, which should run alone and **failed**: `links-not-saturated`.
 Seed 230 passed in the lab, though nothing had been changed for it. The three earlier releases opened whole again.
 
+Once the host was quiet, at a load of 1 to 16, four ran again, one at a time. `flood` passed with the same seed: a link was full in 29 of 59 samples, and renewals' p99 was 27 ms.
+`packet-loss` passed, with at most 64 ms. So did `slow-node`, but at 236% of its usual peak, so the host was still uneven. **`writers` missed again:** beside joins its
+p99 was 743 ms, against 110 alone, and a `COPY` into an empty table kept 14% of its speed. The cause is not known, nor whether it is new.
+
 ### Power cuts
 
 A small commit now takes one round of syncs. Is every acknowledged one still there when unsynced writes are dropped, on two machines and on all eight? A killed process keeps
 those writes, so only separate machines can say: eight, and one for the clients.
+
+They ran ec3b69c1 on two cores each, under `orders` with seed 902, for 130 s. Two lost power, and then all eight did three times. Every check passed, on 92,423 operations
+with 760,846 inserts. The slowest recovery took 15 s, the outage included.
