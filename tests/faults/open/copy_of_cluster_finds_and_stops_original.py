@@ -49,7 +49,7 @@ async def main(c):
             copies = [ask(c, COPY + i, "DELETE FROM orders", 2) for i in c.members]
             await asyncio.gather(asyncio.sleep(2), *copies)
         answers = await asyncio.gather(*(ask(c, i, "SELECT id FROM orders ORDER BY id", 6) for i in c.members))
-        harm = {i: own for i, own in zip(c.members, answers) if own != [["1"], ["2"]]}
+        harm = {i: own for i, own in zip(c.members, answers, strict=False) if own != [["1"], ["2"]]}
         members = await ask(c, 1, "SELECT sql_addr FROM leasegrid.nodes", 3)
         if isinstance(members, list) and (alien := [own for [own] in members if int(own.split(":")[1]) > PORT + COPY]):
             harm["members from the copy"] = alien
