@@ -66,7 +66,7 @@ spec:
             matchLabels: { app: leasegrid }
       containers:
         - name: node
-          image: leasegrid:0.4.0
+          image: leasegrid:0.5.0
           env:
             - name: POD
               valueFrom: { fieldRef: { fieldPath: metadata.name } }

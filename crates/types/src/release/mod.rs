@@ -16,7 +16,7 @@ use crate::{Error, error};
 pub type Version = u8;
 
 /// This release's own version.
-pub const NEWEST: Version = 4;
+pub const NEWEST: Version = 5;
 /// The oldest that it can write. Older data still opens, once every node has stopped.
 pub const OLDEST: Version = 4;
 /// A made-up next version, which lets tests upgrade before there is a real one. Only [`Release::rehearsal`] speaks it.
