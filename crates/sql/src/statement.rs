@@ -299,6 +299,7 @@ impl Session {
     /// A statement of the simple protocol.
     pub async fn prepare_simple<'a>(&mut self, text: &'a str) -> Result<Bound<'a>> {
         let statement = self.prepare(text, &[]).await?;
+        self.transaction.has_query |= statement.command().is_none();
         if !statement.params.is_empty() {
             return Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${}", statement.params.len()));
         }
@@ -309,6 +310,7 @@ impl Session {
     /// Reads the parameters that a client gives `statement`.
     pub fn bind(&mut self, statement: Arc<Statement>, bind: &Bind) -> Result<Bound<'static>> {
         self.check_not_failed(statement.command())?;
+        self.transaction.has_query |= statement.command().is_none();
         if bind.parameter_count != statement.params.len() {
             let (given, name, needed) = (bind.parameter_count, bind.statement, statement.params.len());
             return Err(error!(
@@ -530,6 +532,7 @@ impl Session {
                 return Ok(Statement::new(self, text, params, columns, Kind::Utility(utility)));
             }
         };
+        self.transaction.has_query = true;
         let (system, held_before) = (Viewer::with(self, catalog), lg_memory::held());
         let declared = Vec::from_iter(declared.iter().map(|ty| catalog.refreshed(ty)));
         let mut bound = self.bound(&data, &declared, system.namespace()).await?;

@@ -105,13 +105,17 @@ impl Session {
         Ok(occupied)
     }
 
+    pub fn owes_leases(&self) -> bool {
+        self.txn.tables.values().any(|footprint| footprint.owed.is_some())
+    }
+
     /// Takes the leases that are owed. Fails with `CONTENDED` if a key has a row that should not.
     pub async fn take_owed(&mut self, wait: Wait) -> Result<()> {
         let since =
             self.txn.tables.values().filter_map(|footprint| footprint.owed.as_ref()?.relies_since).min();
         let outer = std::mem::replace(&mut self.relies_since, since);
-        let owed = self.txn.tables.values_mut().filter_map(|footprint| footprint.owed.take());
-        let claims = |owed: Box<Owed>| Claims {
+        let owed = self.txn.tables.values().filter_map(|footprint| footprint.owed.as_deref());
+        let claims = |owed: &Owed| Claims {
             table: owed.table,
             rivals: owed.rivals,
             keys: owed.keys.iter().map(|(key, &vacant)| (key.clone(), vacant)).collect(),
@@ -120,7 +124,12 @@ impl Session {
         // Separate statements would have met at their first key, so these must too.
         let occupied = self.take_in_rounds(all, wait, true).await;
         self.rely_since(outer);
-        if occupied?.is_empty() { Ok(()) } else { Err(contended()) }
+        if !occupied?.is_empty() {
+            return Err(contended());
+        }
+        // Only now, so that no write is ever without a lease that is held or owed.
+        self.txn.tables.values_mut().for_each(|footprint| footprint.owed = None);
+        Ok(())
     }
 
     /// Leaves only the keys that no explicit lease covers.

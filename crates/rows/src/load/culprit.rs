@@ -35,6 +35,11 @@ impl Load {
         (self.duplicate)(row)
     }
 
+    /// The key of that error.
+    pub fn clashing_key(&self) -> Option<Key> {
+        self.evidence.lock().clash.as_ref().map(|(key, _)| key.clone())
+    }
+
     /// The number of the last row with the key of that error.
     pub async fn culprit(&self) -> Result<Option<u64>> {
         let Evidence { runs, clash } = std::mem::take(&mut *self.evidence.lock());

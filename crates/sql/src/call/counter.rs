@@ -133,7 +133,8 @@ pub(super) async fn advance_counter(
     if next.is_none() {
         Box::pin(open_counter(session, sequence)).await?;
     }
-    Ok(next)
+    // A lock's next holder may be reserving these very values with `setval`.
+    session.txn.confirm_advisory_locks().await.map(|()| next)
 }
 
 async fn count(session: &Session, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
@@ -151,7 +152,7 @@ pub(super) async fn set_counter(
     let created = session.transaction.draft.as_ref().map_or(&[][..], |draft| &draft.created);
     Box::pin(session.txn.announce_table_locks(created)).await?;
     write_position(&mut apart, sequence, to)?;
-    apart.commit().await.map(Some)
+    session.txn.commit_beside(apart).await.map(Some)
 }
 
 /// Gives out a value after which the counter would pass the range of a `bigint`. `None` is as above.
@@ -162,7 +163,7 @@ pub(super) async fn take_at_edge(session: &mut Session, sequence: &Sequence) -> 
         return Ok(Some(None));
     };
     write_position(&mut apart, sequence, Position { value, is_given: true })?;
-    apart.commit().await.map_err(nothing_saved).map(|()| Some(Some(value)))
+    session.txn.commit_beside(apart).await.map_err(nothing_saved).map(|()| Some(Some(value)))
 }
 
 /// Waits for any restart. Then makes or thaws the counter's row, if the sequence still counts with it.

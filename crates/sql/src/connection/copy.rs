@@ -131,7 +131,7 @@ impl Connection {
             watch!(self).over(executor!(self).finish_loads(loads)).await?;
         }
         watch!(self).over(Box::pin(executor!(self).keep_foreign_keys())).await?;
-        // Some drivers take the tag for success, though the commit comes only with their next Sync.
+        // A pipeline may go on, and a key that is taken is this statement's error.
         if self.session.transaction.block == Block::None && !self.session.in_script {
             watch!(self).over(self.session.txn.lease_loads()).await?;
         }

@@ -224,7 +224,7 @@ impl Connection {
                 },
             };
             match result {
-                Err(error) if is_fatal(&error) => return Err(error),
+                Err(error) if is_fatal(&error) || self.attempt.resets_session => return Err(error),
                 Err(error) => {
                     self.skipping = !ends_request;
                     Box::pin(self.fail(error)).await?;
@@ -286,6 +286,13 @@ impl Connection {
     }
 
     async fn fail(&mut self, mut error: Error) -> Result<()> {
+        // The other classes tell of no rows, and their cause might hold a snapshot up too.
+        if ["0A", "21", "22", "23", "25", "42"].contains(&error.state.class()) {
+            match watch!(self).over(self.session.fix_snapshot_after_failure()).await {
+                Err(cause) if is_fatal(&cause) => return Err(cause),
+                fixed => error = fixed.err().unwrap_or(error),
+            }
+        }
         if error.state == SqlState::STALE_PLAN {
             // So that the client's next try is planned afresh.
             let _ = self.session.node.store.try_refresh().await;

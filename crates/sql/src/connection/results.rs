@@ -11,7 +11,7 @@ use super::{Client, Connection, Untold, executor, watch};
 use crate::heading::Heading;
 use crate::program::Point;
 use crate::run::{ALL, Count, OnlyRow, Output};
-use crate::session::State;
+use crate::session::{Block, State};
 use crate::statement::{Bound, Kind, Planning, Purpose};
 use crate::syntax::Command;
 use crate::watch::Watch;
@@ -261,9 +261,10 @@ impl Connection {
             self.writer.portal_suspended();
             return Ok(());
         }
-        if last {
+        if last || self.owes_commit() && Box::pin(self.sync_follows()).await? {
             self.end_implicit().await?;
         }
+        self.attempt.resets_session = false;
         self.session.txn.statement_succeeded();
         self.send_notices();
         let count = match output.count {
@@ -274,6 +275,18 @@ impl Connection {
         };
         self.writer.command_complete(output.command, count);
         Ok(())
+    }
+
+    /// Whether a Sync would make a commit that can fail.
+    fn owes_commit(&self) -> bool {
+        let session = &self.session;
+        session.transaction.block == Block::None && !session.in_script && session.txn.holds_leases()
+    }
+
+    /// Some drivers take a statement's tag for success, so it must not precede a commit only because the Sync was still
+    /// on its way. No client can expect the tag before it has sent another message.
+    async fn sync_follows(&mut self) -> Result<bool> {
+        self.wait_until(Client::Sends, false).await.map(|()| self.socket.reader.sync_is_next())
     }
 
     /// Passes up to `limit` rows through `encode`, and counts them.

@@ -204,6 +204,7 @@ impl Editor<'_> {
         let session = &mut self.session;
         if indexes.is_empty()
             || !session.transaction.may_fill()
+            || session.transaction.relies_on_errors()
             || session.transaction.draft.as_ref().is_some_and(is_changed)
             || session.txn.leases.has_any_in(table.id)
             || !session.txn.unsaved_writes(table.id).is_empty()

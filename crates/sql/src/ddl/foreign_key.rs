@@ -214,17 +214,30 @@ impl Editor<'_> {
     pub(super) async fn validate_constraint(&mut self, table: &mut Table, name: &str) -> Result<()> {
         if let Some(at) = table.checks.iter().position(|own| own.name == name && own.is_not_valid) {
             table.checks[at].is_not_valid = false;
+            self.keep_errors_true(table).await?;
             return self.validate_check(table, &table.checks[at]).await;
         }
         let is_key = table.index_names().any(|own| own.1 == name);
         match named(table, name)? {
             Some(key) if key.rules.is_not_valid => {
                 key.rules.is_not_valid = false;
-                self.validate_link(&self.link(key.oid)?).await
+                let link = self.link(key.oid)?;
+                self.keep_errors_true(&link.child).await?;
+                self.keep_errors_true(&link.parent).await?;
+                self.validate_link(&link).await
             }
             None if is_key => Err(is_no_foreign_key(name)),
             _ => Ok(()),
         }
+    }
+
+    /// Call before an error may tell of rows of `table` that nothing leases.
+    async fn keep_errors_true(&mut self, table: &Table) -> Result<()> {
+        if self.session.transaction.relies_on_errors() {
+            let (storage, wait) = (lg_txn::Table::new(table.id, table.version), self.session.patience());
+            self.session.txn.lock_whole(storage, lg_types::Mode::Shared, wait).await?;
+        }
+        Ok(())
     }
 
     /// Those of which `table` is the child, the parent or both.

@@ -101,9 +101,8 @@ impl Executor<'_> {
                 "CLOSE CURSOR ALL"
             }
             Command::DiscardAll if self.session.is_outside_block() => {
-                if self.session.temporary.is_some() {
-                    Box::pin(self.define(&ast::Define::DiscardTemporary)).await?;
-                }
+                self.attempt.resets_session = true;
+                self.discard_temporary().await?;
                 self.session.txn.advisory_unlock_all().await?;
                 self.session.txn.leases.discard();
                 self.session.portals.close_since(0);
@@ -130,11 +129,22 @@ impl Executor<'_> {
                     .await?;
                 tag
             }
+            Command::Define(define) if matches!(**define, ast::Define::DiscardTemporary) => {
+                return self.discard_temporary().await;
+            }
             Command::Define(define) => return self.define(define).await,
             Command::Admin(admin) => self.administer(admin).await?,
             _ => return Err(Error::internal("this command belongs to the connection")),
         };
         Ok(Output::done(tag))
+    }
+
+    /// A read-only transaction may do this too.
+    async fn discard_temporary(&mut self) -> Result<Output> {
+        let read_only = std::mem::take(&mut self.session.transaction.read_only);
+        let discarded = Box::pin(self.define(&ast::Define::DiscardTemporary)).await;
+        self.session.transaction.read_only = read_only;
+        discarded
     }
 
     async fn lock_tables(

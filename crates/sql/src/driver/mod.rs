@@ -40,6 +40,8 @@ pub struct Attempt {
     pub wrote: bool,
     /// It did something that a rollback does not undo.
     pub acted: bool,
+    /// It is a `DISCARD ALL`. Pools hand a connection on even if that fails, so a failure ends the connection.
+    pub resets_session: bool,
     /// It only computes a select list, once.
     pub has_one_row: bool,
     /// The rows of a `COPY` that came before the batch that is being written.

@@ -71,7 +71,7 @@ pub(super) fn check_size(key: &Key, row: &Row) -> Result<()> {
 }
 
 /// Some values of other types are equal, but stored differently.
-fn is_identical(a: &Value, b: &Value) -> bool {
+pub(super) fn is_identical(a: &Value, b: &Value) -> bool {
     matches!(a, Value::Null | Value::Int(_) | Value::Text(_)) && a == b
 }
 
@@ -182,7 +182,9 @@ impl Executor<'_> {
         for position in 0..stored.table.indexes.len() {
             all.extend(Some(self.index_moves(writing, position, edits)?).filter(|moves| !moves.is_empty()));
         }
-        if all.iter().any(|moves| !moves.freed.is_empty()) {
+        if all.iter().any(|moves| !moves.freed.is_empty())
+            || edits.iter().any(|edit| edit.replaces(&stored.table.key))
+        {
             self.note_parents(stored, edits);
         }
         self.attempt.duties.note_children(&stored.table, edits);

@@ -156,6 +156,16 @@ impl Session {
         self.fix_snapshot().await
     }
 
+    /// As [`Session::fix_snapshot`], for a statement that has failed. A savepoint may yet revive its transaction.
+    pub async fn fix_snapshot_after_failure(&mut self) -> Result<()> {
+        let transaction = &self.transaction;
+        if transaction.has_savepoints() && (transaction.has_run || transaction.has_query) {
+            self.count_as_first().await?;
+            self.fix_snapshot().await?;
+        }
+        Ok(())
+    }
+
     /// Call before a SERIALIZABLE transaction shows or saves what it has read by `catalog`. Its leases keep out no change to a view
     /// or a name, and rows in new storage may look older than a loss of those leases.
     pub async fn keep_serial(&mut self, catalog: &Catalog, own: Option<&Meanings>) -> Result<()> {

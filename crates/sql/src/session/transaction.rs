@@ -38,6 +38,8 @@ pub struct Transaction {
     pub read_only: bool,
     /// A statement has read or written, so its level is fixed.
     pub has_run: bool,
+    /// Such a statement has been given, though it may have failed before it ran.
+    pub has_query: bool,
     /// It ran `LOCK TABLE`, which takes no snapshot.
     pub holds_tables: bool,
     /// A pipeline has run a statement in it, so PostgreSQL would put the next in a block.
@@ -124,7 +126,12 @@ impl Transaction {
         self.block == Block::None && !self.has_run && !self.holds_tables
     }
 
-    fn has_savepoints(&self) -> bool {
+    /// It is SERIALIZABLE and can go on after an error. So an error may tell only of rows that it has read, with their leases.
+    pub fn relies_on_errors(&self) -> bool {
+        self.has_savepoints() && self.isolation() == lg_txn::Isolation::Serializable
+    }
+
+    pub(super) fn has_savepoints(&self) -> bool {
         !self.savepoints.is_empty()
     }
 

@@ -98,6 +98,23 @@ impl Locks {
         true
     }
 
+    fn holds(&self) -> Vec<Hold> {
+        let hold = |(key, held): (&Key, &Held)| Hold {
+            span: Span::Key(key.clone()),
+            token: held.token,
+            user: Some(held.user),
+        };
+        self.state.lock().held.iter().map(hold).collect()
+    }
+
+    /// Ends the connection if a commit was refused for one of these, and not for an explicit lease.
+    async fn end_if_lost(&self, session: &Session, saved: Result<()>) -> Result<()> {
+        match saved {
+            Err(error) if error.state == SqlState::LEASE_LOST => self.renew(session).await.and(Err(error)),
+            saved => saved,
+        }
+    }
+
     fn lose(&self) -> Error {
         (self.on_loss)();
         lost_advisory_lock()
@@ -243,16 +260,22 @@ impl Session {
         self.settle_advisory_locks().await?;
         let has_writes = self.txn.tables.values().any(|own| own.has_writes());
         let Some(locks) = self.locks.clone().filter(|_| has_writes) else { return self.save().await };
-        let hold = |(key, held): (&Key, &Held)| Hold {
-            span: Span::Key(key.clone()),
-            token: held.token,
-            user: Some(held.user),
-        };
-        let holds = Vec::from_iter(locks.state.lock().held.iter().map(hold));
-        self.acted_under(TABLE, &holds);
-        match self.save().await {
-            Err(error) if error.state == SqlState::LEASE_LOST => locks.renew(self).await.and(Err(error)),
-            saved => saved,
-        }
+        self.acted_under(TABLE, &locks.holds());
+        let saved = self.save().await;
+        locks.end_if_lost(self, saved).await
+    }
+
+    /// Commits `side`, which has written for this connection apart from its transaction, under the connection's locks.
+    pub async fn commit_beside(&mut self, mut side: Session) -> Result<()> {
+        self.settle_advisory_locks().await?;
+        let Some(locks) = &self.locks else { return side.commit().await };
+        side.acted_under(TABLE, &locks.holds());
+        locks.end_if_lost(self, side.commit().await).await
+    }
+
+    /// Fails, and ends the connection, unless it still had all its locks when this was called.
+    pub async fn confirm_advisory_locks(&self) -> Result<()> {
+        let Some(locks) = &self.locks else { return Ok(()) };
+        Box::pin(locks.renew(self)).await
     }
 }

@@ -19,8 +19,8 @@ use self::notice::Notice;
 pub(crate) use self::overlay::find_among;
 use crate::footprint::Footprint;
 use crate::lock::write_under_shared_lease;
-use crate::session::Transaction;
-use crate::{Locking, Session, Table, Wait};
+use crate::read::concurrent_update;
+use crate::{Isolation, Locking, Session, Table, Wait};
 
 /// Each follows the loss of an owner or a store during the commit before.
 const MAX_COMMITS: usize = 10;
@@ -129,7 +129,16 @@ impl Session {
         for earlier in self.staged(table.id).iter().filter(|_| !staged.loaded.replaces) {
             staged.check_against(&self.gateway, earlier).await?;
         }
-        staged.check(&self.gateway).await?;
+        if let Err(error) = staged.check(&self.gateway).await {
+            // The check leases nothing, and after a savepoint the transaction may rely on the row that it tells of.
+            if let Some(key) = sorter.load.clashing_key()
+                && self.txn.isolation == Isolation::Serializable
+                && self.get(table, key).await?.is_none()
+            {
+                return Err(concurrent_update());
+            }
+            return Err(error);
+        }
         sorter.load.enter(Phase::Waiting);
         self.txn.add_load(table.id, staged);
         Ok(())
@@ -195,11 +204,15 @@ impl Session {
         {
             return Err(error);
         }
-        let Transaction { holder, tables, .. } = std::mem::take(&mut self.txn);
+        // All else stays, such as its level and its snapshot.
+        let (holder, tables) = (self.txn.holder.take(), std::mem::take(&mut self.txn.tables));
+        self.txn.shares_entries = false;
+        self.txn.whole_at = self.gateway.host.clock.now();
         for staged in tables.values().flat_map(|own| &own.loads) {
             self.txn.add_load(staged.table.id, staged.clone());
         }
         if let Some(holder) = holder {
+            self.txn.gives_way = holder.with(|holding| holding.gives_way.clone());
             holder.end().await;
         }
         tokio::time::sleep(crate::gateway::TICK).await;

@@ -7,7 +7,7 @@ use lg_catalog::{ForeignKey, Table};
 use lg_syntax::ast::Name;
 use lg_types::{Result, error};
 
-use super::{Duty, enqueue};
+use super::{Duty, Turn};
 use crate::driver::Executor;
 
 /// A savepoint keeps a copy, which costs the same however many checks wait.
@@ -59,6 +59,15 @@ impl Deferred {
     }
 }
 
+/// Joins a check, which has waited at this `place` in line, to one of its kind, if there is any.
+fn merge(due: &mut Vec<Duty>, mut duty: Duty, place: usize) {
+    duty.keys.values_mut().for_each(|noted| noted.turn = Turn { cause: place, ..noted.turn });
+    match due.iter_mut().find(|own| (own.foreign_key, own.event) == (duty.foreign_key, duty.event)) {
+        Some(own) => duty.keys.into_iter().for_each(|(key, noted)| _ = own.keys.entry(key).or_insert(noted)),
+        None => due.push(duty),
+    }
+}
+
 impl Executor<'_> {
     /// Makes `all` the checks that wait, or else those that are no longer deferred.
     pub async fn check_deferred(&mut self, all: bool) -> Result<()> {
@@ -68,14 +77,14 @@ impl Executor<'_> {
         self.session.venue.heavy_if_rows(self.session.transaction.rows_written).await;
         let (catalog, deferred, mut due) =
             (self.session.catalog(), &mut self.session.transaction.deferred, Vec::new());
-        for duty in std::mem::take(&mut deferred.state().waiting) {
+        for (place, duty) in std::mem::take(&mut deferred.state().waiting).into_iter().enumerate() {
             match catalog.foreign_key(duty.foreign_key) {
                 Some((_, key)) if !all && deferred.covers(key) => deferred.state().waiting.push_back(duty),
-                _ => enqueue(&mut due, Arc::unwrap_or_clone(duty)),
+                _ => merge(&mut due, Arc::unwrap_or_clone(duty), place),
             }
         }
         for duty in &due {
-            self.discharge(duty, true).await?;
+            self.make_check(duty, true).await?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use lg_types::{HashMap, HashSet, Key, Result};
 use lg_value::{Value, key};
 
 use super::latest::Latest;
-use super::{Keys, Link, key_in, pick};
+use super::{Duty, Event, Keys, Link, key_in, pick};
 use crate::driver::Executor;
 use crate::program::Writing;
 use crate::run::{Arguments, BATCH_ROWS, Edit, Held};
@@ -45,7 +45,7 @@ impl<T> Family<T> {
 
 impl Link {
     /// It cascades within its table. And no table refers to that twice, since the order of deletions would then matter.
-    pub(super) fn is_chain(&self, catalog: &Catalog) -> bool {
+    fn is_chain(&self, catalog: &Catalog) -> bool {
         let mut referring = HashSet::default();
         self.child.oid == self.parent.oid
             && self.key.rules.on_delete == KeyAction::Cascade
@@ -54,17 +54,20 @@ impl Link {
 }
 
 impl Executor<'_> {
-    /// `parents` have been deleted, at this `depth` of a cascade. Returns whether it wrote.
-    pub(super) async fn delete_ahead(&mut self, link: &Link, parents: &Keys, depth: usize) -> Result<bool> {
-        if depth < DEEP || !depth.is_power_of_two() {
+    /// For a duty at this `depth` of a cascade. Returns whether it wrote.
+    pub(super) async fn delete_ahead(&mut self, duty: &Duty, depth: usize) -> Result<bool> {
+        if depth < DEEP || !depth.is_power_of_two() || duty.event != Event::ParentDeleted {
             return Ok(false);
         }
+        let (catalog, parents) = (self.session.catalog(), &duty.keys);
+        let Some(link) = &Link::of(&catalog, duty.foreign_key).filter(|link| link.is_chain(&catalog)) else {
+            return Ok(false);
+        };
         self.session.venue.heavy().await;
         let mut likely = self.read_family(link, depth * ROWS_A_LEVEL).await?.descendants_of(parents);
         likely.sort_unstable();
 
         // Any of them may have been given another parent since, so only the leased rows count.
-        let catalog = self.session.catalog();
         let writing = Writing::of(Vocabulary::beside(&catalog), &link.child)?;
         let locking = self.locking(RowLock::to_delete(&link.child, &catalog));
         let (mut leased, mut held) = (Family(HashMap::default()), Held::default());

@@ -8,7 +8,7 @@ use lg_value::{Coercion, Context, Type, Value};
 
 use super::Event;
 use crate::driver::Executor;
-use crate::run::{Values, index};
+use crate::run::{Values, check_key_size, index};
 
 pub struct Link {
     pub key: ForeignKey,
@@ -90,6 +90,16 @@ impl Link {
             Some(index) => index::referenced_key(index, &row),
             None => (!values.iter().any(Value::is_null)).then(|| super::key_in(&row, &self.parent.key)),
         }
+    }
+
+    /// The same, for the parent that a child with these values needs, if there could be one.
+    pub(super) fn address_for(&self, values: &[Value]) -> Result<Option<Key>> {
+        Ok(self.address(&self.as_parent(values)?).filter(|key| check_key_size(key).is_ok()))
+    }
+
+    /// What a row of the child refers to, as a duty has it.
+    pub(super) fn reference_in(&self, row: &[Value]) -> Result<Key> {
+        Ok(lg_value::key::encode(&self.as_parent(&super::pick(row, &self.key.columns))?))
     }
 
     pub(super) fn action_on(&self, event: Event) -> KeyAction {

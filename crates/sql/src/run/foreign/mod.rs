@@ -3,7 +3,10 @@
 //! A write only notes the keys that it concerns, as *duties*. They are done in batches once the statement has buffered all
 //! its rows. A child's writer shares its parent's key until it commits (`parents`). A parent's writer shuts such sharers
 //! out, and so then finds all the children that there will be (`children`).
+//!
+//! The outcome must be as if each key were dealt with by itself, in the order of the writes. So each has a [`Turn`].
 
+mod actions;
 mod children;
 mod deferred;
 mod descendants;
@@ -11,16 +14,15 @@ mod latest;
 mod link;
 mod parents;
 
-use std::collections::VecDeque;
-
 use lg_catalog::{KeyAction, Oid, Table};
 use lg_txn::Locking;
-use lg_types::{HashMap, Key, Mode, Result, SqlState};
-use lg_value::{Value, key};
+use lg_types::{HashMap, HashSet, Key, Mode, Result, SqlState};
+use lg_value::{Row, Value, key};
 
 pub use deferred::Deferred;
 pub use link::Link;
 
+use super::write::is_identical;
 use super::{Edit, Values};
 use crate::driver::Executor;
 use crate::program::Stored;
@@ -33,6 +35,24 @@ pub struct Duties {
     changed: Vec<(lg_txn::Table, Vec<Key>)>,
     /// The same statement runs again next, and can look for the parents of both.
     pub may_wait: bool,
+    /// How many edits it has noted.
+    rows: usize,
+    /// The one that is being written, if the edits are not the statement's own.
+    wave: Option<Wave>,
+}
+
+/// Edits that actions make together. A row that meets several actions has its first in wave 0, its second in wave 1, and so on.
+struct Wave {
+    number: usize,
+    /// For each edit, the [`Turn::cause`] of its duties.
+    causes: Vec<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    /// The place in line of what made the edit.
+    cause: usize,
+    row: usize,
 }
 
 #[derive(Clone)]
@@ -56,8 +76,9 @@ type Keys = HashMap<Key, Noted>;
 
 #[derive(Clone)]
 struct Noted {
-    /// An error names the first.
-    order: usize,
+    turn: Turn,
+    /// Its [`Wave::number`], or 0.
+    wave: usize,
     values: Values,
     /// What an updated parent has instead.
     new: Values,
@@ -71,17 +92,31 @@ fn key_in(row: &[Value], columns: &[usize]) -> Key {
     key::encode(columns.iter().map(|&at| &row[at]))
 }
 
-/// Joins it to one of its kind, if there is any.
-fn enqueue(queue: &mut Vec<Duty>, duty: Duty) {
-    match queue.iter_mut().find(|own| (own.foreign_key, own.event) == (duty.foreign_key, duty.event)) {
-        Some(Duty { keys, .. }) => {
-            let before = keys.len();
-            for (key, noted) in duty.keys {
-                keys.entry(key).or_insert(Noted { order: before + noted.order, ..noted });
-            }
-        }
-        None => queue.extend((!duty.keys.is_empty()).then_some(duty)),
+impl Duty {
+    fn first_turn(&self) -> Option<Turn> {
+        self.keys.values().map(|noted| noted.turn).min()
     }
+
+    /// Takes out the keys whose turn is before `end`.
+    fn take_before(&mut self, end: Option<Turn>) -> Duty {
+        let keys = match end {
+            Some(end) => self.keys.extract_if(|_, noted| noted.turn < end).collect(),
+            None => std::mem::take(&mut self.keys),
+        };
+        Duty { keys, ..*self }
+    }
+}
+
+/// Gives each key a `cause` of its own. For one row, its children come before its parents, and older foreign keys first.
+fn line_up(duties: &mut [Duty]) {
+    let mut all = Vec::new();
+    for Duty { foreign_key, event, keys, .. } in duties {
+        all.extend(
+            keys.values_mut().map(|noted| (&mut noted.turn, *event == Event::ChildWritten, *foreign_key)),
+        );
+    }
+    all.sort_unstable();
+    all.into_iter().enumerate().for_each(|(cause, (turn, ..))| turn.cause = cause);
 }
 
 impl Duties {
@@ -89,34 +124,50 @@ impl Duties {
         self.queue.is_empty() && self.changed.is_empty()
     }
 
+    /// For the edit at `position` among those that are being noted.
     fn add(
         &mut self,
         foreign_key: Oid,
         table: &Table,
         event: Event,
-        all: impl Iterator<Item = (Values, Values)>,
+        position: usize,
+        [values, new]: [Values; 2],
     ) {
-        let mut keys = Keys::default();
-        for (values, new) in all.filter(|_| !table.disabled_keys.contains(&foreign_key)) {
-            let order = keys.len();
-            keys.entry(key::encode(&values)).or_insert(Noted { order, values, new });
+        if table.disabled_keys.contains(&foreign_key) {
+            return;
         }
-        enqueue(&mut self.queue, Duty { foreign_key, table: table.oid, event, keys });
+        let (wave, cause) = self.wave.as_ref().map_or((0, 0), |wave| (wave.number, wave.causes[position]));
+        let (key, turn) = (key::encode(&values), Turn { cause, row: self.rows + position });
+        // One check serves all children of a parent, but a key that goes twice has two actions.
+        let has_room = |own: &Duty| {
+            (own.foreign_key, own.event) == (foreign_key, event)
+                && (event == Event::ChildWritten || !own.keys.contains_key(&key))
+        };
+        let duty = match self.queue.iter().position(has_room) {
+            Some(place) => &mut self.queue[place],
+            None => self.queue.push_mut(Duty { foreign_key, table: table.oid, event, keys: Keys::default() }),
+        };
+        duty.keys.entry(key).or_insert(Noted { turn, wave, values, new });
     }
 
+    /// Call for all edits, and after [`Executor::note_parents`].
     pub(super) fn note_children(&mut self, table: &Table, edits: &[Edit]) {
         for foreign in &table.foreign_keys {
-            let new = edits
-                .iter()
-                .filter(|edit| edit.changes(&foreign.columns))
-                .filter_map(|edit| edit.new.as_ref());
             let needs_parent = |values: &Values| match foreign.rules.is_full {
                 true => !values.iter().all(Value::is_null),
                 false => !values.iter().any(Value::is_null),
             };
-            let wanted = new.map(|row| pick(row, &foreign.columns)).filter(needs_parent);
-            self.add(foreign.oid, table, Event::ChildWritten, wanted.map(|values| (values, Vec::new())));
+            for (position, edit) in
+                edits.iter().enumerate().filter(|(_, edit)| edit.changes(&foreign.columns))
+            {
+                if let Some(values) =
+                    edit.new.as_ref().map(|row| pick(row, &foreign.columns)).filter(needs_parent)
+                {
+                    self.add(foreign.oid, table, Event::ChildWritten, position, [values, Vec::new()]);
+                }
+            }
         }
+        self.rows += edits.len();
     }
 }
 
@@ -126,65 +177,97 @@ impl Edit {
         let both = self.old.as_ref().zip(self.new.as_ref());
         both.is_none_or(|((_, old), new)| key_in(old, columns) != key_in(new, columns))
     }
+
+    /// Whether a row loses these values, if only for equal ones, as in a change from 1.0 to 1.00.
+    pub(super) fn replaces(&self, columns: &[usize]) -> bool {
+        let (Some((_, old)), Some(new)) = (&self.old, &self.new) else { return self.old.is_some() };
+        !columns.iter().all(|&at| is_identical(&old[at], &new[at]))
+            && Row::encode(&pick(old, columns)) != Row::encode(&pick(new, columns))
+    }
 }
 
 impl Executor<'_> {
-    /// Call for edits that free a key of the table, or of one of its indexes.
+    /// Call for edits that replace a primary key, or free an entry of an index.
     pub(super) fn note_parents(&mut self, stored: &Stored, edits: &[Edit]) {
         let (catalog, table, duties) = (self.session.catalog(), &stored.table, &mut self.attempt.duties);
-        let mut foreign_keys = Vec::from_iter(catalog.references_to(table.oid).map(|(_, key)| key));
+        let foreign_keys = Vec::from_iter(catalog.references_to(table.oid).map(|(_, key)| key));
         if foreign_keys.is_empty() {
             return;
         }
-        foreign_keys.sort_unstable_by_key(|foreign| foreign.oid);
-        let changed = edits.iter().filter(|edit| {
-            edit.changes(&table.key)
-                || foreign_keys.iter().any(|foreign| edit.changes(&foreign.parent_columns))
-        });
-        duties.changed.push((
-            stored.storage(),
-            changed.filter_map(|edit| Some(edit.old.as_ref()?.0.clone())).collect(),
-        ));
-        for (foreign, columns) in foreign_keys.iter().map(|own| (own.oid, &own.parent_columns)) {
-            for event in [Event::ParentDeleted, Event::ParentUpdated] {
-                let of_kind =
-                    edits.iter().filter(|edit| edit.new.is_some() == (event == Event::ParentUpdated));
-                let gone = of_kind.filter(|edit| edit.changes(columns)).filter_map(|Edit { old, new }| {
-                    Some((
-                        pick(&old.as_ref()?.1, columns),
-                        new.as_ref().map_or(Vec::new(), |new| pick(new, columns)),
-                    ))
-                });
-                duties.add(foreign, table, event, gone.filter(|(old, _)| !old.iter().any(Value::is_null)));
+        let mut changed = Vec::new();
+        for (position, edit) in edits.iter().enumerate() {
+            let Some((key, old)) = &edit.old else { continue };
+            let mut is_changed = edit.replaces(&table.key);
+            for foreign in foreign_keys.iter().filter(|foreign| edit.replaces(&foreign.parent_columns)) {
+                is_changed = true;
+                let old = pick(old, &foreign.parent_columns);
+                let (event, new) = match &edit.new {
+                    Some(new) => (Event::ParentUpdated, pick(new, &foreign.parent_columns)),
+                    None => (Event::ParentDeleted, Vec::new()),
+                };
+                if !old.iter().any(Value::is_null) {
+                    duties.add(foreign.oid, table, event, position, [old, new]);
+                }
             }
+            changed.extend(is_changed.then(|| key.clone()));
         }
+        duties.changed.push((stored.storage(), changed));
     }
 
-    /// The end of a statement that has duties. Those of the rows that an action writes join the back of the line.
+    /// The end of a statement that has duties. Those of the rows that its actions write make up the next level.
     pub async fn keep_foreign_keys(&mut self) -> Result<()> {
         if self.attempt.duties.may_wait && self.only_needs_other_tables() {
             return Ok(());
         }
-        let (mut queue, mut has_acted, mut depth) = (VecDeque::new(), false, 0);
-        loop {
-            let Duties { queue: new, changed, .. } = std::mem::take(&mut self.attempt.duties);
-            queue.extend(new);
+        let (mut has_acted, mut depth) = (false, 0);
+        while !self.attempt.duties.is_empty() {
+            let Duties { queue, changed, .. } = std::mem::take(&mut self.attempt.duties);
             for (table, keys) in changed {
                 self.shut_out_sharers(table, keys).await?;
             }
-            let Some(duty) = queue.pop_front() else { return Ok(()) };
-            let Some(link) = Link::of(&self.session.catalog(), duty.foreign_key) else { continue };
-            if link.action_on(duty.event) == KeyAction::NoAction
-                && self.session.transaction.deferred.covers(&link.key)
-            {
-                self.session.transaction.deferred.push(duty);
-            } else {
-                if duty.event == Event::ParentDeleted && link.is_chain(&self.session.catalog()) {
-                    depth += 1;
-                    has_acted |= Box::pin(self.delete_ahead(&link, &duty.keys, depth)).await?;
-                }
-                has_acted |= self.discharge(&duty, has_acted).await?;
+            depth += 1;
+            self.discharge_level(queue, depth, &mut has_acted).await?;
+        }
+        self.attempt.duties = Duties::default();
+        Ok(())
+    }
+
+    /// The actions on one table are taken together, in the turn of the first.
+    async fn discharge_level(
+        &mut self,
+        mut duties: Vec<Duty>,
+        depth: usize,
+        has_acted: &mut bool,
+    ) -> Result<()> {
+        self.session.venue.heavy_if_rows(duties.iter().map(|duty| duty.keys.len()).sum()).await;
+        line_up(&mut duties);
+        duties.sort_by_cached_key(Duty::first_turn);
+        // Each with its child table.
+        let (catalog, mut actions, mut checks) = (self.session.catalog(), Vec::new(), Vec::new());
+        for duty in duties {
+            let Some(link) = Link::of(&catalog, duty.foreign_key) else { continue };
+            let deferred = &mut self.session.transaction.deferred;
+            match link.action_on(duty.event) {
+                KeyAction::NoAction if deferred.covers(&link.key) => deferred.push(duty),
+                KeyAction::NoAction | KeyAction::Restrict => checks.push((link.child.oid, duty)),
+                _ => actions.push((link.child.oid, duty)),
             }
+        }
+        loop {
+            let end = actions.first().and_then(|(_, duty)| duty.first_turn());
+            let mut due = Vec::from_iter(checks.iter_mut().map(|(_, duty)| duty.take_before(end)));
+            due.sort_by_cached_key(Duty::first_turn);
+            for duty in &due {
+                self.make_check(duty, *has_acted).await?;
+            }
+            let Some(&(child, _)) = actions.first() else { return Ok(()) };
+            let joins = |(own, duty): &mut (Oid, Duty)| *own == child && duty.event != Event::ChildWritten;
+            let group = actions.extract_if(.., joins).chain(checks.extract_if(.., joins));
+            let group = Vec::from_iter(group.map(|(_, duty)| duty));
+            if let [duty] = &group[..] {
+                *has_acted |= Box::pin(self.delete_ahead(duty, depth)).await?;
+            }
+            *has_acted |= Box::pin(self.follow_parents(&group)).await?;
         }
     }
 
@@ -214,27 +297,17 @@ impl Executor<'_> {
         self.session.txn.take_owed(self.session.patience()).await
     }
 
-    /// Returns whether it wrote. If it `may_be_outdated`, the rows that it was noted for may have been written since.
-    async fn discharge(&mut self, duty: &Duty, may_be_outdated: bool) -> Result<bool> {
-        self.session.venue.heavy_if_rows(duty.keys.len()).await;
-        loop {
-            let catalog = self.session.catalog();
-            let Some(link) = Link::of(&catalog, duty.foreign_key) else { return Ok(false) };
-            let done = match duty.event {
-                Event::ChildWritten => {
-                    self.require_parents(&link, &duty.keys, may_be_outdated).await.map(|()| false)
-                }
-                event => Box::pin(self.follow_parents(&link, event, &duty.keys)).await,
-            };
-            match done {
-                Err(error) if self.outlasts_change(&error, &catalog).await? => {}
-                done => return done,
-            }
+    /// For a duty that writes nothing. If it `may_be_outdated`, the rows that it was noted for may have been written since.
+    async fn make_check(&mut self, duty: &Duty, may_be_outdated: bool) -> Result<()> {
+        match duty.event {
+            _ if duty.keys.is_empty() => Ok(()),
+            Event::ChildWritten => self.require_parents(duty, may_be_outdated).await,
+            _ => Box::pin(self.require_no_children(duty, &HashSet::default())).await,
         }
     }
 
-    /// Whether `error` only says that a table has changed since `catalog`, which has now been replaced. The statement's own
-    /// plan does not name that table, so it need not start again.
+    /// Whether `error` only says that a table has changed since `catalog`, which has now been replaced. Ask only after work
+    /// that neither writes nor takes owed leases. Then just that work need start again, and not the statement.
     async fn outlasts_change(
         &self,
         error: &lg_types::Error,

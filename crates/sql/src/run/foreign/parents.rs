@@ -2,12 +2,12 @@
 
 use lg_txn::Isolation;
 use lg_types::{HashSet, Key, Result, error, shrunk};
-use lg_value::key;
+use lg_value::{Value, key};
 
 use super::latest::Latest;
 use super::{Duty, Keys, Link};
 use crate::driver::Executor;
-use crate::run::{check_key_size, index};
+use crate::run::index;
 
 /// With more parents than this at once, one lease on all keys of their table takes the place of one for each.
 fn many_parents() -> usize {
@@ -17,8 +17,8 @@ fn many_parents() -> usize {
 impl Executor<'_> {
     /// Whether a large write should call [`Executor::find_parents_early`].
     pub(in crate::run) fn needs_many_parents(&self) -> bool {
-        // A later write of the statement may bring them.
-        if self.session.txn.hides_writes() {
+        // A later write of the statement, or a later action, may bring them.
+        if self.session.txn.hides_writes() || self.attempt.duties.wave.is_some() {
             return false;
         }
         self.attempt.duties.queue.iter().any(|duty| duty.keys.len() > many_parents())
@@ -28,40 +28,43 @@ impl Executor<'_> {
     /// Keeps the duties of a load from growing with its size. A deferred check keeps only the parents that are missing.
     pub(in crate::run) async fn find_parents_early(&mut self) -> Result<()> {
         for duty in std::mem::take(&mut self.attempt.duties.queue) {
-            loop {
-                let catalog = self.session.catalog();
-                let Some(link) = Link::of(&catalog, duty.foreign_key) else { break };
-                match self.missing_parents(&link, &duty.keys).await {
-                    Err(error) if self.outlasts_change(&error, &catalog).await? => continue,
-                    keys if self.session.transaction.deferred.covers(&link.key) => {
-                        self.session.transaction.deferred.push(Duty { keys: keys?, ..duty })
-                    }
-                    missing => self.refuse_orphans(&link, missing?, false).await?,
-                }
-                break;
+            let Some(link) = Link::of(&self.session.catalog(), duty.foreign_key) else { continue };
+            if !self.session.transaction.deferred.covers(&link.key) {
+                self.require_parents(&duty, false).await?;
+            } else if let Some((_, keys)) = self.look_for_parents(&duty).await? {
+                self.session.transaction.deferred.push(Duty { keys, ..duty });
             }
         }
         Ok(())
     }
 
-    pub(super) async fn require_parents(
-        &mut self,
-        link: &Link,
-        wanted: &Keys,
-        may_be_outdated: bool,
-    ) -> Result<()> {
-        match self.missing_parents(link, wanted).await? {
-            missing if missing.is_empty() => Ok(()),
-            missing => Box::pin(self.refuse_orphans(link, missing, may_be_outdated)).await,
+    pub(super) async fn require_parents(&mut self, duty: &Duty, may_be_outdated: bool) -> Result<()> {
+        while let Some((link, missing)) = self.look_for_parents(duty).await? {
+            if !self.session.txn.owes_leases() {
+                return Box::pin(self.refuse_orphans(&link, missing, may_be_outdated)).await;
+            }
+            // A duplicate key comes first, and whoever holds these leases may bring the parents.
+            Box::pin(self.take_owed_leases()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns those that are missing, if any are.
+    async fn look_for_parents(&mut self, duty: &Duty) -> Result<Option<(Link, Keys)>> {
+        loop {
+            let catalog = self.session.catalog();
+            let Some(link) = Link::of(&catalog, duty.foreign_key) else { return Ok(None) };
+            match self.missing_parents(&link, &duty.keys).await {
+                Err(error) if self.outlasts_change(&error, &catalog).await? => {}
+                missing => return Ok(Some((link, missing?)).filter(|(_, missing)| !missing.is_empty())),
+            }
         }
     }
 
     async fn refuse_orphans(&mut self, link: &Link, missing: Keys, may_be_outdated: bool) -> Result<()> {
-        let Some(first) = missing.values().min_by_key(|noted| noted.order) else { return Ok(()) };
-        // A duplicate key comes first.
-        self.take_owed_leases().await?;
+        let Some(first) = missing.values().min_by_key(|noted| noted.turn) else { return Ok(()) };
         if !may_be_outdated {
-            return Err(self.no_parent(link, &first.values));
+            return self.refuse_orphan(link, &first.values).await;
         }
         let mut parents = Keys::default();
         for (_, mut noted) in missing {
@@ -79,7 +82,18 @@ impl Executor<'_> {
         };
         let Some(key) = found.into_iter().find(is_own) else { return Ok(()) };
         let Some(row) = self.session.txn.get(storage, key).await? else { return Err(concurrent_change()) };
-        Err(self.no_parent(link, &super::pick(&link.child.layout().decode(&row)?, &link.key.columns)))
+        self.refuse_orphan(link, &super::pick(&link.child.layout().decode(&row)?, &link.key.columns)).await
+    }
+
+    /// Fails for a child with these values.
+    async fn refuse_orphan(&mut self, link: &Link, values: &[Value]) -> Result<()> {
+        if self.session.transaction.relies_on_errors()
+            && let Some(address) = link.address_for(values)?
+            && self.session.txn.get(link.directory(), address).await?.is_some()
+        {
+            return Err(concurrent_change());
+        }
+        Err(self.no_parent(link, values))
     }
 
     /// Those of `wanted` that no parent has. The others' parents keep their keys from here on.
@@ -93,9 +107,7 @@ impl Executor<'_> {
         for some in Vec::from_iter(wanted).chunks(many_parents()) {
             let mut addresses = Vec::with_capacity(some.len());
             for (_, noted) in some {
-                addresses.push(
-                    link.address(&link.as_parent(&noted.values)?).filter(|key| check_key_size(key).is_ok()),
-                );
+                addresses.push(link.address_for(&noted.values)?);
             }
             let found =
                 self.share_visible_parents(link, addresses.iter().flatten().cloned().collect()).await?;

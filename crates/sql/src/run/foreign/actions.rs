@@ -1,0 +1,215 @@
+//! What becomes of the rows of one table whose parents have been deleted or given other keys.
+//!
+//! All are found before any is written. Each then meets the actions and checks that concern it, in their turns.
+
+use std::collections::BTreeMap;
+
+use lg_catalog::{KeyAction, Oid};
+use lg_query::plan::RowLock;
+use lg_types::{HashSet, Key, Result};
+use lg_value::{Coercion, Expr, Value};
+
+use super::{Duty, Event, Link, Noted, Turn, Wave};
+use crate::driver::Executor;
+use crate::program::Writing;
+use crate::run::{Arguments, Edit, Values};
+use crate::system::Vocabulary;
+
+/// A duty, with what its foreign key does about it.
+struct Rule<'a> {
+    duty: &'a Duty,
+    link: Link,
+    action: KeyAction,
+    /// For `SET DEFAULT`, those of its [`Rule::columns`].
+    defaults: Vec<Expr>,
+}
+
+/// A leased row.
+struct Child {
+    key: Key,
+    row: Values,
+    /// That of the last parent that it has met.
+    turn: Option<Turn>,
+    /// The foreign keys whose values a cascade has changed, each with the wave of that parent. Any parent that gave those
+    /// values up by then is another one, since parents may trade keys.
+    followed: Vec<(Oid, usize)>,
+}
+
+impl Rule<'_> {
+    fn only_checks(&self) -> bool {
+        matches!(self.action, KeyAction::NoAction | KeyAction::Restrict)
+    }
+
+    fn deletes(&self) -> bool {
+        (self.duty.event, self.action) == (Event::ParentDeleted, KeyAction::Cascade)
+    }
+
+    /// Those that it sets.
+    fn columns(&self) -> &[usize] {
+        let key = &self.link.key;
+        let is_listed = self.duty.event == Event::ParentDeleted && !key.set_columns.is_empty();
+        if is_listed { &key.set_columns } else { &key.columns }
+    }
+}
+
+impl Child {
+    fn next_parent<'a>(&self, rules: &'a [Rule]) -> Result<Option<(&'a Rule<'a>, &'a Noted)>> {
+        let mut next: Option<(&Rule, &Noted)> = None;
+        for rule in rules {
+            if let Some(parent) = rule.duty.keys.get(&rule.link.reference_in(&self.row)?)
+                && Some(parent.turn) > self.turn
+                && !self.followed.iter().any(|&(key, wave)| key == rule.link.key.oid && parent.wave <= wave)
+                && next.is_none_or(|(_, other)| parent.turn < other.turn)
+            {
+                next = Some((rule, parent));
+            }
+        }
+        Ok(next)
+    }
+}
+
+impl Executor<'_> {
+    /// `duties` are parents', and have one child table. Returns whether it wrote.
+    pub(super) async fn follow_parents(&mut self, duties: &[Duty]) -> Result<bool> {
+        let (mut rules, children) = loop {
+            let catalog = self.session.catalog();
+            let rules = Vec::from_iter(duties.iter().filter_map(|duty| {
+                let link = Link::of(&catalog, duty.foreign_key)?;
+                Some(Rule { duty, action: link.action_on(duty.event), link, defaults: Vec::new() })
+            }));
+            match self.lease_for_actions(&rules).await {
+                Err(error) if self.outlasts_change(&error, &catalog).await? => {}
+                children => break (rules, children?),
+            }
+        };
+        let writes = !children.is_empty();
+        let settled =
+            if writes { self.change_children(&mut rules, children).await? } else { HashSet::default() };
+        for rule in &rules {
+            if rule.only_checks() {
+                self.require_no_children(rule.duty, &settled).await?;
+            }
+        }
+        Ok(writes)
+    }
+
+    async fn lease_for_actions(&mut self, rules: &[Rule<'_>]) -> Result<Vec<Child>> {
+        let (catalog, mut rows) = (self.session.catalog(), BTreeMap::new());
+        for rule @ Rule { link, duty, .. } in rules {
+            if !rule.only_checks() {
+                let lock = if rule.deletes() {
+                    RowLock::to_delete(&link.child, &catalog)
+                } else {
+                    RowLock::TO_WRITE
+                };
+                let locking = self.locking(lock);
+                rows.extend(
+                    self.lease_children(link, &duty.keys, locking, HashSet::default(), usize::MAX).await?,
+                );
+            }
+        }
+        Ok(rows.into_iter().map(|(key, row)| Child { key, row, turn: None, followed: Vec::new() }).collect())
+    }
+
+    /// Returns the keys of those that are left.
+    async fn change_children(
+        &mut self,
+        rules: &mut [Rule<'_>],
+        mut children: Vec<Child>,
+    ) -> Result<HashSet<Key>> {
+        let (catalog, table) = (self.session.catalog(), rules[0].link.child.clone());
+        for rule in rules.iter_mut().filter(|rule| rule.action == KeyAction::SetDefault) {
+            let default = |&at: &usize| Vocabulary::beside(&catalog).default(&table, at);
+            rule.defaults = rule.columns().iter().map(default).collect::<Result<_>>()?;
+        }
+        let writing = Writing::of(Vocabulary::beside(&catalog), &table)?;
+        let arguments = Arguments::new(Vec::new(), self.session.context());
+        self.session.venue.heavy_if(Expr::are_slow(writing.exprs())).await;
+        self.session.txn.tighten_table_lock(writing.stored.storage()).await?;
+
+        let (mut settled, mut number) = (HashSet::default(), 0);
+        loop {
+            let (mut edits, mut causes, all) = (Vec::new(), Vec::new(), std::mem::take(&mut children));
+            for (rows_left, mut child) in (1..=all.len()).rev().zip(all) {
+                let Some((rule, parent)) = self.next_action(&mut child, rules)? else {
+                    settled.insert(child.key);
+                    continue;
+                };
+                causes.push(parent.turn.cause);
+                let Child { key, row: old, turn, mut followed } = child;
+                if rule.deletes() {
+                    edits.push(Edit { old: Some((key, old)), new: None });
+                    continue;
+                }
+                let mut row = self.acted_on(&old, rule, parent, &arguments, rows_left).await?;
+                writing.generate(&mut row)?;
+                for Rule { link, .. } in &*rules {
+                    if link.reference_in(&row)? != link.reference_in(&old)? {
+                        followed.extend(
+                            (rule.action == KeyAction::Cascade).then_some((link.key.oid, parent.wave)),
+                        );
+                    } else if link.key.oid == rule.link.key.oid
+                        && self.forbids_children(link, rule.action, parent)
+                    {
+                        // A default, or a new key that the child's type rounds, may be the very key that has gone.
+                        return Err(self.still_referenced(link, rule.action, &parent.values));
+                    }
+                }
+                edits.push(Edit { old: Some((key, old)), new: Some(row.clone()) });
+                children.push(Child { key: writing.stored.layout.key_of(&row), row, turn, followed });
+            }
+            if edits.is_empty() {
+                return Ok(settled);
+            }
+            // In one batch, so that they may trade keys as their parents did.
+            self.attempt.duties.wave = Some(Wave { number, causes });
+            self.write(&writing, &edits, &arguments).await?;
+            (self.attempt.duties.wave, number) = (None, number + 1);
+        }
+    }
+
+    /// Fails if `child` breaks a check that comes before that.
+    fn next_action<'a>(
+        &self,
+        child: &mut Child,
+        rules: &'a [Rule],
+    ) -> Result<Option<(&'a Rule<'a>, &'a Noted)>> {
+        while let Some((rule, parent)) = child.next_parent(rules)? {
+            child.turn = Some(parent.turn);
+            if !rule.only_checks() {
+                return Ok(Some((rule, parent)));
+            } else if self.forbids_children(&rule.link, rule.action, parent) {
+                return Err(self.still_referenced(&rule.link, rule.action, &parent.values));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn acted_on(
+        &mut self,
+        old: &[Value],
+        rule @ Rule { link, .. }: &Rule<'_>,
+        parent: &Noted,
+        arguments: &Arguments,
+        rows_left: usize,
+    ) -> Result<Values> {
+        let mut new = old.to_vec();
+        for (place, &at) in rule.columns().iter().enumerate() {
+            new[at] = match rule.action {
+                KeyAction::SetNull => Value::Null,
+                KeyAction::SetDefault => {
+                    self.evaluate(&rule.defaults[place], arguments.over(&[]), rows_left).await?
+                }
+                _ => {
+                    let (from, to) =
+                        (&link.parent.columns[link.key.parent_columns[place]], &link.child.columns[at]);
+                    parent.new[place]
+                        .clone()
+                        .cast(&from.ty, &to.ty, Coercion::Assignment, &arguments.context)?
+                        .round_time(to.time_precision)?
+                }
+            };
+        }
+        Ok(new)
+    }
+}

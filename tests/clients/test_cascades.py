@@ -1,0 +1,36 @@
+"""The actions of foreign keys come in PostgreSQL's order, and for the same changes."""
+
+from twins import assert_alike, scripts
+
+
+@scripts("""
+two keys of one child
+CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1), (2), (3), (4)
+CREATE TABLE c (a int REFERENCES p ON DELETE CASCADE, b int REFERENCES p ON DELETE RESTRICT)
+CREATE TABLE d (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES p ON DELETE CASCADE)
+INSERT INTO c VALUES (2, 1) ¦ INSERT INTO d VALUES (4, 3)
+DELETE FROM p WHERE id < 3 ¦ DELETE FROM p WHERE id > 2 ¦ TABLE c ¦ TABLE d
+
+a freed key is taken
+CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1), (2), (3)
+CREATE TABLE c (id int, p int REFERENCES p ON UPDATE CASCADE ON DELETE SET NULL)
+CREATE TABLE d (p int REFERENCES p ON UPDATE CASCADE ON DELETE RESTRICT)
+INSERT INTO c SELECT id, id FROM p ¦ INSERT INTO d VALUES (3)
+WITH a AS (UPDATE p SET id = 10 WHERE id = 1 RETURNING 2), b AS (DELETE FROM p WHERE id = (TABLE a) RETURNING 3)
+  UPDATE p SET id = 2 WHERE id = (TABLE b)
+TABLE c ORDER BY id ¦ TABLE d
+
+a row is changed and then deleted
+CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1), (2)
+CREATE TABLE c (b int REFERENCES p ON DELETE CASCADE, a int UNIQUE REFERENCES p ON DELETE SET NULL)
+CREATE TABLE g (a int REFERENCES c (a) ON UPDATE CASCADE ON DELETE CASCADE)
+INSERT INTO c VALUES (2, 1) ¦ INSERT INTO g VALUES (1) ¦ DELETE FROM p ¦ TABLE c ¦ TABLE g
+
+equal values in another spelling
+CREATE TABLE p (i interval PRIMARY KEY, f float8 UNIQUE) ¦ INSERT INTO p VALUES ('1 day', 0)
+CREATE TABLE c (i interval REFERENCES p ON UPDATE CASCADE, f float8 REFERENCES p (f) ON UPDATE RESTRICT,
+  j interval REFERENCES p)
+INSERT INTO c SELECT *, i FROM p ¦ UPDATE p SET i = '24 hours' ¦ UPDATE p SET f = '-0' ¦ UPDATE p SET f = f ¦ TABLE c
+""")
+def test_actions_keep_their_order(script, url, postgres_url):
+    assert_alike(script, url, postgres_url)
