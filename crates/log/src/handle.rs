@@ -164,7 +164,7 @@ impl Log {
     /// Queues a payload of any size, which is recovered whole or not at all.
     ///
     /// Stores check and raise `fences`. Use a higher token for a key only once the payloads with its
-    /// lower ones, and the end of its last explicit lease, are saved.
+    /// lower ones, and the end of its last explicit lease, are saved. Fences that overlap need [`Fence::highest`].
     pub fn append(&self, payload: Bytes, fences: &[Fence]) -> Lsn {
         self.change(|tail, _| tail.append(payload, fences))
     }

@@ -16,8 +16,10 @@
 //! - `channel` judges one store, and `writer` batches all of a node's logs per store. None does I/O.
 //! - `handle` is the interface, and drives the writer.
 //! - `quorum` decides where a sealed log ends, from what `recover` has gathered.
+//! - `backing` covers a seal that came from another run of a store.
 //! - `remains` is the owner's own copy, for when that cannot be decided.
 
+mod backing;
 mod channel;
 mod handle;
 mod health;
@@ -34,6 +36,7 @@ pub use handle::{Log, Logs};
 pub use lg_shard::{Fence, Floor};
 use lg_types::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// A payload's place in its log. They rise, not always by one; the default lies before the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,6 +79,8 @@ pub struct Recovered {
     /// In order, from some point at or before the last [`Log::trim`]: every saved payload, and perhaps
     /// some after those. Another attempt may keep more or fewer of the unsaved ones.
     pub payloads: Vec<(Lsn, Bytes)>,
+    /// The last owner can save nothing, but may answer until then, unless it is known to have stopped.
+    pub contested_until: Option<Instant>,
 }
 
 /// Why a recovery cannot finish yet. It displays as words for an operator.

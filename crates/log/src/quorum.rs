@@ -10,11 +10,15 @@
 //! More than two of the restarted stores may have old disks. That is past the promise, so no store that is down is awaited
 //! for it. One that is up is, since it may be the only one that knows.
 //!
+//! A store that has lost its disk seals nothing, since the run that the log names may live on elsewhere. So it counts only
+//! once there is nobody left to wait for. `backing` covers that case, and a store that runs on a copy of its disk.
+//!
 //! Zones decide only which stores may stay unsealed. A silent zone counts as three stores, since a crowded log gave it three shards.
 
 use bytes::Bytes;
+use lg_shard::Fence;
 use lg_shard::coding::{self, DATA, SHARDS};
-use lg_shard::protocol::{Shard, Standing, unpack};
+use lg_shard::protocol::{Shard, Standing, pack, unpack};
 use lg_types::NodeId;
 use lg_types::cluster::Trios;
 
@@ -40,6 +44,8 @@ pub(crate) enum Witness {
     Expected,
     /// Silent, and declared lost for good.
     Removed,
+    /// An operator has sworn that it does not run, and that its disk is gone.
+    WrittenOff,
 }
 
 /// How many stores may know more than they have said.
@@ -54,7 +60,7 @@ pub(crate) struct Unsure {
 #[derive(Default)]
 pub(crate) struct Assembled {
     pub recovered: Recovered,
-    /// Records, with their packed fences.
+    /// Payloads, by their last records, with their packed fences.
     pub doubtful: Vec<(u64, Bytes)>,
 }
 
@@ -65,7 +71,12 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)], trios: Trios) -> Result<As
     let silent = nodes(|witness| matches!(witness, Witness::Silent | Witness::Expected));
     let expected = nodes(|witness| matches!(witness, Witness::Expected));
     let lost = nodes(|witness| {
-        matches!(witness, Witness::Removed | Witness::Sealed(Holding { standing: Standing::Lost, .. }))
+        matches!(
+            witness,
+            Witness::Removed
+                | Witness::WrittenOff
+                | Witness::Sealed(Holding { standing: Standing::Lost, .. })
+        )
     });
     let restarted =
         nodes(|witness| matches!(witness, Witness::Sealed(Holding { standing: Standing::Restarted, .. })));
@@ -81,8 +92,11 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)], trios: Trios) -> Result<As
     });
     let holdings: Vec<&Holding> = sealed.collect();
     // A removed node may still be running, so it does not count as sealed.
-    let unsealed = (0..witnesses.len()).filter(|&seat| !matches!(witnesses[seat].1, Witness::Sealed(_)));
-    if !trios.can_do_without(unsealed) {
+    let is_unheard = |seat: usize| !matches!(witnesses[seat].1, Witness::Sealed(_) | Witness::WrittenOff);
+    let is_replaced =
+        |seat: usize| matches!(witnesses[seat].1, Witness::Sealed(Holding { standing: Standing::Lost, .. }));
+    let unsealed = (0..witnesses.len()).filter(|&seat| is_unheard(seat) || is_replaced(seat));
+    if (0..witnesses.len()).any(is_unheard) && !trios.can_do_without(unsealed) {
         return Err(delay);
     }
     if unsure.at_worst >= SHARDS && !expected.is_empty() {
@@ -102,22 +116,23 @@ pub(crate) fn assemble(holdings: &[&Holding], unsure: Unsure) -> Option<Assemble
     shards.sort_by_key(|shard| shard.record);
 
     let (mut assembled, mut payload) = (Assembled::default(), Vec::new());
+    // Those of the payload, from its first doubtful record on.
+    let mut in_doubt: Option<Vec<Fence>> = None;
     let mut records = shards.chunk_by(|a, b| a.record == b.record);
     for record in trimmed + 1.. {
         let found = records.next().filter(|found| found[0].record == record).unwrap_or_default();
-        let (mut distinct, mut whole) = ([None; SHARDS], None);
-        for (shard, (data, fences)) in found.iter().filter_map(|shard| Some((shard, shard.split()?))) {
+        let (mut distinct, mut whole, mut fences) = ([None; SHARDS], None, None);
+        for (shard, (data, unshed)) in found.iter().filter_map(|shard| Some((shard, shard.split()?))) {
             distinct[usize::from(shard.position)] = Some(data);
-            whole = whole.or(shard.is_whole().then_some((data, fences)));
+            whole = whole.or(shard.is_whole().then_some(data));
+            fences = fences.or((!unshed.is_empty()).then_some(unshed));
         }
         let count = distinct.iter().flatten().count();
         match whole {
-            Some((data, _)) if record <= saved || count >= DATA => payload.extend_from_slice(data),
-            Some((data, fences)) if count + unsure.at_worst >= SHARDS => {
+            Some(data) if record <= saved || count >= DATA => payload.extend_from_slice(data),
+            Some(data) if count + unsure.at_worst >= SHARDS => {
                 payload.extend_from_slice(data);
-                assembled
-                    .doubtful
-                    .extend((!fences.is_empty()).then(|| (record, Bytes::copy_from_slice(fences))));
+                in_doubt.get_or_insert_default();
             }
             None if count >= DATA
                 && coding::decode(distinct, found[0].len as usize, &mut payload).is_ok() => {}
@@ -133,8 +148,17 @@ pub(crate) fn assemble(holdings: &[&Holding], unsure: Unsure) -> Option<Assemble
         if found.iter().any(|shard| shard.flags & Shard::NEXT_IS_SAVED != 0) {
             saved = saved.max(record + 1);
         }
+        if let Some(in_doubt) = &mut in_doubt {
+            in_doubt.extend(unpack::<Fence>(fences.unwrap_or_default()).flatten());
+        }
         if found[0].flags & Shard::CONTINUES == 0 {
             assembled.recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
+            if let Some(fences) = in_doubt.take().filter(|fences| !fences.is_empty()) {
+                // Its holders have raised them all, and must not hold one against another.
+                let mut packed = Vec::new();
+                Fence::highest(fences).iter().for_each(|fence| pack(fence, &mut packed));
+                assembled.doubtful.push((record, packed.into()));
+            }
         }
     }
     Some(assembled)
@@ -142,8 +166,6 @@ pub(crate) fn assemble(holdings: &[&Holding], unsure: Unsure) -> Option<Assemble
 
 #[cfg(test)]
 mod tests {
-    use lg_shard::protocol::pack;
-
     use super::*;
 
     /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `e` expected, `x` removed,
@@ -199,6 +221,13 @@ mod tests {
     fn two_silent_stores_never_delay_and_three_always_do() {
         assert_eq!(recover("? ? i2 i3 i4 i i i"), Ok(1));
         assert_eq!(recover("i0 i1 i2 i3 i4 ? ? ?"), Err(Delay::Awaiting(nodes([5, 6, 7]))));
+    }
+
+    #[test]
+    fn an_empty_store_does_not_seal_for_the_run_that_it_replaced() {
+        assert_eq!(recover("i0 i1 i2 i3 i4 ? ? l"), Err(Delay::Awaiting(nodes([5, 6]))));
+        assert_eq!(recover("i0 i1 i2 i3 i4 ? l l"), Err(Delay::Awaiting(nodes([5]))));
+        assert_eq!(recover("i0 i1 i2 i3 i4 i5 ? l"), Ok(2));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::quorum::{self, Assembled, Holding, Unsure, Witness};
 use crate::remains::{Recall, Recalled};
-use crate::{Delay, Recovered, Superseded};
+use crate::{Delay, Recovered, Superseded, backing};
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LAST_RETRY: Duration = Duration::from_millis(250);
@@ -66,7 +66,14 @@ impl Recovery<'_> {
                 Err(delay) => Err(delay),
             };
             match outcome {
-                Ok(recovered) => return Ok(recovered),
+                Ok(recovered) => {
+                    let may_confirm = |&seat: &usize| {
+                        holdings[seat].as_ref().is_none_or(|holding| holding.standing != Standing::Intact)
+                    };
+                    let is_contested = !trios.can_do_without((0..holdings.len()).filter(may_confirm));
+                    let contested_until = is_contested.then(|| Instant::now() + backing::OUTWAIT);
+                    return Ok(Recovered { contested_until, ..recovered });
+                }
                 Err(delay) if is_report_due => {
                     if is_beyond_its_stores(&delay, &map)
                         && let Some(recovered) = self.recall(&map, flowing).await
@@ -95,7 +102,7 @@ impl Recovery<'_> {
         }
     }
 
-    /// Ends the log before the first doubtful record that any store calls stale. All but one of the six that saved its fence
+    /// Ends the log before the first doubtful payload that any store calls stale. All but one of the six that saved its fence
     /// may have forgotten it, so every store that was sealed must answer, unless it is down and the log can do without it.
     async fn vet(
         &self,
@@ -151,12 +158,7 @@ impl Recovery<'_> {
         let witness = |(member, holding): (&Member, &Option<Holding>)| {
             let absent = match map.state(member.node) {
                 // A log names a removed node only if an operator has sworn that its disk is gone.
-                NodeState::Removed => Witness::Sealed(Holding {
-                    standing: Standing::Lost,
-                    saved: 0,
-                    trimmed: 0,
-                    pages: Vec::new(),
-                }),
+                NodeState::Removed => Witness::WrittenOff,
                 NodeState::Lost => Witness::Removed,
                 state if state.is_live() => Witness::Expected,
                 _ => Witness::Silent,

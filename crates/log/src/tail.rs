@@ -10,6 +10,7 @@
 //! A position stays within its trio, so no zone has more than two shards. Only a *crowded* log has given that up.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lg_shard::coding::SHARDS;
@@ -24,7 +25,7 @@ use crate::channel::{Kind, Rank};
 use crate::record::{Record, Spares};
 use crate::remains::Remains;
 use crate::rounds::Rounds;
-use crate::{Lsn, Ticket};
+use crate::{Lsn, Ticket, backing};
 
 type PerSeat<T> = SmallVec<[T; LARGEST_GROUP]>;
 
@@ -85,12 +86,20 @@ pub(crate) struct Seat {
     notice_heard: u64,
     asked: Ticket,
     confirmed: Ticket,
+    /// When the last request left that it did not refuse.
+    backed_at: Option<Instant>,
+}
+
+impl Seat {
+    fn has_backed_within(&self, time: Duration, now: Instant) -> bool {
+        self.backed_at.is_some_and(|at| now < at + time)
+    }
 }
 
 /// What one request carried for one seat.
 pub(crate) enum Sent {
-    Append { term: u32, through: u64, saved: u64, notice: u64 },
-    Confirm(Ticket),
+    Append { term: u32, through: u64, saved: u64, notice: u64, at: Instant },
+    Confirm(Ticket, Instant),
 }
 
 /// What all of a node's logs share.
@@ -353,26 +362,29 @@ impl Tail {
             request,
         );
         (seat.saved_sent, seat.notice_sent) = (self.saved, version);
-        Sent::Append { term: seat.term, through: seat.sent, saved: self.saved, notice: version }
+        Sent::Append { term: seat.term, through: seat.sent, saved: self.saved, notice: version, at: now }
     }
 
     pub fn succeeded(&mut self, seat: usize, sent: Sent, common: &mut Common, now: Instant) {
         let (last, seat) = (self.last(), &mut self.seats[seat]);
         match sent {
-            Sent::Append { term, through, saved, notice } => {
+            Sent::Append { term, through, saved, notice, at } => {
                 invariant!(through <= last, "record {through} was acknowledged, in a log of {last}");
                 (seat.saved_heard, seat.notice_heard) = (saved, notice);
+                seat.backed_at = seat.backed_at.max(Some(at));
                 if seat.term == term {
                     seat.durable = through;
                 }
                 self.advance_saved(common, now);
                 self.advance_announced();
             }
-            Sent::Confirm(ticket) => {
+            Sent::Confirm(ticket, at) => {
                 invariant!(ticket <= self.wanted, "a confirmation came before it was wanted");
-                seat.confirmed = ticket;
-                self.advance_confirmed();
+                (seat.confirmed, seat.backed_at) = (ticket, seat.backed_at.max(Some(at)));
             }
+        }
+        if self.awaits(Kind::Confirm) {
+            self.advance_confirmed(now);
         }
     }
 
@@ -429,14 +441,23 @@ impl Tail {
         !self.trios.can_do_without(seats)
     }
 
-    /// Whether every ticket will be confirmed if those who were asked answer.
-    pub fn has_asked_enough(&self) -> bool {
-        !self.awaits(Kind::Confirm) || self.is_quorum(self.seats_that(|seat| seat.asked == self.wanted))
+    fn is_backed_by(&self, test: impl Fn(&Seat) -> bool) -> bool {
+        backing::is_enough(self.trios, self.seats_that(test))
     }
 
-    /// The seats to ask for confirmation: the best three that make a quorum, or all unless those are prompt.
-    /// Only a store that knows the log can vouch for it.
-    pub fn confirmers(&self, rank: impl Fn(&Seat) -> Rank) -> PerSeat<usize> {
+    fn needs_backing(&self, now: Instant) -> bool {
+        !self.is_backed_by(|seat| seat.has_backed_within(backing::RENEW_AFTER, now))
+    }
+
+    /// Whether every ticket will be confirmed if those who were asked answer soon.
+    pub fn has_asked_enough(&self, now: Instant) -> bool {
+        !self.awaits(Kind::Confirm)
+            || self.is_quorum(self.seats_that(|seat| seat.asked == self.wanted)) && !self.needs_backing(now)
+    }
+
+    /// The seats to ask for confirmation: the best three that make a quorum, or all unless those are prompt and
+    /// the log has backing. Only a store that knows the log can vouch for it.
+    pub fn confirmers(&self, rank: impl Fn(&Seat) -> Rank, now: Instant) -> PerSeat<usize> {
         if !self.awaits(Kind::Confirm) {
             return SmallVec::new();
         }
@@ -444,19 +465,26 @@ impl Tail {
         seats.sort_by_key(|&seat| rank(&self.seats[seat]));
         let mut threes = seats.iter().skip(2).map(|&third| [seats[0], seats[1], third]);
         match threes.find(|three| self.is_quorum(three.iter().copied())) {
-            Some(best @ [.., third]) if !rank(&self.seats[third]).0 => SmallVec::from_slice(&best),
+            Some(best @ [.., third]) if !rank(&self.seats[third]).0 && !self.needs_backing(now) => {
+                SmallVec::from_slice(&best)
+            }
             _ => seats,
         }
     }
 
     /// A request that leaves now answers every ticket taken so far.
-    pub fn ask(&mut self, seat: usize) -> Sent {
+    pub fn ask(&mut self, seat: usize, now: Instant) -> Sent {
         self.seats[seat].asked = self.wanted;
-        Sent::Confirm(self.wanted)
+        Sent::Confirm(self.wanted, now)
     }
 
-    fn advance_confirmed(&mut self) {
-        let has_quorum = |&ticket: &Ticket| self.is_quorum(self.seats_that(|seat| seat.confirmed >= ticket));
+    fn advance_confirmed(&mut self, now: Instant) {
+        let has_quorum = |&ticket: &Ticket| {
+            self.is_quorum(self.seats_that(|seat| seat.confirmed >= ticket))
+                && self.is_backed_by(|seat| {
+                    seat.confirmed >= ticket || seat.has_backed_within(backing::TERM, now)
+                })
+        };
         let fresh = self.seats.iter().map(|seat| seat.confirmed).filter(|&ticket| ticket > self.confirmed);
         self.confirmed = fresh.filter(has_quorum).max().unwrap_or(self.confirmed);
     }

@@ -266,7 +266,7 @@ impl Writer {
         for key in self.touched.drain(..) {
             let Some(log) = self.logs.get_mut(&key) else { continue };
             log.touched = false;
-            log.plan(key, &mut self.links, any_late);
+            log.plan(key, &mut self.links, any_late, now);
             actions.reports.extend(log.report());
             if log.is_waiting() {
                 self.next_scan.get_or_insert(now + SCAN_EVERY);
@@ -342,7 +342,7 @@ impl Batch {
                     }
                     Kind::Confirm => {
                         confirms.push(tail.id());
-                        tail.ask(seat)
+                        tail.ask(seat, self.now)
                     }
                 };
                 parts.push(Part { log: key, seat, sent });
@@ -406,7 +406,7 @@ impl OwnedLog {
     }
 
     /// Queues the log with each store that it has something for.
-    fn plan(&mut self, key: u64, links: &mut Slab<Link>, any_late: [bool; 2]) {
+    fn plan(&mut self, key: u64, links: &mut Slab<Link>, any_late: [bool; 2], now: Instant) {
         if self.monitor.has_ended() {
             return;
         }
@@ -416,7 +416,7 @@ impl OwnedLog {
         // Most polls follow an answer, and need no new choice of stores.
         let is_replanned = |kind: Kind| any_late[kind as usize] && self.tail.awaits(kind);
         let (needs_spares, needs_confirmers) =
-            (is_replanned(Kind::Append), is_replanned(Kind::Confirm) || !self.tail.has_asked_enough());
+            (is_replanned(Kind::Append), is_replanned(Kind::Confirm) || !self.tail.has_asked_enough(now));
         if needs_spares {
             self.tail.call_in_spares(|seat| links[seat.link].rank(Kind::Append), self.monitor.may_crowd());
         }
@@ -425,7 +425,7 @@ impl OwnedLog {
             self.monitor.set_crowded(self.tail.can_spread(is_prompt));
         }
         let confirmers =
-            needs_confirmers.then(|| self.tail.confirmers(|seat| links[seat.link].rank(Kind::Confirm)));
+            needs_confirmers.then(|| self.tail.confirmers(|seat| links[seat.link].rank(Kind::Confirm), now));
         let appends = (0..self.tail.seats.len()).map(|seat| (seat, Kind::Append));
         for (seat, kind) in appends.chain(confirmers.into_iter().flatten().map(|seat| (seat, Kind::Confirm)))
         {

@@ -5,12 +5,12 @@ mod harness;
 mod memory;
 
 use bytes::Bytes;
-use harness::fence;
-use lg_log::Floor;
+use harness::{fence, range_fence};
+use lg_log::{Fence, Floor};
 use lg_shard::disk::Image;
 use lg_types::cluster::NodeState;
 use lg_types::{NodeId, Token};
-use memory::{Cluster, SECOND, noise};
+use memory::{Cluster, SECOND, alone, noise};
 use tokio::time::{sleep, timeout};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,14 +41,20 @@ enum Outcome {
 }
 
 /// Stores 1 to 6 save `payload`, and then all meet their `fates`. What comes after it reaches only `hearer`.
-async fn outcome(payload: Bytes, fates: &[Fate], hearer: Option<u16>, seed: u64) -> Outcome {
+async fn outcome(
+    payload: Bytes,
+    fences: &[Fence],
+    fates: &[Fate],
+    hearer: Option<u16>,
+    seed: u64,
+) -> Outcome {
     let mut cluster = Cluster::start(seed, 8).await;
     let mut owned = cluster.open(1).await;
     sleep(SECOND).await;
     let images = (1..=8).map(|id| cluster.disk(id).image()).collect::<Vec<_>>();
     let others = (2..=8).filter(|&id| Some(id) != hearer).map(NodeId).collect::<Vec<_>>();
     cluster.network.partition(&[NodeId(1)], &[NodeId(7), NodeId(8)]);
-    owned.save(payload.clone(), &[fence(b"k", 33)]).await.unwrap();
+    owned.save(payload.clone(), fences).await.unwrap();
     cluster.network.heal();
     cluster.network.partition(&[NodeId(1)], &others);
     // Neither the floor nor the higher token may make the saved record look stale.
@@ -79,33 +85,36 @@ async fn outcome(payload: Bytes, fates: &[Fate], hearer: Option<u16>, seed: u64)
     }
 }
 
-/// A cluster's tasks end only with its runtime.
-fn alone<T>(case: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build()
-        .unwrap()
-        .block_on(case)
-}
-
 #[test]
 fn a_whole_record_fares_no_worse_than_a_coded_one_whatever_becomes_of_the_stores() {
     for (seed, mut fates) in (0..).zip(mixes(6, &FATES)) {
         let mut rng = fastrand::Rng::with_seed(seed);
         rng.shuffle(&mut fates);
         let forgetful = fates.iter().filter(|fate| ![Fate::Up, Fate::Restarted].contains(fate)).count();
-        let least = match forgetful {
+        let mut least = match forgetful {
             0..=2 => Outcome::Kept,
             3..=5 => Outcome::Stopped,
             _ => continue,
         };
         // A spare that is away may be the third, which always stops recovery.
         fates.extend([(); 2].map(|()| FATES[rng.usize(..FATES.len() - 1)]));
+        // So does a wiped one beside a store that is away: their last runs could all be with the last owner.
+        if fates.contains(&Fate::Away)
+            && fates.iter().filter(|fate| [Fate::Away, Fate::Wiped].contains(fate)).count() > 2
+        {
+            least = Outcome::Stopped;
+        }
         for hearer in [None, Some(rng.u16(1..=8))] {
             let [whole, coded] = ["small".into(), noise(1, 17_000)]
-                .map(|payload| alone(outcome(payload, &fates, hearer, seed)));
+                .map(|payload| alone(outcome(payload, &[fence(b"k", 33)], &fates, hearer, seed)));
             assert!(whole >= coded && coded >= least, "{whole:?} and {coded:?} for {fates:?}, {hearer:?}");
+            // A load's fences, as 0.4.0 sent them. With so many rows, its gap is in a record of its own.
+            for rows in [1, 1024_u16] {
+                let rows = (0..rows).map(|row| fence(&row.to_be_bytes(), 32));
+                let fences = Vec::from_iter(rows.chain([range_fence(b"", b"z", 33)]));
+                let load = alone(outcome("small".into(), &fences, &fates, hearer, seed));
+                assert!(load >= coded, "{load:?} for {fates:?}, {hearer:?}, with {} fences", fences.len());
+            }
         }
     }
 }

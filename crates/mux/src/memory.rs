@@ -80,6 +80,11 @@ impl MemoryNetwork {
     /// Starts a node's transport on the current runtime. An earlier run of that node crashes.
     pub fn start(&self, node: NodeId) -> Net {
         self.crash(node);
+        self.start_twin(node)
+    }
+
+    /// The same, but an earlier run lives on, with the connections that it has. Dials reach the new one.
+    pub fn start_twin(&self, node: NodeId) -> Net {
         let (incoming, accepted) = mpsc::unbounded_channel();
         let mut world = self.0.lock();
         let net = node::start(node, world.rng.u64(..), Port { network: self.clone(), node, accepted });

@@ -25,6 +25,25 @@ pub struct Fence {
     pub token: Token,
 }
 
+impl Fence {
+    /// The same claim, with each key under only its highest token. A store that has taken a record checks it again when
+    /// it is resent or recovered, and would find the lower of two overlapping fences stale.
+    pub fn highest(mut fences: Vec<Fence>) -> Vec<Fence> {
+        let mut flat = Fences::default();
+        fences.sort_by_key(|fence| std::cmp::Reverse(fence.token));
+        for Fence { span, token } in fences {
+            if !matches!(&span, Span::Key(key) if flat.step_at(key) >= token) {
+                flat.raise(Fence { span: Span::Range(span.to_range()), token });
+            }
+        }
+        let shorten = |fence: Fence| {
+            let first = Span::Key(fence.span.start().clone());
+            if first.covers(&fence.span) { Fence { span: first, ..fence } } else { fence }
+        };
+        flat.raised().map(shorten).collect()
+    }
+}
+
 /// Refuses every token under `below` on the whole tablet, so that stores can forget single keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Floor {
@@ -179,6 +198,28 @@ mod tests {
             _ => Span::Key(start),
         };
         Fence { span, token: Token(around + rng.u64(..30)) }
+    }
+
+    #[test]
+    fn the_highest_fences_refuse_what_all_would_and_never_each_other() {
+        for seed in 0..1000 {
+            let rng = &mut fastrand::Rng::with_seed(seed);
+            let all = Vec::from_iter((0..rng.u8(..8)).map(|_| random_fence(rng, 1)));
+            let highest = Fence::highest(all.clone());
+            let [mut by_all, mut by_highest] = [&all, &highest].map(|raised| {
+                let mut fences = Fences::default();
+                raised.iter().for_each(|fence| fences.raise(fence.clone()));
+                fences
+            });
+            for fence in &highest {
+                assert!(by_highest.allows(fence), "seed {seed}");
+                // Or a floor's exception for the lease would not cover it.
+                assert!(all.iter().any(|own| own.token == fence.token && own.span.covers(&fence.span)));
+            }
+            for later in (0..50).map(|_| random_fence(rng, 1)) {
+                assert_eq!(by_all.allows(&later), by_highest.allows(&later), "seed {seed}");
+            }
+        }
     }
 
     /// The model forgets nothing: it keeps every accepted fence and every floor.

@@ -9,16 +9,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lg_log::{Floor, Lsn};
+use lg_log::{Fence, Floor, Lsn};
 use lg_shard::disk::Image;
 use lg_types::cluster::NodeState;
 use lg_types::{NodeId, Token};
 use tokio::runtime::Builder;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::zones::Zones;
 use crate::check::Violation;
-use crate::harness::{Owned, fence};
+use crate::faults::between;
+use crate::harness::{Owned, fence, range_fence};
 use crate::memory::{Cluster, SECOND, noise};
 use crate::run::Report;
 
@@ -56,6 +57,7 @@ pub fn run(seed: u64, has_zones: bool) -> Report {
         let verdict = match zones {
             Some(zones) => run.zone_faults(zones).await,
             None if run.rng.u8(..25) == 0 => run.busy_disks().await,
+            None if seed.is_multiple_of(10) => run.twins().await,
             None => run.faults().await,
         };
         let counts = run.counts.iter().map(|(name, count)| (name.to_string(), *count)).collect();
@@ -108,6 +110,40 @@ impl Run {
         self.recover(OWNER, acknowledged, bad.len(), bad.len() <= SURVIVED).await
     }
 
+    /// The owner is cut off with a few stores, and up to two of those are started again on the other side.
+    async fn twins(&mut self) -> Result<(), Violation> {
+        self.churn(&[]).await;
+        self.mend_disks();
+        let (silent, twins) = (self.rng.u16(1..=2), self.rng.u16(1..=2));
+        let (far, mut first_runs) = (Vec::from_iter(silent + twins + 1..=self.size), Vec::new());
+        self.cut(&Vec::from_iter(1..=silent), &far);
+        for id in silent + 1..=silent + twins {
+            let image = if self.rng.u8(..3) == 0 { Image::default() } else { self.cluster.disk(id).image() };
+            first_runs.push(self.cluster.start_twin(id, image, &far).await);
+        }
+        self.check_deposed(self.size).await
+    }
+
+    /// Once a successor may open, the owner may neither confirm nor save, whichever stores it has kept.
+    async fn check_deposed(&mut self, successor: u16) -> Result<(), Violation> {
+        let successor = self.cluster.node(successor);
+        let info = self.cluster.map.assign(1, successor);
+        let Ok(Ok(recovered)) = timeout(SECOND / 4, successor.logs.recover(&info, |_| ())).await else {
+            return Ok(());
+        };
+        sleep_until(recovered.contested_until.unwrap_or_else(Instant::now)).await;
+        self.count("deposed", 1);
+        let (last, ticket) = (self.write(10), self.owned.log.confirm());
+        let served = self.owned.until(|progress| progress.saved >= last || progress.confirmed >= ticket);
+        let served = timeout(SECOND, served).await;
+        demand(served != Ok(Ok(())), "exclusion", || "a deposed owner has authority".into())
+    }
+
+    fn cut(&self, one: &[u16], other: &[u16]) {
+        let [one, other] = [one, other].map(|ids| Vec::from_iter(ids.iter().copied().map(NodeId)));
+        between(&one, &other).into_iter().for_each(|(from, to)| self.cluster.network.block(from, to));
+    }
+
     /// Writes while stores stall, so that spares take over. Returns an old image of each of the `bad` disks.
     async fn churn(&mut self, bad: &[u16]) -> Vec<Image> {
         let mut images: Vec<_> = bad.iter().map(|&id| self.cluster.disk(id).image()).collect();
@@ -137,9 +173,16 @@ impl Run {
     fn write(&mut self, len: usize) -> Lsn {
         let (key, payload, saved) = (self.rng.u8(..8), noise(self.rng.u64(..), len), self.saved());
         let held = self.keys.get(&key).copied().filter(|(.., last)| *last > saved);
-        self.tokens += 1;
+        self.tokens += 2;
         let token = held.map_or(self.tokens, |(token, ..)| token);
-        let lsn = self.owned.log.append(payload.clone(), &[fence(&[key], token)]);
+        let fences = match held {
+            // A load, whose transaction had leased the key before the gap around it.
+            None if len.is_multiple_of(3) => {
+                Fence::highest(vec![fence(&[key], token - 1), range_fence(&[key], &[key + 1], token)])
+            }
+            _ => vec![fence(&[key], token)],
+        };
+        let lsn = self.owned.log.append(payload.clone(), &fences);
         self.keys.insert(key, (token, held.map_or(lsn, |(_, first, _)| first), lsn));
         self.payloads.insert(lsn, payload);
         self.count("writes", 1);
@@ -148,7 +191,7 @@ impl Run {
 
     fn lift_floor(&mut self) {
         let live = self.keys.iter().filter(|(_, (.., last))| *last > self.saved());
-        let except = live.map(|(&key, &(token, ..))| fence(&[key], token)).collect();
+        let except = live.map(|(&key, &(token, ..))| range_fence(&[key], &[key + 1], token)).collect();
         let lsn =
             self.owned.log.append_with_floor(Bytes::new(), Floor { below: Token(self.tokens + 1), except });
         self.payloads.insert(lsn, Bytes::new());

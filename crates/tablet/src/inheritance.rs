@@ -6,12 +6,12 @@ use std::time::Duration;
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_rows::Rows;
 use lg_types::release::Version;
-use lg_types::{Key, KeyRange, Mode, Span, Token};
+use lg_types::{Key, KeyRange, Mode, Span, Token, TxnId};
 
 use crate::ledger::Ledger;
 use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::TRANSACTION_TERM;
-use crate::record::{Entry, Record, Terms, TxnLeases};
+use crate::record::{EXACT_LEASES, Entry, Record, Terms, TxnLeases};
 use crate::snapshots::Snapshots;
 use crate::tablet::SLICE;
 
@@ -23,6 +23,7 @@ pub struct Inheritance {
     pub ledger: Ledger,
     pub rows: Rows,
     pub txns: Vec<TxnLeases>,
+    pub loaders: Vec<TxnId>,
     pub terms: Terms,
     pub snapshots: Snapshots,
     pub requests_per_second: f32,
@@ -50,7 +51,7 @@ impl Inheritance {
 
     pub fn unpack(mut self, active: Version) -> Unpacked {
         self.ledger.forget_large_outcomes();
-        let locks = self.restore_leases();
+        let locks = self.restore_leases(active);
         let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed(&self.snapshots.to_bring()));
         self.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         let mut checkpoint = Record::first(active);
@@ -61,7 +62,7 @@ impl Inheritance {
     }
 
     /// Everyone gets a full term, unless the last owner said how much was left.
-    fn restore_leases(&mut self) -> LockTable {
+    fn restore_leases(&mut self, active: Version) -> LockTable {
         let (mut locks, terms) = (LockTable::default(), std::mem::take(&mut self.terms));
         let mut restore = |holder, since, term, grants: &mut dyn Iterator<Item = Grant>| {
             locks.begin(holder, since, term);
@@ -75,12 +76,13 @@ impl Inheritance {
             let left = terms.get(&token).map_or(lease.ttl, |&left| left.saturating_add(REROUTE));
             restore(Holder::Lease(token), token, Term::Until(left), &mut grant.into_iter());
         }
+        // An older owner's prepare does not say which of its rows lose their keys, so any may.
+        let mode = if active < EXACT_LEASES { Mode::Total } else { Mode::Exclusive };
         for prepared in self.ledger.prepared.values_mut() {
             (prepared.resolve_at, prepared.undecided_at) = (GATEWAY_PATIENCE, Duration::ZERO);
             // Its fences are on the stores already, so any token will do.
             let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
-            let row =
-                |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode: Mode::Exclusive, token };
+            let row = |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode, token };
             let mut grants = prepared.batch.rows.iter().map(row).chain(prepared.grants.iter().cloned());
             restore(Holder::Txn(prepared.txn), token, Term::Pinned { at, prepared: true }, &mut grants);
         }

@@ -68,7 +68,7 @@ pub struct Lease {
 pub struct Prepared {
     pub txn: TxnId,
     pub batch: Batch,
-    /// Its leases, apart from those on single rows that it writes.
+    /// Its leases, apart from plain exclusive ones on single rows that it writes.
     pub grants: Vec<Grant>,
     pub participants: Participants,
     /// They are logged in an entry of their own.
@@ -155,7 +155,7 @@ impl Ledger {
         match entry {
             Entry::Checkpoint { ledger, .. } => *self = ledger.into_owned(),
             Entry::Segments { .. } | Entry::History(_) | Entry::Rows(_) => {}
-            Entry::Keep(..) | Entry::Forget(_) => {}
+            Entry::Keep(..) | Entry::Forget(_) | Entry::Loaders(_) => {}
             Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
             Entry::Outcome(id, outcome) => self.remember(id, outcome),
             Entry::Write(batch) => return Some(self.commit(batch)),

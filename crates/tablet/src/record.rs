@@ -17,7 +17,11 @@ use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
 use crate::snapshots::{Carried, Kept};
 
 /// Each version has only added to the one before.
-const VERSION: u8 = formats::TABLET_LOG.fixed();
+const NEWEST: u8 = formats::TABLET_LOG.at(release::NEWEST);
+/// What the records are marked with that follow a log's first, which has the version that was active then.
+const VERSION: u8 = 4;
+/// The first version in which a prepare has all its modes, and a handover names its loaders.
+pub const EXACT_LEASES: u8 = 5;
 
 pub type Version = (Key, Timestamp, Option<Row>);
 
@@ -73,6 +77,8 @@ pub enum Entry<'a> {
     Loads(RequestId, Vec<Loaded>),
     /// Part of the manifest before it.
     History(Arc<History>),
+    /// Part of the handover before it: the transactions that have leased gaps.
+    Loaders(Vec<TxnId>),
 }
 
 impl Entry<'_> {
@@ -102,7 +108,7 @@ impl Record {
         match formats::TABLET_LOG.at(active) {
             // This made-up version has a second byte in its header.
             REHEARSAL => Record(vec![REHEARSAL, u8::MAX]),
-            _ => Record::default(),
+            version => Record(vec![version]),
         }
     }
 
@@ -148,6 +154,8 @@ pub struct Replayed {
     /// Older snapshots may need a version that an earlier owner did not pass on.
     pub oldest_snapshot: Timestamp,
     pub txns: Vec<TxnLeases>,
+    pub is_handed_over: bool,
+    pub loaders: Vec<TxnId>,
     pub terms: Terms,
     pub kept: Kept,
     pub snapshots: Vec<Carried>,
@@ -161,13 +169,13 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
     let mut found_checkpoint = payloads.is_empty();
     for (lsn, payload) in payloads {
         let mut rest = match &payload[..] {
-            [1..=VERSION, rest @ ..] => rest,
+            [1..=NEWEST, rest @ ..] => rest,
             [REHEARSAL, _, rest @ ..] if release.speaks(REHEARSAL) => rest,
             unknown => {
                 let version = unknown.first().copied().unwrap_or_default();
                 return Err(error!(
                     DATA_CORRUPTED,
-                    "its log has format {version}; this build reads up to {VERSION}"
+                    "its log has format {version}; this build reads up to {NEWEST}"
                 ));
             }
         };
@@ -195,9 +203,10 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                 }
                 Entry::History(history) => state.manifest.history = Some(history.clone()),
                 Entry::Handover { txns, terms, snapshots, .. } => {
-                    state.terms = std::mem::take(terms);
+                    (state.is_handed_over, state.terms) = (true, std::mem::take(terms));
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))
                 }
+                Entry::Loaders(loaders) => state.loaders = std::mem::take(loaders),
                 Entry::Keep(at, term, manifest) => drop(state.kept.insert(*at, (*term, manifest.take()))),
                 Entry::Forget(at) => drop(state.kept.remove(at)),
                 _ => {}

@@ -21,7 +21,7 @@ use crate::ledger::{Batch, Ledger, Prepared};
 use crate::load::Load;
 use crate::ops::{Counter, Ride};
 use crate::protocol::TRANSACTION_TERM;
-use crate::record::{Entry, Terms, TxnLeases};
+use crate::record::{EXACT_LEASES, Entry, Terms, TxnLeases};
 use crate::refills::Refills;
 use crate::saving::{Effect, Saving};
 use crate::snapshots::Snapshots;
@@ -136,6 +136,7 @@ impl Tablet {
             _ => matches!(term, Term::Pinned { .. }),
         };
         let table_lockers = locks.holders().filter(may_lock_table).map(|(holder, ..)| holder).collect();
+        let prepared_loads = from.ledger.prepared.values().filter(|open| !open.loads.is_empty());
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
@@ -143,7 +144,7 @@ impl Tablet {
             table_unlocked: host.clock.now(),
             has_seen_table_lock: false,
             table_lockers,
-            loaders: Vec::new(),
+            loaders: prepared_loads.map(|open| open.txn).chain(from.loaders).map(Holder::Txn).collect(),
             logged_rows: LoggedRows::inherited(&from.rows),
             watchers: BTreeMap::new(),
             host,
@@ -377,6 +378,14 @@ impl Tablet {
             terms: self.terms(&self.ledger),
             snapshots,
         });
+        if !self.loaders.is_empty() && self.host.active_version() >= EXACT_LEASES {
+            self.log(Entry::Loaders(self.loading_txns()));
+        }
+    }
+
+    pub fn loading_txns(&self) -> Vec<TxnId> {
+        let txn = |holder: &Holder| if let Holder::Txn(txn) = holder { Some(*txn) } else { None };
+        self.loaders.iter().filter_map(txn).collect()
     }
 
     /// A rush of waiters is just what makes a tablet split and move, so that must not renew what they wait for.

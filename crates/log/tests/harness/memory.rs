@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_log::Delay;
-use lg_mux::MemoryNetwork;
+use lg_mux::{MemoryNetwork, Net};
 use lg_shard::disk::Image;
 use lg_shard::{Config, MemoryDisk};
 use lg_types::{Host, NodeId};
@@ -39,18 +39,29 @@ impl Cluster {
     }
 
     pub async fn boot(&mut self, id: u16, image: Image) -> (Node, Arc<MemoryDisk>) {
+        self.boot_on(self.network.start(NodeId(id)), id, image).await
+    }
+
+    async fn boot_on(&mut self, net: Net, id: u16, image: Image) -> (Node, Arc<MemoryDisk>) {
         let (host, disk) =
             (Host::simulated(NodeId(id), SECOND, self.rng.u64(..)), MemoryDisk::new(self.rng.u64(..)));
         disk.restore(image);
         disk.set_full(self.full == Some(id));
         disk.set_sync_time(Duration::from_millis(2));
-        (Node::start(host, self.network.start(NodeId(id)), disk.clone(), &self.map, CONFIG).await, disk)
+        (Node::start(host, net, disk.clone(), &self.map, CONFIG).await, disk)
     }
 
     /// Cuts the power, and restarts on `image` or else on what the disk kept.
     pub async fn restart(&mut self, id: u16, image: Option<Image>) {
         self.disk(id).crash();
         self.nodes[usize::from(id) - 1] = self.boot(id, image.unwrap_or(self.disk(id).image())).await;
+    }
+
+    /// Starts a second run of a store, which only the nodes of `side` reach. Returns the first, which runs on.
+    pub async fn start_twin(&mut self, id: u16, image: Image, side: &[u16]) -> Node {
+        let twin = self.boot_on(self.network.start_twin(NodeId(id)), id, image).await;
+        side.iter().for_each(|&other| self.network.break_connection(NodeId(id), NodeId(other)));
+        std::mem::replace(&mut self.nodes[usize::from(id) - 1], twin).0
     }
 
     pub fn node(&self, id: u16) -> &Node {
@@ -88,4 +99,14 @@ pub fn noise(seed: u64, len: usize) -> Bytes {
     let mut bytes = vec![0; len];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     bytes.into()
+}
+
+/// A cluster's tasks end only with its runtime.
+pub fn alone<T>(case: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap()
+        .block_on(case)
 }

@@ -58,6 +58,9 @@ impl Map {
     pub async fn take_over(&self, id: u64, owner: &Node, first: &'static str) -> (Owned, Vec<Bytes>) {
         let info = self.assign(id, owner);
         let recovered = owner.logs.recover(&info, |_| ()).await.unwrap();
+        if let Some(until) = recovered.contested_until {
+            tokio::time::sleep_until(until).await;
+        }
         let mut owned = owner.create(&info);
         owned.save(first.into(), &[]).await.unwrap();
         self.put(&TabletInfo { log: Some(owned.log.reference().clone()), ..info });
@@ -134,4 +137,8 @@ impl Owned {
 
 pub fn fence(key: &[u8], token: u64) -> Fence {
     Fence { span: Span::Key(key.into()), token: Token(token) }
+}
+
+pub fn range_fence(start: &[u8], end: &[u8], token: u64) -> Fence {
+    Fence { span: Span::Range(KeyRange { start: start.into(), end: Some(end.into()) }), token: Token(token) }
 }

@@ -8,7 +8,6 @@ use tokio::time::{sleep, timeout};
 
 use super::{NOTICED, OWNER, Run, demand};
 use crate::check::Violation;
-use crate::faults::between;
 use crate::memory::{Cluster, SECOND};
 
 /// A letter for each store. These can hold two shards to a zone.
@@ -56,11 +55,6 @@ impl Run {
         }
     }
 
-    fn cut(&self, one: &[u16], other: &[u16]) {
-        let [one, other] = [one, other].map(|ids| Vec::from_iter(ids.iter().copied().map(NodeId)));
-        between(&one, &other).into_iter().for_each(|(from, to)| self.cluster.network.block(from, to));
-    }
-
     /// Half the time, the map gets other zones than the log began with.
     fn perhaps_rezone(&mut self, zones: &mut Zones) {
         if self.rng.bool() {
@@ -95,23 +89,13 @@ impl Run {
         })
     }
 
-    /// Once a successor has read the log, the owner may neither confirm nor save, whichever stores it has kept.
     async fn depose_the_owner(&mut self, mut zones: Zones) -> Result<(), Violation> {
         self.churn(&[]).await;
         self.mend_disks();
         self.perhaps_rezone(&mut zones);
         let (near, far) = zones.part(OWNER);
         self.cut(&near, &far);
-        let successor = self.cluster.node(far[0]);
-        let info = self.cluster.map.assign(1, successor);
-        if timeout(SECOND / 4, successor.logs.recover(&info, |_| ())).await.is_err() {
-            return Ok(());
-        }
-        self.count("deposed", 1);
-        let (last, ticket) = (self.write(10), self.owned.log.confirm());
-        let served = self.owned.until(|progress| progress.saved >= last || progress.confirmed >= ticket);
-        let served = timeout(SECOND, served).await;
-        demand(served != Ok(Ok(())), "exclusion", || format!("the owner has authority from stores {near:?}"))
+        self.check_deposed(far[0]).await
     }
 
     /// A zone is away or wiped, the owner dies, and other stores may be old.

@@ -334,12 +334,13 @@ impl Serve for Prepare {
             let before = progress.fences.partition_point(|fence| fence.span.start() <= key);
             progress.fences[..before].last().is_some_and(|fence| fence.span.contains(key))
         };
-        let grants = tablet.locks.grants(Holder::Txn(txn));
-        let grants = grants.filter(|grant| !matches!(&grant.span, Span::Key(key) if fenced(key))).collect();
+        let is_implied = |grant: &Grant| {
+            grant.mode == Mode::Exclusive && matches!(&grant.span, Span::Key(key) if fenced(key))
+        };
+        let grants = tablet.locks.grants(Holder::Txn(txn)).filter(|grant| !is_implied(grant)).collect();
         if !progress.load_fences.is_empty() {
-            // They overlap the others, and a store takes no token after a higher one.
             progress.fences.append(&mut progress.load_fences);
-            progress.fences.sort_by_key(|fence| fence.token);
+            progress.fences = Fence::highest(std::mem::take(&mut progress.fences));
         }
         progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));

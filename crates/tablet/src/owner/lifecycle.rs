@@ -11,7 +11,7 @@ use lg_rows::Rows;
 use lg_shard::coding::SHARDS;
 use lg_types::NodeId;
 use lg_types::cluster::{Command, Heir, Loss, TabletInfo};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::recut::recut;
 use super::slot::Slot;
@@ -159,9 +159,20 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
         return std::future::pending().await;
     };
     let bytes: usize = recovered.payloads.iter().map(|(_, payload)| payload.len()).sum();
-    let host = node.host.clone();
+    let (host, contested_until) = (node.host.clone(), recovered.contested_until);
     match node.host.blocking(move || replay(recovered.payloads, &host.release)).await {
-        Ok(replayed) => (replayed, bytes),
+        Ok(replayed) => {
+            let writer = info.log.as_ref().and_then(|log| log.writer());
+            let has_stopped =
+                replayed.is_handed_over || writer.is_some_and(|writer| writer.boot == node.host.boot);
+            if let Some(until) = contested_until.filter(|_| !has_stopped) {
+                // Another owner would only wait again.
+                slot.clear_trouble();
+                slot.set_lost_log(None, node.control.map());
+                sleep_until(until).await;
+            }
+            (replayed, bytes)
+        }
         Err(error) => {
             tracing::error!("tablet {} cannot be opened: {}", info.id, error.message);
             slot.set_trouble(error.message);
@@ -195,6 +206,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         ledger: replayed.ledger,
         rows,
         txns: replayed.txns,
+        loaders: replayed.loaders,
         terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.kept, replayed.snapshots, open_rows),
         requests_per_second: 0.0,

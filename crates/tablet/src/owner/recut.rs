@@ -139,6 +139,7 @@ impl Tablet {
             ledger,
             rows: self.rows.part(range.clone()),
             txns: self.txn_leases().into_iter().map(part).filter(|txn| !txn.grants.is_empty()).collect(),
+            loaders: self.loading_txns(),
             snapshots: self.snapshots.part(&range),
             // A batch's tokens may be on their way for as long as the split takes.
             first_floor: Some(self.floor),

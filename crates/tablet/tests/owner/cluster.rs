@@ -34,6 +34,7 @@ pub struct Cluster {
     pub gateway: Arc<Gateway>,
     running: Mutex<BTreeMap<NodeId, (Tablets, Arc<Storage>)>>,
     stores: Mutex<BTreeMap<NodeId, Store>>,
+    hosts: Mutex<Vec<Arc<Host>>>,
     store_config: lg_shard::Config,
     rows_config: lg_rows::Config,
     config: Config,
@@ -103,6 +104,7 @@ impl Cluster {
             disks: (1..=8).map(|id| (NodeId(id), MemoryDisk::new(id.into()))).collect(),
             running: Mutex::default(),
             stores: Mutex::default(),
+            hosts: Mutex::default(),
             store_config,
             rows_config,
             started: Instant::now(),
@@ -126,6 +128,7 @@ impl Cluster {
     pub async fn boot(&self, node: NodeId) {
         let wall = Duration::from_secs(1_799_999_000 - 60 * u64::from(node.0)) + self.started.elapsed();
         let host = Host::simulated(node, wall, self.host.random());
+        self.hosts.lock().push(host.clone());
         let (net, control, disk) =
             (self.network.start(node), self.control.join(&host), self.disks[&node].clone());
         let store =
@@ -139,6 +142,10 @@ impl Cluster {
             node,
             (Tablets::start(host, net, control, logs, storage.clone(), self.config.clone()), storage),
         );
+    }
+
+    pub fn finalize(&self) {
+        self.hosts.lock().iter().for_each(|host| _ = host.activate(lg_types::release::NEWEST));
     }
 
     /// By the store that holds most.

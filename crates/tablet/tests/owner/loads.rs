@@ -38,7 +38,7 @@ pub async fn bulk_load(c: &Cluster, ids: impl Iterator<Item = i64>) -> Result<()
 }
 
 /// It commits a load. No gateway will tell the tablet so, which must find out by itself.
-async fn prepare_for(c: &Cluster, ids: impl Iterator<Item = i64>) -> Prepare {
+pub async fn prepare_for(c: &Cluster, ids: impl Iterator<Item = i64>) -> Prepare {
     let (mut sorter, txn) = (Sorter::new(new_load(c)), c.txn());
     c.ask(TABLE, 0, Expect(sorter.load.id)).await.unwrap();
     sorter.add(ids.map(|id| (key(id), Some(row(id, 7)), RowNumber::NONE)).collect()).await.unwrap();

@@ -7,6 +7,7 @@ mod counters;
 mod crowds;
 mod detours;
 mod full_disks;
+mod inheritance;
 mod kept;
 mod leases;
 mod loads;
