@@ -1,16 +1,18 @@
 //! Data that an earlier build wrote still opens. `tests/formats/make` wrote the archives.
 
 use std::fs;
+use std::process::Command;
 
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls};
 
-use crate::common::Cluster;
+use crate::common::{Cluster, PROGRAM};
 use crate::queries::lines;
 
 pub const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-1.tar.gz");
 pub const VERSION_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-2.tar.gz");
 pub const VERSION_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-3.tar.gz");
+pub const VERSION_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-4.tar.gz");
 
 fn recorded(archive: &Cluster, name: &str) -> String {
     fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()
@@ -32,7 +34,21 @@ async fn a_cluster_of_version_2_opens_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_of_version_3_opens_whole() {
-    let cluster = check_cluster(VERSION_3).await;
+    check_cluster_since_version_3(VERSION_3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_4_opens_whole() {
+    let cluster = check_cluster_since_version_3(VERSION_4).await;
+    let feed =
+        format!("SELECT leasegrid_feed('shop.items', cursor => '{}')", recorded(&cluster, "cursor.txt"));
+    let page = lines(&cluster.connect(1).await, &feed).await.unwrap().concat();
+    assert!(page.contains(r#""price":21.00"#) && page.contains(r#""price":22.00"#), "{page}");
+    check_additions_of_version_4(&cluster).await;
+}
+
+async fn check_cluster_since_version_3(archive: &str) -> Cluster {
+    let cluster = check_cluster(archive).await;
     let client = cluster.connect(1).await;
     let status = format!("SELECT pg_xact_status('{}')", recorded(&cluster, "xact.txt"));
     assert_eq!(lines(&client, &status).await.unwrap(), ["committed"]);
@@ -42,6 +58,7 @@ async fn a_cluster_of_version_3_opens_whole() {
     }
     assert!(states.len() > 16 && states.iter().all(|both| *both == [&states[0][0], "new"]), "{states:?}");
     check_additions_of_version_3(&cluster).await;
+    cluster
 }
 
 async fn states_in(client: &Client, table: &str) -> Vec<String> {
@@ -98,6 +115,36 @@ async fn a_backup_of_version_3_restores_whole() {
     check_additions_of_version_3(&check_backup(VERSION_3).await).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_version_4_restores_whole() {
+    let cluster = check_backup(VERSION_4).await;
+    check_additions_of_version_3(&cluster).await;
+    check_additions_of_version_4(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_of_version_4_restores_whole() {
+    let (old, cluster) = (Cluster::start_from(VERSION_4, 6), Cluster::start_with(6, &[]));
+    let run = |command: &str, args: &[&str]| {
+        let archive = old.dir().join("archive");
+        let output =
+            Command::new(PROGRAM).args(["archive", command]).arg(archive).args(args).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    };
+    run("verify", &[]);
+    run("restore", &["--url", cluster.url(1)]);
+    let clock = recorded(&old, "clock.txt");
+    run(
+        "restore",
+        &["--url", cluster.url(1), "--to-clock", &clock, "--table", "shop.items", "--as", "earlier"],
+    );
+    let price = lines(&cluster.connect(1).await, "SELECT price FROM shop.earlier WHERE id = 2").await;
+    assert_eq!(price.unwrap(), ["21.00"]);
+    check_contents(&cluster, &old).await;
+    check_additions_of_version_3(&cluster).await;
+    check_additions_of_version_4(&cluster).await;
+}
+
 async fn check_backup(archive: &str) -> Cluster {
     let (archive, cluster) = (Cluster::start_from(archive, 6), Cluster::start_with(6, &[]));
     // Today's date may show no age for it. The token is 0, so that the backup's own clock must raise the new ones.
@@ -126,6 +173,42 @@ async fn check_additions_of_version_3(cluster: &Cluster) {
     let owner = connect_as_reader(cluster).await;
     assert_eq!(lines(&owner, "SELECT count(*) FROM sealed").await.unwrap(), ["0"]);
     assert_eq!(refusal(&owner, "INSERT INTO sealed VALUES (1)").await, SqlState::INSUFFICIENT_PRIVILEGE);
+}
+
+async fn check_additions_of_version_4(cluster: &Cluster) {
+    let client = cluster.connect(1).await;
+    for (change, state) in [
+        ("cart = 9", SqlState::FOREIGN_KEY_VIOLATION),
+        ("name = 'SAW'", SqlState::UNIQUE_VIOLATION),
+        ("price = 0", SqlState::CHECK_VIOLATION),
+        ("price = 26", SqlState::CHECK_VIOLATION),
+        ("price = NULL", SqlState::NOT_NULL_VIOLATION),
+    ] {
+        assert_eq!(refusal(&client, &format!("UPDATE shop.items SET {change} WHERE id = 1")).await, state);
+    }
+    for (query, answer) in [
+        ("SELECT count(*), sum(id), min(length(filler)) FROM loaded", "4000|8002000|10000"),
+        ("SELECT * FROM shop.carts WHERE id = 1", "1|10.0.0.1|2024-01-01 10:00:01+00"),
+        ("SELECT array_agg(id ORDER BY stage), sum(twice) FROM shop.items", "{1,2,3}|105.00"),
+        ("SELECT name FROM shop.items WHERE price < 30 ORDER BY price DESC LIMIT 1", "Saw"),
+        ("SELECT id FROM shop.items WHERE lower(name) = 'nail' AND stage < 'sent'", "1"),
+        ("SELECT obj_description('shop.items'::regclass, 'pg_class')", "what is sold"),
+        ("SELECT uuid_generate_v4() IS NOT NULL", "t"),
+        ("SELECT count(*) FROM shop.held WHERE table_name = 'loaded'", "0"),
+        ("SELECT total FROM shop.totals WHERE cart = 1", "20.50"),
+        ("REFRESH MATERIALIZED VIEW shop.totals; SELECT total FROM shop.totals WHERE cart = 1", "22.50"),
+        ("DELETE FROM shop.carts WHERE id = 1; SELECT name FROM shop.items", "Axe"),
+        ("INSERT INTO shop.items (id) VALUES (4) RETURNING twice", "2.00"),
+        ("CREATE TABLE shop.later (); SELECT has_table_privilege('reader', 'shop.later', 'SELECT')", "t"),
+        ("GRANT SELECT ON loaded TO staff; SELECT has_table_privilege('reader', 'loaded', 'SELECT')", "t"),
+    ] {
+        assert_eq!(lines(&client, query).await.unwrap(), [answer], "{query}");
+    }
+    assert_eq!(lines(&connect_as_reader(cluster).await, "SHOW lock_timeout").await.unwrap(), ["7s"]);
+    let mut login: Config = cluster.url(1).parse().unwrap();
+    let (other, connection) = login.dbname("other").connect(NoTls).await.unwrap();
+    tokio::spawn(connection);
+    assert_eq!(lines(&other, "SELECT name FROM things").await.unwrap(), ["elsewhere"]);
 }
 
 async fn connect_as_reader(cluster: &Cluster) -> Client {
