@@ -28,6 +28,8 @@ pub fn apply(expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRef> {
                 rows,
             );
         }
+        // It has been computed for every row, so it failed on none.
+        (Kind::Attempt, [value]) => return value.clone().full(rows).ok(),
         (Kind::Coalesce, [options @ .., last]) => {
             let arms =
                 options.iter().map(|arg| Some((is_not_null(&arg.clone().full(rows).ok()?).ok()?, arg)));

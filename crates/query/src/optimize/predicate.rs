@@ -1,6 +1,6 @@
 //! What can be learned from a condition.
 
-use lg_value::{Comparison, Expr, Kind, Type, Value};
+use lg_value::{Comparison, Expr, Kind, Value};
 
 use super::doubt::computes;
 use crate::plan::{Ids, Op, Plan, expr};
@@ -123,25 +123,40 @@ pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &P
             let mut copy = condition.clone();
             expr::substitute(&mut copy, |_| Some(target.clone()));
             // It may sink, and compute the column for rows that something above was going to drop.
-            implied.push(if is_computed(&expr::ids([target]), to) { passing_failures(copy) } else { copy });
+            implied.push(if is_computed(&expr::ids([target]), to) {
+                expr::passing_failures(copy)
+            } else {
+                copy
+            });
         }
     }
     implied
 }
 
-/// As `test`, but it passes a row on which that fails.
-fn passing_failures(test: Expr) -> Expr {
-    let or = |value, otherwise: bool| {
-        expr::test(Kind::Coalesce, vec![value, Expr::constant(otherwise, Type::Bool)])
-    };
-    or(expr::test(Kind::Attempt, vec![or(test, false)]), true)
+/// Undoes [`expr::passing_failures`] where the test has turned out unable to fail, as in one branch of a union.
+pub fn plain_if_safe(condition: Expr) -> Expr {
+    let test = expr::without_passing_failures(&condition);
+    test.filter(|test| !test.any(&mut computes)).cloned().unwrap_or(condition)
 }
 
-/// Undoes [`passing_failures`] where the test has turned out unable to fail, as in one branch of a union.
-pub fn plain_if_safe(condition: Expr) -> Expr {
-    let test = condition.args.first().and_then(|attempt| attempt.args.first()?.args.first());
-    let is_safe = |test: &&Expr| !test.any(&mut computes) && passing_failures((*test).clone()) == condition;
-    test.filter(is_safe).cloned().unwrap_or(condition)
+/// Takes out the conditions on `plan` that follow a guard and may fail, since their errors would show rows that the
+/// guard hides. Each leaves a copy that cannot fail, which may go ahead of the guard.
+pub fn take_guarded(conditions: &mut Vec<Expr>, plan: &Plan, is_guard: impl Fn(&Expr) -> bool) -> Vec<Expr> {
+    let Some(guard) = conditions.iter().position(is_guard) else { return Vec::new() };
+    let sources: Vec<Ids> =
+        plan.ops().into_iter().map(|op| op.defined().iter().map(|column| column.id).collect()).collect();
+    let may_show_row = |condition: &mut Expr| {
+        let read = expr::ids([&*condition]);
+        // One that spans tables may be a join's key. It is tested there, after the guards of each table.
+        sources.iter().any(|own| read.is_subset(own))
+            && expr::without_passing_failures(condition).is_none()
+            && (condition.any(&mut |part| computes(part) && expr::reads(part, &read))
+                || is_computed(&read, plan))
+    };
+    let guarded = Vec::from_iter(conditions.extract_if(guard + 1.., may_show_row));
+    conditions
+        .extend(guarded.iter().filter(|own| !expr::is_volatile(own)).cloned().map(expr::passing_failures));
+    guarded
 }
 
 /// What `plan` makes one of these columns of may fail.

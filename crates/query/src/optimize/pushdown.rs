@@ -2,13 +2,30 @@
 
 use lg_value::{Expr, Type};
 
-use super::predicate::{add, carried_over, plain_if_safe, rejects_nulls, split, weakened};
+use super::predicate::{add, carried_over, plain_if_safe, rejects_nulls, split, take_guarded, weakened};
 use crate::plan::{Column, Ids, Join, JoinKind, Op, Plan, expr};
 
 /// `plan` filtered by `conditions`.
-pub fn push(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
-    let (mut staying, mut moving): (Vec<_>, Vec<_>) =
-        split(conditions).into_iter().partition(expr::is_volatile);
+pub fn push(plan: Plan, conditions: Vec<Expr>) -> Plan {
+    let mut conditions = split(conditions);
+    let answers = if conditions.len() > 1 { subquery_answers(&plan) } else { Ids::default() };
+    let stays = |condition: &Expr| expr::needs_gateway(condition) || expr::reads(condition, &answers);
+    let guarded = take_guarded(&mut conditions, &plan, stays);
+    push_in_any_order(plan, conditions).filter(guarded)
+}
+
+/// The columns in which the top operator gives the answer of a subquery.
+fn subquery_answers(plan: &Plan) -> Ids {
+    match &plan.op {
+        Op::Apply { .. } => &plan.ids() - &plan.inputs[0].ids(),
+        Op::Join(Join { kind: JoinKind::Mark(mark), .. }) => Ids::from_iter([mark.id]),
+        Op::Join(_) if plan.inputs[1].has_one_row() => plan.inputs[1].ids(),
+        _ => Ids::default(),
+    }
+}
+
+fn push_in_any_order(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
+    let (mut staying, mut moving): (Vec<_>, Vec<_>) = conditions.into_iter().partition(expr::is_volatile);
     let mut hold = |moving: &mut Vec<Expr>, test: &dyn Fn(&Expr) -> bool| {
         staying.extend(moving.extract_if(.., |expr| test(expr)))
     };

@@ -67,6 +67,19 @@ pub fn only_if(condition: Expr, value: Expr) -> Expr {
     Expr::new(Kind::Case, ty.clone(), vec![condition, value, null(ty)])
 }
 
+/// As `condition`, but it passes a row on which that fails. It only spares work: something later must decide.
+pub fn passing_failures(condition: Expr) -> Expr {
+    let or =
+        |value, otherwise: bool| test(Kind::Coalesce, vec![value, Expr::constant(otherwise, Type::Bool)]);
+    or(test(Kind::Attempt, vec![or(condition, false)]), true)
+}
+
+/// What [`passing_failures`] made this of, if it did.
+pub fn without_passing_failures(wrapped: &Expr) -> Option<&Expr> {
+    let attempt = wrapped.args.first().filter(|own| own.kind == Kind::Attempt)?;
+    attempt.args.first()?.args.first().filter(|&own| passing_failures(own.clone()) == *wrapped)
+}
+
 pub fn cast(expr: Expr, to: &Type) -> Expr {
     if expr.ty == *to { expr } else { Expr::new(Kind::Cast(Coercion::Explicit), to.clone(), vec![expr]) }
 }

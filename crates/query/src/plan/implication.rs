@@ -1,5 +1,7 @@
 //! Whether all rows that pass some conditions pass another, such as a partial index's predicate.
 
+use std::cell::Cell;
+
 use lg_types::{KeyRange, Result};
 use lg_value::{Context, Env, Expr, Inputs, Kind, Type, Value};
 
@@ -7,6 +9,10 @@ use super::paths::{Keys, Path, Paths};
 use super::test::{Test, is_same};
 use super::values::{Interval, ValueSet};
 use super::{Ids, SortKey, expr};
+
+/// A proof may look at so many parts of expressions, and so many times more at each of its own.
+const MIN_WORK: usize = 4096;
+const MAX_PASSES: usize = 32;
 
 /// A step of a proof that depends on parameters: the values that `asked` leaves must be among the `allowed` ones.
 #[derive(Clone, Debug)]
@@ -81,6 +87,15 @@ impl Facts<'_> {
 
     /// What is left to check for `goal` to follow from them. `None` if no proof is found.
     pub fn prove(&self, goal: &Expr) -> Option<Vec<Proviso>> {
+        self.prove_within(&Cell::new(MIN_WORK + MAX_PASSES * self.size_with(goal)), goal)
+    }
+
+    fn size_with(&self, goal: &Expr) -> usize {
+        self.conditions.iter().copied().chain([goal]).map(expr::size).sum()
+    }
+
+    /// Splitting the `OR`s of both sides in every order would never end, so all steps share what is `left`.
+    fn prove_within(&self, left: &Cell<usize>, goal: &Expr) -> Option<Vec<Proviso>> {
         if expr::as_constant(goal) == Some(&Value::Bool(true))
             || self.conditions.iter().any(|own| is_same(own, goal))
         {
@@ -88,16 +103,19 @@ impl Facts<'_> {
         }
         let all = |proofs: Option<Vec<Vec<Proviso>>>| Some(proofs?.concat());
         let sides = match goal.kind {
-            Kind::And => return all(goal.args.iter().map(|part| self.prove(part)).collect()),
+            Kind::And => return all(goal.args.iter().map(|part| self.prove_within(left, part)).collect()),
             Kind::Or => &goal.args[..],
             _ => &[],
         };
+        (left.get() > 0 && lg_memory::check().is_ok()).then_some(())?;
+        left.set(left.get().saturating_sub(self.size_with(goal)));
         let in_each_case = |either: &&Expr| {
-            let in_case = |case: &Expr| Facts { conditions: &case.conjuncts(), ..*self }.prove(goal);
+            let in_case =
+                |case: &Expr| Facts { conditions: &case.conjuncts(), ..*self }.prove_within(left, goal);
             all(either.args.iter().map(in_case).collect())
         };
         let by_cases = self.conditions.iter().filter(|own| own.kind == Kind::Or).filter_map(in_each_case);
-        let by_side = sides.iter().filter_map(|side| self.prove(side));
+        let by_side = sides.iter().filter_map(|side| self.prove_within(left, side));
         self.prove_by_values(goal)
             .into_iter()
             .chain(by_side)

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use lg_types::{Key, KeyRange, Result, Span};
+use lg_types::{HashSet, Key, KeyRange, Result, Span};
 use lg_value::key::{self, Order};
 use lg_value::{Comparison, Env, Expr, Kind, Type, Value};
 use smallvec::SmallVec;
 
 use super::test::{Form, Test};
 use super::values::{Interval, ValueSet};
-use super::{Ids, Reach, SortKey};
+use super::{Ids, Reach, SortKey, expr};
 
 /// Lists and `OR`s are multiplied until they make so many keys or tests, or else so many times their own size.
 const MAX_PRODUCT: usize = 1024;
@@ -72,8 +72,8 @@ struct Term {
 /// A row must pass all terms of any one.
 type Alternatives = Vec<Vec<Term>>;
 
-fn weight(alternatives: &[Vec<Term>]) -> usize {
-    alternatives.iter().flatten().map(|term| term.test.count().map_or(LONG_LIST, |count| count.max(1))).sum()
+fn weight<'a>(terms: impl Iterator<Item = &'a Term>) -> usize {
+    terms.map(|term| term.test.count().map_or(LONG_LIST, |count| count.max(1))).sum()
 }
 
 impl Keys<'_> {
@@ -117,6 +117,9 @@ impl Keys<'_> {
         }
         let mut inner = |condition, truth| self.alternatives(condition, truth, place, unserved);
         match (&condition.kind, &condition.args[..]) {
+            _ if truth && let Some(test) = expr::without_passing_failures(condition) => {
+                return inner(test, true);
+            }
             (Kind::Not, [negated]) => return inner(negated, !truth),
             (Kind::Compare(Comparison::Eq), [tested, Expr { kind: Kind::Const(Value::Bool(given)), .. }]) => {
                 return inner(tested, *given == truth);
@@ -193,11 +196,14 @@ fn is_modest(counts: &[usize]) -> bool {
 
 /// The alternatives for passing all `factors`, apart from those that would make too many.
 fn multiplied(mut factors: Vec<Alternatives>, unserved: &mut Vec<usize>) -> Alternatives {
-    let most = MAX_PRODUCT.max(MAX_GROWTH * factors.iter().map(|own| weight(own)).sum::<usize>());
+    // Factors may be products themselves. Counting their copies would let each level of nesting multiply the bound.
+    let mut seen = HashSet::default();
+    let written = factors.iter().flatten().flatten().filter(|term| seen.insert(Arc::as_ptr(&term.test)));
+    let most = MAX_PRODUCT.max(MAX_GROWTH * weight(written));
     factors.sort_by_key(Vec::len);
     let (mut all, mut total) = (vec![Vec::new()], 0);
     for factor in factors {
-        let next_total = total * factor.len() + weight(&factor) * all.len();
+        let next_total = total * factor.len() + weight(factor.iter().flatten()) * all.len();
         match &factor[..] {
             _ if next_total > most => {
                 unserved.extend(factor.iter().flatten().map(|term| term.condition).take(1));

@@ -118,10 +118,7 @@ impl Planner<'_> {
                     },
                     keys => {
                         self.or_group_by_group(all, &input, keys, known, &groups, |planner, group, known| {
-                            match aggregate.calls[..] {
-                                [] => planner.plan(group, known, &Demand::first_by(Vec::new())),
-                                _ => planner.extremes(&aggregate, &group, known),
-                            }
+                            planner.deciding_rows(&aggregate, group, known)
                         })?
                     }
                 };
@@ -143,6 +140,30 @@ impl Planner<'_> {
                 Way { steps: vec![step], rows, cost }
             }
             _ => return None,
+        })
+    }
+
+    /// Some rows of one `group`, of which `aggregate` makes the same as of all.
+    fn deciding_rows(&mut self, aggregate: &Aggregate, group: Plan, known: &Ids) -> Option<Way> {
+        let any_row = Demand::first_by(Vec::new());
+        if aggregate.calls.is_empty() {
+            return self.plan(group, known, &any_row);
+        }
+        let ends = self.extremes(aggregate, &group, known)?;
+        walks(&ends.steps).iter().find(|walk| walk.enough.is_some())?;
+        if aggregate.calls.iter().any(|(_, call)| self.is_never_null(&call.args[0], &group)) {
+            return Some(ends);
+        }
+        // A group whose values are all NULL has no extremes, but is still a group.
+        Some(Way::union(vec![ends, self.plan(group, known, &any_row)?]))
+    }
+
+    /// `group` reads one table, and joins nothing to it.
+    fn is_never_null(&self, value: &Expr, group: &Plan) -> bool {
+        group.ops().into_iter().any(|op| {
+            matches!(op, Op::Scan(scan) if scan.columns.iter().any(|(own, at)| {
+                own.expr() == *value && self.tables[scan.table].columns[*at].not_null
+            }))
         })
     }
 

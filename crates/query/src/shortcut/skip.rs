@@ -128,6 +128,8 @@ impl Planner<'_> {
         access.covers = access.index.as_ref().is_some_and(|index| scan.is_covered_by(index));
         // What is read under each value is tested.
         access.exact = true;
+        // Spans that are read apart would each find a value that they share.
+        let demand = &Demand { limit: demand.limit.clone().filter(|_| !along.apart), ..demand.clone() };
         let mut way = self.walk(&scan, along, demand);
         if let [Step::Walk(walk)] = &mut way.steps[..] {
             let note =
