@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_txn::{LeaseName, Terms};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Token, error};
+use lg_types::{Error, Mode, Result, SqlState, Token, error};
 use lg_value::typing::Typer;
-use lg_value::{Coercion, Expr, Inputs, Kind, Type, Value, key};
+use lg_value::{Coercion, Expr, Inputs, Kind, Type, Value};
 use smallvec::SmallVec;
 
 use super::signature::TERMS;
 use super::{Call, Request};
 use crate::driver::Executor;
-use crate::run::check_key_size;
 use crate::syntax::relation_in_text;
 
 const DEFAULT_TTL: Duration = Duration::from_secs(3);
@@ -51,7 +50,7 @@ pub(super) fn bind_key(typer: &mut Typer, key: Expr, types: &[Type]) -> Result<E
     Ok(Expr::new(Kind::List, Type::Record(parts.iter().map(|part| part.ty.clone()).collect()), parts))
 }
 
-fn null_argument(name: &str) -> Error {
+pub(super) fn null_argument(name: &str) -> Error {
     error!(NULL_NOT_ALLOWED, "a lease's {name} must not be NULL")
 }
 
@@ -76,66 +75,6 @@ fn time(value: &Value, name: &str, least: Duration) -> Result<Option<Duration>> 
 }
 
 impl Request {
-    /// The key in argument `place`, and whether it is whole rather than a prefix.
-    fn key(&self, table: &Table, place: usize) -> Result<(Key, bool)> {
-        let (parts, types) = match (&self.args[place], &self.key_types[place - 1]) {
-            (Value::Array(parts), Type::Record(types)) => (&parts[..], &types[..]),
-            (part, ty) => (std::slice::from_ref(part), std::slice::from_ref(ty)),
-        };
-        if parts.is_empty() || parts.len() > table.key.len() {
-            let (name, key) = (&table.name, table.names(&table.key));
-            return Err(error!(
-                INVALID_PARAMETER_VALUE,
-                "the key of \"{name}\" is ({key}), but {} values were given",
-                parts.len()
-            ));
-        }
-        let convert = |((part, from), &column): ((&Value, &Type), &usize)| {
-            let (declared, to) = (&table.columns[column].ty, table.columns[column].ty.base());
-            let how = if from.is_string() { Coercion::Explicit } else { Coercion::Assignment };
-            match part {
-                Value::Null => Err(null_argument("key")),
-                Value::Int(_) if to == Type::Int8 => Ok(part.clone()),
-                Value::Float(_) | Value::Numeric(_) if to.is_integer() => {
-                    let rounded = part.clone().cast(from, &to, how, &self.context)?;
-                    let whole =
-                        rounded.clone().cast(&to, &from.base(), how, &self.context)?.compare(part).is_eq();
-                    if whole {
-                        Ok(rounded)
-                    } else {
-                        Err(error!(INVALID_PARAMETER_VALUE, "a key of type {to} has no fraction"))
-                    }
-                }
-                _ => {
-                    let value = part.clone().cast(from, &to, how, &self.context)?;
-                    // It names the row that it would be stored as, if it can be. But a range's end is not in the
-                    // range, so rounding that down would leave a row out.
-                    let rounds = place == 1 && *declared != to;
-                    let stored = rounds
-                        .then(|| value.clone().cast(&to, declared, Coercion::Assignment, &self.context));
-                    Ok(stored.and_then(Result::ok).unwrap_or(value))
-                }
-            }
-        };
-        let values: Result<SmallVec<[Value; 2]>> =
-            parts.iter().zip(types).zip(&table.key).map(convert).collect();
-        let key = key::encode(&values?);
-        check_key_size(&key)?;
-        Ok((key, parts.len() == table.key.len()))
-    }
-
-    fn span(&self, table: &Table) -> Result<Span> {
-        Ok(match self.key(table, 1)? {
-            (start, _)
-                if matches!(self.call, Call::AcquireRange | Call::TryAcquireRange | Call::RevokeRange) =>
-            {
-                Span::Range(KeyRange { start, end: Some(self.key(table, 2)?.0) })
-            }
-            (key, true) => Span::Key(key),
-            (prefix, false) => Span::Range(KeyRange::with_prefix(prefix)),
-        })
-    }
-
     fn is_try(&self) -> bool {
         matches!(self.call, Call::TryAcquire | Call::TryAcquireRange)
     }
@@ -278,7 +217,7 @@ impl Executor<'_> {
             [own] => Some(LeaseName::Token(token(own)?)),
             [table, .., own] => {
                 let table = leased.insert(self.leased_table(table, None).await?);
-                Some(LeaseName::Keyed(table.id, request.key(table, 1)?.0, token(own)?))
+                Some(LeaseName::Keyed(table.id, request.key(table)?.0, token(own)?))
             }
         };
         self.attempt.acted = true;

@@ -12,6 +12,7 @@ mod facts;
 mod feed;
 mod follow;
 mod lease;
+mod lease_key;
 mod sequence;
 mod signature;
 mod status;

@@ -85,6 +85,12 @@ pub(super) fn divide(
     ahead.iter().for_each(|&index| order.add(index, StageResult::Shared(index)));
     let ahead = order.stages.len();
     order.add_needs_of(&root.plan);
+    let calls_on_lease = |expr: &Expr| call::effect(expr) == Effect::Leases;
+    if (0..shared.len()).any(|at| !order.seen.contains(&at) && shared[at].plan.any_expr(calls_on_lease)) {
+        return Err(Error::unsupported("a lease function in a WITH query that nothing reads").with_detail(
+            "Such a query never runs. Name it in FROM, or make the call in a statement of its own.",
+        ));
+    }
     Ok((order.stages, ahead))
 }
 
