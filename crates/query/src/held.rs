@@ -1,7 +1,6 @@
 //! Rows that a statement reads again and again. Those that do not fit in memory wait on disk.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -11,7 +10,7 @@ use lg_types::Result;
 
 use crate::batch::{Batch, Batches};
 use crate::exchange::codec;
-use crate::spill_disk::{SpillDisk, Spilled};
+use crate::spill_disk::{Extent, SpillDisk, Spilled};
 
 pub enum HeldRows {
     Memory(Vec<Batch>),
@@ -22,7 +21,7 @@ pub struct OnDisk {
     disk: Arc<SpillDisk>,
     file: Spilled,
     schema: SchemaRef,
-    batches: Vec<Range<u64>>,
+    batches: Vec<Extent>,
     rows: usize,
 }
 
@@ -72,16 +71,14 @@ impl OnDisk {
     async fn write(mut input: Batches, schema: SchemaRef, disk: &Arc<SpillDisk>) -> Result<Arc<OnDisk>> {
         let (mut file, mut batches, mut rows) = (disk.create().await?, Vec::new(), 0);
         while let Some(batch) = input.try_next().await? {
-            let (start, mut bytes) = (file.len(), Vec::new());
-            codec::encode(&batch, None, &mut bytes);
-            file.append(bytes).await?;
-            batches.push(start..file.len());
+            batches.push(file.add(|bytes| codec::encode(&batch, None, bytes)));
+            file.flush().await?;
             rows += batch.rows;
         }
         Ok(Arc::new(OnDisk { disk: disk.clone(), file, schema, batches, rows }))
     }
 
-    async fn read(self: Arc<Self>, place: Range<u64>) -> Result<Batch> {
+    async fn read(self: Arc<Self>, place: Extent) -> Result<Batch> {
         let bytes = self.disk.unless_hung(self.file.read(place)).await?;
         codec::decode(&bytes, &self.schema, &Default::default())
     }

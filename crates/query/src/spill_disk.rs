@@ -5,7 +5,6 @@ mod runs;
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +34,15 @@ pub struct Spilled {
     disk: Arc<SpillDisk>,
     file: Arc<File>,
     len: u64,
+    unwritten: Vec<u8>,
+}
+
+/// Some bytes of a [`Spilled`] file, which are read together.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    start: u64,
+    len: usize,
+    checksum: u32,
 }
 
 impl SpillDisk {
@@ -46,7 +54,7 @@ impl SpillDisk {
         // Not at the node's start, when the disk may have had no room for a directory.
         let create = |dir: &Path| std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
         let file = self.clone().run(create).await?.into();
-        Ok(Spilled { disk: self.clone(), file, len: 0 })
+        Ok(Spilled { disk: self.clone(), file, len: 0, unwritten: Vec::new() })
     }
 
     /// Gives `work` the directory for its files.
@@ -94,8 +102,16 @@ impl Spilled {
         self.len
     }
 
-    pub async fn append(&mut self, bytes: Vec<u8>) -> Result<()> {
-        let (file, offset) = (self.file.clone(), self.len);
+    /// What `write` adds can be read after the next [`Spilled::flush`].
+    pub fn add(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
+        let before = self.unwritten.len();
+        write(&mut self.unwritten);
+        let added = &self.unwritten[before..];
+        Extent { start: self.len + before as u64, len: added.len(), checksum: crc32fast::hash(added) }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        let (file, offset, bytes) = (self.file.clone(), self.len, std::mem::take(&mut self.unwritten));
         self.len += bytes.len() as u64;
         let write = self.disk.clone().run(move |_| {
             let disk = rustix::fs::fstatvfs(&file)?;
@@ -108,9 +124,18 @@ impl Spilled {
             .ok_or_else(|| error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"))
     }
 
-    pub fn read(&self, Range { start, end }: Range<u64>) -> impl Future<Output = Result<Vec<u8>>> + use<> {
-        let (file, mut bytes) = (self.file.clone(), vec![0; (end - start) as usize]);
-        self.disk.clone().run(move |_| file.read_exact_at(&mut bytes, start).map(|()| bytes))
+    pub fn read(
+        &self,
+        Extent { start, len, checksum }: Extent,
+    ) -> impl Future<Output = Result<Vec<u8>>> + use<> {
+        let (file, node, mut bytes) = (self.file.clone(), self.disk.host.node, vec![0; len]);
+        self.disk.clone().run(move |_| {
+            file.read_exact_at(&mut bytes, start)?;
+            match crc32fast::hash(&bytes) == checksum {
+                true => Ok(bytes),
+                false => Err(io::Error::other(format!("node {node} read back other bytes than it wrote"))),
+            }
+        })
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod held;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,7 +21,7 @@ use crate::exchange::split::Splitter;
 use crate::hash::Keys;
 use crate::memory;
 use crate::site::Site;
-use crate::spill_disk::Spilled;
+use crate::spill_disk::{Extent, Spilled};
 
 pub const SHARES: usize = 32;
 /// A share that is still too large after this many splits is made of one key.
@@ -93,7 +92,7 @@ pub struct Spill {
     file: Spilled,
     schema: SchemaRef,
     /// Where each share's batches are.
-    shares: Vec<Vec<Range<u64>>>,
+    shares: Vec<Vec<Extent>>,
 }
 
 impl Spill {
@@ -115,20 +114,17 @@ impl Spill {
     }
 
     async fn append(&mut self, splitter: &mut Splitter) -> Result<()> {
-        let (offset, mut bytes) = (self.file.len(), Vec::new());
         for (share, batch) in splitter.drain()? {
-            let start = offset + bytes.len() as u64;
-            codec::encode(&batch, None, &mut bytes);
-            self.shares[share].push(start..offset + bytes.len() as u64);
+            self.shares[share].push(self.file.add(|bytes| codec::encode(&batch, None, bytes)));
         }
-        self.file.append(bytes).await
+        self.file.flush().await
     }
 
     pub fn read(self: &Arc<Self>, share: usize) -> Batches {
         let spill = self.clone();
         Box::pin(try_stream! {
-            for range in spill.shares[share].clone() {
-                let bytes = spill.file.read(range).await?;
+            for extent in spill.shares[share].clone() {
+                let bytes = spill.file.read(extent).await?;
                 yield codec::decode(&bytes, &spill.schema, &Default::default())?;
             }
         })

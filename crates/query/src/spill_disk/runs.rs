@@ -8,7 +8,7 @@ use datafusion_common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion_execution::spill_file::{AsyncSpillWriter, SpillFile, SpillWriter, TempFileFactory};
 use futures::stream::{self, BoxStream, StreamExt};
 
-use super::{SpillDisk, Spilled};
+use super::{Extent, SpillDisk, Spilled};
 
 /// Each read or write is a hand-off between threads, and a merge holds one read of every run.
 const CHUNK_BYTES: usize = 128 << 10;
@@ -18,12 +18,13 @@ pub struct Runs(pub Arc<SpillDisk>);
 #[derive(Clone)]
 struct Run {
     disk: Arc<SpillDisk>,
-    finished: Arc<OnceLock<Spilled>>,
+    finished: Arc<OnceLock<(Spilled, Vec<Extent>)>>,
 }
 
 struct Writer {
     run: Run,
     file: Spilled,
+    chunks: Vec<Extent>,
     unwritten: Vec<u8>,
 }
 
@@ -40,14 +41,13 @@ impl TempFileFactory for Runs {
 #[async_trait]
 impl SpillFile for Run {
     fn size(&self) -> Option<u64> {
-        self.finished.get().map(Spilled::len)
+        self.finished.get().map(|(file, _)| file.len())
     }
 
     fn read_stream(&self) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let file =
+        let (file, chunks) =
             self.finished.get().cloned().ok_or_else(|| internal_datafusion_err!("the run is unfinished"))?;
-        let starts = stream::iter((0..file.len()).step_by(CHUNK_BYTES));
-        let chunks = starts.then(move |start| file.read(start..file.len().min(start + CHUNK_BYTES as u64)));
+        let chunks = stream::iter(chunks).then(move |chunk| file.read(chunk));
         Ok(chunks.map(|chunk| chunk.map(Bytes::from).map_err(external)).boxed())
     }
 
@@ -57,7 +57,7 @@ impl SpillFile for Run {
 
     async fn open_async_writer(&self) -> Result<Box<dyn AsyncSpillWriter>> {
         let file = self.disk.create().await.map_err(external)?;
-        Ok(Box::new(Writer { run: self.clone(), file, unwritten: Vec::new() }))
+        Ok(Box::new(Writer { run: self.clone(), file, chunks: Vec::new(), unwritten: Vec::new() }))
     }
 }
 
@@ -74,12 +74,13 @@ impl AsyncSpillWriter for Writer {
     }
 
     async fn flush(&mut self) -> Result<()> {
-        self.file.append(std::mem::take(&mut self.unwritten)).await.map_err(external)
+        self.chunks.push(self.file.add(|bytes| bytes.append(&mut self.unwritten)));
+        self.file.flush().await.map_err(external)
     }
 
     async fn finish(&mut self) -> Result<()> {
         self.flush().await?;
-        self.run.finished.get_or_init(|| self.file.clone());
+        self.run.finished.get_or_init(|| (self.file.clone(), self.chunks.clone()));
         Ok(())
     }
 }
