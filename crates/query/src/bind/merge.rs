@@ -64,6 +64,8 @@ impl Binder<'_> {
                 binder.privileges.push((table.name.clone(), privilege));
                 steps.push(step);
             }
+            // Though it writes nothing, it leases its table as any write does.
+            binder.privileges.extend(steps.is_empty().then(|| (table.name.clone(), Privilege::Update)));
             let plan = binder.attach_subqueries(plan.filter(vec![expr::not(expr::is_null(choice.expr()))]));
 
             commands.push(expr::null(Type::Text));

@@ -37,10 +37,17 @@ impl Editor<'_> {
         Ok(())
     }
 
+    pub(super) fn check_creates_databases(&self) -> Result<()> {
+        match self.catalog.role(&self.session.role).is_some_and(|own| own.superuser || own.creates_databases)
+        {
+            true => Ok(()),
+            false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to create database")),
+        }
+    }
+
     fn check_database_name(&self, name: &str) -> Result<()> {
-        if !self.catalog.role(&self.session.role).is_some_and(|own| own.superuser || own.creates_databases) {
-            return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to create database"));
-        } else if self.catalog.database(name).is_ok() || ["template0", "template1"].contains(&name) {
+        self.check_creates_databases()?;
+        if self.catalog.database(name).is_ok() || ["template0", "template1"].contains(&name) {
             return Err(Error::new(SqlState(*b"42P04"), format!("database \"{name}\" already exists")));
         }
         check_name(name)

@@ -11,6 +11,15 @@ use crate::run::Output;
 use crate::statement::check_readable;
 use crate::syntax::refuse;
 
+/// Gives the session its own role back, also if its statement is cancelled.
+struct AsOwner<'e, 'a>(&'e mut Editor<'a>);
+
+impl Drop for AsOwner<'_, '_> {
+    fn drop(&mut self) {
+        self.0.session.acting_as = None;
+    }
+}
+
 impl Editor<'_> {
     pub(super) async fn create_materialized_view(
         &mut self,
@@ -65,13 +74,15 @@ impl Editor<'_> {
         let mut table = Table::clone(&old);
         self.new_storage_for(&mut table).await?;
         if let Some(own) = old.materialized.as_ref().filter(|_| !skips_data) {
-            let (bound, meanings) =
-                self.session.bound_query(&lg_syntax::query(&own.query.sql(&self.catalog))?, true).await?;
+            let query = lg_syntax::query(&own.query.sql(&self.catalog))?;
+            self.session.acting_as = self.catalog.role(&old.access.owner).cloned();
+            let AsOwner(editor) = &mut AsOwner(self);
+            let (bound, meanings) = editor.session.bound_query(&query, true).await?;
             bound
                 .relations
                 .iter()
-                .try_for_each(|read| check_readable(&self.catalog, &old.access.owner, read))?;
-            self.fill_from(&table, bound, meanings).await?;
+                .try_for_each(|read| check_readable(&editor.catalog, &old.access.owner, read))?;
+            editor.fill_from(&table, bound, meanings).await?;
         }
         self.finish_fills().await?;
         if !self.catalog.table(name).is_ok_and(|now| (now.oid, now.version) == (old.oid, old.version)) {

@@ -18,6 +18,7 @@ mod database;
 mod dependents;
 mod domain;
 mod drop;
+mod effects;
 mod enums;
 mod extension;
 mod feed;
@@ -82,7 +83,7 @@ pub struct Draft {
 /// What a draft holds of the catalog, by what it has changed.
 #[derive(Clone, Copy, PartialEq)]
 enum Lease {
-    /// Only temporary objects.
+    /// Only temporary objects, or the default privileges of a role that may define nothing.
     Nothing,
     /// It has only taken rights away.
     Version,
@@ -122,11 +123,13 @@ struct Editor<'a> {
     session: &'a mut Session,
     attempt: &'a mut Attempt,
     catalog: Catalog,
+    /// The same, without this statement's edits.
+    before: Catalog,
     /// The draft's base when that was copied. The draft itself may be rebased while the statement runs.
     base: Option<Arc<Catalog>>,
     /// Its transaction had done nothing before.
     is_first: bool,
-    /// The statement concerns only temporary objects.
+    /// The statement needs no lease on the catalog before its commit.
     is_private: bool,
     /// Indexes that were built ahead.
     built: Option<Build>,
@@ -171,7 +174,8 @@ impl Executor<'_> {
         editor.is_private = editor.is_private_change(statement);
         if !editor.is_private && editor.is_powerless().await? {
             // It is refused, or finds nothing to do.
-            return editor.apply(statement).await;
+            let output = editor.apply(statement).await?;
+            return editor.check_no_effect().map(|()| output);
         }
         ahead::await_loads(editor.session, statement).await?;
         if editor.is_private {
@@ -186,7 +190,7 @@ impl Executor<'_> {
             editor.lease_catalog().await?;
         }
         let output = editor.apply(statement).await?;
-        editor.check_lifetimes()?;
+        editor.check_effects(statement)?;
         editor.publish();
         Ok(output)
     }
@@ -199,9 +203,12 @@ impl Executor<'_> {
         );
         let mut editor = self.begin_edit_of(!revokes).await?;
         let is_powerless = editor.is_powerless().await?;
-        if revokes && editor.catalog.is_superuser(&editor.session.role) {
+        let own_role =
+            if is_powerless && let Admin::AlterRole { name, .. } = admin { Some(name) } else { None };
+        editor.is_private = is_powerless || editor.is_private_grant(admin);
+        if revokes && !editor.is_private && editor.catalog.is_superuser(&editor.session.role) {
             editor.lease_to_revoke().await?;
-        } else if !is_powerless {
+        } else if own_role.is_none() {
             editor.lease_catalog().await?;
         }
         let tag = match admin {
@@ -214,14 +221,15 @@ impl Executor<'_> {
             }
             Admin::Grant(grant) => editor.grant(grant).map(|()| match grant.on {
                 ast::GrantOn::Future { .. } => "ALTER DEFAULT PRIVILEGES",
+                ast::GrantOn::Roles(_) if grant.revoke => "REVOKE ROLE",
+                ast::GrantOn::Roles(_) => "GRANT ROLE",
                 _ if grant.revoke => "REVOKE",
                 _ => "GRANT",
             })?,
         };
-        if !is_powerless {
-            editor.publish();
-        } else if let Admin::AlterRole { name, .. } = admin {
-            editor.session.transaction.new_password = editor.catalog.role(name).cloned();
+        match own_role {
+            Some(name) => editor.session.transaction.new_password = editor.catalog.role(name).cloned(),
+            None => editor.publish(),
         }
         Ok(tag)
     }
@@ -313,6 +321,10 @@ async fn unused_storage(
 /// Returns the [`unused_storage`].
 async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<TableId>> {
     let wait = session.patience();
+    let (base, current) = (&draft.base, &draft.current);
+    if !draft.holds_catalog() && !base.changes(current).all(|change| is_temporary(change, base, current)) {
+        session.node.store.lock_definitions(&mut session.txn, wait).await?;
+    }
     draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
     if let Some(guard) = draft.guard.take() {
         guard.hand_over(draft.base.version).await?;
@@ -362,8 +374,10 @@ fn free_name(parts: &[&str], suffix: &str, taken: impl Fn(&str) -> bool) -> Stri
 impl<'a> Editor<'a> {
     fn new(session: &'a mut Session, attempt: &'a mut Attempt) -> Editor<'a> {
         let base = session.transaction.draft.as_ref().map(|draft| draft.base.clone());
+        let catalog = session.searched_catalog();
         Editor {
-            catalog: session.searched_catalog(),
+            before: catalog.clone(),
+            catalog,
             base,
             session,
             attempt,
@@ -382,6 +396,7 @@ impl<'a> Editor<'a> {
         if self.session.transaction.draft.is_none() {
             self.session.node.store.initialize().await?;
             self.catalog = self.session.node.store.refresh().await?.searched_by(self.session.search());
+            self.before = self.catalog.clone();
         }
         Ok(())
     }
@@ -452,6 +467,7 @@ impl<'a> Editor<'a> {
         draft.rebase(&base)?;
         (draft.lease, draft.follows_others) = (lease, follows_others);
         (self.catalog, self.base) = (draft.current.searched_by(search), Some(draft.base.clone()));
+        self.before = self.catalog.clone();
         Ok(())
     }
 

@@ -76,7 +76,10 @@ impl Draft {
             let is_contested = old.is_some_and(|old| !now.is_some_and(|now| now.is_like(old)));
             match (new, now.and_then(Entry::access)) {
                 (Some(new), _) if !is_contested => own.put(new.clone()),
-                (Some(new), Some(access)) if new.access() == old.and_then(Entry::access) => {
+                (Some(new), Some(access))
+                    if new.access() == old.and_then(Entry::access)
+                        && changes_only_rights(Change { oid, old, new: now }) =>
+                {
                     own.put(new.with_access(access.clone()))
                 }
                 (None, access) if !is_contested || access.is_some() => own.remove(oid),

@@ -155,6 +155,7 @@ impl Editor<'_> {
     }
 
     async fn replace_storage_to_fill(&mut self, old: &Table, table: &mut Table) -> Result<()> {
+        self.session.transaction.deferred.check_none_for(old)?;
         for position in 0..old.indexes.len() {
             self.retire_index(old, position).await?;
         }

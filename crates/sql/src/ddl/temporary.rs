@@ -4,13 +4,14 @@
 //! catalog's definitions: the draft follows the others' changes until it commits.
 
 use std::collections::BTreeMap;
+use std::slice::from_ref;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lg_catalog::{
     ADMIN, Catalog, Entry, Oid, OnCommit, Privilege, Read, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA,
 };
-use lg_syntax::ast::{self, Define, Name, RelationKind};
+use lg_syntax::ast::{self, Commented, Define, Name, ObjectKind, RelationKind};
 use lg_txn::Wait;
 use lg_types::{Result, error};
 use tokio::time::{Instant, sleep};
@@ -21,16 +22,13 @@ use crate::resolve::{Origin, Resolver};
 use crate::server::Node;
 use crate::session::Session;
 use crate::store;
+use crate::syntax::{Admin, Grant, GrantOn};
 
 /// For one session. Any role may make them, and every node holds their definitions.
 const MAX_OBJECTS: usize = 1000;
 const SWEEP_PERIOD: Duration = Duration::from_millis(250);
 /// A node that was only paused may still have its sessions.
 const PATIENCE_WITH_NODES: Duration = Duration::from_secs(15);
-
-fn names_temporary(catalog: &Catalog, name: &Name) -> bool {
-    name.relation(catalog).is_ok_and(|name| catalog.is_temporary_schema(name.schema))
-}
 
 impl Editor<'_> {
     /// Whether it concerns only what is temporary.
@@ -40,12 +38,50 @@ impl Editor<'_> {
             Define::CreateView(view) if self.reads_temporary(&view.query) => true,
             Define::CreateTable(ast::CreateTable { name, .. })
             | Define::CreateView(ast::CreateView { name, .. })
-            | Define::CreateSequence { name, .. } => self.catalog.search.makes_temporary(&name.qualifier),
-            _ => {
-                let names = ahead::changed_by(statement);
-                !names.is_empty() && names.iter().all(|name| names_temporary(&self.catalog, name))
+            | Define::CreateSequence { name, .. }
+            | Define::CreateEnum { name, .. } => self.catalog.search.makes_temporary(&name.qualifier),
+            Define::CreateDomain(domain) => self.catalog.search.makes_temporary(&domain.name.qualifier),
+            Define::AlterSequence { name, .. }
+            | Define::SetOwner { name, .. }
+            | Define::Comment {
+                on: Commented::Relation(_, name) | Commented::Column(name, _) | Commented::Constraint(name, _),
+                ..
+            } => self.are_temporary_relations(from_ref(name)),
+            Define::AlterType { kind, name, .. }
+            | Define::Comment { on: Commented::Object(kind, name), .. } => {
+                self.are_temporary_types(*kind, from_ref(name))
             }
+            Define::DropObjects { kind, names, .. } => self.are_temporary_types(*kind, names),
+            _ => self.are_temporary_relations(ahead::changed_by(statement)),
         }
+    }
+
+    pub(super) fn is_private_grant(&self, admin: &Admin) -> bool {
+        matches!(admin, Admin::Grant(Grant { on: GrantOn::Relations(names, _), .. })
+            if names.iter().all(|name| self.are_temporary_relations(from_ref(name))))
+    }
+
+    fn are_temporary_relations(&self, names: &[Name]) -> bool {
+        let names = names.iter().filter_map(|name| name.relation(&self.catalog).ok());
+        self.are_temporary(
+            names
+                .filter(|name| {
+                    self.catalog.has_relation(name) || self.catalog.is_temporary_schema(name.schema)
+                })
+                .map(|name| name.schema),
+        )
+    }
+
+    fn are_temporary_types(&self, kind: ObjectKind, names: &[Name]) -> bool {
+        matches!(kind, ObjectKind::Type | ObjectKind::Domain)
+            && self.are_temporary(
+                names.iter().filter_map(|name| Some(name.user_type(&self.catalog)?.name.schema)),
+            )
+    }
+
+    /// Whether there are any such schemas, and all are temporary.
+    fn are_temporary(&self, schemas: impl Iterator<Item = Oid>) -> bool {
+        schemas.map(|schema| self.catalog.is_temporary_schema(schema)).min() == Some(true)
     }
 
     pub(super) fn reads_temporary(&mut self, query: &str) -> bool {

@@ -12,7 +12,7 @@ mod transaction;
 
 use std::sync::{Arc, Weak};
 
-use lg_catalog::{Catalog, Oid, Search};
+use lg_catalog::{Catalog, Oid, Role, Search};
 use lg_txn::Wait;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
@@ -37,6 +37,8 @@ const MAX_NAMED: usize = 10_000;
 pub struct Session {
     pub node: Arc<Node>,
     pub role: Arc<str>,
+    /// Whom its query runs as, while it refreshes that role's view.
+    pub acting_as: Option<Arc<Role>>,
     is_admin: bool,
     pub database: Oid,
     /// Its temporary schema, and the first version of the catalog that is known to have that.
@@ -78,6 +80,7 @@ impl Session {
             temporary: None,
             temporary_since: None,
             role,
+            acting_as: None,
             venue,
             activity,
             transaction: Transaction::default(),
@@ -124,11 +127,15 @@ impl Session {
 
     pub fn facts(&self) -> Facts {
         let (isolation, read_only) = (self.transaction.level, self.transaction.read_only);
-        let superuser = self.catalog().is_superuser(&self.role);
+        let (role, role_oid) = match &self.acting_as {
+            Some(owner) => (owner.name.as_str().into(), owner.oid),
+            None => (self.role.clone(), self.activity.role_oid),
+        };
+        let superuser = self.catalog().is_superuser(&role);
         Facts {
             pid: self.activity.pid,
-            role: self.role.clone(),
-            role_oid: self.activity.role_oid,
+            role,
+            role_oid,
             superuser,
             settings: self.settings.clone(),
             isolation,
