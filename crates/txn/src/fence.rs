@@ -1,5 +1,7 @@
 //! Who may act under an explicit lease: only its latest user, and only while it is live at all its tablets.
 
+use std::collections::BTreeSet;
+
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Hold, Read, Use, Used};
 use lg_types::{Error, Key, KeyRange, RequestId, Result, Span, SqlState, TableId, TabletId, Token};
@@ -92,7 +94,7 @@ impl Session {
     }
 
     /// `holds` are sorted and apart.
-    async fn check_holds(&self, table: TableId, holds: &[Hold]) -> Result<()> {
+    pub(crate) async fn check_holds(&self, table: TableId, holds: &[Hold]) -> Result<()> {
         let check = |leg: &Leg<Hold>| Read {
             spans: Vec::new(),
             at: None,
@@ -108,6 +110,35 @@ impl Session {
             self.gateway.runtime.spawn(async move { apart.ask_about(table, &ranges, Errand::Nothing).await });
         }
         answer
+    }
+
+    /// Whether the transaction has read or written under the lease.
+    pub fn has_acted_under(&self, lease: &Lease) -> bool {
+        self.txn.hold(lease.table, lease.token).is_some()
+    }
+
+    /// Fails as a read under these leases would, for a caller that has its rows already. Released ones do not count.
+    pub async fn check_live(&mut self, table: TableId, tokens: &BTreeSet<Token>) -> Result<()> {
+        if let Some(&token) = tokens.iter().find(|&&token| self.leases.has_lost(token)) {
+            return Err(lost(&[token]));
+        }
+        let kept = Vec::from_iter(tokens.iter().filter(|&&token| self.leases.keeps(token)));
+        if kept.is_empty() {
+            return Ok(());
+        }
+        self.settle(table).await?;
+        let holds = kept.into_iter().filter_map(|&token| self.leases.in_use(token)).map(Lease::hold);
+        let (mut attached, beside): (Vec<_>, Vec<_>) =
+            holds.partition(|hold| self.leases.get(hold.token).is_some());
+        attached.sort_by(|a, b| a.span.start().cmp(b.span.start()));
+        let lists = beside.chunks(1).chain([&attached[..]]);
+        match try_join_all(Vec::from_iter(lists.map(|holds| self.check_holds(table, holds)))).await {
+            // Its storage is gone.
+            Err(error) if error.state == SqlState::STALE_PLAN => {
+                Err(lost(&Vec::from_iter(tokens.iter().copied())))
+            }
+            answers => answers.map(drop),
+        }
     }
 
     /// Whether the lease is live, and has had no later user.

@@ -1,7 +1,7 @@
 //! Keeps rows from being deleted or given other keys, without holding up their other writers.
 
 use lg_tablet::protocol::Wait;
-use lg_types::{Key, KeyRange, Mode, Result, Span};
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
 use lg_value::Row;
 
 use crate::{Locking, Session, Table};
@@ -41,6 +41,13 @@ impl Session {
             self.txn.footprint(table.id).newest = newest.unwrap_or_default();
         }
         Ok(rows)
+    }
+
+    /// Whether a lease of the transaction's own has kept `key` from before `time` on.
+    pub fn has_shared_since(&self, table: TableId, key: &Key, time: Timestamp) -> bool {
+        let oldest =
+            self.txn.tables.get(&table).and_then(|own| own.oldest_in(&Span::Key(key.clone()).to_range()));
+        oldest.is_some_and(|hold| hold.token.0 <= time.0)
     }
 
     /// Until the transaction ends, nobody else deletes a row of `table` or changes its keys.

@@ -10,7 +10,7 @@ use crate::deadline::Deadline;
 use crate::footprint::{Footprint, normalize};
 use crate::read::{concurrent_update, overlay};
 use crate::route::{Leg, Route, reaching};
-use crate::{Isolation, Reading, Session, Table};
+use crate::{Isolation, Lease, Reading, Session, Table};
 
 /// Fewer are never worth the gaps between them.
 const MANY_SPANS: usize = 16;
@@ -86,8 +86,7 @@ impl Progress {
 }
 
 impl Session {
-    /// `spans` may come in any order, and overlap. Keys of attached leases are used under those, so there
-    /// [`Mode::Total`] lacks its [`Mode::KeyChange`].
+    /// `spans` may come in any order, and overlap. Keys of attached leases are used under those.
     pub async fn lock(&mut self, table: Table, spans: Vec<Span>, locking: Locking) -> Result<Locked> {
         match &spans[..] {
             [Span::Key(key)] if locking.fetch && locking.wait != Wait::Skip => {
@@ -135,6 +134,9 @@ impl Session {
         if !wanted.is_empty() {
             self.take_leases(table, &wanted, locking, &mut progress).await?;
         }
+        if locking.mode == Mode::Total && self.leases.count() > 0 {
+            Box::pin(self.shut_out_sharers_under_leases(table, spans, locking.wait, &mut progress)).await?;
+        }
         if !progress.unread.is_empty() {
             let unread = normalize(std::mem::take(&mut progress.unread));
             let mut scan = self.start_scan(table, unread, Reading::default())?;
@@ -167,6 +169,40 @@ impl Session {
         Ok(locked)
     }
 
+    /// An explicit lease lacks the [`Mode::KeyChange`] of [`Mode::Total`].
+    async fn shut_out_sharers_under_leases(
+        &mut self,
+        table: Table,
+        spans: &[Span],
+        wait: Wait,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let (mut leased, mut under) = (Vec::new(), Vec::new());
+        for span in spans {
+            self.leases.cut(table.id, span, |piece, lease| {
+                leased.extend(lease.map(|_| piece));
+                under.extend(lease.map(Lease::hold));
+            });
+        }
+        if leased.is_empty() {
+            return Ok(());
+        }
+        // One that has lost its lease must neither wait for its successor nor hold it up.
+        under.dedup();
+        self.check_holds(table.id, &under).await?;
+        self.acted_under(table, &under);
+        self.note_entries(table.id);
+        let locking = Locking { wait, ..Locking::without_rows(Mode::KeyChange) };
+        self.take_leases(table, &leased, locking, progress).await?;
+        let skipped = &progress.locked.skipped;
+        progress.unread.retain(|span| reaching(skipped, &span.to_range()).is_empty());
+        progress
+            .locked
+            .rows
+            .retain(|(key, _)| reaching(skipped, &Span::Key(key.clone()).to_range()).is_empty());
+        Ok(())
+    }
+
     fn range_to_escalate(&self, table: Table, spans: &[Span], locking: Locking) -> Option<KeyRange> {
         let own =
             self.txn.tables.get(&table.id).filter(|own| own.escalates && locking.mode == Mode::Exclusive)?;
@@ -187,14 +223,14 @@ impl Session {
         let footprint = self.txn.tables.get(&table.id);
         let (mut wanted, mut too_weak) = (Vec::new(), false);
         for span in spans {
+            too_weak |= !Mode::Shared.covers(locking.mode)
+                && self.leases.in_use_on(table.id, span).any(|own| own.mode == Mode::Shared);
             self.leases.cut(table.id, span, |piece, lease| {
                 let held = footprint.filter(|footprint| footprint.holds(&piece, locking.mode));
                 let known = held.and_then(|footprint| match &piece {
                     Span::Key(key) => footprint.known(key),
                     Span::Range(_) => None,
                 });
-                too_weak |=
-                    lease.is_some_and(|own| own.mode == Mode::Shared && !own.mode.covers(locking.mode));
                 let lease = lease.filter(|_| locking.mode != Mode::KeyChange);
                 match known {
                     Some(row) if locking.fetch => {

@@ -264,7 +264,7 @@ impl Session {
     /// Call before reading through an index of `table`. An old snapshot may lack the entry of a row that an explicit
     /// lease promises to show, so no key of the table would be read and checked.
     pub async fn check_before_index(&mut self, table: Table) -> Result<()> {
-        if self.isolation_for(table) == Isolation::RepeatableRead && self.leases.count() > 0 {
+        if self.isolation_for(table) == Isolation::RepeatableRead && self.leases.has_any_in(table.id) {
             let snapshot = self.transaction_snapshot().await?;
             Box::pin(self.check_leased_keys(table, &[Span::Range(KeyRange::default())], &snapshot)).await?;
         }
@@ -276,7 +276,11 @@ impl Session {
     async fn check_leased_keys(&mut self, table: Table, spans: &[Span], snapshot: &Snapshot) -> Result<()> {
         let mut leased = Vec::new();
         for span in spans {
-            self.leases.cut(table.id, span, |piece, lease| leased.extend(lease.map(|_| piece)));
+            let leases = self.leases.in_use_on(table.id, span);
+            leased.extend(leases.filter_map(|lease| match span {
+                Span::Key(_) => Some(span.clone()),
+                Span::Range(range) => lease.span.clip(range),
+            }));
         }
         self.check_unchanged(table, leased, snapshot).await
     }

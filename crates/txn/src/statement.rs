@@ -31,7 +31,7 @@ impl Session {
         Ok(())
     }
 
-    /// Whether keys of these attached leases have a write that one of `extents` lacks. Like any read, it shuts out
+    /// Whether keys of these leases have a write that one of `extents` lacks. Like any read, it shuts out
     /// their earlier users.
     pub async fn hides_write_under(
         &mut self,
@@ -40,7 +40,7 @@ impl Session {
         extents: &[Extent],
     ) -> Result<bool> {
         let mut by_time = BTreeMap::<_, Vec<_>>::new();
-        for lease in tokens.iter().filter_map(|&token| self.leases.get(token)) {
+        for lease in tokens.iter().filter_map(|&token| self.leases.in_use(token)) {
             for extent in extents.iter().filter(|extent| extent.table == table) {
                 lease
                     .span

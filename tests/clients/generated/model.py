@@ -342,8 +342,6 @@ class Client:
                 continue
             keys = lease.keys & cursor.keys
             writes = self.world.writes_since(cursor.time, keys)
-            if cursor.level == SERIALIZABLE and self.world.writes_since(cursor.time, keys_of(min(lease.keys)[0])):
-                self.tolerated["40001"] = "serializable_fetch_fails_for_key_it_never_reads"
             if not self.has(lease):
                 if keys:
                     self.tolerated |= {"55L01": "its lease is lost", "40001": "its lease is lost"}

@@ -56,3 +56,71 @@ a> INSERT INTO other VALUES (1 + 0 * lease_acquire('t', 9, ttl => '1 min', reque
 ERROR 23505
 a> UPDATE t SET n = 9 WHERE id = 9 RETURNING lease_release()
 1
+
+# A cursor with no rows hides a new one too, until it has reported its end.
+a> BEGIN; DECLARE told CURSOR FOR SELECT id FROM t JOIN other USING (id) WHERE id > 10
+a> DECLARE untold CURSOR FOR SELECT id FROM t JOIN other USING (id) WHERE id > 10; FETCH told
+b> INSERT INTO t VALUES (11, 0); INSERT INTO other VALUES (11)
+a> SELECT lease_acquire('t', 11, ttl => '1 min') > 0; FETCH told
+t
+a> FETCH untold
+ERROR 40001
+a> ROLLBACK; SELECT lease_release()
+1
+
+# A lock keeps none of the rows that it did not find.
+b> SELECT lease_acquire('t', 12, ttl => '1 min') > 0
+t
+a> SELECT count(*), lease_acquire('t', 12, wait => '1 min') FROM (SELECT FROM t WHERE n = 12 FOR UPDATE) found
+WAITS
+b> INSERT INTO t VALUES (12, 12) RETURNING lease_release()
+1
+a resumes
+ERROR 40001
+b> SELECT lease_acquire('t', 12, ttl => '1 min') > 0
+t
+a> SELECT (SELECT n FROM t WHERE id = 12 FOR UPDATE SKIP LOCKED), lease_acquire('t', 12, wait => '1 min')
+WAITS
+b> UPDATE t SET n = 13 WHERE id = 12 RETURNING lease_release()
+1
+a resumes
+ERROR 40001
+
+# A lost lease fails a FETCH until it is released, whether it is older or younger than the cursor.
+a> SELECT lease_acquire('t', 2, ttl => '1 min') > 0
+t
+a> DECLARE c CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id; DECLARE d CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id
+a> DECLARE apart CURSOR WITH HOLD FOR SELECT id FROM t WHERE id > 5 ORDER BY id
+b> SELECT lease_revoke('t', 2)
+t
+a> FETCH c
+ERROR 55L01
+a> FETCH apart; SELECT lease_release()
+6
+0
+a> FETCH d; SELECT lease_acquire('t', 3, ttl => '1 min') > 0
+1
+t
+b> SELECT lease_revoke('t', 3)
+t
+a> FETCH d
+ERROR 55L01
+a> SELECT lease_release(), lease_release('t', 7, {pooled}); CLOSE ALL
+0|t
+
+# A shared lease that overlaps another counts like any.
+b> SELECT lease_acquire('t', 1, mode => 'shared', ttl => '1 min', attach => false)
+= one
+a> BEGIN; SELECT lease_use('t', 1, {one}); DECLARE c CURSOR FOR SELECT n FROM t WHERE id = 5
+t
+b> UPDATE t SET n = 55 WHERE id = 5
+b> SELECT lease_acquire_range('t', 1, 20, mode => 'shared', ttl => '1 min', attach => false)
+= several
+a> SELECT lease_use('t', 5, {several}); SAVEPOINT s
+t
+a> UPDATE t SET n = 0 WHERE id = 5
+ERROR 55000
+a> ROLLBACK TO s; FETCH c
+ERROR 40001
+a> ROLLBACK; SELECT lease_release('t', 1, {one}), lease_release('t', 5, {several})
+t|t

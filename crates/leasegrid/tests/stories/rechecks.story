@@ -125,3 +125,53 @@ a> UPDATE chain SET hops = -1 WHERE id BETWEEN 1 AND 18000 AND random() < 0.5
 a> UPDATE chain SET kind = -1 WHERE random() < 0.5
 a> SELECT count(*) FILTER (WHERE hops < 0) BETWEEN 8000 AND 10000, count(*) FILTER (WHERE kind < 0) BETWEEN 8000 AND 10000 FROM chain
 t|t
+
+# A subquery that now asks about other rows must not show half of the writer's transaction.
+a> CREATE TABLE projects (id int PRIMARY KEY, closed bool); INSERT INTO projects VALUES (1, true), (2, true)
+a> CREATE TABLE tasks (id int PRIMARY KEY, project int, tags int[], n int); INSERT INTO tasks VALUES (7, 1, '{1}', 0)
+a> BEGIN; UPDATE projects SET closed = false WHERE id = 2; UPDATE tasks SET project = 2
+b> UPDATE tasks SET n = 1 WHERE EXISTS (SELECT FROM projects p WHERE p.id = project AND closed)
+WAITS
+c> SELECT id FROM tasks WHERE project = ANY (SELECT id FROM projects WHERE closed) FOR UPDATE
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 0
+c resumes
+a> UPDATE tasks SET project = 9
+a> BEGIN; INSERT INTO projects VALUES (3, false); UPDATE tasks SET project = 3
+b> DELETE FROM tasks WHERE NOT EXISTS (SELECT FROM projects p WHERE p.id = project)
+WAITS
+c> DELETE FROM tasks WHERE project NOT IN (SELECT id FROM projects)
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 0
+c resumes
+AFFECTS 0
+
+# A cursor goes on if the answer is the same either way.
+b> BEGIN; DECLARE live CURSOR FOR SELECT project FROM tasks WHERE project IN (SELECT id FROM projects WHERE NOT closed) FOR UPDATE
+a> UPDATE tasks SET project = 2
+b> FETCH live; COMMIT
+2
+
+# A lateral row that cannot be found again stays only if what it was made from does.
+a> BEGIN; UPDATE tasks SET project = 1, tags = '{5}'
+b> SELECT tags, tag FROM tasks, unnest(tags) tag FOR UPDATE OF tasks
+WAITS
+c> SELECT project, x FROM tasks, LATERAL (SELECT x FROM (VALUES (2), (3)) v (x) WHERE x = project) v FOR UPDATE OF tasks
+WAITS
+d> SELECT project, x FROM tasks LEFT JOIN LATERAL (SELECT 2 WHERE project = 2 UNION ALL SELECT 3 WHERE project = 3) v (x) ON true
+   FOR UPDATE OF tasks
+WAITS
+a> COMMIT
+b resumes
+{5}|5
+c resumes
+d resumes
+1|NULL
+b> BEGIN; DECLARE tagged CURSOR FOR SELECT n, tag FROM tasks, unnest(tags) tag FOR UPDATE OF tasks
+a> UPDATE tasks SET n = 4
+b> FETCH tagged; COMMIT
+4|5

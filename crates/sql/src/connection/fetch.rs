@@ -40,6 +40,8 @@ impl Connection {
             }
         };
         let moved = self.send(output, columns, count, encode).await?;
+        // Its client now knows that it has no more rows.
+        output.basis.take_if(|_| Some(moved) != count);
         self.session.portals.put_back(name, cursor);
         Ok(Output::rows(if skip { "MOVE" } else { "FETCH" }, Count::Affected(moved), Vec::new()))
     }

@@ -139,7 +139,7 @@ pub struct Target {
     pub lock: RowLock,
     /// Where the row has the table's columns, all of them in order. Only the key and `watched` need come filled.
     pub start: usize,
-    /// The positions in the table that the recheck reads.
+    /// The positions in the table that the recheck reads. A lock that keeps no row also watches all that it shows.
     pub watched: Vec<usize>,
 }
 
@@ -149,6 +149,8 @@ pub enum Recheck {
     /// Computes all of these values, and then stores them.
     Set(Vec<(usize, Expr)>),
     Ask(Ask),
+    /// A partner that cannot be found again was chosen by these values. If one has changed, the statement starts again.
+    Keep(Vec<usize>),
 }
 
 /// A subquery that reads a locked row. Only its first row counts.
@@ -362,12 +364,14 @@ impl Pipeline {
         }
     }
 
-    /// Whether it reads stored rows other than those whose keys it names and leases.
+    /// Whether it reads stored rows other than those whose keys it names, and that its leases keep.
     pub fn needs_snapshot(&self) -> bool {
         match &self.source {
             Source::Values(_) => false,
             Source::Lookup(Lookup { access, .. }) => {
-                self.locked_lookup().is_none() || access.index.is_some() || access.reach() != Reach::Rows
+                self.locked_lookup().is_none_or(|(_, lock)| !lock.mode.keeps_row())
+                    || access.index.is_some()
+                    || access.reach() != Reach::Rows
             }
             Source::Query(part) => !part.common.tables.is_empty(),
         }
@@ -395,7 +399,7 @@ impl Pipeline {
             match recheck {
                 Recheck::Test(condition) => all.push(condition),
                 Recheck::Set(values) => all.extend(values.iter().map(|(_, value)| value)),
-                Recheck::Ask(_) => {}
+                Recheck::Ask(_) | Recheck::Keep(_) => {}
             }
         }
         all

@@ -24,6 +24,7 @@ enum Again {
         keys: Vec<Column>,
         outputs: Vec<Column>,
     },
+    Keep(Vec<Column>),
 }
 
 struct Finder<'a> {
@@ -72,8 +73,7 @@ impl Finder<'_> {
             _ if inner.has_one_row() => (Vec::new(), inner.columns()),
             _ if let Some(keys) = self.row_keys(inner) => (keys, inner.columns()),
             // A lateral row that stands for no stored rows cannot be found again, so it stays as it is.
-            JoinKind::Left if let Op::Filter(on) = &inner.op => return self.pad_unless(on, inner),
-            _ => return,
+            _ => return self.found.push(Again::Keep(outer_columns(inner))),
         };
         self.changing.extend(outputs.iter().map(|column| column.id));
         self.found.push(Again::Ask { kind: kind.clone(), inner: Box::new(inner.clone()), keys, outputs });
@@ -162,6 +162,7 @@ fn trim(steps: &mut Vec<Again>, wanted: &[Column]) -> Vec<Column> {
                 }
                 with_read(&[read, outer_columns(inner), keys.clone()].concat(), [])
             }
+            Again::Keep(inputs) => with_read(&[read, inputs.clone()].concat(), []),
         };
         steps.push(step);
     }
@@ -182,8 +183,9 @@ impl Layer<'_> {
                 input.scan_of(scan).ok_or_else(|| Error::internal("a lock has lost its scan"))?;
             let stored = Stored::new(&self.common.tables[*table]);
             let whole = whole_row(&stored.table, columns);
-            let watched: Vec<_> =
-                (0..whole.len()).filter(|&at| read.iter().any(|own| own.id == whole[at].id)).collect();
+            let shown = if lock.mode.keeps_row() { &[] } else { wanted };
+            let is_watched = |at: &usize| read.iter().chain(shown).any(|own| own.id == whole[*at].id);
+            let watched = Vec::from_iter((0..whole.len()).filter(is_watched));
             needed.extend(stored.table.key.iter().chain(&watched).map(|&at| whole[at].clone()));
             targets.push(Target { stored, lock: *lock, start: row.len(), watched });
             row.extend(whole);
@@ -200,6 +202,7 @@ impl Layer<'_> {
             Again::Test(condition) => expr::is_volatile(condition),
             Again::Set(columns) => columns.iter().any(|(_, value)| expr::is_volatile(value)),
             Again::Ask { inner, .. } => inner.any_expr(expr::is_volatile),
+            Again::Keep(_) => false,
         });
         let recheck =
             finder.found.into_iter().map(|again| self.recheck(again, &laid.row)).collect::<Result<_>>()?;
@@ -217,6 +220,7 @@ impl Layer<'_> {
                 };
                 Recheck::Set(columns.iter().map(place).collect::<Result<_>>()?)
             }
+            Again::Keep(inputs) => Recheck::Keep(positions(&inputs)?),
             Again::Ask { kind, mut inner, keys, outputs } => {
                 let outer = outer_columns(&inner);
                 let param =

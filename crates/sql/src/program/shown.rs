@@ -1,12 +1,13 @@
-//! Finds the tables whose values a statement that acquires leases may return or save, and that it read without a lease.
+//! Finds the tables whose values a statement that acquires leases may return or save.
 //!
 //! It follows each result back to the scans that it came from. A primary key is the same before and after a grant, and
-//! what only picks the keys and terms of an acquire is not shown, so neither counts.
+//! what only picks the keys and terms of an acquire is not shown, so neither counts. A locked scan does, since no lock keeps
+//! the rows that it did not find.
 
 use std::sync::Arc;
 
 use lg_query::Bound;
-use lg_query::plan::{self, Action, Column, Id, Ids, JoinKind, Op, Plan, expr};
+use lg_query::plan::{self, Action, Column, Id, JoinKind, Op, Plan, expr};
 use lg_types::{HashMap, HashSet, Result, TableId};
 use lg_value::{Expr, Kind, Layout, Row};
 
@@ -82,8 +83,6 @@ impl Beneath {
 
 struct Lineage<'a> {
     bound: &'a Bound,
-    /// A column of each scan whose rows are locked, and so can be nobody else's to write.
-    locked: Ids,
     shared: Vec<Beneath>,
     origins: HashMap<Input, Origin>,
     /// What the acquires take as keys.
@@ -128,7 +127,6 @@ pub(super) fn shown_tables(bound: &Bound) -> Vec<Arc<Shown>> {
     }
     let mut lineage = Lineage {
         bound,
-        locked: expr::ids(ops().filter(|op| matches!(op, Op::Lock(_))).flat_map(Op::exprs)),
         shared: Vec::new(),
         origins: HashMap::default(),
         keys: Vec::new(),
@@ -185,7 +183,7 @@ pub(super) fn read_before_grants(shown: &[Arc<Shown>], bodies: &[&Body]) -> Vec<
 
 fn scanned_by(pipeline: &Pipeline) -> Vec<TableId> {
     match &pipeline.source {
-        Source::Lookup(lookup) if pipeline.needs_snapshot() => vec![lookup.stored.table.id],
+        Source::Lookup(lookup) => vec![lookup.stored.table.id],
         Source::Query(part) => {
             let ops = part.common.with_shared(&part.root.plan).into_iter().flat_map(Plan::ops);
             let table = |op: &Op| if let Op::Scan(scan) = op { Some(scan.table) } else { None };
@@ -252,7 +250,6 @@ impl Lineage<'_> {
     fn define(&mut self, op: &Op, beneath: &mut Beneath) {
         let bound = self.bound;
         match op {
-            Op::Scan(scan) if scan.columns.iter().any(|(column, _)| self.locked.contains(&column.id)) => {}
             Op::Scan(scan) => {
                 let table = &bound.tables[scan.table];
                 beneath.scanned.insert(table.id);

@@ -1,6 +1,6 @@
 //! A holder must read every write that was saved before its grant, but a cursor keeps its older snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{Oid, Table};
 use lg_txn::{Extent, Isolation, Lease};
@@ -8,7 +8,7 @@ use lg_types::{HashMap, KeyRange, RequestId, Result, Span, TableId, Token, error
 
 use super::{Arguments, Execution, Output};
 use crate::driver::Executor;
-use crate::program::{Body, Program, Source};
+use crate::program::{Body, Program};
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
 #[derive(Clone)]
@@ -22,6 +22,8 @@ pub struct Basis {
     compared: HashMap<Token, RequestId>,
     /// Leases on keys that have writes which it does not show.
     outdated_for: Vec<Token>,
+    /// The leases that it was read under, and later ones on keys that it shows. It fails once one of them is lost.
+    under: BTreeMap<TableId, BTreeSet<Token>>,
 }
 
 impl Executor<'_> {
@@ -40,39 +42,34 @@ impl Executor<'_> {
         execution: &Execution,
         lookups: Vec<Extent>,
     ) -> Result<Box<Basis>> {
-        let isolation = self.session.transaction.isolation();
-        let until = match isolation {
+        let until = match self.session.transaction.isolation() {
             Isolation::RepeatableRead => self.session.txn.transaction_snapshot().await?.at(),
             _ => execution.began,
         };
         let pipelines = Vec::from_iter(program.bodies().map(Body::source));
-        let reads = match self.reads_of_all(&pipelines, execution).await {
-            Ok((reads, _)) if isolation != Isolation::Serializable => reads,
-            _ => program.sources.iter().map(|&table| (table, KeyRange::default())).collect(),
+        let reads = match self.reads_of_all(&pipelines, true, execution).await {
+            Ok((reads, _)) => reads,
+            Err(_) => program.sources.iter().map(|&table| (table, KeyRange::default())).collect(),
         };
-        // A lock reads its rows again, but not those of another alias or of a subquery.
-        let is_read_once = |locked: &TableId| {
-            program.stages.is_empty() && matches!(program.body.source().source, Source::Lookup(_))
-                || reads.iter().filter(|(table, _)| table.id == *locked).count() <= 1
-        };
-        let targets = program.body.source().lock().into_iter().flat_map(|lock| &lock.targets);
-        let locked = Vec::from_iter(targets.map(|target| target.stored.table.id).filter(is_read_once));
         let mut shown = lookups;
         shown.extend(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
-        shown.retain(|shown| !locked.contains(&shown.table));
         let catalog = self.session.catalog();
         let read = program
             .sources
             .iter()
             .filter_map(|source| catalog.table_in(source.id).filter(|own| own.id == source.id));
-        let attached = shown.iter().flat_map(|shown| {
-            Vec::from_iter(
-                self.session.txn.leases.overlapping(shown.table, &Span::Range(shown.keys.clone())).map(user),
-            )
-        });
+        let (txn, mut compared, mut under) =
+            (&self.session.txn, HashMap::default(), BTreeMap::<_, BTreeSet<_>>::new());
+        for Extent { table, keys, .. } in &shown {
+            for lease in txn.leases.in_use_on(*table, &Span::Range(keys.clone())) {
+                compared.insert(lease.token, lease.user);
+                under.entry(*table).or_default().extend(txn.has_acted_under(lease).then_some(lease.token));
+            }
+        }
         Ok(Box::new(Basis {
             tables: read.map(|table| (table.oid, table.id)).collect(),
-            compared: attached.collect(),
+            compared,
+            under,
             shown,
             to_compare: BTreeMap::new(),
             outdated_for: Vec::new(),
@@ -84,7 +81,11 @@ impl Executor<'_> {
         for basis in self.session.portals.bases() {
             let mut new = Vec::new();
             for &token in tokens {
-                match (basis.compared.remove(&token), self.session.txn.leases.get(token)) {
+                let lease = self.session.txn.leases.in_use(token);
+                if lease.is_some_and(|lease| basis.shows_keys_of(lease)) {
+                    basis.under.entry(table.id).or_default().insert(token);
+                }
+                match (basis.compared.remove(&token), lease) {
                     (Some(last), Some(lease)) if lease.sole_after <= last => {
                         _ = basis.compared.insert(token, lease.user)
                     }
@@ -112,10 +113,14 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Call before more of a portal's rows are taken.
+    /// Call before more of a portal's rows are taken, or its client is told that there are none.
     pub async fn check_basis(&mut self, output: &mut Output) -> Result<()> {
-        let has_rows = output.may_have_rows();
-        let Some(basis) = output.basis.as_mut().filter(|_| has_rows) else { return Ok(()) };
+        let Some(basis) = &mut output.basis else { return Ok(()) };
+        for (&table, tokens) in &mut basis.under {
+            let leases = &self.session.txn.leases;
+            tokens.retain(|&token| leases.in_use(token).is_some() || leases.has_lost(token));
+            self.session.txn.check_live(table, tokens).await?;
+        }
         basis.compare(&mut self.session.txn).await?;
         basis.outdated_for.iter().find(|&&token| self.session.txn.leases.keeps(token)).map_or(Ok(()), |token| {
             Err(error!(
@@ -127,10 +132,14 @@ impl Executor<'_> {
 }
 
 impl Basis {
+    fn shows_keys_of(&self, lease: &Lease) -> bool {
+        self.shown.iter().any(|shown| shown.table == lease.table && lease.span.clip(&shown.keys).is_some())
+    }
+
     async fn compare(&mut self, txn: &mut lg_txn::Session) -> Result<()> {
         while let Some(mut next) = self.to_compare.first_entry() {
             // One that comes back is told of again. But a release may be rolled back without a word.
-            next.get_mut().retain(|&token| txn.leases.get(token).is_some());
+            next.get_mut().retain(|&token| txn.leases.in_use(token).is_some());
             let (kept, released): (Vec<_>, Vec<_>) =
                 next.get().iter().partition(|&&token| txn.leases.keeps(token));
             for tokens in [kept, released] {
@@ -139,7 +148,7 @@ impl Basis {
                 }
             }
             self.compared
-                .extend(next.remove().into_iter().filter_map(|token| txn.leases.get(token)).map(user));
+                .extend(next.remove().into_iter().filter_map(|token| txn.leases.in_use(token)).map(user));
         }
         Ok(())
     }

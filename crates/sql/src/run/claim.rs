@@ -47,13 +47,19 @@ impl Claim {
         execution: &Execution,
     ) -> Option<Claim> {
         let target = &pipeline.lock()?.targets[0];
-        let skips =
-            target.lock.if_taken == IfTaken::Skip && execution.arguments.wanted.is_none() && wanted < ALL;
+        // Otherwise it shows the rows of its snapshot.
+        let shows_grants = target.lock.mode.keeps_row();
+        let skips = shows_grants
+            && target.lock.if_taken == IfTaken::Skip
+            && execution.arguments.wanted.is_none()
+            && wanted < ALL;
         let index = lookup.access.index.as_ref();
         let tells_all =
             |own: &Arc<BoundIndex>| target.watched.iter().chain(&own.columns_read).all(|&at| own.tells(at));
-        let entries_suffice =
-            pipeline.locked_lookup().is_some() && lookup.filter.is_none() && index.is_some_and(tells_all);
+        let entries_suffice = shows_grants
+            && pipeline.locked_lookup().is_some()
+            && lookup.filter.is_none()
+            && index.is_some_and(tells_all);
         let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
         let is_checked = index.is_some()
             && entries_suffice

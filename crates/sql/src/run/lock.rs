@@ -9,7 +9,7 @@ use std::time::Duration;
 use lg_query::plan::{JoinKind, Reach, RowLock};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, Locking, Reading, Wait};
-use lg_types::{Error, Key, Result, Span, Timestamp, error};
+use lg_types::{Error, Key, Mode, Result, Span, Timestamp, error};
 use lg_value::{Row, Value};
 
 use super::lookup::find;
@@ -23,6 +23,14 @@ fn row_may_have_moved() -> Error {
     error!(ROW_CHANGED, "could not serialize access due to a concurrent change of a row's key")
 }
 
+/// Only a new snapshot can agree with the row.
+fn row_has_changed() -> Error {
+    error!(ROW_CHANGED, "could not serialize access due to concurrent update")
+}
+
+/// With what it was when it was found, if it must be checked again.
+type LeasedRow = (Values, Option<Values>);
+
 impl Executor<'_> {
     pub(super) fn locking(&self, RowLock { mode, if_taken, .. }: RowLock) -> Locking {
         let wait = match if_taken {
@@ -30,7 +38,9 @@ impl Executor<'_> {
             IfTaken::Fail => Wait::For(Duration::ZERO),
             IfTaken::Skip => Wait::Skip,
         };
-        Locking::new(mode, wait)
+        // The lease stands for that of the read too.
+        let must_keep_row = self.session.transaction.isolation() == Isolation::Serializable;
+        Locking::new(if must_keep_row && !mode.keeps_row() { Mode::Shared } else { mode }, wait)
     }
 
     /// A range's lease also holds its gaps, which REPEATABLE READ would take for a conflict if they were filled.
@@ -40,7 +50,8 @@ impl Executor<'_> {
             && self.session.transaction.isolation() != Isolation::RepeatableRead;
         match lookup.access.reach() {
             _ if lookup.access.index.is_some() => false,
-            _ if wanted < ALL => wanted > 0 && lookup.access.is_one_row(),
+            // Rows that their leases do not keep agree only at a snapshot.
+            _ if wanted < ALL || !lock.mode.keeps_row() => wanted > 0 && lookup.access.is_one_row(),
             Reach::Rows => true,
             Reach::Prefix | Reach::ClosedRange => whole_range,
             Reach::OpenRange | Reach::Everything => false,
@@ -60,7 +71,7 @@ impl Executor<'_> {
         if lock.targets.iter().all(|target| target.lock.keeps_order()) {
             Box::pin(self.lease_in_order(&lock.targets, &rows)).await?;
         }
-        let mut rows: Vec<_> = rows.into_iter().map(|row| (row, false)).collect();
+        let mut rows: Vec<_> = rows.into_iter().map(|row| (row, None)).collect();
         for target in &lock.targets {
             rows = self.lock_target(target, rows, execution).await?;
             if lock.is_volatile && self.session.txn.has_leased_newer(target.stored.table.id, read_by) {
@@ -68,9 +79,10 @@ impl Executor<'_> {
             }
         }
         let mut kept = Vec::with_capacity(rows.len());
-        for (mut row, changed) in rows {
-            if !changed || self.recheck(&lock.recheck, &mut row, execution, seen).await? {
-                kept.push(row);
+        for (mut row, found) in rows {
+            match found {
+                Some(found) if !self.recheck(&lock.recheck, &found, &mut row, execution, seen).await? => {}
+                _ => kept.push(row),
             }
         }
         Ok(kept)
@@ -92,10 +104,10 @@ impl Executor<'_> {
             return Err(super::modify::written_twice("MERGE"));
         }
         let leased = self
-            .lock_target(&merge.target, matched.into_iter().map(|row| (row, false)).collect(), execution)
+            .lock_target(&merge.target, matched.into_iter().map(|row| (row, None)).collect(), execution)
             .await?;
-        if leased.len() < count || leased.iter().any(|(_, has_changed)| *has_changed) {
-            return Err(error!(ROW_CHANGED, "could not serialize access due to concurrent update"));
+        if leased.len() < count || leased.iter().any(|(_, found)| found.is_some()) {
+            return Err(row_has_changed());
         }
         Ok(leased.into_iter().map(|(row, _)| row).chain(new).collect())
     }
@@ -132,26 +144,27 @@ impl Executor<'_> {
     async fn mark_rewritten(
         &mut self,
         target: &Target,
-        rows: &mut [(Values, bool)],
+        rows: &mut [LeasedRow],
         since: Timestamp,
     ) -> Result<()> {
         let (stored, unmarked) =
-            (&target.stored, Vec::from_iter(rows.iter_mut().filter(|(_, changed)| !changed)));
+            (&target.stored, Vec::from_iter(rows.iter_mut().filter(|(_, found)| found.is_none())));
         let keys =
             unmarked.iter().map(|(row, _)| vec![Span::Key(stored.layout.key_of(&row[target.start..]))]);
         let mut scans = self.session.txn.scans(stored.storage(), keys.collect(), Reading::default()).await?;
         self.session.txn.next_pages(stored.storage(), &mut scans, usize::MAX).await?;
-        unmarked.into_iter().zip(scans).for_each(|((_, changed), scan)| *changed = scan.newest > since);
+        for ((row, found), scan) in unmarked.into_iter().zip(scans) {
+            *found = (scan.newest > since).then(|| row.clone());
+        }
         Ok(())
     }
 
-    /// Each row comes with whether a watched column of it has changed.
     async fn lock_target(
         &mut self,
         Target { stored, lock, start, watched }: &Target,
-        rows: Vec<(Values, bool)>,
+        rows: Vec<LeasedRow>,
         execution: &Execution,
-    ) -> Result<Vec<(Values, bool)>> {
+    ) -> Result<Vec<LeasedRow>> {
         let keys: Vec<_> = rows.iter().map(|(row, _)| stored.layout.key_of(&row[*start..])).collect();
         let leased = self.lease_keys(stored.storage(), keys.iter(), self.locking(*lock)).await?;
         self.session.venue.heavy_if_page(&leased).await;
@@ -163,7 +176,7 @@ impl Executor<'_> {
             return Err(row_may_have_moved());
         }
         let mut kept = Vec::with_capacity(rows.len());
-        for ((mut row, changed_before), key) in rows.into_iter().zip(keys) {
+        for ((mut row, mut found), key) in rows.into_iter().zip(keys) {
             if self.session.txn.has_hidden_write(stored.table.id, &key) {
                 continue;
             }
@@ -172,10 +185,16 @@ impl Executor<'_> {
             let changed = latest.as_ref().is_none_or(|new| columns.any(|&at| row[start + at] != new[at]));
             if changed && keys_moved {
                 return Err(row_may_have_moved());
-            } else if let Some(mut latest) = latest {
-                row[*start..][..latest.len()].swap_with_slice(&mut latest);
-                kept.push((row, changed || changed_before));
             }
+            let Some(mut latest) = latest else { continue };
+            if lock.mode.keeps_row() {
+                found = found.or_else(|| changed.then(|| row.clone()));
+                row[*start..][..latest.len()].swap_with_slice(&mut latest);
+            } else if changed && !self.session.txn.has_shared_since(stored.table.id, &key, execution.began) {
+                // A key share shows the snapshot's row, which must have the work of whoever it waited for.
+                return Err(row_has_changed());
+            }
+            kept.push((row, found));
         }
         Ok(kept)
     }
@@ -183,10 +202,13 @@ impl Executor<'_> {
     async fn recheck(
         &mut self,
         steps: &[Recheck],
+        found: &Values,
         row: &mut Values,
         execution: &Execution,
         seen: Option<&Arc<Seen>>,
     ) -> Result<bool> {
+        let differs = |row: &Values, inputs: &[usize]| inputs.iter().any(|&at| row[at] != found[at]);
+        let mut has_stale_partner = false;
         for step in steps {
             let stays = match step {
                 Recheck::Test(condition) => self.passes(Some(condition), row, &execution.arguments)?,
@@ -199,15 +221,28 @@ impl Executor<'_> {
                     true
                 }
                 Recheck::Ask(ask) => {
-                    Box::pin(self.ask(ask, row, Execution { seen: seen.cloned(), ..execution.clone() }))
-                        .await?
+                    let at = |seen| Execution { seen, ..execution.clone() };
+                    let stays = Box::pin(self.ask(ask, row, at(seen.cloned()))).await?;
+                    // It now asks about other rows, which the same writer may have changed too.
+                    if matches!(ask.kind, JoinKind::Mark(_)) && differs(row, &ask.inputs) {
+                        let mut latest = row.clone();
+                        Box::pin(self.ask(ask, &mut latest, at(None))).await?;
+                        if ask.outputs.iter().any(|&mark| latest[mark] != row[mark]) {
+                            return Err(row_has_changed());
+                        }
+                    }
+                    stays
+                }
+                Recheck::Keep(inputs) => {
+                    has_stale_partner |= differs(row, inputs);
+                    true
                 }
             };
             if !stays {
                 return Ok(false);
             }
         }
-        Ok(true)
+        if has_stale_partner { Err(row_has_changed()) } else { Ok(true) }
     }
 
     async fn ask(&mut self, ask: &Ask, row: &mut Values, mut execution: Execution) -> Result<bool> {

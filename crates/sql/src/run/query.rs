@@ -180,8 +180,13 @@ impl Executor<'_> {
         pipelines: &[&Pipeline],
         execution: &Execution,
     ) -> Result<Arc<Seen>> {
-        let (reads, scanned) = self.reads_of_all(pipelines, execution).await?;
+        let (reads, scanned) = self.reads_of_all(pipelines, self.looks_up_at_snapshot(), execution).await?;
         self.view_of(&reads, scanned).await
+    }
+
+    /// Under SERIALIZABLE a lookup leases what it reads instead.
+    fn looks_up_at_snapshot(&self) -> bool {
+        self.session.transaction.isolation() != Isolation::Serializable
     }
 
     /// Fails if `seen` hides a write to a key that the statement has leased since, and that one of `bodies` may read.
@@ -191,7 +196,7 @@ impl Executor<'_> {
         bodies: &[&Body],
         execution: &Execution,
     ) -> Result<()> {
-        let (reads, _) = self.reads_of_all(&sources(bodies), execution).await?;
+        let (reads, _) = self.reads_of_all(&sources(bodies), self.looks_up_at_snapshot(), execution).await?;
         self.session.txn.check_grants(&reads, &seen.snapshot).await
     }
 
@@ -199,6 +204,7 @@ impl Executor<'_> {
     pub(super) async fn reads_of_all<'a>(
         &mut self,
         pipelines: &[&'a Pipeline],
+        with_lookups: bool,
         execution: &Execution,
     ) -> Result<(Reads, &'a [Arc<Table>])> {
         let (mut reads, mut scanned) = (Reads::new(), &[][..]);
@@ -214,10 +220,7 @@ impl Executor<'_> {
                     reads.extend(reads_of(&self.optimize(part, execution).await?));
                     scanned = &part.common.tables;
                 }
-                // Under SERIALIZABLE a lookup leases what it reads.
-                Source::Lookup(Lookup { stored, access, .. })
-                    if self.session.transaction.isolation() != Isolation::Serializable =>
-                {
+                Source::Lookup(Lookup { stored, access, .. }) if with_lookups => {
                     let ranges = access.ranges(&execution.arguments.over(&[]));
                     let index = access.index.as_ref().map(|own| index::storage(own.id));
                     reads.extend(ranges.into_iter().map(|range| (index.unwrap_or(stored.storage()), range)));

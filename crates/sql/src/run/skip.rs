@@ -90,8 +90,8 @@ impl Executor<'_> {
         let [target] = &lock.targets[..] else { return None };
         // A cursor's rows were read long ago, so a change since then does not show that they were held meanwhile.
         let is_brief = execution.arguments.wanted.is_none() && (1..ALL).contains(&wanted);
-        (target.lock.if_taken == IfTaken::Skip && is_brief && self.session.txn.is_ordinary())
-            .then_some(target)
+        let skips_writers = target.lock.if_taken == IfTaken::Skip && target.lock.mode.keeps_row();
+        (skips_writers && is_brief && self.session.txn.is_ordinary()).then_some(target)
     }
 
     /// Leases the first `wanted` of `candidates` that are free, or fewer, and takes out all that it came to.

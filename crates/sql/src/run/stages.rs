@@ -85,7 +85,8 @@ impl Executor<'_> {
         self.session.txn.rely_since(None);
         if let (Some(lookups), Some(unstaged), Ok(output)) =
             (self.attempt.lookups.take(), unstaged, &mut result)
-            && (output.more.is_some() || output.rows.len() > arguments.wanted.unwrap_or(0))
+            && (output.more.is_some()
+                || arguments.wanted.is_none_or(|now| now == 0 || now < output.rows.len()))
         {
             output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
         }

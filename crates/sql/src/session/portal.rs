@@ -147,7 +147,7 @@ fn missing(name: &str) -> lg_types::Error {
 impl Portal {
     fn basis(&mut self) -> Option<&mut Basis> {
         match &mut self.state {
-            State::Running(output) if output.may_have_rows() => output.basis.as_deref_mut(),
+            State::Running(output) => output.basis.as_deref_mut(),
             _ => None,
         }
     }

@@ -122,9 +122,20 @@ impl Leases {
         self.attached.get(&self.starts.get(&token)?.0)
     }
 
-    /// Whether the lease is attached, and no release of it is waiting for the transaction's end.
+    /// As [`Leases::get`], but among all that it acts under.
+    pub fn in_use(&self, token: Token) -> Option<&Lease> {
+        self.get(token).or_else(|| self.beside.iter().rfind(|lease| lease.token == token))
+    }
+
+    /// As [`Leases::overlapping`], but among all that it acts under. So they may overlap, and come in any order.
+    pub fn in_use_on<'a>(&'a self, table: TableId, span: &'a Span) -> impl Iterator<Item = &'a Lease> {
+        let beside = self.beside.iter().filter(move |own| own.table == table && own.span.overlaps(span));
+        self.overlapping(table, span).chain(beside)
+    }
+
+    /// Whether it acts under the lease, and no release of it is waiting for the transaction's end.
     pub fn keeps(&self, token: Token) -> bool {
-        self.starts.contains_key(&token) && !self.releases.contains_key(&token)
+        self.in_use(token).is_some() && !self.releases.contains_key(&token)
     }
 
     /// The one that covers `key`.
@@ -144,7 +155,7 @@ impl Leases {
 
     /// Whether it has a lease in `table`, live or not.
     pub fn has_any_in(&self, table: TableId) -> bool {
-        self.overlapping(table, &Span::Range(KeyRange::default())).next().is_some()
+        self.in_use_on(table, &Span::Range(KeyRange::default())).next().is_some()
             || self.refuses_reads_in(table)
     }
 

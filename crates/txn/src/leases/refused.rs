@@ -97,7 +97,7 @@ impl Leases {
         self.refused.all.iter().filter_map(Refusal::tokens).flatten().copied().collect()
     }
 
-    pub(crate) fn has_lost(&self, token: Token) -> bool {
+    pub fn has_lost(&self, token: Token) -> bool {
         self.refused.all.iter().filter_map(Refusal::tokens).any(|tokens| tokens.contains(&token))
     }
 
