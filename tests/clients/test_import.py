@@ -47,7 +47,7 @@ def test_a_refusal_names_the_option_that_loads_the_file(cluster, db, crates, tmp
     assert db.execute("SELECT * FROM crates").fetchall() == [(1, "a")]
 
 
-@pytest.mark.parametrize("compression", ["snappy", "gzip", "zstd"])
+@pytest.mark.parametrize("compression", ["snappy", "gzip", "zstd", "brotli"])
 def test_parquet_values_arrive_unchanged(cluster, db, tmp_path, compression):
     values = {
         "uuid": ("'00000000-0000-0000-0000-00000000002a'::uuid", UUID(int=42)),
@@ -68,3 +68,65 @@ def test_parquet_values_arrive_unchanged(cluster, db, tmp_path, compression):
     rows = db.execute(f"SELECT * FROM kinds_{compression} ORDER BY 1").fetchall()
     db.execute(f"DROP TABLE kinds_{compression}")
     assert rows == [tuple(read for _, read in values.values()), (None,) * len(values)]
+
+
+@pytest.fixture
+def stored(cluster, db):
+    """Imports a file into a column `v` of some type. Returns its values as text, or else what the command said."""
+
+    def load(ty, file, *options):
+        db.execute(f"CREATE TABLE intake.t (id serial PRIMARY KEY, v {ty})")
+        done = attempt(cluster, "intake.t", file, *options)
+        values = [value for (value,) in db.execute("SELECT v::text FROM intake.t ORDER BY id")]
+        db.execute("DROP TABLE intake.t")
+        return done.stderr if done.returncode and not values else values
+
+    db.execute("""CREATE SCHEMA intake; CREATE DOMAIN intake.id AS uuid; CREATE DOMAIN intake.blobs AS bytea[];
+        CREATE TYPE intake.mark AS ENUM ('', 'x'); CREATE TYPE intake.mood AS ENUM ('x')""")
+    yield load
+    db.execute("DROP SCHEMA intake CASCADE")
+
+
+def test_parquet_values_keep_their_meaning_in_other_types(stored, tmp_path):
+    uuid, file = str(UUID(bytes=b"0123456789abcdef")), tmp_path / "v.parquet"
+    for written, ty, expected in [
+        (f"'{uuid}'::uuid", "text", [uuid]),
+        (f"'{uuid}'::uuid", "intake.id", [uuid]),
+        (r"['\x5Cx41'::blob]", "intake.blobs", [r'{"\\x5c783431"}']),
+        ("[1073741824::float]", "float8[]", ["{1073741824}"]),
+        ("'0044-03-15 (BC)'::date", "date", ["0044-03-15 BC"]),
+        ("'0044-03-15 (BC) 12:00:00'::timestamp", "timestamp", ["0044-03-15 12:00:00 BC"]),
+        ("'12345-01-02'::timestamp_ms", "timestamp", ["12345-01-02 00:00:00"]),
+        ("['infinity'::date, '-infinity']", "date[]", ["{infinity,-infinity}"]),
+        ("['infinity'::timestamptz, '-infinity']", "timestamptz[]", ["{infinity,-infinity}"]),
+        ("'1969-12-31 23:59:59.9999996'::timestamp_ns", "timestamp", ["1970-01-01 00:00:00"]),
+        ("86400000", "interval", "what its numbers mean"),
+        ("[['a']]", "text[]", "one dimension"),
+        ("'01/02/2027'", "date", "--date-order"),
+    ]:
+        duckdb.sql(f"COPY (SELECT {written} AS v) TO '{file}'")
+        got = stored(ty, file)
+        assert got == expected if isinstance(expected, list) else expected in got, written
+
+
+def test_csv_fields_keep_their_meaning(stored, tmp_path):
+    for text, ty, options, expected in [
+        ('5" pipe\n"a,""b""\nc"\n6""\n', "text", [], ['5" pipe', 'a,"b"\nc', '6""']),
+        ('a\n"5 pipe\nb\n"6 pipe\n', "text", [], "line 3: a field goes on after its closing quote"),
+        ('"a\nb"\nc,d\n', "text", [], "line 4"),
+        ('""\nx', "intake.mark", [], ["", "x"]),
+        ('""\nx', "intake.mood", [], [None, "x"]),
+        ('""\n', '"char"', [], [""]),
+        ('1\n""', "int", [], ["1", None]),
+        ('""\nNA\n"NA"\n', "int", ["--null", "NA"], [None] * 3),
+        ('""\nNA\n"NA"\n', "text", ["--null", "NA"], ["", None, "NA"]),
+        ("01/01/2027\n01/02/2027\n", "date", [], '"01/02/2027" may have its day or its month first'),
+        ('"1.2.2027 10:00"\n', "timestamp", [], "--date-order"),
+        ("01/02/2027\n", "date", ["--date-order", "dmy"], ["2027-02-01"]),
+        ("01/02/2027\n", "date", ["--date-order", "mdy"], ["2027-01-02"]),
+        ("01/02/2027\n01/13/2027\n", "date", [], ["2027-01-02", "2027-01-13"]),
+        ("01/02/2027\n13/02/2027\n", "date", [], "--date-order"),
+    ]:
+        (file := tmp_path / "v.csv").write_text('\ufeff"v"\n' + text)
+        got = stored(ty, file, *options)
+        assert got == expected if isinstance(expected, list) else expected in got, text

@@ -3,8 +3,9 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
+use futures::FutureExt;
 use indicatif::ProgressBar;
 use lg_client::Client;
 use lg_types::{SqlState, error};
@@ -22,6 +23,8 @@ const TRIES: usize = 10;
 const ASKS_FOR_OUTCOME: usize = 120;
 /// For a node to free the memory of a try that failed, or for others to take over from it.
 const PAUSE: Duration = Duration::from_millis(500);
+/// For a commit to end, after a request to stop.
+const LAST_WAIT: Duration = Duration::from_secs(5);
 
 /// Takes a `COPY`'s data.
 pub struct Sink {
@@ -62,8 +65,14 @@ pub struct Feeder<'a> {
     pub bar: &'a ProgressBar,
 }
 
-/// A transaction whose `COMMIT` has been sent.
-struct Committing {
+/// A `COPY` was given up on request, and has left nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("it was stopped")]
+pub struct Stopped;
+
+/// A transaction that lacks only its `COMMIT`.
+struct Sent {
+    client: Client,
     id: i64,
     copied: Copied,
 }
@@ -71,30 +80,41 @@ struct Committing {
 impl Feeder<'_> {
     /// Unless `is_patient`, it leaves a lack of memory to its caller.
     pub async fn copy(&mut self, sql: &str, data: impl Data, is_patient: bool) -> Result<Copied> {
+        self.copy_until(sql, data, is_patient, std::future::pending()).await
+    }
+
+    /// After `stop` it fails with [`Stopped`], unless it has sent its `COMMIT`.
+    pub async fn copy_until(
+        &mut self,
+        sql: &str,
+        data: impl Data,
+        is_patient: bool,
+        stop: impl Future<Output = ()> + Clone,
+    ) -> Result<Copied> {
         let mut tries = 0;
         loop {
             tries += 1;
-            let (mut committing, mut steps) = (None, 0);
-            let attempt = async {
+            let mut steps = 0;
+            let send = async {
                 let client = self.source.connect().await?;
-                self.source
-                    .while_it_answers(self.attempt(client, sql, data.clone(), &mut committing, &mut steps))
-                    .await
+                self.source.while_it_answers(self.send(client, sql, data.clone(), &mut steps)).await
             };
-            let error = match (attempt.await, committing) {
-                (Ok(()), committing) => return Ok(committing.map(|own| own.copied).unwrap_or_default()),
-                (Err(error), Some(own)) if may_have_committed(&error) => {
-                    match self.has_committed(own.id).await {
-                        Ok(true) => return Ok(own.copied),
-                        Ok(false) => error,
-                        Err(cause) => {
-                            return Err(
-                                cause.context(format!("ask pg_xact_status('{}') if it was loaded", own.id))
-                            );
-                        }
+            let sent = tokio::select! { biased;
+                () = stop.clone() => return Err(Stopped.into()),
+                sent = send => sent,
+            };
+            let error = match sent {
+                Ok(Sent { client, id, copied }) => {
+                    let outcome = tokio::select! {
+                        outcome = self.commit(client, id) => outcome,
+                        () = stop.clone().then(|()| tokio::time::sleep(LAST_WAIT)) => Err(anyhow!("its commit had not ended")),
+                    };
+                    match outcome.with_context(|| format!("ask pg_xact_status('{id}') if it was loaded"))? {
+                        Ok(()) => return Ok(copied),
+                        Err(error) => error,
                     }
                 }
-                (Err(error), _) => error,
+                Err(error) => error,
             };
             self.bar.dec(steps);
             let is_passing = match state_of(&error) {
@@ -110,14 +130,7 @@ impl Feeder<'_> {
         }
     }
 
-    async fn attempt(
-        &self,
-        mut client: Client,
-        sql: &str,
-        data: impl Data,
-        committing: &mut Option<Committing>,
-        steps: &mut u64,
-    ) -> Result<()> {
+    async fn send(&self, mut client: Client, sql: &str, data: impl Data, steps: &mut u64) -> Result<Sent> {
         client.run(self.settings).await?;
         client.run("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
         client.patience = None;
@@ -147,12 +160,19 @@ impl Feeder<'_> {
         let left_out;
         (left_out, *steps) = writing.await?;
         let copied = match is_unreadable {
-            true => return left_out.map(drop),
+            true => return Err(left_out.expect_err("the writer has sent an error")),
             false => Copied { rows: answer?.affected(), left_out: left_out? },
         };
         let id = client.run("SELECT pg_current_xact_id()").await?.only_row()?.get(0)?;
-        *committing = Some(Committing { id, copied });
-        Ok(client.run("COMMIT").await.map(drop)?)
+        Ok(Sent { client, id, copied })
+    }
+
+    /// The inner error says why it has not committed, and the outer why nobody knows.
+    async fn commit(&mut self, mut client: Client, id: i64) -> Result<Result<()>> {
+        match self.source.while_it_answers(async { Ok(client.run("COMMIT").await.map(drop)?) }).await {
+            Err(error) if may_have_committed(&error) && self.has_committed(id).await? => Ok(Ok(())),
+            outcome => Ok(outcome),
+        }
     }
 
     async fn has_committed(&mut self, id: i64) -> Result<bool> {

@@ -18,7 +18,7 @@ pub use writer::Writer;
 /// The longest row, as it is written in the stream. It bounds what an unclosed quote can make a node hold.
 pub const MAX_ROW_BYTES: usize = 32 << 20;
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Opens the binary format. Flags and the length of an extension follow, four bytes each.
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";

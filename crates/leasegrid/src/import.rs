@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use lg_backup::{Dialect, Import};
 use lg_types::say;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::Target;
 
@@ -27,6 +28,9 @@ pub struct ImportArgs {
     /// The CSV files begin with data, and have all the table's columns in its order
     #[arg(long)]
     no_header: bool,
+    /// Whether dates such as 01/02/2027 have the day or the month first
+    #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy", "ymd"], ignore_case = true)]
+    date_order: Option<String>,
     /// How many files load at a time [default: one for each node]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -40,8 +44,17 @@ fn delimiter(text: &str) -> Result<u8, &'static str> {
     }
 }
 
+/// Until it is first polled, these signals end the process.
+async fn interruption() {
+    let receive = async |kind| signal(kind).expect("the runtime handles signals").recv().await;
+    tokio::select! {
+        _ = receive(SignalKind::interrupt()) => {}
+        _ = receive(SignalKind::terminate()) => {}
+    }
+}
+
 pub async fn import(
-    ImportArgs { table, paths, target, delimiter, null, no_header, jobs }: ImportArgs,
+    ImportArgs { table, paths, target, delimiter, null, no_header, date_order, jobs }: ImportArgs,
 ) -> Result<()> {
     let dialect = Dialect { delimiter, null, has_header: !no_header };
     let (mut rows, mut files, mut failures) = (0, 0, 0);
@@ -59,8 +72,13 @@ pub async fn import(
             }
         }
     };
-    Import { table, paths, dialect, jobs: jobs.map(usize::from) }.run(&target.url().await?, report).await?;
-    say(format!("Imported {rows} rows from {files} of {} files.", files + failures))?;
+    let import = Import { table, paths, dialect, date_order, jobs: jobs.map(usize::from) };
+    let left = import.run(&target.url().await?, interruption(), report).await?;
+    say(format!("Imported {rows} rows from {files} of {} files.", files + failures + left))?;
+    ensure!(
+        left == 0,
+        "the import was interrupted: repeat it with only the files that failed or are not named above"
+    );
     ensure!(failures == 0, "the import is incomplete: repeat it with only the files that failed");
     Ok(())
 }

@@ -201,7 +201,7 @@ impl Status {
 pub fn show(args: &StatusArgs) -> Result<ExitCode> {
     let dir = &args.at.dir;
     let status = if let Some(url) = &args.url {
-        let asking = Status::over_sql(url.parse().context("--url is not a postgresql:// URL")?);
+        let asking = Status::over_sql(url.parse().context("cannot use --url")?);
         let in_time = async { tokio::time::timeout(Duration::from_secs(15), asking).await? };
         crate::block_on(in_time).context("cannot ask the cluster").unwrap_or_else(Status::unknown)
     } else if Identity::read(dir)?.is_some() {

@@ -1,13 +1,17 @@
-//! CSV files go to the cluster as they are. Only the header is read here.
+//! CSV files. The header is read here, and the values by the cluster.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lg_copy::BYTE_ORDER_MARK;
 use lg_value::{quote_identifier, quote_literal};
 
-use super::{Table, extension};
+use super::dates::DateOrder;
+use super::extension;
+use super::fields::Fields;
+use super::table::{Column, Table};
 use crate::feed::{Data, Sink};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -25,23 +29,25 @@ impl Dialect {
     }
 
     /// For `COPY`.
-    pub(super) fn options(&self, path: &Path, columns: &[&(String, String)]) -> String {
+    pub(super) fn options(&self, path: &Path, columns: &[Column]) -> String {
         let (delimiter, null) =
             (quote_literal(&char::from(self.delimiter(path)).to_string()), quote_literal(&self.null));
         let options = format!("FORMAT csv, HEADER {}, DELIMITER {delimiter}, NULL {null}", self.has_header);
-        // Some programs quote every field, and only a string can be empty.
-        let is_string =
-            |ty: &str| ["text", "character varying", "character", "bpchar", "bytea", "name"].contains(&ty);
-        let others = columns.iter().filter(|(_, ty)| !is_string(ty)).map(|(name, _)| quote_identifier(name));
+        // Some programs quote every field, and only a string could be the text for NULL.
+        let others = columns.iter().filter(|own| !own.may_be_empty).map(|own| quote_identifier(&own.name));
         match Vec::from_iter(others).join(", ") {
             others if others.is_empty() => options,
             others => format!("{options}, FORCE_NULL ({others})"),
         }
     }
 
-    pub(super) fn columns<'a>(&self, path: &Path, table: &'a Table) -> Result<Vec<&'a (String, String)>> {
+    pub(super) fn text(&self, path: &Path, columns: Vec<Column>, dates: DateOrder) -> Text {
+        Text(path.into(), Fields::new(self.delimiter(path), &self.null, self.has_header, columns, dates))
+    }
+
+    pub(super) fn columns(&self, path: &Path, table: &Table) -> Result<Vec<Column>> {
         if !self.has_header {
-            return Ok(table.columns.iter().collect());
+            return Ok(table.columns.clone());
         }
         let mut reader = csv::ReaderBuilder::new().delimiter(self.delimiter(path)).from_path(path)?;
         let names = reader.headers().context("it is not text in UTF-8: unpack or convert it first")?;
@@ -63,17 +69,18 @@ impl Dialect {
 }
 
 #[derive(Clone)]
-pub(super) struct Text(pub PathBuf);
+pub(super) struct Text(PathBuf, Fields);
 
 impl Data for Text {
     fn write(self, sink: &mut Sink) -> Result<u64> {
-        let file = File::open(self.0)?;
+        let (file, mut fields, mut mark) = (File::open(self.0)?, self.1, BYTE_ORDER_MARK);
         loop {
             let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-            match (&file).take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? {
-                0 => return Ok(0),
-                bytes => sink.send(chunk, bytes as u64)?,
+            if (&file).take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? == 0 {
+                return sink.send(fields.finish()?, 0).map(|()| 0);
             }
+            let text = chunk.strip_prefix(std::mem::take(&mut mark)).unwrap_or(&chunk);
+            sink.send(fields.feed(text)?, chunk.len() as u64)?;
         }
     }
 }

@@ -1,20 +1,25 @@
 //! Loads CSV and Parquet files into a table, on all nodes at once. Each file is a transaction.
 
 mod csv;
+mod dates;
+mod fields;
 mod parquet;
+mod table;
+mod texts;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::StreamExt;
+use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, StreamExt};
 use indicatif::ProgressStyle;
 use lg_client::{Client, Url};
-use lg_copy::plain_name;
 use lg_value::{quote_identifier, quote_literal};
 
 pub use self::csv::Dialect;
-use crate::feed::Feeder;
+use self::dates::DateOrder;
+use self::table::{Column, Table};
+use crate::feed::{Feeder, Stopped};
 use crate::progress_bar;
 use crate::source::Source;
 
@@ -26,92 +31,75 @@ pub struct Import {
     /// Files, and directories of them.
     pub paths: Vec<PathBuf>,
     pub dialect: Dialect,
+    /// As `DateStyle` takes it.
+    pub date_order: Option<String>,
     /// Files at a time. By default, one for each node.
     pub jobs: Option<usize>,
 }
 
-struct Table {
-    name: String,
-    /// With the names of their types.
-    columns: Vec<(String, String)>,
-}
-
 impl Import {
     /// Calls `report` with each file's rows or failure, as it ends. A failure does not stop the other files.
-    pub async fn run(&self, url: &Url, mut report: impl FnMut(&Path, Result<u64>)) -> Result<()> {
+    ///
+    /// After `stop` no file begins to commit, and those that therefore leave nothing are not reported. Returns their number.
+    pub async fn run(
+        &self,
+        url: &Url,
+        stop: impl Future<Output = ()>,
+        mut report: impl FnMut(&Path, Result<u64>),
+    ) -> Result<usize> {
         let files = files_in(&self.paths)?;
-        let table = &Table::find(&mut Client::connect_to_cluster(url).await?, &self.table).await?;
+        let mut client = Client::connect_to_cluster(url).await?;
+        let table = &Table::find(&mut client, &self.table).await?;
+        let style: String = client.run("SHOW DateStyle").await?.only_row()?.get(0)?;
+        drop(client);
+        let is_guess = self.date_order.is_none() && style.ends_with("MDY");
+        let dates = &if is_guess { DateOrder::Unknown } else { DateOrder::Certain };
+        let style = quote_literal(self.date_order.as_ref().unwrap_or(&style));
+        let (settings, stop) = (&format!("SET lock_timeout = 0; SET DateStyle = {style}"), &stop.shared());
         let source = &Source::of_any_role(url).await?.reachable().await;
         let bar = &progress_bar("Importing", files.iter().map(|(_, bytes)| bytes).sum());
         bar.set_style(ProgressStyle::with_template(PROGRESS)?);
         let load = async |(nth, (path, _)): (usize, (PathBuf, u64))| {
-            let feeder = Feeder { source: source.for_job(nth), settings: "SET lock_timeout = 0", bar };
-            let rows = self.load(feeder, table, &path).await;
+            let feeder = Feeder { source: source.for_job(nth), settings, bar };
+            let rows = self.load(feeder, table, &path, dates.clone(), stop.clone()).await;
             (path, rows)
         };
         let jobs = self.jobs.unwrap_or(source.nodes().max(2));
-        let mut loads =
-            std::pin::pin!(futures::stream::iter(files).enumerate().map(load).buffer_unordered(jobs));
+        let (mut left, files) = (files.len(), futures::stream::iter(files).take_until(stop.clone()));
+        let mut loads = std::pin::pin!(files.enumerate().map(load).buffer_unordered(jobs));
         while let Some((path, rows)) = loads.next().await {
-            bar.suspend(|| report(&path, rows));
+            if !rows.as_ref().is_err_and(|error| error.is::<Stopped>()) {
+                left -= 1;
+                bar.suspend(|| report(&path, rows));
+            }
         }
         bar.finish_and_clear();
-        Ok(())
+        Ok(left)
     }
 
-    async fn load(&self, mut feeder: Feeder<'_>, table: &Table, path: &Path) -> Result<u64> {
-        let copy = |columns: &[&(String, String)], options: &str| {
-            let names = Vec::from_iter(columns.iter().map(|(name, _)| quote_identifier(name)));
-            format!("COPY {} ({}) FROM STDIN ({options})", table.name, names.join(", "))
+    async fn load(
+        &self,
+        mut feeder: Feeder<'_>,
+        table: &Table,
+        path: &Path,
+        dates: DateOrder,
+        stop: impl Future<Output = ()> + Clone,
+    ) -> Result<u64> {
+        let copy = |columns: &[Column], options: &str| {
+            table.check_partitions(path, columns)?;
+            let names = Vec::from_iter(columns.iter().map(|column| quote_identifier(&column.name)));
+            anyhow::Ok(format!("COPY {} ({}) FROM STDIN ({options})", table.name, names.join(", ")))
         };
         let copied = if extension(path) == "parquet" {
             let columns = table.columns_named(&parquet::names(path)?)?;
-            let types = columns.iter().map(|(_, ty)| ty.clone()).collect();
-            feeder
-                .copy(&copy(&columns, "FORMAT text"), parquet::Rows { path: path.into(), types }, true)
-                .await?
+            let sql = copy(&columns, "FORMAT text")?;
+            feeder.copy_until(&sql, parquet::Rows { path: path.into(), columns, dates }, true, stop).await?
         } else {
             let columns = self.dialect.columns(path, table)?;
-            let sql = copy(&columns, &self.dialect.options(path, &columns));
-            feeder.copy(&sql, csv::Text(path.into()), true).await?
+            let sql = copy(&columns, &self.dialect.options(path, &columns))?;
+            feeder.copy_until(&sql, self.dialect.text(path, columns, dates), true, stop).await?
         };
         Ok(copied.rows)
-    }
-}
-
-impl Table {
-    async fn find(client: &mut Client, name: &str) -> Result<Table> {
-        let table = format!("{}::regclass", quote_literal(name));
-        let name = client.run(&format!("SELECT {table}::text")).await?.only_row()?.get(0)?;
-        let sql = format!(
-            "SELECT attname, format_type(atttypid, NULL) FROM pg_catalog.pg_attribute \
-             WHERE attrelid = {table} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
-        );
-        let column = |row: &lg_client::Row| Ok((row.get(0)?, row.get(1)?));
-        Ok(Table { name, columns: client.run(&sql).await?.rows.iter().map(column).collect::<Result<_>>()? })
-    }
-
-    /// A file may spell `order_id` as `Order ID`, unless that could mean two columns.
-    fn columns_named(&self, names: &[String]) -> Result<Vec<&(String, String)>> {
-        let mut found = Vec::new();
-        for name in names {
-            let alike =
-                Vec::from_iter(self.columns.iter().filter(|(own, _)| plain_name(own) == plain_name(name)));
-            let column = match (alike.iter().find(|(own, _)| own == name), &alike[..]) {
-                (Some(column), _) | (None, [column]) => *column,
-                _ => {
-                    let own = Vec::from_iter(self.columns.iter().map(|(name, _)| name.as_str())).join(", ");
-                    bail!(
-                        "it names a column {:?}, but the columns of {} are: {own}",
-                        format!("{name:.200}"),
-                        self.name
-                    )
-                }
-            };
-            ensure!(!found.contains(&column), "it names the column {:?} twice", column.0);
-            found.push(column);
-        }
-        Ok(found)
     }
 }
 
