@@ -209,9 +209,6 @@ impl Task for SortChanges {
         for (key, row) in self.way.open().await?.latest(&self.files, self.until).await? {
             rows.push(key, row.as_ref(), RowNumber::NONE);
         }
-        Ok((
-            rows.write(storage, || self.target.next()).await?,
-            self.files.iter().map(|file| file.stored.bytes).sum(),
-        ))
+        Ok((rows.write(storage, &self.target).await?, self.files.iter().map(|file| file.stored.bytes).sum()))
     }
 }

@@ -111,8 +111,9 @@ impl CopyIn<'_> {
         let (way, range) = (self.workers.way.clone(), range.clone());
         let (segments, _) = self
             .workers
-            .run(None, GetSegment { way, files: files.into(), range, target: load.target() })
+            .run(None, GetSegment { way, files: files.into(), range, target: load.target()? })
             .await?;
+        load.hold_stores(&segments);
         load.advance(rows_in(files));
         self.workers.meter.advance(rows_in(files));
         Ok(segments)
@@ -127,16 +128,18 @@ impl CopyIn<'_> {
             bytes > 0
         };
         let sorts = Vec::from_iter(files.chunk_by(has_room).map(|files| {
-            persist(move || {
-                self.workers.run(
-                    None,
-                    SortChanges {
-                        way: way.clone(),
-                        files: files.into(),
-                        until: self.until,
-                        target: load.target(),
-                    },
-                )
+            persist(move || async move {
+                self.workers
+                    .run(
+                        None,
+                        SortChanges {
+                            way: way.clone(),
+                            files: files.into(),
+                            until: self.until,
+                            target: load.target()?,
+                        },
+                    )
+                    .await
             })
         }));
         let (mut sorts, mut sorter) =

@@ -107,7 +107,7 @@ impl Fetched {
                 let is_enough = rows > limit.rows || bytes > limit.bytes;
                 (rows, bytes) = (rows + source.file().rows as usize, bytes + source.file().bytes as usize);
                 if let Some((_, spans)) =
-                    lookups[first..].last_mut().filter(|(last, _)| last.shard() == source.shard())
+                    lookups[first..].last_mut().filter(|(last, _)| last.fingerprint() == source.fingerprint())
                 {
                     spans.insert(if limit.reverse { 0 } else { spans.len() }, span.clone());
                 } else if is_enough || lookups.len() - first == MAX_FILES {
@@ -181,7 +181,7 @@ impl Storage {
     pub(crate) fn file_for(&self, run: &Run, key: &Key, hash: u64) -> Option<Source> {
         let (segment, position) = run.file_at(key)?;
         let admitted =
-            self.filters.get(&segment.shard(position)).is_none_or(|filter| filter.may_contain(hash));
+            self.filters.get(&segment.fingerprint(position)).is_none_or(|filter| filter.may_contain(hash));
         admitted.then(|| Source { segment: segment.clone(), position })
     }
 
@@ -193,7 +193,9 @@ impl Storage {
             None => None,
         };
         let found = self.segments.lookup(&source.segment, source.position, spans, limit).await?;
-        if found.entries.len() < keys && !self.filters.contains_key(&source.segment.shard(source.position)) {
+        if found.entries.len() < keys
+            && !self.filters.contains_key(&source.segment.fingerprint(source.position))
+        {
             self.core.spawn(self.clone().load_filter(source.segment, source.position));
         }
         Ok(found)
@@ -203,7 +205,7 @@ impl Storage {
         // Should this fail, the next lookup in vain tries again.
         let _ = self
             .filters
-            .get_or_insert_async(&segment.shard(position), self.segments.filter(&segment, position))
+            .get_or_insert_async(&segment.fingerprint(position), self.segments.filter(&segment, position))
             .await;
     }
 }

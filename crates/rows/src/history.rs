@@ -105,7 +105,7 @@ impl History {
 
     pub(crate) fn replace(&mut self, segment: &Arc<Segment>) {
         for piece in &mut self.pieces {
-            if let Some(nth) = piece.run.0.iter().position(|old| old.id == segment.id) {
+            if let Some(nth) = piece.run.0.iter().position(|old| old.is_same_as(segment)) {
                 Arc::make_mut(piece).run.0[nth] = segment.clone();
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_mux::Lane;
 use lg_segment::{
-    Aim, Batch, Builder, Destinations, Encoded, Entry, Filter, Layer, Segment, SegmentId, ShardRef,
+    Aim, Batch, Builder, Destinations, Encoded, Entry, Filter, Fingerprint, Layer, Segment, SegmentId,
 };
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::compaction::Compaction;
 use crate::history::{Piece, Tidied, Tidying};
+use crate::ids::Ids;
 use crate::manifest::Run;
 use crate::memtable::{self, Memtable};
 use crate::redundancy::{Audit, Findings, Repair};
@@ -38,6 +39,8 @@ const WARM_UP_BYTES: u64 = 8 << 20;
 
 /// How much of a flush is turned into columns at a time, which keeps it in the processor's cache.
 const FLUSH_STEP_BYTES: usize = 1 << 20;
+
+const IDS_A_JOB: u64 = 1 << 32;
 
 /// How many frozen snapshots one job writes at a time.
 const FROZEN_AT_ONCE: usize = 16;
@@ -89,7 +92,7 @@ pub struct Edit {
     claim: Arc<Claim>,
     /// From before any shard was written.
     map: Arc<ClusterMap>,
-    filters: Vec<(ShardRef, Filter)>,
+    filters: Vec<(Fingerprint, Filter)>,
     /// The stores of the segments that it wrote for the history.
     change_stores: Vec<NodeId>,
     change: Change,
@@ -227,7 +230,7 @@ impl Rows {
             Work::Spread(spreading) => spreading.segments().map(|id| id.0..=id.0).collect(),
             _ => {
                 let first = self.storage.host.random() >> 2;
-                vec![first..=first + u64::from(u32::MAX)]
+                vec![first..=first + (IDS_A_JOB - 1)]
             }
         };
         Job {
@@ -357,10 +360,10 @@ async fn write_frozen(
     range: &KeyRange,
     out: &mut Output<'_>,
 ) -> Result<Change> {
-    let (ids_each, whole) = (u64::from(u32::MAX) / all.len() as u64, &*out);
+    let whole = &*out;
     let write = |nth: usize| async move {
-        let ((flush, base), first_id) = (&all[nth], whole.next_id + nth as u64 * ids_each);
-        let mut out = Output::new(whole.storage, whole.table, whole.sent, first_id);
+        let (flush, base) = &all[nth];
+        let mut out = Output::new(whole.storage, whole.table, whole.sent, whole.ids);
         let flushed = flush.write(range, base.map(|base| all[base].0.until), &mut out).await?;
         Ok::<_, Error>((flushed, out.filters))
     };
@@ -397,7 +400,8 @@ impl Job {
     async fn work(self) -> Result<Edit> {
         let Job { storage, table, range, claim, work, aim } = self;
         let map = storage.control.map();
-        let mut out = Output::new(&storage, table, &claim.sent, *claim.segments[0].start());
+        let ids = Ids::new(*claim.segments[0].start(), IDS_A_JOB);
+        let mut out = Output::new(&storage, table, &claim.sent, &ids);
         out.aim = aim;
         let change = match work {
             Work::Flush(flush) => {
@@ -441,18 +445,18 @@ pub(crate) struct Output<'a> {
     pub is_busy: bool,
     /// Writers wait for loads and flushes, so by default their segments go before queries.
     pub lane: Lane,
-    aim: Aim,
+    pub aim: Aim,
     table: TableId,
     sent: &'a Destinations,
-    next_id: u64,
+    ids: &'a Ids,
     builder: Option<Builder>,
     segments: Vec<Arc<Segment>>,
-    filters: Vec<(ShardRef, Filter)>,
+    filters: Vec<(Fingerprint, Filter)>,
     pub change_stores: Vec<NodeId>,
 }
 
 impl<'a> Output<'a> {
-    pub fn new(storage: &'a Storage, table: TableId, sent: &'a Destinations, next_id: u64) -> Output<'a> {
+    pub fn new(storage: &'a Storage, table: TableId, sent: &'a Destinations, ids: &'a Ids) -> Output<'a> {
         let (builder, segments, filters, change_stores) = Default::default();
         Output {
             storage,
@@ -461,7 +465,7 @@ impl<'a> Output<'a> {
             aim: Aim::Durable,
             table,
             sent,
-            next_id,
+            ids,
             builder,
             segments,
             filters,
@@ -525,15 +529,14 @@ impl<'a> Output<'a> {
         let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
         let segment = self.store(&encoded).await?;
         self.filters.extend(
-            encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
+            encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.fingerprint(file), filter)),
         );
         self.segments.push(segment);
         Ok(())
     }
 
     pub async fn store(&mut self, encoded: &Encoded) -> Result<Arc<Segment>> {
-        let id = SegmentId(self.next_id);
-        self.next_id += 1;
+        let id = self.ids.take(1)?;
         self.storage
             .segments
             .write(self.table, id, encoded, self.aim, self.sent, self.lane)

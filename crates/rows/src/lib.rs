@@ -13,6 +13,7 @@ mod fetch;
 mod frozen;
 mod heads;
 mod history;
+mod ids;
 mod job;
 pub mod load;
 mod loan;

@@ -13,13 +13,12 @@ mod progress;
 mod sort;
 mod stack;
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock, Weak};
 
 use lg_mux::{Lane, Net};
-use lg_segment::{Destinations, Segment, SegmentId};
-use lg_types::{Error, TableId};
+use lg_segment::{Aim, Destinations, Segment, SegmentId};
+use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Row};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -33,13 +32,13 @@ pub use self::progress::{LoadProgress, Meter, Phase};
 pub use self::sort::{Sorted, Sorter, Unsorted};
 pub use self::stack::{Clashes, Differences, Stack};
 use crate::Storage;
+use crate::ids::Ids;
 use crate::job::Output;
 use crate::manifest::Run;
 
-/// The segment ids of one load, of one of its tasks, and of one run of a task.
+/// The segment ids of one load, and of one of its tasks.
 const IDS_A_LOAD: u64 = 1 << 48;
 const IDS_A_TASK: u64 = 1 << 20;
-const IDS_A_RUN: u64 = 1 << 8;
 
 /// The first of the ids that a load's segments have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,8 +101,8 @@ pub struct Load {
     duplicate: Duplicate,
     evidence: Mutex<culprit::Evidence>,
     layout: Arc<Layout>,
-    next_id: AtomicU64,
-    written: Mutex<Vec<Arc<Segment>>>,
+    ids: Ids,
+    written: Mutex<BTreeMap<SegmentId, Arc<Segment>>>,
     /// Keeps those stores in the cluster.
     sent: Arc<Destinations>,
     meter: Arc<Meter>,
@@ -114,18 +113,27 @@ pub struct Load {
 pub struct Target {
     table: TableId,
     layout: Arc<Layout>,
-    next_id: AtomicU64,
+    first_id: u64,
+    #[serde(skip)]
+    ids: OnceLock<Ids>,
+    /// On the load's own node, it is the load's.
+    #[serde(skip)]
+    sent: OnceLock<Arc<Destinations>>,
 }
 
 impl Target {
-    /// For each of several runs.
-    pub fn next(&self) -> Target {
-        let next_id = self.next_id.fetch_add(IDS_A_RUN, Relaxed).into();
-        Target { table: self.table, layout: self.layout.clone(), next_id }
+    fn ids(&self) -> &Ids {
+        self.ids.get_or_init(|| Ids::new(self.first_id, IDS_A_TASK))
     }
 
-    fn output<'a>(&self, storage: &'a Storage, sent: &'a Destinations) -> Output<'a> {
-        let mut out = Output::new(storage, self.table, sent, self.next_id.load(Relaxed));
+    fn sent(&self, storage: &Storage) -> &Destinations {
+        self.sent.get_or_init(|| storage.segments.begin_writing())
+    }
+
+    /// Deletions free space, so a run that `only_deletes` may use the disks' reserve.
+    fn output<'a>(&'a self, storage: &'a Storage, only_deletes: bool) -> Output<'a> {
+        let mut out = Output::new(storage, self.table, self.sent(storage), self.ids());
+        out.aim = if only_deletes { Aim::Shrink } else { Aim::Durable };
         (out.is_busy, out.lane) = (false, Lane::Background);
         out
     }
@@ -145,7 +153,7 @@ impl Load {
             duplicate,
             replaces,
             layout,
-            next_id: id.0.into(),
+            ids: Ids::new(id.0, IDS_A_LOAD),
             written: Mutex::default(),
             evidence: Mutex::default(),
             sent: storage.segments.begin_writing(),
@@ -154,24 +162,31 @@ impl Load {
     }
 
     /// Each try of a task needs its own, since an earlier one may still be writing.
-    pub fn target(&self) -> Target {
-        let next_id = self.next_id.fetch_add(IDS_A_TASK, Relaxed).into();
-        Target { table: self.table, layout: self.layout.clone(), next_id }
+    pub fn target(&self) -> Result<Target> {
+        let (first_id, sent) = (self.ids.take(IDS_A_TASK)?.0, self.sent.clone().into());
+        Ok(Target { table: self.table, layout: self.layout.clone(), first_id, ids: OnceLock::new(), sent })
     }
 
     /// Has stores soon delete what no tablet has adopted. Call it once none expects the load any more.
     pub fn release(&self) {
-        self.storage.segments.release(std::mem::take(&mut *self.written.lock()).iter().map(Arc::as_ref));
+        self.storage.segments.release(std::mem::take(&mut *self.written.lock()).values().map(Arc::as_ref));
     }
 
-    fn wrote(&self, run: &Run) {
-        self.written.lock().extend_from_slice(&run.0);
-        self.hold_stores(run);
+    /// A node of version 4 does not keep to its task's ids.
+    fn wrote(&self, run: &Run) -> Result<()> {
+        self.hold_stores(&run.0);
+        let mut written = self.written.lock();
+        match run.0.iter().all(|segment| written.insert(segment.id, segment.clone()).is_none()) {
+            true => Ok(()),
+            false => Err(error!(LIMIT_EXCEEDED, "the statement is too large for the nodes that run 0.4.0")
+                .with_detail("Finish the upgrade first.")),
+        }
     }
 
+    /// Call it as soon as a task has answered, since its node no longer holds them.
     /// A store that takes no shards may have its proof for removal already. See [`Load::make_whole`].
-    fn hold_stores(&self, run: &Run) {
-        for store in std::collections::BTreeSet::from_iter(run.0.iter().flat_map(|segment| segment.stores)) {
+    pub fn hold_stores(&self, segments: &[Arc<Segment>]) {
+        for store in BTreeSet::from_iter(segments.iter().flat_map(|segment| segment.stores)) {
             self.sent.add(|| loaded::takes_shards(&self.storage.control.map(), store).then_some(store));
         }
     }

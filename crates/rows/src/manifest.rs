@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_segment::{File, Segment, ShardRef};
+use lg_segment::{File, Fingerprint, Segment, ShardRef};
 use lg_types::{Key, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ impl Manifest {
     pub(crate) fn replace(&mut self, segment: Arc<Segment>) {
         self.history_mut().into_iter().for_each(|history| history.replace(&segment));
         let mut all = Arc::make_mut(&mut self.runs).iter_mut().flat_map(|run| &mut run.0);
-        if let Some(old) = all.find(|old| old.id == segment.id) {
+        if let Some(old) = all.find(|old| old.is_same_as(&segment)) {
             *old = segment;
         }
     }
@@ -125,6 +125,10 @@ impl Source {
 
     pub fn shard(&self) -> ShardRef {
         self.segment.shard(self.position)
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.segment.fingerprint(self.position)
     }
 
     pub fn file(&self) -> &File {

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use lg_segment::{Aim, Destinations, Segment, SegmentId, ShardRef};
+use lg_segment::{Aim, Destinations, Fingerprint, Segment, SegmentId};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::{ClusterMap, NodeState};
-use lg_types::{BootId, NodeId, Result, list};
+use lg_types::release::Version;
+use lg_types::{BootId, NodeId, Result, SqlState, list};
 use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
@@ -32,9 +33,12 @@ pub(crate) struct Redundancy {
     vouched: BTreeMap<NodeId, Option<BootId>>,
     /// Likewise for the shards that were added since the last audit began, which it did not ask about.
     added: BTreeMap<NodeId, Option<BootId>>,
-    lost: BTreeSet<ShardRef>,
+    lost: BTreeSet<Fingerprint>,
     damage_reports: u64,
     audited_at: Option<Instant>,
+    /// The active version, as last seen. An audit under a later one may find more.
+    version: Version,
+    last_tried: Option<SegmentId>,
     /// Holds back spreading, after a try that moved nothing.
     pub spread_at: Option<Instant>,
     /// Likewise for moves into sets and to emptier disks.
@@ -47,14 +51,14 @@ pub(crate) struct Redundancy {
 
 /// Asks these runs of stores for their shards.
 pub(crate) struct Audit {
-    shards: BTreeMap<(NodeId, BootId), Vec<ShardRef>>,
+    shards: BTreeMap<(NodeId, BootId), Vec<Fingerprint>>,
     damage_reports: u64,
 }
 
 pub(crate) struct Findings {
     audit: Audit,
     /// For each store that was asked, in order: what it has lost, if it answered.
-    answers: Vec<Option<Vec<ShardRef>>>,
+    answers: Vec<Option<Vec<Fingerprint>>>,
 }
 
 pub(crate) struct Repair {
@@ -103,7 +107,7 @@ impl Redundancy {
 
     pub fn repaired(&mut self, segment: &Segment, positions: &[usize], map: &ClusterMap) {
         self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
-        positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
+        positions.iter().for_each(|&position| _ = self.lost.remove(&segment.fingerprint(position)));
         (self.spread_at, self.balance_at) = (None, None);
         // With no room elsewhere, a shard goes back to a draining or stalled node.
         self.has_failed_repair &= positions.iter().all(|&position| {
@@ -136,7 +140,8 @@ impl Redundancy {
 
     pub fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
         let is_missing = |&position: &usize| {
-            live_boot(map, segment.stores[position]).is_none() || self.lost.contains(&segment.shard(position))
+            live_boot(map, segment.stores[position]).is_none()
+                || self.lost.contains(&segment.fingerprint(position))
         };
         (0..SHARDS).filter(is_missing).collect()
     }
@@ -153,13 +158,17 @@ impl Redundancy {
             // Audits pass it over meanwhile, and its word of any damage may not arrive.
             *vouched = None;
         }
+        let version = storage.host.active_version();
+        if std::mem::replace(&mut self.version, version) != version {
+            self.audited_at = None;
+        }
         if is_undisturbed && self.audited_at.is_some_and(|audited| now - audited < storage.config.audit_every)
         {
             return None;
         }
         if !self.lost.is_empty() {
             let current: BTreeSet<_> = manifest.segments().map(|segment| segment.id).collect();
-            self.lost.retain(|shard| current.contains(&shard.segment));
+            self.lost.retain(|lost| current.contains(&lost.shard.segment));
         }
         let audit = self.audit(storage, manifest, map, now).inspect(|_| self.added.clear());
         audit.map(Work::Audit).or_else(|| self.repair(storage, manifest, map).map(Work::Repair))
@@ -178,7 +187,7 @@ impl Redundancy {
         for segment in manifest.segments() {
             for (position, store) in segment.stores.into_iter().enumerate() {
                 if let Some(boot) = live_boot(map, store) {
-                    shards.entry((store, boot)).or_default().push(segment.shard(position));
+                    shards.entry((store, boot)).or_default().push(segment.fingerprint(position));
                 }
             }
         }
@@ -188,7 +197,7 @@ impl Redundancy {
         Some(Audit { shards, damage_reports: storage.segments.damage_reports() })
     }
 
-    fn repair(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> Option<Repair> {
+    fn repair(&mut self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> Option<Repair> {
         let mut needy = Vec::new();
         for segment in manifest.segments() {
             let missing = self.missing(segment, map);
@@ -198,8 +207,13 @@ impl Redundancy {
             }
         }
         let worst = needy.iter().map(|(missing, ..)| *missing).max()?;
-        let first = needy.into_iter().filter(|(missing, ..)| *missing == worst).take(SEGMENTS_PER_REPAIR);
-        let segments = first.map(|(_, segment, positions)| (segment.clone(), positions)).collect();
+        needy.retain(|(missing, ..)| *missing == worst);
+        // Those that find no room must not keep the others waiting.
+        needy.sort_by_key(|(_, segment, _)| (Some(segment.id) <= self.last_tried, segment.id));
+        needy.truncate(SEGMENTS_PER_REPAIR);
+        self.last_tried = needy.last().map(|(_, segment, _)| segment.id);
+        let segments =
+            needy.into_iter().map(|(_, segment, positions)| (segment.clone(), positions)).collect();
         Some(Repair { segments, lacking: worst })
     }
 }
@@ -271,12 +285,20 @@ impl Repair {
     /// Fails only if no segment could be repaired.
     pub async fn run(self, storage: &Storage, sent: &Destinations) -> Result<Vec<(Segment, Vec<usize>)>> {
         let at_once = self.at_once();
-        let repair = |(segment, positions): (Arc<Segment>, Vec<usize>)| async move {
-            storage
-                .segments
-                .repair(&segment, &positions, Aim::Durable, sent)
-                .await
-                .map(|new| (new, positions))
+        let repair = |(segment, mut positions): (Arc<Segment>, Vec<usize>)| async move {
+            let mut alone = if positions.len() > 1 { positions.clone() } else { Vec::new() };
+            loop {
+                match storage.segments.repair(&segment, &positions, Aim::Durable, sent).await {
+                    // There may be room for one.
+                    Err(error)
+                        if error.state == SqlState::DISK_FULL
+                            && let Some(one) = alone.pop() =>
+                    {
+                        positions = vec![one]
+                    }
+                    repaired => return repaired.map(|new| (new, positions)),
+                }
+            }
         };
         let mut outcomes = stream::iter(self.segments).map(repair).buffered(at_once);
         let (mut repaired, mut failure) = (Vec::new(), None);

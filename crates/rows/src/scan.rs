@@ -154,12 +154,12 @@ impl Rows {
         let pieces = pieces(&sources, &range, self.storage.file_bytes());
         let mut sharers = HashMap::<_, u64>::default();
         for source in pieces.iter().flat_map(|piece| &piece.sources) {
-            *sharers.entry(source.shard()).or_default() += 1;
+            *sharers.entry(source.fingerprint()).or_default() += 1;
         }
 
         let (owner, map, parts) = (self.storage.host.node, self.storage.control.map(), pieces.len() as u64);
         let stored = |source: &Source| {
-            let (file, sharers) = (source.file(), sharers[&source.shard()]);
+            let (file, sharers) = (source.file(), sharers[&source.fingerprint()]);
             // Should its store be down, another of the segment's has a quarter of what a rebuild needs.
             let mut stores = source.segment.stores.into_iter().cycle().skip(source.position).take(3);
             let live = stores.find(|store| map.nodes.get(store).is_some_and(|node| node.state.is_live()));

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use lg_mux::Net;
-use lg_segment::{Cache, Codebooks, Filter, Segments, ShardRef};
+use lg_segment::{Cache, Codebooks, Filter, Fingerprint, Segments};
 use lg_shard::Disk;
 use lg_shard::coding::PARITY;
 use lg_types::cluster::{Control, Holdings};
@@ -95,7 +95,7 @@ pub struct Storage {
     pub(crate) segments: Arc<Segments>,
     /// Each key's latest version, by its tablet's lineage. Every write goes through it.
     pub(crate) rows: Mutex<RowCache>,
-    pub(crate) filters: Cache<ShardRef, Filter>,
+    pub(crate) filters: Cache<Fingerprint, Filter>,
     pub(crate) codebooks: Codebooks,
     pub(crate) memtables: Arc<Memtables>,
     /// The part of the memtables that long scans have borrowed.

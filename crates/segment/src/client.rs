@@ -16,14 +16,14 @@ use tokio::time::Instant;
 
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
-use crate::protocol::{Damaged, Lookup, Probe, Released};
+use crate::protocol::{Damaged, Identify, Lookup, Probe, Released};
 use crate::rebuild::ScanPatience;
 use crate::scan::Keys;
 use crate::scrub::Scrubber;
 use crate::store::{Store, another_run};
 use crate::transfer::Transfers;
 use crate::upkeep::Upkeep;
-use crate::{Cache, Config, Destinations, Filter, Found, Limit, Placer, Segment, ShardRef};
+use crate::{Cache, Config, Destinations, Filter, Fingerprint, Found, Limit, Placer, Segment, ShardRef};
 
 /// When stores are slow because they are busy, more rebuilds than this would only make it worse.
 const MAX_HEDGES: usize = 32;
@@ -41,12 +41,12 @@ pub struct Segments {
     pub(crate) transfers: Transfers,
     pub(crate) placer: ArcSwapOption<Placer>,
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
-    pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
-    pub(crate) scan_bounds: Cache<ShardRef, Arc<Bounds>>,
-    pub(crate) scan_keys: Cache<(ShardRef, KeyRange), Keys>,
-    pub(crate) mirrors: Cache<ShardRef, Arc<Mirror>>,
+    pub(crate) scan_indexes: Cache<Fingerprint, Arc<Index>>,
+    pub(crate) scan_bounds: Cache<Fingerprint, Arc<Bounds>>,
+    pub(crate) scan_keys: Cache<(Fingerprint, KeyRange), Keys>,
+    pub(crate) mirrors: Cache<Fingerprint, Arc<Mirror>>,
     /// The files that are on their way into `mirrors`, and whether each is still wanted there.
-    pub(crate) copying: parking_lot::Mutex<BTreeMap<ShardRef, bool>>,
+    pub(crate) copying: parking_lot::Mutex<BTreeMap<Fingerprint, bool>>,
     pub(crate) destinations: parking_lot::Mutex<Vec<Weak<Destinations>>>,
     damage_reports: Arc<AtomicU64>,
     probes: lg_types::Patience<2000>,
@@ -153,12 +153,12 @@ impl Segments {
         let direct = || async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let access = segment.access(file, Lane::Commit);
         let rebuild = || async {
-            let index = match self.store.indexes.get(&lookup.shard) {
+            let index = match self.store.cached_index(&lookup) {
                 Some(index) => index,
                 None => {
                     let bytes = self.rebuild(access, &[lookup.index]).await?;
                     let index = self.host.blocking(move || Index::decode(&bytes)).await?;
-                    self.store.indexes.insert(lookup.shard, index.clone());
+                    self.store.cache_index(&lookup, index.clone());
                     index
                 }
             };
@@ -177,9 +177,16 @@ impl Segments {
     }
 
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.
-    pub async fn lost(&self, store: NodeId, shards: Vec<ShardRef>) -> Option<Vec<ShardRef>> {
-        let probe = Probe(self.member(store).ok()?.boot, shards);
-        let sound = self.probes.wait(self.ask(store, Lane::Commit, &probe)).await?.ok()??;
+    pub async fn lost(&self, store: NodeId, shards: Vec<Fingerprint>) -> Option<Vec<Fingerprint>> {
+        let probe = Identify(self.member(store).ok()?.boot, shards);
+        let answer = async {
+            if self.host.active_version() >= Identify::SINCE {
+                return self.ask(store, Lane::Commit, &probe).await;
+            }
+            self.ask(store, Lane::Commit, &Probe(probe.0, probe.1.iter().map(|own| own.shard).collect()))
+                .await
+        };
+        let sound = self.probes.wait(answer).await?.ok()??;
         Some(probe.1.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
     }
 

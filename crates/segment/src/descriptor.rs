@@ -19,6 +19,13 @@ pub struct ShardRef {
     pub position: u8,
 }
 
+/// A shard, and its body's checksum. Versions up to 4 could give two segments one id, and this tells them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub shard: ShardRef,
+    pub(crate) crc: u32,
+}
+
 /// Some bytes of a shard, and their CRC-32.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
@@ -63,6 +70,19 @@ impl File {
 impl Segment {
     pub fn shard(&self, position: usize) -> ShardRef {
         ShardRef { segment: self.id, position: position as u8 }
+    }
+
+    pub fn fingerprint(&self, position: usize) -> Fingerprint {
+        Fingerprint { shard: self.shard(position), crc: self.bodies[position].crc }
+    }
+
+    /// Wherever their shards are.
+    pub fn is_same_as(&self, other: &Segment) -> bool {
+        (self.id, self.bodies) == (other.id, other.bodies)
+    }
+
+    pub fn only_deletes(&self) -> bool {
+        self.files.iter().all(|file| file.deletions == file.rows)
     }
 
     pub fn shard_on(&self, store: NodeId) -> Option<ShardRef> {

@@ -28,7 +28,7 @@ use std::time::Duration;
 pub use batch::{Batch, Entry};
 pub use cache::{Cache, Weighed, cache};
 pub use client::Segments;
-pub use descriptor::{File, Segment, SegmentId, ShardRef};
+pub use descriptor::{File, Fingerprint, Segment, SegmentId, ShardRef};
 pub use destinations::Destinations;
 pub use format::{Builder, Codebooks, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use layer::Layer;

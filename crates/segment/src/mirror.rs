@@ -72,14 +72,14 @@ impl Mirror {
 impl Segments {
     /// What a file has for `key`, if it is in memory. `Some(None)` inside is a deletion.
     pub fn cached(&self, segment: &Segment, file: usize, key: &Key) -> Option<Option<Option<Row>>> {
-        let mirror = self.mirrors.get(&segment.shard(file))?;
+        let mirror = self.mirrors.get(&segment.fingerprint(file))?;
         let block = mirror.index.block_of(key);
         mirror.index.find(mirror.block(block), key).ok()
     }
 
     /// The same for a range that holds only a few entries, as the equal values of an index do.
     pub fn cached_few(&self, segment: &Segment, file: usize, range: &KeyRange) -> Option<Vec<Entry>> {
-        let mirror = self.mirrors.get(&segment.shard(file))?;
+        let mirror = self.mirrors.get(&segment.fingerprint(file))?;
         let block = Some(mirror.index.blocks_in(range)).filter(|blocks| blocks.len() == 1)?.start;
         mirror.index.find_few(mirror.block(block), range).ok()?
     }
@@ -92,7 +92,7 @@ impl Segments {
         spans: &[Span],
         limit: Limit,
     ) -> Option<Result<Found>> {
-        let Some(mirror) = self.mirrors.get(&segment.shard(file)) else {
+        let Some(mirror) = self.mirrors.get(&segment.fingerprint(file)) else {
             if spans.len() == 1 && self.admits(segment.bodies[file].len.into()) {
                 self.start_mirror(segment, file);
             }
@@ -107,7 +107,7 @@ impl Segments {
     pub fn prefetch(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
         let weight = self.mirrors.weight() + u64::from(segment.bodies[file].len);
         if weight <= self.mirrors.capacity() / 4 * 3
-            && !self.mirrors.contains_key(&segment.shard(file))
+            && !self.mirrors.contains_key(&segment.fingerprint(file))
             && self.state(segment.stores[file]) == NodeState::Up
         {
             self.start_mirror(segment, file);
@@ -117,7 +117,7 @@ impl Segments {
     /// Evicts its files in `range`. Since a split, another tablet here may have the rest.
     pub fn forget(&self, segment: &Segment, range: &KeyRange) {
         let files = (0..segment.files.len()).filter(|&file| segment.files[file].overlaps(range));
-        for shard in files.map(|file| segment.shard(file)) {
+        for shard in files.map(|file| segment.fingerprint(file)) {
             self.mirrors.remove(&shard);
             self.copying.lock().entry(shard).and_modify(|is_wanted| *is_wanted = false);
         }
@@ -126,12 +126,12 @@ impl Segments {
     /// Should this fail or find no turn, a later lookup tries again.
     fn start_mirror(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
         let mut copying = self.copying.lock();
-        if copying.len() == MAX_COPIES || copying.contains_key(&segment.shard(file)) {
+        if copying.len() == MAX_COPIES || copying.contains_key(&segment.fingerprint(file)) {
             return;
         }
-        copying.insert(segment.shard(file), true);
+        copying.insert(segment.fingerprint(file), true);
         let (this, segment) = (self.clone(), segment.clone());
-        let (shard, place) = (segment.shard(file), segment.bodies[file]);
+        let (shard, place) = (segment.fingerprint(file), segment.bodies[file]);
         let copy = self.host.spawn_upkeep(async move {
             let body = this.read(segment.access(file, Lane::Background), &[place]).await?;
             Mirror::new(&body, place, segment.files[file].index)

@@ -8,11 +8,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use lg_mux::{Call, Open};
 use lg_types::cluster::Member;
+use lg_types::release::Version;
 use lg_types::{BootId, Result, Span, TableId, TabletId};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptor::Extent;
-use crate::{Found, Limit, Segment, ShardRef};
+use crate::{Fingerprint, Found, Limit, Segment, ShardRef};
 
 macro_rules! calls {
     ($($method:literal $call:ty => $reply:ty,)*) => {
@@ -38,6 +39,7 @@ calls! {
     0x30c HasFile => bool,
     0x30d HasStalled => bool,
     0x30e Backlog => usize,
+    0x30f Identify => Option<Vec<bool>>,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -104,6 +106,14 @@ pub struct Lookup {
 /// Does the store have each of these, with no damage that it knows of?
 #[derive(Serialize, Deserialize)]
 pub struct Probe(pub BootId, pub Vec<ShardRef>);
+
+/// A [`Probe`] that no other file of the same name satisfies, once the store has read its label.
+#[derive(Serialize, Deserialize)]
+pub struct Identify(pub BootId, pub Vec<Fingerprint>);
+
+impl Identify {
+    pub const SINCE: Version = 5;
+}
 
 /// Bytes of this shard failed a reader's check, so the store should scrub it now.
 #[derive(Serialize, Deserialize)]

@@ -21,7 +21,7 @@ pub(crate) use self::patience::ScanPatience;
 use crate::descriptor::Extent;
 use crate::protocol::{Read, Suspect};
 use crate::store::{checksum_error, stalled_disk};
-use crate::{Segment, Segments, ShardRef};
+use crate::{Fingerprint, Segment, Segments};
 
 /// How often a bulk read asks whether its stores are down or late.
 const BULK_POLL: Duration = Duration::from_millis(50);
@@ -54,8 +54,8 @@ impl Segment {
 }
 
 impl Access<'_> {
-    pub fn shard(&self) -> ShardRef {
-        self.segment.shard(self.position)
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.segment.fingerprint(self.position)
     }
 }
 

@@ -15,7 +15,7 @@ use crate::descriptor::Extent;
 use crate::format::{DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
 use crate::layer::Values;
 use crate::rebuild::Access;
-use crate::{Cache, ColumnBounds, Layer, Segment, Segments, ShardRef, Weighed};
+use crate::{Cache, ColumnBounds, Fingerprint, Layer, Segment, Segments, Weighed};
 
 /// Of a band's next piece. The processor follows a longer page by itself.
 const PREFETCHED_BYTES: usize = 2560;
@@ -55,7 +55,7 @@ impl Weighed for Keys {
     fn bytes(&self) -> usize {
         // The ends of its range are about as long as its keys.
         let range = 2 * self.0.value_data().len() / self.0.len().max(1);
-        size_of::<(ShardRef, KeyRange, Keys)>() + range + self.0.get_array_memory_size()
+        size_of::<(Fingerprint, KeyRange, Keys)>() + range + self.0.get_array_memory_size()
     }
 }
 
@@ -69,7 +69,7 @@ impl Segments {
         layout: &Layout,
     ) -> Result<BinaryArray> {
         let own = range.intersect(&segment.files[position].range());
-        let name = (segment.shard(position), own.unwrap_or_else(|| range.clone()));
+        let name = (segment.fingerprint(position), own.unwrap_or_else(|| range.clone()));
         if let Some(Keys(keys)) = self.scan_keys.get(&name) {
             return Ok(keys);
         }
@@ -140,16 +140,16 @@ impl Segments {
 
     async fn section<T: Weighed + Clone>(
         &self,
-        cache: &Cache<ShardRef, T>,
+        cache: &Cache<Fingerprint, T>,
         access: Access<'_>,
         extent: Extent,
         decode: fn(&[u8]) -> Result<T>,
     ) -> Result<T> {
-        if let Some(section) = cache.get(&access.shard()) {
+        if let Some(section) = cache.get(&access.fingerprint()) {
             return Ok(section);
         }
         let section = decode(&self.read(access, &[extent]).await?)?;
-        cache.insert(access.shard(), section.clone());
+        cache.insert(access.fingerprint(), section.clone());
         Ok(section)
     }
 }

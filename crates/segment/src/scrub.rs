@@ -167,7 +167,7 @@ impl Scrubber {
                 made: *last_request.insert(Instant::now()),
                 bytes_read: *bytes_read,
                 bytes_stored: total(|file| file.len),
-                damaged: total(|file| file.damaged.load(Relaxed).into()),
+                damaged: total(|file| (file.damaged.load(Relaxed) || file.has_overwritten()).into()),
                 ever_damaged,
             }
         });

@@ -21,7 +21,7 @@ use lg_mux::{Net, Receiver, Responder};
 use lg_shard::Disk;
 use lg_shard::coding::DATA;
 use lg_types::cluster::Control;
-use lg_types::{Error, Host, KeyRange, Result, TableId, error};
+use lg_types::{Error, Host, Result, TableId, error};
 use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
@@ -29,9 +29,9 @@ use tokio::time::{Instant, timeout};
 pub(crate) use self::notes::Bookmark;
 use self::reads::{Reader, Reads};
 use crate::descriptor::Extent;
-use crate::format::{Index, QUICK_BYTES, Search};
-use crate::protocol::{HasRoom, HasStalled, Lookup, Probe, Put, Read, Released, Suspect};
-use crate::{Cache, Config, Found, SegmentId, ShardRef};
+use crate::format::{Index, Label, QUICK_BYTES, Search};
+use crate::protocol::{HasRoom, HasStalled, Identify, Lookup, Probe, Put, Read, Released, Suspect};
+use crate::{Cache, Config, Fingerprint, Found, SegmentId, ShardRef, Weighed};
 
 const DIR: &str = "segments";
 
@@ -55,7 +55,7 @@ pub(crate) struct Store {
     /// Without a lock, which a scan's low-priority thread could be holding.
     pub files: ArcSwap<OrdMap<ShardRef, Arc<Stored>>>,
     /// Indexes for lookups, of this store's files and of those that this node rebuilds.
-    pub indexes: Cache<ShardRef, Arc<Index>>,
+    indexes: Cache<ShardRef, CachedIndex>,
     suspects: mpsc::Sender<ShardRef>,
     pub reads: Reads,
     writes: Semaphore,
@@ -69,8 +69,27 @@ pub(crate) struct Stored {
     pub shard: ShardRef,
     pub len: u64,
     pub damaged: AtomicBool,
-    /// From its label. Every sweep needs it, and would otherwise read from every file.
-    pub range: OnceLock<KeyRange>,
+    /// The checksums that owners expect of a shard of its name.
+    sought: parking_lot::Mutex<Vec<u32>>,
+    /// Every sweep needs it, and would otherwise read from every file.
+    pub label: OnceLock<Label>,
+}
+
+impl Stored {
+    fn new(name: String, table: TableId, shard: ShardRef, len: u64) -> Stored {
+        let (damaged, sought, label) = Default::default();
+        Stored { name, table, shard, len, damaged, sought, label }
+    }
+}
+
+/// With where it was read. A lookup that names another place is for a file that this one has overwritten.
+#[derive(Clone)]
+struct CachedIndex(Extent, Arc<Index>);
+
+impl Weighed for CachedIndex {
+    fn bytes(&self) -> usize {
+        self.1.bytes()
+    }
 }
 
 /// What the store's upkeep should look at soon.
@@ -101,7 +120,7 @@ impl Store {
                 store.delete(&name).await;
             } else if let Some((table, shard)) = parse_name(&file.name) {
                 let damaged = damaged.remove(&name).into();
-                let file = Stored { name, table, shard, len: file.len, damaged, range: OnceLock::new() };
+                let file = Stored { damaged, ..Stored::new(name, table, shard, file.len) };
                 copies.entry(shard).or_default().push(file);
             }
         }
@@ -159,6 +178,16 @@ impl Store {
             let files = store.files.load();
             let is_sound = |shard| files.get(shard).is_some_and(|file| !file.damaged.load(Relaxed));
             responder.reply(&(boot == store.host.boot).then(|| shards.iter().map(is_sound).collect()));
+        });
+        let store = self.clone();
+        net.serve(move |_, Identify(boot, wanted), responder| {
+            let files = store.files.load();
+            let is_sound = |wanted: &Fingerprint| {
+                files
+                    .get(&wanted.shard)
+                    .is_some_and(|file| file.may_be(wanted) && !file.damaged.load(Relaxed))
+            };
+            responder.reply(&(boot == store.host.boot).then(|| wanted.iter().map(is_sound).collect()));
         });
         let store = self.clone();
         net.serve(move |_, HasRoom, responder| {
@@ -238,7 +267,7 @@ impl Store {
         }
         let len = written?;
         self.in_turn(self.disk.rename(&draft, &name)).await?;
-        self.add(Stored { name, table, shard, len, damaged: false.into(), range: OnceLock::new() }).await;
+        self.add(Stored::new(name, table, shard, len)).await;
         Ok(())
     }
 
@@ -322,8 +351,17 @@ impl Store {
         self.disk.read_ranges_cached(&self.files.load().get(&shard)?.name, ranges).map(Bytes::from)
     }
 
+    pub fn cached_index(&self, lookup: &Lookup) -> Option<Arc<Index>> {
+        let CachedIndex(place, index) = self.indexes.get(&lookup.shard)?;
+        (place == lookup.index).then_some(index)
+    }
+
+    pub fn cache_index(&self, lookup: &Lookup, index: Arc<Index>) {
+        self.indexes.insert(lookup.shard, CachedIndex(lookup.index, index));
+    }
+
     fn look_up_quickly(&self, lookup: &Lookup) -> Option<Result<Found>> {
-        let index = self.indexes.get(&lookup.shard).filter(|_| lookup.spans.len() == 1)?;
+        let index = self.cached_index(lookup).filter(|_| lookup.spans.len() == 1)?;
         let search = Some(Search::new(&index, &lookup.spans, lookup.limit))
             .filter(|search| search.is_quick(&index))?;
         let extents = search.extents(&index);
@@ -333,9 +371,11 @@ impl Store {
 
     /// Blocks.
     fn look_up(&self, lookup: &Lookup) -> Result<Found> {
-        let index = self.indexes.get_or_insert_with(&lookup.shard, || {
-            Index::decode(&self.read_checked(lookup.shard, &[lookup.index])?)
-        })?;
+        let read = || Index::decode(&self.read_checked(lookup.shard, &[lookup.index])?);
+        let CachedIndex(place, index) = self
+            .indexes
+            .get_or_insert_with(&lookup.shard, || read().map(|index| CachedIndex(lookup.index, index)))?;
+        let index = if place == lookup.index { index } else { read()? };
         let search = Search::new(&index, &lookup.spans, lookup.limit);
         let bytes = self.read_checked(lookup.shard, &search.extents(&index))?;
         search.finish(&index, &bytes)

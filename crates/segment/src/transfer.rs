@@ -124,18 +124,9 @@ impl Segments {
         to: Member,
         is_last_resort: bool,
     ) -> Result<()> {
-        let has_stalled = || async { !is_last_resort && self.has_stalled(to.node).await };
-        let stall = async {
-            loop {
-                sleep(ASK_AGAIN).await;
-                if has_stalled().await {
-                    break;
-                }
-            }
-        };
         let from = segment.stores[position];
         let either_way = async {
-            if has_stalled().await {
+            if !is_last_resort && self.has_stalled(to.node).await {
                 return Err(stalled_disk());
             }
             // Every tablet that shares the segment comes here, and only the new store can do the work once for all.
@@ -154,12 +145,19 @@ impl Segments {
         tokio::select! { biased;
             outcome = timeout(BULK_PATIENCE, either_way) => outcome.map_err(|_| no_answer())?,
             () = self.until_down(to.node) => Err(no_answer()),
-            () = stall => Err(stalled_disk()),
+            () = self.until_stalled(to.node), if !is_last_resort => Err(stalled_disk()),
         }
     }
 
     async fn has_stalled(&self, store: NodeId) -> bool {
         matches!(self.ask(store, Lane::Commit, &HasStalled).await, Ok(true))
+    }
+
+    async fn until_stalled(&self, store: NodeId) {
+        sleep(ASK_AGAIN).await;
+        while !self.has_stalled(store).await {
+            sleep(ASK_AGAIN).await;
+        }
     }
 
     async fn until_down(&self, store: NodeId) {
@@ -168,13 +166,17 @@ impl Segments {
         }
     }
 
-    /// `None` if this store has no sound copy to send.
+    /// `None` if this store has no sound copy to send, or will not keep other sends waiting for `to`.
     async fn forward(&self, segment: &Segment, position: usize, to: Member) -> Option<Result<()>> {
         let _turn = self.transfers.forwards.acquire().await;
         let body = timeout(SOURCE_PATIENCE, self.own_copy(segment, position)).await.ok()??;
         let bytes = body.len() as u64;
         sleep(self.transfers.outbound.book(self.config.time_to_repair(bytes))).await;
-        let sent = self.put(segment, position, to, body, Lane::Background, false).await;
+        let sent = tokio::select! { biased;
+            sent = self.put(segment, position, to, body, Lane::Background, false) => sent,
+            () = self.until_down(to.node) => return None,
+            () = self.until_stalled(to.node) => return None,
+        };
         Some(sent.inspect(|()| self.host.meters.segment_bytes_moved.add(bytes)))
     }
 

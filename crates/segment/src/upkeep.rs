@@ -76,6 +76,7 @@ impl Upkeep {
     async fn scrub(&self, shard: ShardRef, pause: Duration) {
         let current = || self.store.files.load().get(&shard).cloned();
         let Some(file) = current() else { return };
+        let range = self.range(&file).await;
         let verdict = file.verify(&*self.store.disk, pause).await;
         let is_current = current().is_some_and(|current| Arc::ptr_eq(&current, &file));
         if !is_current || !self.store.set_damaged(&file, verdict.is_err()).await {
@@ -88,8 +89,12 @@ impl Upkeep {
                 self.store.host.meters.shards_damaged.add(1);
             }
         }
-        let (map, range) = (self.control.map(), self.range(&file).await);
-        let owners = map.tablets_in(file.table, &range).map(|tablet| tablet.owner.node);
+        self.tell_owners(&file, &range);
+    }
+
+    fn tell_owners(&self, file: &Stored, range: &KeyRange) {
+        let map = self.control.map();
+        let owners = map.tablets_in(file.table, range).map(|tablet| tablet.owner.node);
         self.untold.send_modify(|untold| untold.extend(owners));
     }
 
@@ -111,12 +116,15 @@ impl Upkeep {
 
     /// A file whose label is damaged could belong anywhere in its table.
     async fn range(&self, file: &Stored) -> KeyRange {
-        if file.range.get().is_none()
-            && let Ok(label) = file.label(&*self.store.disk).await
+        if file.label.get().is_none()
+            && file.read_label(&*self.store.disk).await.is_ok()
+            && file.has_overwritten()
         {
-            file.range.get_or_init(|| label.range);
+            tracing::warn!("{} has overwritten a shard of another segment", file.name);
+            self.store.host.meters.shards_damaged.add(1);
+            self.tell_owners(file, &KeyRange::default());
         }
-        file.range.get().cloned().unwrap_or_default()
+        file.label.get().map(|label| label.range.clone()).unwrap_or_default()
     }
 
     pub async fn sweep_forever(&self, mut released: mpsc::Receiver<Vec<ShardRef>>) {

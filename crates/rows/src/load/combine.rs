@@ -20,10 +20,10 @@ const ROWS_A_STEP: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Merge {
-    pub stack: Stack,
-    pub target: Target,
+    stack: Stack,
+    target: Target,
     /// Otherwise no key may come twice.
-    pub last_wins: bool,
+    last_wins: bool,
 }
 
 impl Task for Merge {
@@ -31,10 +31,21 @@ impl Task for Merge {
     type Output = Sorted<Vec<Arc<Segment>>>;
 
     async fn run(self, storage: &Arc<Storage>) -> Result<Self::Output> {
-        let (layout, sent) = (&*self.target.layout, storage.segments.begin_writing());
+        self.stack.merge(storage, &self.target, self.last_wins).await
+    }
+}
+
+impl Stack {
+    pub(super) async fn merge(
+        &self,
+        storage: &Storage,
+        target: &Target,
+        last_wins: bool,
+    ) -> Result<Sorted<Vec<Arc<Segment>>>> {
+        let layout = &*target.layout;
         let columns = Vec::from_iter(0..layout.columns.len());
-        let layers = self.stack.read(storage, layout, &columns).await?;
-        let picks = match merge::all_in_order(&layers, self.last_wins) {
+        let layers = self.read(storage, layout, &columns).await?;
+        let picks = match merge::all_in_order(&layers, last_wins) {
             Ok(picks) => picks,
             Err(again) => {
                 let again = merge::gather(&layers, vec![again])?;
@@ -44,7 +55,7 @@ impl Task for Merge {
                     .ok_or_else(|| Error::internal("a row has no columns"));
             }
         };
-        let mut out = self.target.output(storage, &sent);
+        let mut out = target.output(storage, self.sources.iter().all(|source| source.segment.only_deletes()));
         for step in picks.chunks(ROWS_A_STEP) {
             out.push(layout, &merge::gather(&layers, step.to_vec())?).await?;
             tokio::task::yield_now().await;
@@ -91,11 +102,11 @@ impl Load {
         let merge = |range: KeyRange| async move {
             let sources = Vec::from_iter(runs.iter().flat_map(|sorted| sorted.run.sources_in(&range)));
             let stack = Stack { range, sources, recent: None };
-            let merged = persist(|| {
-                self.crew.assign(Merge { stack: stack.clone(), target: self.target(), last_wins })
+            let merged = persist(|| async {
+                self.crew.assign(Merge { stack: stack.clone(), target: self.target()?, last_wins }).await
             });
             let merged = Run(merged.await?.map_err(|(key, row, number)| self.clash(key, &row, number))?);
-            self.wrote(&merged);
+            self.wrote(&merged)?;
             self.advance(merged.rows());
             Ok(merged.0)
         };

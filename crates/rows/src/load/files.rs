@@ -2,17 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use lg_mux::Lane;
-use lg_segment::{Aim, Builder, Encoded, File, Layer, Segment, SegmentId};
+use lg_segment::{Aim, Builder, Encoded, File, Layer, Segment};
 use lg_types::{Error, KeyRange, NodeId, Result};
 use lg_value::Layout;
 use serde::{Deserialize, Serialize};
 
-use super::combine::Merge;
-use super::{Load, Loaded, Stack, Target, Task};
+use super::{Load, Loaded, Stack, Target};
 use crate::manifest::{Run, Source};
 use crate::memtable::Recent;
 use crate::{ScanPart, Storage};
@@ -69,14 +67,14 @@ fn oldest_first(stacks: &[Stack]) -> Vec<Arc<Segment>> {
 }
 
 impl Storage {
-    /// One data file, checked. Call it in a [`Task`].
+    /// One data file, checked. Call it in a [`Task`](super::Task).
     pub async fn read_body(&self, segment: &Segment, position: usize) -> Result<Bytes> {
         self.segments.read_body(segment, position).await
     }
 }
 
 impl Unflushed {
-    /// As a flush would write them. It blocks and computes, so call it in a [`Task`].
+    /// As a flush would write them. It blocks and computes, so call it in a [`Task`](super::Task).
     pub async fn encode(&self, storage: &Storage, layout: &Layout) -> Result<Vec<Encoded>> {
         let (columns, mut done) = (Vec::from_iter(0..layout.columns.len()), Vec::new());
         let (start, mut builder) = (|| Builder::new(layout, storage.config.segment_bytes, false), None);
@@ -102,15 +100,14 @@ impl Target {
         files: Vec<(File, Bytes)>,
         range: KeyRange,
     ) -> Result<Vec<Arc<Segment>>> {
-        let (segments, id) = (&storage.segments, SegmentId(self.next().next_id.load(Relaxed)));
-        let (encoded, sent) = (Encoded::of_files(files), segments.begin_writing());
-        let whole = segments.write(self.table, id, &encoded, Aim::Durable, &sent, Lane::Background);
+        let (id, encoded, sent) = (self.ids().take(1)?, Encoded::of_files(files), self.sent(storage));
+        let whole = storage.segments.write(self.table, id, &encoded, Aim::Durable, sent, Lane::Background);
         let whole = Arc::new(whole.await?);
         if whole.files.iter().all(|file| file.is_within(&range)) {
             return Ok(vec![whole]);
         }
         let stack = Stack { sources: Source::all_in(&whole, &range).collect(), range, recent: None };
-        let clipped = Merge { stack, target: self.next(), last_wins: false }.run(storage).await?;
+        let clipped = stack.merge(storage, self, false).await?;
         clipped.map_err(|_| Error::internal("a segment has a key twice"))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lg_segment::{Aim, Found, Limit, Segment, ShardRef};
+use lg_segment::{Aim, Fingerprint, Found, Limit, Segment, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, Span, error, list};
@@ -37,6 +37,10 @@ impl Loaded {
     pub fn within(&self, range: &KeyRange) -> Option<Loaded> {
         let segments = self.run.segments_in(range);
         (!segments.is_empty()).then(|| Loaded { run: Run(segments.to_vec()), ..*self })
+    }
+
+    pub fn only_deletes(&self) -> bool {
+        self.run.0.iter().all(|segment| segment.only_deletes())
     }
 
     pub fn stores(&self) -> impl Iterator<Item = NodeId> {
@@ -107,9 +111,9 @@ impl Load {
         let mut loaded = loaded.clone();
         for repairs in 0.. {
             let lost = self.lost_shards(&loaded).await?;
-            self.hold_stores(&loaded.run);
+            self.hold_stores(&loaded.run.0);
             let mend = |segment: &Arc<Segment>| Mend {
-                lost: (0..SHARDS).filter(|&nth| lost.contains(&segment.shard(nth))).collect(),
+                lost: (0..SHARDS).filter(|&nth| lost.contains(&segment.fingerprint(nth))).collect(),
                 segment: segment.clone(),
             };
             let map = self.storage.control.map();
@@ -131,20 +135,21 @@ impl Load {
     }
 
     /// Those of silent stores too. Fails if so many are gone that no wait would help, since other loads wait for this one.
-    async fn lost_shards(&self, loaded: &Loaded) -> Result<BTreeSet<ShardRef>> {
+    async fn lost_shards(&self, loaded: &Loaded) -> Result<BTreeSet<Fingerprint>> {
         let (map, mut by_store) = (self.storage.control.map(), BTreeMap::<_, Vec<_>>::new());
         for segment in &loaded.run.0 {
-            (0..SHARDS)
-                .for_each(|nth| by_store.entry(segment.stores[nth]).or_default().push(segment.shard(nth)));
+            (0..SHARDS).for_each(|nth| {
+                by_store.entry(segment.stores[nth]).or_default().push(segment.fingerprint(nth))
+            });
         }
         by_store.retain(|&store, _| takes_shards(&map, store));
-        let ask = |(store, shards): (NodeId, Vec<ShardRef>)| async move {
+        let ask = |(store, shards): (NodeId, Vec<Fingerprint>)| async move {
             self.storage.segments.lost(store, shards.clone()).await.ok_or(shards)
         };
         let answers = join_all(by_store.into_iter().map(ask)).await;
         let gone = BTreeSet::from_iter(answers.iter().flatten().flatten());
         for segment in &loaded.run.0 {
-            let missing = Vec::from_iter((0..SHARDS).filter(|&nth| gone.contains(&segment.shard(nth))));
+            let missing = Vec::from_iter((0..SHARDS).filter(|&nth| gone.contains(&segment.fingerprint(nth))));
             if segment.count_needed(&missing) > PARITY {
                 let stores = list(missing.into_iter().map(|nth| segment.stores[nth]));
                 return Err(error!(SERIALIZATION_FAILURE, "nodes {stores} no longer have the load's rows"));

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lg_segment::Segment;
 use lg_types::{Error, Key, Result};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,12 @@ pub struct SortedRun {
     pub(super) numbers: Vec<RowNumber>,
 }
 
+impl SortedRun {
+    pub fn segments(&self) -> &[Arc<Segment>] {
+        &self.run.0
+    }
+}
+
 /// The error is a row whose key came twice.
 pub type Sorted<T = SortedRun> = Result<T, (Key, Row, RowNumber)>;
 
@@ -60,7 +67,7 @@ impl Unsorted {
     }
 
     /// It blocks and computes, so poll it on the upkeep threads.
-    pub async fn write(self, storage: &Storage, target: impl Fn() -> Target) -> Result<Sorted> {
+    pub async fn write(self, storage: &Storage, target: &Target) -> Result<Sorted> {
         let (mut keys, rows) = (self.keys, Bytes::from(self.rows));
         let row = |place: &Range<u32>| Row(rows.slice(place.start as usize..place.end as usize));
         keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
@@ -68,8 +75,7 @@ impl Unsorted {
             return Ok(Err((key.clone(), row(again), *one.max(other))));
         }
         let write = || async {
-            let (target, sent) = (target(), storage.segments.begin_writing());
-            let mut out = target.output(storage, &sent);
+            let mut out = target.output(storage, rows.is_empty());
             for step in keys.chunks(ROWS_A_STEP) {
                 let entries = Vec::from_iter(
                     step.iter().map(|(key, place, _)| (key.clone(), (!place.is_empty()).then(|| row(place)))),
@@ -125,7 +131,7 @@ impl Sorter {
     pub fn add_run(&mut self, sorted: Sorted) -> Result<()> {
         let mut sorted = sorted.map_err(|(key, row, number)| self.load.clash(key, &row, number))?;
         self.load.evidence.lock().runs.push((sorted.run.clone(), std::mem::take(&mut sorted.numbers)));
-        self.load.wrote(&sorted.run);
+        self.load.wrote(&sorted.run)?;
         self.runs.push(sorted);
         Ok(())
     }
@@ -162,7 +168,7 @@ impl Sorter {
         let (load, unsorted) = (self.load.clone(), std::mem::take(&mut self.unsorted));
         let write = async move {
             let (_turn, count) = (turn, unsorted.keys.len() as u64);
-            unsorted.write(&load.storage, || load.target()).await.inspect(|_| load.advance(count))
+            unsorted.write(&load.storage, &load.target()?).await.inspect(|_| load.advance(count))
         };
         self.writing.spawn_on(lg_threads::relayed(write), &self.load.storage.host.upkeep_runtime());
         Ok(())

@@ -1,6 +1,6 @@
 //! Recuts a scan so that each file is read once, on its own node (journal/scans-of-written-tables.md).
 
-use lg_segment::ShardRef;
+use lg_segment::Fingerprint;
 use lg_types::HashMap;
 
 use super::{ScanPart, Share};
@@ -21,10 +21,10 @@ fn scatter_plan(plan: &[ScanPart]) -> Vec<ScanPart> {
         return plan.to_vec();
     }
     let (mut files, mut unflushed) = (Vec::new(), Vec::new());
-    let mut places = HashMap::<ShardRef, usize>::default();
+    let mut places = HashMap::<Fingerprint, usize>::default();
     for piece in plan {
         for (nth, source) in piece.sources.iter().enumerate() {
-            let place = *places.entry(source.shard()).or_insert(files.len());
+            let place = *places.entry(source.fingerprint()).or_insert(files.len());
             files.extend((place == files.len()).then(|| piece.only_file(nth)));
             files[place].extend_file(piece, nth);
         }
@@ -51,7 +51,7 @@ impl ScanPart {
         self.bytes += piece.shares[nth].bytes;
         for newer in &piece.sources[nth + 1..] {
             if newer.file().overlaps(&added)
-                && self.sources.iter().all(|known| known.shard() != newer.shard())
+                && self.sources.iter().all(|known| known.fingerprint() != newer.fingerprint())
             {
                 self.sources.push(newer.clone());
                 self.unshown += 1;

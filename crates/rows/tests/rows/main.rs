@@ -4,6 +4,7 @@ mod caches;
 mod cluster;
 mod defaults;
 mod faults;
+mod loads;
 mod machines;
 mod model;
 mod placement;

@@ -1,15 +1,16 @@
 //! Disks even out, rebuilds draw on many nodes, and neither happens without need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lg_rows::Config;
+use lg_rows::{Config, Rows};
+use lg_shard::Disk;
 use lg_types::cluster::{NodePlan, NodeState, PlacementEdit};
-use lg_types::{NodeId, Timestamp};
+use lg_types::{KeyRange, NodeId, Timestamp};
 use tokio::time::{Instant, timeout};
 
-use crate::cluster::{Cluster, SECOND, Table, key};
+use crate::cluster::{Cluster, SECOND, TABLE, Table, key};
 
 const DISK: u64 = 1 << 40;
 
@@ -212,6 +213,53 @@ async fn a_rebuild_goes_round_a_spare_whose_disk_hangs() {
     assert!(took < 20 * SECOND, "{took:?}");
     [4, 5].into_iter().for_each(|id| cluster.kill(NodeId(id)));
     cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_to_a_disk_that_hangs_hold_up_no_others() {
+    for hung in (2..=8).map(NodeId) {
+        let (cluster, _) = loaded(8).await;
+        let manifest = cluster.with(&key(0), |rows| rows.manifest());
+        cluster.control.set_plan(NodeId(1), NodePlan::Drain);
+        cluster.disks[&hung].set_stalled(true);
+        // Together, the owners take all the turns of the store that is drained.
+        let audit_and_move = cluster.nodes.values().map(async |(_, storage)| {
+            let mut rows = Rows::open(storage.clone(), TABLE, KeyRange::default(), manifest.clone());
+            for _ in 0..2 {
+                let edit = rows.maintain(&cluster.control.map()).unwrap().run().await.unwrap();
+                rows.install(edit);
+            }
+        });
+        // Less than the minute after which a send gives up by itself.
+        assert!(timeout(50 * SECOND, futures::future::join_all(audit_and_move)).await.is_ok(), "node {hung}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lost_shards_are_rebuilt_as_far_as_there_is_room() {
+    let (mut cluster, table) = loaded(8).await;
+    cluster.disks.values().for_each(|disk| disk.set_nearly_full(true));
+    [2, 3].into_iter().for_each(|id| cluster.kill(NodeId(id)));
+    add(&mut cluster, 9..=9, DISK).await;
+    cluster.settle(30).await;
+    assert!(cluster.trouble().unwrap().ends_with("one more loss can be borne"));
+    cluster.kill(NodeId(4));
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_find_no_room_hold_up_no_others() {
+    let (mut cluster, mut table) = loaded(8).await;
+    cluster.load(2000..12_000, &mut table).await;
+    cluster.settle(20).await;
+    cluster.disks.iter().for_each(|(&node, disk)| disk.set_nearly_full(node != NodeId(3)));
+    cluster.kill(NodeId(2));
+    cluster.settle(100).await;
+    let segments = async |node| {
+        let files = cluster.disks[&NodeId(node)].list("segments").await.unwrap();
+        BTreeSet::from_iter(files.iter().map(|file| file.name.split('-').nth(1).unwrap().to_owned()))
+    };
+    assert!(segments(2).await.is_subset(&segments(3).await));
 }
 
 #[tokio::test(start_paused = true)]

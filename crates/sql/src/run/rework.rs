@@ -61,7 +61,7 @@ impl Task for Rework {
                     // After each row, since an update may make them any larger.
                     while let Some(nth) = unsorted.iter().position(|own| own.is_full(storage)) {
                         let full = std::mem::take(&mut unsorted[nth]);
-                        runs[nth].push(full.write(storage, || self.products[nth].1.next()).await?);
+                        runs[nth].push(full.write(storage, &self.products[nth].1).await?);
                     }
                 }
                 rows += batch.len() as u64;
@@ -69,7 +69,7 @@ impl Task for Rework {
             }
         }
         for ((rest, runs), (_, target)) in unsorted.into_iter().zip(&mut runs).zip(&self.products) {
-            runs.push(rest.write(storage, || target.next()).await?);
+            runs.push(rest.write(storage, target).await?);
         }
         Ok((runs, rows))
     }

@@ -68,10 +68,14 @@ impl<'a> Shares<'a> {
         let attempt = |range: KeyRange| async move {
             let parts = self.gateway.plan_scan(self.table, &range, snapshot).await?;
             let stacks = parts.into_iter().map(|part| part.into_stack()).collect();
-            let products = loads.iter().map(|(product, load)| (product.clone(), load.target())).collect();
+            let products = loads.iter().map(|(product, load)| Ok((product.clone(), load.target()?)));
+            let products = products.collect::<Result<_>>()?;
             let task = Rework { stacks, layout: layout.clone(), fate: fate.clone(), products };
             let (runs, rows) = crew.assign(task).await?;
-            loads.iter().for_each(|(_, load)| load.advance(rows));
+            for (runs, (_, load)) in runs.iter().zip(loads) {
+                runs.iter().flatten().for_each(|run| load.hold_stores(run.segments()));
+                load.advance(rows);
+            }
             Ok((runs, rows))
         };
         let tasks = Vec::from_iter(self.ranges.iter().map(|range| persist(move || attempt(range.clone()))));

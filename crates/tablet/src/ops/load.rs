@@ -74,9 +74,11 @@ impl Serve for LockGaps {
         }
         self.found = Some((gaps, hiding));
         let now = tablet.uptime.instant();
-        if tablet.cannot_flush {
+        let has_waited = now - *progress.throttled_since.get_or_insert(now) > FLUSH_PATIENCE;
+        // One that replaces may be a delete, for which the tablet flushes into the reserve.
+        if tablet.cannot_flush && (has_waited || !replaces) {
             Err(disks_full().into())
-        } else if now - *progress.throttled_since.get_or_insert(now) > FLUSH_PATIENCE {
+        } else if has_waited {
             Err(error!(INSUFFICIENT_RESOURCES, "a tablet could not flush its rows ahead of a load").into())
         } else {
             Err(Need::Change.into())
@@ -151,7 +153,10 @@ impl Tablet {
                 .filter_map(|Grant { span, token, .. }| Some(Fence { span: span.clip(&range)?, token }));
             let own = Vec::from_iter(own);
             if writes.layout.is_none() && !own.is_empty() {
-                self.check_writable(own.iter().any(|fence| is_explicit(fence.token)), true)?;
+                self.check_writable(
+                    own.iter().any(|fence| is_explicit(fence.token)),
+                    !loaded.only_deletes(),
+                )?;
             }
             fences.extend(own);
         }

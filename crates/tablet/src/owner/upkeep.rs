@@ -218,7 +218,8 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
         && !node.storage.has_room(&stores_for(&node.control.map(), slot)).await;
     let frees_room = |tablet: &mut Tablet| {
         let only_trims = tablet.rows.unflushed_bytes() == 0 && tablet.log_growth() >= tablet.flush_after;
-        only_trims || tablet.rows.has_unflushed_deletions()
+        // Only a load of deletions can write its segments now.
+        only_trims || tablet.rows.has_unflushed_deletions() || tablet.logged_rows.hold_up_a_load()
     };
     if is_cramped && !slot.on(frees_room).await {
         return Ok(());

@@ -3,6 +3,8 @@
 //! It takes all of their range that nobody holds, and so waits only for those who hold one of its own keys. Other
 //! writers of that range then wait for it, so all that can be done before is done before.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_rows::Phase;
 use lg_tablet::protocol::{Gaps, LockGaps};
@@ -11,7 +13,7 @@ use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use super::Staged;
 use crate::footprint::normalize;
 use crate::route::{Leg, Route};
-use crate::{Locking, Session, Table};
+use crate::{Gateway, Locking, Session, Table};
 
 const RANGES_AT_ONCE: usize = 64;
 
@@ -43,14 +45,16 @@ impl Session {
             self.lock(Table::system(TableId::CATALOG), gates, Locking::without_rows(Mode::Exclusive)).await?;
         }
         for staged in &mut *all {
-            staged.check(&gateway).await?;
-            staged.loaded = staged.notice.load.make_whole(&staged.loaded).await?.into();
+            staged.check_and_mend(&gateway).await?;
         }
         for staged in &*all {
             // Whoever it waited for may have deleted a row, which the tablet must flush.
             while self.lock_gaps(staged, true).await? {}
         }
-        futures::future::try_join_all(all.iter_mut().map(|staged| staged.check(&gateway))).await.map(drop)
+        // Those waits have no bound, and nothing else repairs a load's segments.
+        futures::future::try_join_all(all.iter_mut().map(|staged| staged.check_and_mend(&gateway)))
+            .await
+            .map(drop)
     }
 
     /// From now on, or no longer, a request for many keys of `table` leases the gaps between them too. It then takes
@@ -108,6 +112,12 @@ impl Session {
 }
 
 impl Staged {
+    async fn check_and_mend(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
+        self.check(gateway).await?;
+        self.loaded = self.notice.load.make_whole(&self.loaded).await?.into();
+        Ok(())
+    }
+
     /// Those of some sorted spans in which it has a key.
     async fn reached_by(&self, spans: Vec<Span>) -> Result<Vec<Span>> {
         let (keys, ranges): (Vec<_>, Vec<_>) =

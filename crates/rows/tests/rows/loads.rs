@@ -1,0 +1,85 @@
+//! Each segment of a load has an id of its own, and one that an earlier version has overwritten counts as lost.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lg_rows::{Config, Load, LoadKind, RowNumber, Sorted, Sorter, Target, Unsorted};
+use lg_types::release::NEWEST;
+use lg_types::{Error, NodeId, SqlState, TabletId};
+use lg_value::{Row, Value};
+
+use crate::cluster::{Cluster, SECOND, TABLE, Table, key};
+
+async fn start() -> (Cluster, Arc<Load>) {
+    let cluster = Cluster::start(1, Config { tidy_after: 1000 * SECOND, ..Config::tiny() }).await;
+    let (layout, duplicate) =
+        (cluster.layout.clone(), Arc::new(|_: &Row| Error::internal("a key came twice")));
+    let kind = LoadKind { table: TABLE, name: "t".into(), replaces: false, layout, duplicate };
+    let load = Load::new(&cluster.nodes[&NodeId(1)].1, kind);
+    (cluster, load)
+}
+
+fn rows(ids: Range<i64>) -> Table {
+    ids.map(|id| (key(id), vec![Value::Int(id), Value::Int(id), Value::Text(id.to_string())])).collect()
+}
+
+async fn write(load: &Load, target: &Target, ids: Range<i64>) -> Sorted {
+    let mut unsorted = Unsorted::default();
+    rows(ids)
+        .into_iter()
+        .for_each(|(key, row)| unsorted.push(key, Some(&Row::encode(&row)), RowNumber::NONE));
+    unsorted.write(&load.storage, target).await.unwrap()
+}
+
+fn adopt(cluster: &Cluster, load: &Load, runs: &[Sorted]) {
+    for loaded in load.pile_up(runs.iter().flatten().flat_map(|run| run.segments()).cloned()) {
+        cluster.with(&key(0), |rows| rows.adopt(&loaded, cluster.now()));
+    }
+}
+
+/// The second takes the ids of the first, as a task of version 4 could.
+async fn write_twice(load: &Load) -> [Sorted; 2] {
+    let target = load.target().unwrap();
+    let again = postcard::from_bytes(&postcard::to_stdvec(&target).unwrap()).unwrap();
+    [write(load, &target, 0..10).await, write(load, &again, 10..20).await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_of_many_runs_overwrites_none_of_the_next() {
+    let (_cluster, load) = start().await;
+    let (first, second) = (load.target().unwrap(), load.target().unwrap());
+    let mut runs = vec![write(&load, &second, 4100..4101).await];
+    for id in 0..4100 {
+        runs.push(write(&load, &first, id..id + 1).await);
+    }
+    let ids = runs.iter().flatten().flat_map(|run| run.segments()).map(|segment| segment.id);
+    assert_eq!(BTreeSet::from_iter(ids).len(), runs.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_refuses_a_run_that_has_taken_the_ids_of_another() {
+    let (_cluster, load) = start().await;
+    let mut sorter = Sorter::new(load.clone());
+    let added = write_twice(&load).await.map(|run| sorter.add_run(run).map_err(|error| error.state));
+    assert_eq!(added, [Ok(()), Err(SqlState::LIMIT_EXCEEDED)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overwritten_rows_are_reported_and_fail_until_they_are_given_up() {
+    let (cluster, load) = start().await;
+    adopt(&cluster, &load, &write_twice(&load).await);
+    cluster.nodes.values().for_each(|(host, _)| _ = host.activate(NEWEST));
+    cluster.settle(12).await;
+    let loss = cluster.with(&key(0), |rows| rows.loss(TabletId(0), &cluster.control.map())).unwrap();
+    let is_lost = |id| loss.ranges.iter().any(|range| range.contains(&key(id)));
+    assert_eq!([0, 9, 10].map(is_lost), [true, true, false]);
+    // What the first read leaves in caches must not answer the second.
+    assert!(cluster.get(&key(15), None).await.is_ok());
+    assert!(cluster.get(&key(5), None).await.is_err());
+    let forfeit = cluster.with(&key(0), |rows| rows.forfeit(&cluster.control.map())).unwrap();
+    cluster.finish(&key(0), forfeit).await.unwrap();
+    cluster.settle(2).await;
+    assert_eq!(cluster.trouble(), None);
+    cluster.check(&rows(10..20)).await.unwrap();
+}
