@@ -44,6 +44,8 @@ pub use user_type::{Domain, UserType, Values};
 
 /// The first database, which cannot be dropped.
 pub const DATABASE: &str = "leasegrid";
+/// Tools connect to this one to make their own, so it is another name for the first.
+pub const DATABASE_ALIAS: &str = "postgres";
 pub const DATABASE_OID: Oid = 5;
 pub const SCHEMA: &str = "public";
 pub const SCHEMA_OID: Oid = 2200;

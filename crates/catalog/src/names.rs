@@ -8,8 +8,8 @@ use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, DATABASE, Database, Entry, Extension, Oid, Role, SCHEMA_OID, Schema, Sequence, Table, UserType,
-    View,
+    Catalog, DATABASE, DATABASE_ALIAS, Database, Entry, Extension, Oid, Role, SCHEMA_OID, Schema, Sequence,
+    Table, UserType, View,
 };
 
 /// A name with its schema. As text, it is the name alone.
@@ -219,9 +219,9 @@ impl Catalog {
         self.entry(oid)?.schema()
     }
 
-    /// Tools connect to `postgres` to make their own, so that is another name for the first.
     pub fn database(&self, name: &str) -> Result<&Arc<Database>> {
-        let found = self.names.find(Space::Databases, 0, if name == "postgres" { DATABASE } else { name });
+        let found =
+            self.names.find(Space::Databases, 0, if name == DATABASE_ALIAS { DATABASE } else { name });
         found
             .and_then(|own| own.entry.database())
             .ok_or_else(|| error!(INVALID_DATABASE_NAME, "database \"{name}\" does not exist"))

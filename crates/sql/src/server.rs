@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use lg_catalog::{DATABASE, Database, Privilege};
+use lg_catalog::{DATABASE, DATABASE_ALIAS, Database, Privilege};
 use lg_catalog_store::{Spare, Store};
 use lg_mux::Net;
 use lg_query::Engine;
@@ -309,7 +309,9 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         return Err(error!(OUT_OF_MEMORY, "this node's clients have used up its memory: connect to another"));
     }
     let activity = node.sessions.add(node.host.node, &role, database, limit, address, venue.clone())?;
-    Ok(Session::new(node.clone(), venue, activity, settings))
+    let mut session = Session::new(node.clone(), venue, activity, settings);
+    session.came_by_alias = named("database") == Some(DATABASE_ALIAS);
+    Ok(session)
 }
 
 /// The administrator can enter the first one while the catalog cannot be read.

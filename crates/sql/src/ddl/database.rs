@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use lg_catalog::{DATABASE_OID, Database, Entry, Presets, Privilege, Schema};
-use lg_syntax::ast::{Name, ObjectKind, Preset};
+use lg_syntax::ast::{Commented, Define, Name, ObjectKind, Preset};
 use lg_types::{Error, Result, SqlState, error};
 use tokio::time::{Instant, sleep};
 
 use super::{Editor, check_name};
 use crate::activity::signal_backend;
 use crate::settings::{self, Settings};
-use crate::syntax::refuse;
+use crate::syntax::{Admin, GrantOn, refuse};
 use crate::system::Viewer;
 
 /// How long a database's sessions have to end, as in PostgreSQL. A client does not wait for that when it hangs up.
@@ -103,6 +103,24 @@ impl Editor<'_> {
             sleep(LEAVING_TIME / 50).await;
         }
     }
+}
+
+/// Whether it leaves all that is in the session's database alone.
+pub(super) fn defines_outside(statement: &Define) -> bool {
+    matches!(
+        statement,
+        Define::CreateDatabase { .. }
+            | Define::ConfigureDatabase { .. }
+            | Define::AlterType { kind: ObjectKind::Database, .. }
+            | Define::DropObjects { kind: ObjectKind::Database, .. }
+            | Define::Comment { on: Commented::Role(_) | Commented::Object(ObjectKind::Database, _), .. }
+    )
+}
+
+/// Likewise.
+pub(super) fn administers_outside(admin: &Admin) -> bool {
+    let Admin::Grant(grant) = admin else { return true };
+    matches!(grant.on, GrantOn::Roles(_) | GrantOn::Objects(ObjectKind::Database, ..))
 }
 
 /// Fails unless a session could start with it.

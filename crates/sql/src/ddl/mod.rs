@@ -160,6 +160,9 @@ impl Executor<'_> {
             Define::Concurrently(plain) => (&**plain, true),
             plain => (plain, false),
         };
+        if !database::defines_outside(statement) {
+            self.session.check_not_by_alias()?;
+        }
         let has_query = matches!(
             statement,
             Define::CreateTable(ast::CreateTable { query: Some(_), .. })
@@ -196,6 +199,9 @@ impl Executor<'_> {
     }
 
     pub async fn administer(&mut self, admin: &Admin) -> Result<&'static str> {
+        if !database::administers_outside(admin) {
+            self.session.check_not_by_alias()?;
+        }
         let revokes = !matches!(
             admin,
             Admin::CreateRole { .. }
@@ -244,7 +250,7 @@ impl Executor<'_> {
         let is_first = self.session.transaction.is_blank();
         // A failed statement may have left some.
         self.session.transaction.fills.clear();
-        self.begin_write("a change to the catalog").await?;
+        self.begin_change("a change to the catalog").await?;
         self.session.catch_up_draft().await?;
         let wait = self.session.patience();
         if let Some(draft) = self

@@ -247,8 +247,14 @@ impl Executor<'_> {
 
     /// As [`Session::begin_work`], for a write that has no plan.
     pub async fn begin_write(&mut self, command: &str) -> Result<()> {
+        self.session.check_not_by_alias()?;
+        self.begin_change(command).await
+    }
+
+    /// The same, for one that may concern only databases and roles.
+    pub async fn begin_change(&mut self, command: &str) -> Result<()> {
         self.session.begin_work();
-        self.session.check_writable(command)?;
+        self.session.check_not_read_only(command)?;
         self.session.txn.leases.note_write();
         self.session.confirm_rights().await?;
         self.settle_portals(false).await

@@ -41,6 +41,8 @@ pub struct Session {
     pub acting_as: Option<Arc<Role>>,
     is_admin: bool,
     pub database: Oid,
+    /// Its client asked for [`lg_catalog::DATABASE_ALIAS`], and may take that for a database of its own.
+    pub came_by_alias: bool,
     /// Its temporary schema, and the first version of the catalog that is known to have that.
     pub temporary: Option<Oid>,
     pub temporary_since: Option<u64>,
@@ -77,6 +79,7 @@ impl Session {
             node,
             is_admin: *role == *crate::ADMIN,
             database: activity.database.oid,
+            came_by_alias: false,
             temporary: None,
             temporary_since: None,
             role,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use lg_catalog::{Catalog, Privilege, Role};
+use lg_catalog::{Catalog, DATABASE, DATABASE_ALIAS, Privilege, Role};
 use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
@@ -226,6 +226,21 @@ impl Session {
     }
 
     pub fn check_writable(&self, command: &str) -> Result<()> {
+        self.check_not_by_alias().and_then(|()| self.check_not_read_only(command))
+    }
+
+    /// Comes before any change to what is in the session's database.
+    pub fn check_not_by_alias(&self) -> Result<()> {
+        if self.came_by_alias {
+            return Err(error!(READ_ONLY_TRANSACTION, "database \"{DATABASE_ALIAS}\" is read-only")
+                .with_detail(format!(
+                    "It is another name for \"{DATABASE}\". Connect to that, or to a database of your own."
+                )));
+        }
+        Ok(())
+    }
+
+    pub fn check_not_read_only(&self, command: &str) -> Result<()> {
         if self.transaction.read_only {
             return Err(error!(READ_ONLY_TRANSACTION, "cannot execute {command} in a read-only transaction"));
         } else if self.transaction.only_reads && self.transaction.has_run && self.may_write() {
