@@ -8,11 +8,7 @@ use crate::objects::{indexes, keys};
 use crate::script::{collate, column_type, generated, identity};
 
 /// The columns and constraints for the new table's list.
-pub fn elements(catalog: &Catalog, model: &Entry, like: &Like) -> Vec<String> {
-    let Some(table) = model.table() else {
-        let columns = model.view().into_iter().flat_map(|view| &view.columns);
-        return columns.map(|(name, ty)| format!("{} {}", quoted(name), catalog.type_sql(ty))).collect();
-    };
+pub fn elements(catalog: &Catalog, table: &Table, like: &Like) -> Vec<String> {
     let checks = table.checks.iter().filter(|_| like.includes("constraints"));
     let checks =
         checks.map(|own| format!("CONSTRAINT {} CHECK ({})", quoted(&own.name), own.sql(catalog, table)));

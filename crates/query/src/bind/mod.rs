@@ -7,6 +7,7 @@ mod aggregate;
 mod branch;
 mod collation;
 mod constants;
+mod declaration;
 mod defined;
 mod first;
 mod from;
@@ -95,6 +96,8 @@ struct Binder<'a> {
     notes: Option<Notes>,
     /// Only for [`Namespace::collations`].
     marks_collations: bool,
+    /// Likewise, for the sake of domains and times' precisions.
+    marks_casts: bool,
 }
 
 /// A query's plan and result. Each output is a column of the plan, or else is still untyped.
@@ -204,6 +207,7 @@ impl<'a> Binder<'a> {
             row_names: Default::default(),
             notes: None,
             marks_collations: false,
+            marks_casts: false,
         }
     }
 
@@ -389,7 +393,8 @@ impl Scope for Binder<'_> {
     }
 
     fn constrain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
-        self.within_domain(value, to)
+        let result = self.within_domain(value, to)?;
+        Ok(if self.marks_casts { self.mark_cast(result, to) } else { result })
     }
 
     fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {

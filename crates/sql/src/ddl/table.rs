@@ -1,6 +1,6 @@
 //! `CREATE TABLE` and `TRUNCATE`.
 
-use lg_catalog::{Class, Privilege, Table};
+use lg_catalog::{Class, Column, Entry, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use std::sync::Arc;
@@ -91,15 +91,9 @@ impl Editor<'_> {
     ) -> Result<Output> {
         let (bound, meanings) = self.session.bound_query(query, !create.skips_data).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
-        let mut headings = create.headings.iter().cloned();
-        for (name, ty) in bound.table_columns() {
-            self.plain_column(&mut table, headings.next().unwrap_or(name), ty)?;
-        }
-        if headings.next().is_some() {
-            return Err(error!(SYNTAX_ERROR, "too many column names were specified"));
-        }
-        let collations = Vocabulary::beside(&self.catalog).collations(query);
-        table.columns.iter_mut().zip(collations).for_each(|(column, own)| column.collation = own);
+        let declared = self.columns_for(query, &bound, &create.headings)?;
+        // As in PostgreSQL, a domain does not test the query's rows, which an outer join may have padded.
+        table.columns = declared.iter().map(|own| Column { domain: None, ..own.clone() }).collect();
         row_id_column(&mut table);
         // Its first rows are part of its creation.
         let require_lease = std::mem::take(&mut table.require_lease);
@@ -112,7 +106,8 @@ impl Editor<'_> {
         if !self.may_create(&table.name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
-        for column in &mut table.columns {
+        for (column, Column { domain, .. }) in table.columns.iter_mut().zip(declared) {
+            column.domain = domain.filter(|_| table.materialized.is_none());
             if !self.has_types_of(column) {
                 return Err(super::rebase::concurrent_change());
             }
@@ -121,6 +116,45 @@ impl Editor<'_> {
         let oid = self.new_oid();
         self.put_table(&Table { oid, require_lease, ..table });
         Ok(Output::rows(if create.skips_data { "CREATE TABLE AS" } else { "SELECT" }, count, Vec::new()))
+    }
+
+    /// Those of a table that is made to hold the rows of `query`. The first have these `headings`.
+    fn columns_for(
+        &self,
+        query: &ast::Query,
+        bound: &lg_query::Bound,
+        headings: &[String],
+    ) -> Result<Vec<Column>> {
+        let (mut table, mut headings) = (Table::new(0, Default::default()), headings.iter().cloned());
+        for (name, ty) in bound.table_columns() {
+            self.plain_column(&mut table, headings.next().unwrap_or(name), ty)?;
+        }
+        if headings.next().is_some() {
+            return Err(error!(SYNTAX_ERROR, "too many column names were specified"));
+        }
+        let namespace = Vocabulary::beside(&self.catalog);
+        table
+            .columns
+            .iter_mut()
+            .zip(namespace.collations(query))
+            .for_each(|(column, own)| column.collation = own);
+        for (column, own) in table.columns.iter_mut().zip(namespace.declarations(query)?) {
+            (column.domain, column.time_precision) = (own.domain, own.time_precision);
+        }
+        Ok(table.columns)
+    }
+
+    /// A view's own list of columns has precisions that nobody declared, which would round a table's values.
+    fn model_table(&self, model: &Entry) -> Result<Table> {
+        let Entry::View(view) = model else {
+            return Ok(Table::clone(self.catalog.table(&model.full_name())?));
+        };
+        let query = lg_syntax::query(&format!("TABLE {}", self.catalog.qualified_sql(&view.name)))?;
+        let bound = Vocabulary::beside(&self.catalog).query(&query)?;
+        Ok(Table {
+            columns: self.columns_for(&query, &bound, &[])?,
+            ..Table::new(view.oid, view.name.clone())
+        })
     }
 
     async fn create_table_like(
@@ -142,7 +176,7 @@ impl Editor<'_> {
                 .ok_or_else(|| ast::RelationKind::Table.mismatch(&model))?;
             if let ast::Define::CreateTable(copy) = parse(&format!(
                 "CREATE TABLE t ({})",
-                lg_reflect::like::elements(catalog, model, like).join(", ")
+                lg_reflect::like::elements(catalog, &self.model_table(model)?, like).join(", ")
             ))? {
                 create.columns.splice(like.place..like.place, copy.columns);
                 create.constraints.extend(copy.constraints);

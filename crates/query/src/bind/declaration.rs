@@ -1,0 +1,90 @@
+//! The domains and times' precisions that PostgreSQL would give a query's outputs. A [`Type`] has neither, so no plan
+//! that runs has any.
+
+use std::collections::BTreeMap;
+
+use lg_catalog::Oid;
+use lg_syntax::ast;
+use lg_types::Result;
+use lg_value::{Expr, Kind, Type};
+
+use super::types::column_sources;
+use super::{Binder, Namespace};
+use crate::plan::expr::{self, ONLY_ROW};
+use crate::plan::{Id, Op};
+
+/// Stands for a cast, with its result and both parts of its declaration.
+const CAST: usize = ONLY_ROW - 2;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Declaration {
+    pub domain: Option<Oid>,
+    pub time_precision: Option<u8>,
+}
+
+impl Namespace<'_> {
+    /// One for each output.
+    pub fn declarations(self, query: &ast::Query) -> Result<Vec<Declaration>> {
+        // The marks may keep a valid query from binding.
+        declarations(self, query, true).or_else(|_| declarations(self, query, false))
+    }
+}
+
+fn declarations(namespace: Namespace, query: &ast::Query, marks_casts: bool) -> Result<Vec<Declaration>> {
+    let mut binder = Binder { marks_casts, ..Binder::new(namespace) };
+    binder.foresee_whole_rows(query);
+    let (_, root) = binder.settled_query(query)?;
+    let mut columns = BTreeMap::new();
+    for op in binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()) {
+        let Op::Scan(scan) = op else { continue };
+        columns.extend(scan.columns.iter().map(|(column, position)| {
+            let lg_catalog::Column { domain, time_precision, .. } =
+                binder.tables[scan.table].columns[*position];
+            (column.id, Declaration { domain, time_precision })
+        }));
+    }
+    for (id, sources) in column_sources(&root.plan, &binder.shared) {
+        let declaration = common(&sources, &columns);
+        columns.entry(id).or_insert(declaration);
+    }
+    Ok(root.columns.iter().map(|column| derive(&column.expr(), &columns)).collect())
+}
+
+impl Binder<'_> {
+    pub(super) fn mark_cast(&self, result: Expr, to: &ast::TypeName) -> Expr {
+        let domain = to.name.user_type(self.catalog).and_then(|own| Some((own.oid, own.domain()?)));
+        let digits = domain.map_or(lg_bind::time_precision(to), |(_, own)| own.value.time_precision);
+        let parts = [domain.map(|(oid, _)| i64::from(oid)), digits.map(i64::from)];
+        if parts == [None; 2] {
+            return result;
+        }
+        let [domain, digits] = parts.map(|part| Expr::constant(part, Type::Int8));
+        Expr::new(Kind::External(CAST), result.ty.clone(), vec![result, domain, digits])
+    }
+}
+
+/// What all of them have.
+fn common<'a>(all: impl IntoIterator<Item = &'a Expr>, columns: &BTreeMap<Id, Declaration>) -> Declaration {
+    let shared = |a: Declaration, b: Declaration| Declaration {
+        domain: a.domain.filter(|_| a.domain == b.domain),
+        time_precision: a.time_precision.filter(|_| a == b),
+    };
+    all.into_iter().map(|value| derive(value, columns)).reduce(shared).unwrap_or_default()
+}
+
+fn derive(value: &Expr, columns: &BTreeMap<Id, Declaration>) -> Declaration {
+    let number = |part| expr::as_constant(part)?.as_int();
+    match (&value.kind, &value.args[..]) {
+        (Kind::External(CAST), [_, domain, digits]) => Declaration {
+            domain: number(domain).map(|oid| oid as Oid),
+            time_precision: number(digits).map(|digits| digits as u8),
+        },
+        (Kind::Column(id), _) => columns.get(id).copied().unwrap_or_default(),
+        (Kind::External(ONLY_ROW), [_, only]) => derive(only, columns),
+        (Kind::Coalesce, options) => common(options, columns),
+        (Kind::Case, [branches @ .., otherwise]) | (Kind::Switch, [_, branches @ .., otherwise]) => {
+            common(branches.iter().skip(1).step_by(2).chain([otherwise]), columns)
+        }
+        _ => Declaration::default(),
+    }
+}

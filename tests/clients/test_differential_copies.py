@@ -1,0 +1,28 @@
+"""A table that is made from a query or a view has the columns that PostgreSQL gives it."""
+
+from twins import assert_alike, scripts
+
+SHOWN = """SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+  WHERE attrelid = 'copy'::regclass AND attnum > 0 ORDER BY attnum ¦ DROP TABLE copy"""
+MADE = """CREATE DOMAIN price AS numeric(10, 2) NOT NULL CHECK (VALUE >= 0) ¦ CREATE DOMAIN unit AS text DEFAULT 'EUR'
+CREATE TABLE t (net price, u unit, at timestamptz(0), n numeric) ¦ INSERT INTO t VALUES (1, 'x', '2027-01-01', 1)"""
+
+SCRIPTS = f"""
+from a query
+{MADE}
+CREATE TABLE copy AS SELECT n::price a, 'x'::unit b, at::time(2) c, net + 1 d, coalesce(net, net) e, coalesce(net, n) f,
+  (SELECT u FROM t) g FROM t ¦ {SHOWN}
+CREATE TABLE copy AS SELECT net, at FROM t UNION ALL SELECT n, at FROM t ¦ {SHOWN}
+CREATE TABLE copy AS WITH w AS MATERIALIZED (TABLE t) SELECT net, max(at) FROM w GROUP BY net ¦ {SHOWN}
+CREATE TABLE copy AS SELECT b.net FROM t a LEFT JOIN t b ON false ¦ TABLE copy ¦ {SHOWN}
+
+from a view
+{MADE}
+CREATE VIEW v AS SELECT *, 0.0 AS discount, net * 2 AS twice, n::numeric(5, 1) AS short FROM t
+CREATE TABLE copy AS TABLE v ¦ {SHOWN} ¦ CREATE TABLE copy (LIKE v) ¦ {SHOWN}
+"""
+
+
+@scripts(SCRIPTS)
+def test_scripts(script, url, postgres_url):
+    assert_alike(script, url, postgres_url)
