@@ -1,6 +1,7 @@
 //! Which expressions give the same value for the same row, in every session and at every time.
 
-use crate::{Expr, Kind, Type};
+use crate::typing::Typer;
+use crate::{Expr, Kind, Type, Value, Zone};
 
 impl Type {
     fn is_dated(&self) -> bool {
@@ -17,9 +18,32 @@ impl Type {
     }
 }
 
+impl Typer {
+    /// For the only expression that it has built.
+    pub fn is_immutable(&self, value: &Expr) -> bool {
+        value.is_immutable() && !self.has_passing_constant
+    }
+}
+
 impl Expr {
     pub fn is_immutable(&self) -> bool {
         !self.any(&mut Expr::step_is_mutable)
+    }
+
+    /// It may take a zone's abbreviation, which means something else in [some sessions](Zone::has_usual_abbreviations).
+    /// PostgreSQL calls it immutable all the same.
+    pub fn may_abbreviate_zone(&self) -> bool {
+        self.any(&mut |part| match (&part.kind, &part.args[..]) {
+            (Kind::Call(function), [zone, _] | [_, _, zone])
+                if matches!((function.name(), part.args.len()), ("timezone", 2) | ("date_trunc", 3)) =>
+            {
+                match &zone.kind {
+                    Kind::Const(Value::Text(name)) => Zone::pinned(name) != *name,
+                    _ => zone.ty.is_string(),
+                }
+            }
+            _ => false,
+        })
     }
 
     fn step_is_mutable(&self) -> bool {
@@ -35,6 +59,7 @@ impl Expr {
             Kind::Call(function) if function.is_volatile() => true,
             Kind::Call(function) => match (function.name(), self.args.len()) {
                 (_, 0) => self.ty.is_dated(),
+                ("enum_first" | "enum_last" | "enum_range" | "pg_typeof", _) => true,
                 ("age", 1) | ("to_char" | "to_date" | "to_timestamp", 2) => true,
                 ("timezone" | "round_time", 2) | ("to_timestamp", 1) | ("date_trunc", 3) => false,
                 (

@@ -26,6 +26,8 @@ pub struct Typer {
     pub has_narrowed: bool,
     /// Quoted dates and times that the default session cannot read, wherever they stood.
     pub doubtful: Vec<Expr>,
+    /// A call has become a constant that holds only for now, as the database's name does.
+    pub has_passing_constant: bool,
 }
 
 impl Expr {

@@ -1,5 +1,6 @@
 //! Expressions over a single row, whose columns they name by position: defaults, checks and the like.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use lg_catalog::{Check, Definition, Index, Indexed, Table};
@@ -42,13 +43,15 @@ impl Namespace<'_> {
 
     /// `index` need not be among the table's yet.
     pub fn index(self, table: &Table, index: &Index) -> Result<Arc<BoundIndex>> {
+        let is_mutable = Cell::new(false);
         let bind = |definition: &Definition, finish: fn(&mut Typer, Expr) -> Result<Expr>| {
             let (written, typer) = (
                 lg_syntax::expression(&definition.sql_in(self.catalog, Some(table)))?,
                 &mut Typer::default(),
             );
-            self.scalar(typer, Some(table), &written, "index expressions")
-                .and_then(|bound| finish(typer, bound))
+            let bound = self.scalar(typer, Some(table), &written, "index expressions")?;
+            is_mutable.set(is_mutable.get() || !typer.is_immutable(&bound));
+            finish(typer, bound)
         };
         let values = index.keys.iter().map(|key| match &key.value {
             Indexed::Column(position) => Ok(Expr::column(*position, key.ty(table).clone())),
@@ -56,7 +59,9 @@ impl Namespace<'_> {
         });
         let predicate =
             index.predicate.as_ref().map(|own| bind(own, |typer, bound| typer.condition(bound, "WHERE")));
-        Ok(Arc::new(BoundIndex::new(table, index, values.collect::<Result<_>>()?, predicate.transpose()?)))
+        let mut bound = BoundIndex::new(table, index, values.collect::<Result<_>>()?, predicate.transpose()?);
+        bound.is_mutable = is_mutable.get();
+        Ok(Arc::new(bound))
     }
 
     pub fn indexes(self, table: &Table) -> Result<Vec<Arc<BoundIndex>>> {

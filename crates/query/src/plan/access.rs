@@ -23,6 +23,8 @@ pub struct Access {
     pub(super) paths: Vec<Path>,
     /// A partial index has those rows only if these hold.
     pub(super) provisos: Vec<Proviso>,
+    /// Its index's entries go by the usual meaning of an abbreviation.
+    pub(super) abbreviates_zone: bool,
     /// Its lists may make more keys than it is worth reading.
     pub multiplies: bool,
     /// They reach no other row.
@@ -100,12 +102,13 @@ impl Access {
 
     /// It serves every execution, so it needs no other way to fall back on.
     pub fn is_sure(&self) -> bool {
-        self.provisos.is_empty() && !self.multiplies
+        self.provisos.is_empty() && !self.multiplies && !self.abbreviates_zone
     }
 
     /// Whether its index has all rows that this execution asks for.
     pub fn applies(&self, env: &dyn Env) -> Result<bool> {
-        self.provisos.iter().try_fold(true, |all, proviso| Ok(all && proviso.holds(env)?))
+        let reads_alike = !self.abbreviates_zone || env.context().zone.has_usual_abbreviations();
+        self.provisos.iter().try_fold(reads_alike, |all, proviso| Ok(all && proviso.holds(env)?))
     }
 
     /// It names one key of the table itself.

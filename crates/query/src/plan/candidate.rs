@@ -52,6 +52,7 @@ fn alternatives(condition: &Expr, own: &Ids) -> Vec<Expr> {
 impl Known<'_> {
     /// `None` if the index may lack some of the rows.
     fn access(&self, index: Option<&Arc<BoundIndex>>, multiplies: bool) -> Option<Access> {
+        index.is_none_or(|own| !own.is_mutable).then_some(())?;
         let Facts { conditions, own } = self.facts;
         let predicate = index.and_then(|own| own.predicate.as_ref()).map(|own| self.scan.numbered(own));
         let provisos = predicate.as_ref().map_or(Some(Vec::new()), |own| self.facts.prove(own))?;
@@ -73,6 +74,7 @@ impl Known<'_> {
             index: index.cloned(),
             paths,
             provisos,
+            abbreviates_zone: index.is_some_and(|own| own.exprs().any(Expr::may_abbreviate_zone)),
             multiplies,
             exact: unserved.into_iter().all(is_implied),
             covers: index.is_some_and(|index| self.scan.is_covered_by(index)),

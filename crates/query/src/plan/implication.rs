@@ -51,7 +51,11 @@ fn with_constants<'a, T>(
 ) -> Option<T> {
     let varies =
         |part: &Expr| matches!(part.kind, Kind::Param(_) | Kind::Column(_)) || part.is_unread_literal();
-    tests.all(|test| test.value.is_immutable() && !test.value.any(&mut { varies })).then_some(())?;
+    tests
+        .all(|test| {
+            test.value.is_immutable() && !test.value.may_abbreviate_zone() && !test.value.any(&mut { varies })
+        })
+        .then_some(())?;
     work(&Inputs { row: &[], params: &[], context: &Context::default() }).ok()
 }
 

@@ -27,6 +27,9 @@ pub struct BoundIndex {
     pub is_unique: bool,
     /// As [`Index::columns_read`].
     pub columns_read: Vec<usize>,
+    /// Its entries may not be those that it would compute now. 0.4.0 allowed some such indexes.
+    #[serde(skip)]
+    pub is_mutable: bool,
     nulls_clash: bool,
     included: Vec<usize>,
     /// The columns of the row that an entry tells, by their positions.
@@ -89,6 +92,7 @@ impl BoundIndex {
             predicate,
             is_unique: index.is_unique(),
             columns_read: Vec::from_iter(index.columns_read()),
+            is_mutable: false,
             nulls_clash: index.nulls_clash,
             included: index.included.clone(),
             told,

@@ -206,6 +206,7 @@ pub fn bind(
     args: &mut Vec<Argument>,
 ) -> Result<Option<Expr>> {
     if let Some(constant) = constant(name, catalog).filter(|_| args.is_empty()) {
+        typer.has_passing_constant = true;
         return Ok(Some(constant));
     }
     let mut overloads = FUNCTIONS.iter().enumerate().filter(|(_, function)| function.name == name).peekable();

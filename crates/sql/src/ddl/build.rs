@@ -122,7 +122,9 @@ impl Build {
         let (gateway, crew, layout) = (&self.gateway.clone(), &self.crew.clone(), &self.layout.clone());
         let (storage, since) = (self.storage(), &self.snapshot.clone());
         let next = &persist(|| gateway.kept_snapshot(storage.id)).await?;
-        let read = BTreeSet::from_iter(self.fills.iter().flat_map(|(index, ..)| index.columns_read()));
+        let mut read = BTreeSet::from_iter(self.fills.iter().flat_map(|(index, ..)| index.columns_read()));
+        // Even an index that reads no column has an entry for each row.
+        read.insert(self.table.key[0]);
         let columns = &Vec::from_iter(read)[..];
         let changed_in = |range: KeyRange| async move {
             match persist(|| gateway.written(storage, &range, [since.at(), next.at()])).await? {
@@ -177,11 +179,10 @@ impl Build {
 
     /// Its finished fill for an index like `wanted`, if it has one.
     pub fn take(&mut self, table: &Table, wanted: &Index) -> Option<Fill> {
-        let position = self
-            .fills
-            .iter()
-            .position(|(own, ..)| own.is_like(wanted))
-            .filter(|_| table.id == self.table.id)?;
+        let has_its_type =
+            |at: usize| self.table.columns.get(at).is_some_and(|own| own.ty == table.columns[at].ty);
+        (table.id == self.table.id && wanted.columns_read().into_iter().all(has_its_type)).then_some(())?;
+        let position = self.fills.iter().position(|(own, ..)| own.is_like(wanted))?;
         Some(self.fills.remove(position).2)
     }
 }
@@ -225,6 +226,13 @@ impl Editor<'_> {
                 Err(replaced) if replaced.state == SqlState::STALE_PLAN => {}
                 // A transaction that is still open may be removing one of the two.
                 Err(clash) if clash.state == SqlState::UNIQUE_VIOLATION && build.is_small => {}
+                // A large table is not read under its lease, so it only waits for those transactions.
+                Err(clash) if clash.state == SqlState::UNIQUE_VIOLATION && starts == 1 => {
+                    let mut courtesy = self.courtesy();
+                    while !self.lease_courteously(table.id, &mut courtesy).await? {}
+                    self.give_way().await;
+                    continue;
+                }
                 Err(error) => return Err(error),
             }
             break;

@@ -201,7 +201,9 @@ impl Editor<'_> {
         // The expression may call for a sequence that this statement made.
         self.publish();
         self.replace_storage_to_fill(old, table).await?;
-        let (mut rows, (writing, arguments)) = (self.rows(old).await?, self.writing(table)?);
+        let (mut rows, (mut writing, arguments)) = (self.rows(old).await?, self.writing(table)?);
+        // A value that is stored already is only converted.
+        writing.generated.retain(|(position, _)| *position >= old.columns.len());
         let is_dropped = |at: &usize| table.columns[*at].hidden && !table.key.contains(at);
         let dropped: Vec<_> = (0..table.columns.len()).filter(is_dropped).collect();
         while let Some(page) = rows.next().await? {

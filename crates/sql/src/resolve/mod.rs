@@ -10,6 +10,7 @@ mod upgrade;
 mod view;
 
 use lg_catalog::{Catalog, Column, Definition, Part, Table};
+use lg_query::plan::BoundIndex;
 use lg_syntax::ast::{self, Span};
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
@@ -59,14 +60,9 @@ impl Resolver<'_> {
     }
 
     pub fn generated(self, written: &str, table: &Table, column: &Column) -> Result<Definition> {
-        let invalid = |message: String| Error::new(SqlState(*b"42P17"), message);
         let (definition, sources) = self.scalar(written, Some(table), |typer, value| {
             let value = typer.assign(value, &column.name, &column.ty)?;
-            if value.is_immutable() {
-                Ok(value)
-            } else {
-                Err(invalid("generation expression is not immutable".into()))
-            }
+            self.check_immutable(typer, &value, "generation expression is not immutable").map(|()| value)
         })?;
         match sources.iter().map(|&at| &table.columns[at]).find(|source| source.generated.is_some()) {
             Some(Column { name, .. }) => Err(invalid(format!(
@@ -82,9 +78,22 @@ impl Resolver<'_> {
         let (definition, _) = self.scalar(written, Some(table), |typer, value| {
             let value = if is_predicate { typer.condition(value, "WHERE") } else { typer.settle(value) }?;
             ty.clone_from(&value.ty);
-            check_indexable(&value).map(|()| value)
+            self.check_immutable(typer, &value, MUTABLE_INDEX).map(|()| value)
         })?;
         Ok((definition, ty))
+    }
+
+    /// A backup must restore, whatever its release allowed.
+    fn check_immutable(self, typer: &Typer, value: &Expr, message: &str) -> Result<()> {
+        match self.origin {
+            Origin::Statement(_) if !typer.is_immutable(value) => Err(invalid(message.into())),
+            Origin::Statement(Context { zone, .. }) if value.may_abbreviate_zone() && !zone.has_usual_abbreviations() => {
+                Err(invalid(message.into()).with_detail(format!(
+                    "The time zone {zone} gives abbreviations its own meanings. Name the zone in full, or SET TimeZone = UTC for the usual ones."
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// `finish` gives the bound expression the type that its place calls for.
@@ -130,9 +139,20 @@ impl Resolver<'_> {
     }
 }
 
-pub fn check_indexable(value: &Expr) -> Result<()> {
-    let message = "functions in an index's expression or predicate must be immutable";
-    if value.is_immutable() { Ok(()) } else { Err(Error::new(SqlState(*b"42P17"), message)) }
+const MUTABLE_INDEX: &str = "functions in an index's expression or predicate must be immutable";
+
+pub fn check_indexable(index: &BoundIndex) -> Result<()> {
+    match index.is_mutable {
+        true => {
+            Err(invalid(MUTABLE_INDEX.into())
+                .with_detail(format!("Drop the index \"{}\" first.", index.name)))
+        }
+        false => Ok(()),
+    }
+}
+
+fn invalid(message: String) -> Error {
+    Error::new(SqlState(*b"42P17"), message)
 }
 
 fn refuse_parameters(tree: &impl ast::Walk) -> Result<()> {

@@ -6,7 +6,7 @@ use chrono::{DateTime, Offset, TimeZone};
 use chrono_tz::{OffsetComponents, OffsetName, TZ_VARIANTS, Tz};
 use lg_types::Result;
 
-use super::zone::within_rules;
+use super::zone::{ABBREVIATIONS, within_rules};
 use super::{Civil, DAY, Zone};
 
 /// What a name in a timestamp or after `AT TIME ZONE` stands for.
@@ -70,6 +70,14 @@ impl ZoneName {
             ZoneName::Zone(_) => Ok(instant),
             ZoneName::Abbreviation(..) => self.at(instant).to_instant(local),
         }
+    }
+}
+
+impl Zone {
+    /// Whether its sessions read each abbreviation that all sessions know as the others do.
+    pub fn has_usual_abbreviations(self) -> bool {
+        let Zone::Named(zone) = self else { return true };
+        ABBREVIATIONS.iter().all(|(name, hours)| named(zone, name).all(|own| own.seconds == hours * 3600))
     }
 }
 

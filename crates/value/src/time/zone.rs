@@ -21,7 +21,7 @@ pub enum Zone {
 }
 
 /// Abbreviations name one offset all year, also where a zone has the same name. In hours.
-const ABBREVIATIONS: [(&str, i32); 23] = [
+pub(super) const ABBREVIATIONS: [(&str, i32); 23] = [
     ("ut", 0),
     ("uct", 0),
     ("zulu", 0),
