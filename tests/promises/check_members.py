@@ -23,7 +23,7 @@ def check(record: Record) -> Violations:
             yield "finalized-early", str(op)
     for step in record.of("handover"):
         for op in record.ops:
-            meanwhile = step.start < op.start < op.end < step.end and op.node != step.node
+            meanwhile = step.start < op.start < step.end and op.node != step.node
             if meanwhile and op.outcome in ("40003", "58000", "72000") and op.end - op.start < LONG_READ:
                 yield "restart-failed-request", f"{op} during {step}"
     for op in record.ok("earlier"):

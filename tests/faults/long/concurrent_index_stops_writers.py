@@ -63,8 +63,8 @@ async def main():
         assert all(task.cancel() for task in updates), [task.exception() for task in updates if task.done()]
         await asyncio.sleep(1)
         # A lock under a limit reads through the index however many rows it finds.
-        listed = await ask(c, 1, "SELECT id FROM t WHERE customer < 1000 ORDER BY customer, id LIMIT 999999 FOR SHARE")
-        stored = await ask(c, 1, "SELECT id FROM t WHERE customer + 0 < 1000 ORDER BY customer + 0, id")
+        listed = await ask(c, 1, "SELECT id FROM t WHERE customer < 20000 ORDER BY customer, id LIMIT 999999 FOR SHARE")
+        stored = await ask(c, 1, "SELECT id FROM t WHERE customer + 0 < 20000 ORDER BY customer + 0, id")
         if listed != stored:
             print("they differ:", str(listed)[:200], str(stored)[:200], len(listed), len(stored))
         got += [await ask(c, 1, "SELECT count(*) FROM t"), listed == stored, max(waits) < 5]

@@ -58,10 +58,11 @@ async def lose(c, zone, how):
 
 
 with cluster("--split-kib 1024", 12) as c:
-    assert asyncio.run(ask(c, 1, "CREATE TABLE t (id bigint PRIMARY KEY, v int, note text)")) == []
-    for first in range(0, ROWS, ROWS // 10):
-        rows = f"SELECT g, 0, repeat(md5(g::text), 8) FROM generate_series({first}, {first + ROWS // 10 - 1}) g"
-        assert (got := asyncio.run(ask(c, 1, f"INSERT INTO t {rows}", 100))) == [], got
+    for sql in (
+        "CREATE TABLE t (id bigint PRIMARY KEY, v int, note text)",
+        f"INSERT INTO t SELECT g, 0, repeat(md5(g::text), 8) FROM generate_series(0, {ROWS - 1}) g",
+    ):
+        assert (got := asyncio.run(ask(c, 1, sql, 300))) == [], got
     if harness.BIN != NEW:
         c.stop()
         harness.BIN = NEW
