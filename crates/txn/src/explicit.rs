@@ -26,7 +26,7 @@ pub enum LeaseName {
 }
 
 impl LeaseName {
-    pub(crate) fn token(&self) -> Token {
+    pub fn token(&self) -> Token {
         let (LeaseName::Token(token) | LeaseName::Keyed(.., token)) = self;
         *token
     }

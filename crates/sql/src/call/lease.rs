@@ -216,13 +216,15 @@ impl Executor<'_> {
             [] => None,
             [own] => Some(LeaseName::Token(token(own)?)),
             [table, .., own] => {
-                let table = leased.insert(self.leased_table(table, None).await?);
+                let privilege = (request.call == Call::Renew).then_some(Privilege::Update);
+                let table = leased.insert(self.leased_table(table, privilege).await?);
                 Some(LeaseName::Keyed(table.id, request.key(table)?.0, token(own)?))
             }
         };
         self.attempt.acted = true;
         if request.call == Call::Renew {
             self.session.venue.renews();
+            self.session.check_may_renew(name.as_ref().map(LeaseName::token))?;
         }
         match (request.call, name) {
             (Call::Renew, Some(name)) => self.session.txn.renew(name).await.map(|()| Value::Bool(true)),

@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Oid, Space, Table};
+use lg_catalog::{Catalog, Oid, Privilege, Space, Table};
 use lg_txn::{Heir, Leases};
-use lg_types::{Host, TableId, error};
+use lg_types::{Host, Result, TableId, Token, error};
 use lg_value::Type;
 
 /// A table in which the connection may have attached leases, as it was when it took them.
@@ -90,6 +90,21 @@ impl LeasedTables {
             }
             leases.pass_on(storage, &heirs);
         }
+    }
+}
+
+impl super::Session {
+    /// For one of its attached leases, or else all. A renewal must not wait, so it goes by the rights that the node knows.
+    pub fn check_may_renew(&self, only: Option<Token>) -> Result<()> {
+        let (catalog, leases) = (&self.node.store.known().catalog, &self.txn.leases);
+        let is_renewed = |storage: &TableId| match only {
+            Some(token) => leases.get(token).is_some_and(|lease| lease.table == *storage),
+            None => leases.has_any_in(*storage),
+        };
+        let renewed = self.leased.0.iter().map(|own| own.storage).filter(is_renewed);
+        renewed
+            .filter_map(|storage| catalog.table_in(storage))
+            .try_for_each(|table| catalog.check_privilege(&self.role, &table.name, Privilege::Update))
     }
 }
 
