@@ -53,7 +53,17 @@ class Orders:
     def __init__(self, urls: list[str]) -> None:
         nodes = [conninfo_to_dict(url) for url in urls]
         hosts, ports = (",".join(str(node[part]) for node in nodes) for part in ("host", "port"))
-        any_node = make_conninfo(urls[0], host=hosts, port=ports, load_balance_hosts="random", connect_timeout=2)
+        any_node = make_conninfo(
+            urls[0],
+            host=hosts,
+            port=ports,
+            load_balance_hosts="random",
+            connect_timeout=2,
+            # A machine that loses power closes no connection.
+            tcp_user_timeout=5000,
+            keepalives_idle=2,
+            keepalives_interval=1,
+        )
         self.pool = ConnectionPool(any_node, min_size=8, kwargs={"autocommit": True}, open=True)
         self.retrying(lambda db: db.execute(SCHEMA))
 

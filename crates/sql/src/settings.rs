@@ -51,7 +51,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("IntervalStyle", "postgres", Rule::Acts),
     ("jit", "off", Rule::Hint),
     ("lc_collate", "C", Rule::ReadOnly),
-    ("lc_ctype", "C.UTF-8", Rule::ReadOnly),
+    ("lc_ctype", "C", Rule::ReadOnly),
     ("leasegrid.database", "", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
     ("leasegrid.restoring", "off", Rule::Acts),

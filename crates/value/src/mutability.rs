@@ -56,6 +56,8 @@ impl Expr {
             Kind::Cast(_) => {
                 is_zoned || has(Type::has_mutable_text) && has(|ty| ty.element().unwrap_or(ty).is_string())
             }
+            // It casts its first argument to the type of its second.
+            Kind::NullIf => is_zoned && self.args[0].ty != self.args[1].ty,
             Kind::Call(function) if function.is_volatile() => true,
             Kind::Call(function) => match (function.name(), self.args.len()) {
                 (_, 0) => self.ty.is_dated(),

@@ -134,8 +134,10 @@ async fn the_console_needs_a_login_and_shows_markup_as_text() {
     let (holder, waiter, analyst) =
         (cluster.connect(2).await, cluster.connect(3).await, cluster.connect(4).await);
     holder.batch_execute("CREATE TABLE tags (name text PRIMARY KEY)").await.unwrap();
-    holder.execute("SELECT lease_acquire('tags', $1::text, ttl => '300s')", &[&MARKUP]).await.unwrap();
-    tokio::spawn(async move { waiter.execute("INSERT INTO tags VALUES ($1)", &[&MARKUP]).await });
+    // With one space it would be another key.
+    let key = || format!("two  {MARKUP}");
+    holder.execute("SELECT lease_acquire('tags', $1::text, ttl => '300s')", &[&key()]).await.unwrap();
+    tokio::spawn(async move { waiter.execute("INSERT INTO tags VALUES ($1)", &[&key()]).await });
     let endless = format!(
         "SELECT count(*) AS \"{MARKUP}\" FROM generate_series(1, 1000000000000) AS i WHERE i % 7 = 0"
     );
@@ -149,7 +151,7 @@ async fn the_console_needs_a_login_and_shows_markup_as_text() {
 
     browser.log_in_to(&cluster);
     browser.see("body", "All data is writable");
-    browser.see("#contended", MARKUP);
+    browser.see("#contended", &key());
     browser.see("#queries", MARKUP);
     browser.see("#traffic", "exchange");
     browser.see("#nodes h3", MARKUP);

@@ -196,10 +196,10 @@ impl Binder<'_> {
             ("sum", [arg]) if adds(arg) => self.sum(call, arg.clone()),
             ("avg", [arg]) if adds(arg) => self.average(call, arg)?,
             ("min" | "max", [arg]) if arg.ty.is_ordered() && !matches!(arg.ty, Type::Bool | Type::Uuid) => {
-                let arg = if let Type::Varchar(_) | Type::Name = arg.ty {
-                    expr::cast(arg.clone(), &Type::Text)
-                } else {
-                    arg.clone()
+                let arg = match arg.ty {
+                    Type::Varchar(_) | Type::Name => expr::cast(arg.clone(), &Type::Text),
+                    Type::Cidr => expr::cast(arg.clone(), &Type::Inet),
+                    _ => arg.clone(),
                 };
                 let ty = arg.ty.clone();
                 self.reduce(call, if name == "min" { Reduce::Min } else { Reduce::Max }, vec![arg], ty)

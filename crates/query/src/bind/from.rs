@@ -258,6 +258,9 @@ impl Binder<'_> {
             found => found.unwrap_or_else(|_| lg_catalog::FullName::new(0, &written.name)),
         };
         let is_hidden = catalog.has_relation(&name) && self.namespace().is_system_table(written);
+        if is_hidden && !self.in_view {
+            super::types::check_not_before_system(catalog, lg_catalog::Space::Relations, &name)?;
+        }
         // In 0.1.0 and 0.2.0 the user's came first.
         if !is_hidden || self.typer.keeps_old_rule() {
             if catalog.has_relation(&name) && !self.in_view && !self.relations.contains(&name) {

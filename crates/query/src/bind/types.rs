@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lg_catalog::Catalog;
+use lg_catalog::{Catalog, Space};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Expr, Kind, Type};
@@ -13,6 +13,9 @@ use crate::plan::{Aggregate, Column, Held, Id, Ids, Op, Plan, Reduce, Rooted, So
 
 /// As [`lg_bind::data_type`], also for users' types. In PostgreSQL each table and view also names a type, which is refused here.
 pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
+    if written.name.bare().is_some_and(lg_value::missing::is_type) {
+        check_not_before_system(catalog, Space::Types, &written.name.name)?;
+    }
     if let Some(own) = written.name.user_type(catalog) {
         if !written.modifiers.is_empty() {
             return Err(error!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", own.name));
@@ -26,6 +29,18 @@ pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
         }
         _ => cause,
     })
+}
+
+/// For a bare name that `pg_catalog` has. Stored definitions have such names too, so no path can give them another meaning.
+pub(super) fn check_not_before_system(catalog: &Catalog, space: Space, name: &str) -> Result<()> {
+    let search = &catalog.search;
+    let before = search.path().take(search.path().position(|item| item == "pg_catalog").unwrap_or(0));
+    let mut schemas = before.filter_map(|item| catalog.schema_in_path(search, item));
+    match schemas.find(|schema| matches!(catalog.find(search, space, &[&schema.name], name), Ok(Some(_)))) {
+        Some(schema) => Err(Error::unsupported(format_args!("hiding pg_catalog.{name} by search_path"))
+            .with_detail(format!("Write {}.{name} or pg_catalog.{name}.", schema.name))),
+        None => Ok(()),
+    }
 }
 
 /// The values that each column takes, if they are plain to see. A column has a higher number than those that it is made from.

@@ -78,7 +78,10 @@ impl<'a> Partition<'a> {
             Err(cause)
                 if [SqlState::NUMERIC_OUT_OF_RANGE, SqlState::DATETIME_OVERFLOW].contains(&cause.state) =>
             {
-                None
+                // A float's edge becomes an infinity, beyond which NaN lies.
+                let infinity =
+                    if offset.behind == key.descending { f64::INFINITY } else { f64::NEG_INFINITY };
+                matches!(own, Value::Float(_)).then_some(Value::Float(infinity))
             }
             Err(cause) => return Err(cause),
         };

@@ -5,7 +5,9 @@ use lg_types::Result;
 use super::{Parser, unsupported};
 use crate::ast::{Command, Define, Name, ObjectKind, Preset, TypeChange};
 
-const C_LOCALES: &[&str] = &["c", "posix", "c.utf-8", "c.utf8"];
+const C_LOCALES: &[&str] = &["c", "posix"];
+/// `C.UTF-8` sorts as `C` does, but knows more letters.
+const C_ORDERS: &[&str] = &["c", "posix", "c.utf-8", "c.utf8"];
 
 /// A database's options, each with the values that all databases have.
 const FIXED_OPTIONS: [(&str, &[&str]); 12] = [
@@ -14,7 +16,7 @@ const FIXED_OPTIONS: [(&str, &[&str]); 12] = [
     ("connection limit", &["-1"]),
     ("encoding", &["utf8", "utf-8", "unicode"]),
     ("is_template", &["false"]),
-    ("lc_collate", C_LOCALES),
+    ("lc_collate", C_ORDERS),
     ("lc_ctype", C_LOCALES),
     ("locale", C_LOCALES),
     ("locale_provider", &["libc", "builtin"]),
