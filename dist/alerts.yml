@@ -2,6 +2,11 @@
 groups:
   - name: leasegrid
     rules:
+      - alert: LeasegridClusterDown
+        expr: max by (job) (max_over_time(leasegrid_links[1d])) unless max by (job) (leasegrid_links)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node answers."}
       - alert: LeasegridNoLeader
         expr: min by (job) (leasegrid_nodes{state="unknown"}) > 0
         for: 1m
@@ -47,6 +52,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not check its files in time."}
+      - alert: LeasegridArchiveLags
+        expr: max by (job) (leasegrid_archive_lag_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Commits do not reach the archive. Is leasegrid archive follow running?"}
       - alert: LeasegridRenewalsSlow
         expr: 1 - rate(leasegrid_renewal_seconds_bucket{le="0.2"}[5m])
           / ignoring (le) rate(leasegrid_renewal_seconds_count[5m]) > 0.01

@@ -3,6 +3,27 @@ rule_files: [../dist/alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'leasegrid_links{job="well", instance="a"}', values: 7+0x100}
+      - {series: 'leasegrid_links{job="well", instance="b"}', values: 7+0x10}
+      - {series: 'leasegrid_links{job="ill", instance="a"}', values: 7+0x10}
+    alert_rule_test:
+      - alertname: LeasegridClusterDown
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {job: ill, severity: critical}
+            exp_annotations: {summary: "No node answers."}
+  - interval: 1m
+    input_series:
+      - {series: 'leasegrid_archive_lag_seconds{job="well", instance="a"}', values: 3+0x100}
+      - {series: 'leasegrid_archive_lag_seconds{job="ill", instance="a"}', values: 0+60x100}
+    alert_rule_test:
+      - alertname: LeasegridArchiveLags
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {job: ill, severity: critical}
+            exp_annotations: {summary: "Commits do not reach the archive. Is leasegrid archive follow running?"}
+  - interval: 1m
+    input_series:
       - {series: 'leasegrid_nodes{job="well", instance="a", state="unknown"}', values: 0+0x100}
       - {series: 'leasegrid_nodes{job="ill", instance="a", state="unknown"}', values: 8+0x100}
     alert_rule_test:

@@ -6,10 +6,12 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import urllib.request
 from contextlib import ExitStack, contextmanager, suppress
 from http.client import HTTPException
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import psycopg
@@ -308,6 +310,29 @@ def test_a_damaged_missing_or_foreign_file_is_named_and_changes_nothing(shared, 
     assert "not empty" in Archive(tmp_path).refuses("backup", cluster=shared)
 
 
+def test_a_damaged_file_is_neither_inherited_nor_all_that_pruning_leaves(shared, db, archive):
+    def damage(file):
+        file.write_bytes(file.read_bytes()[::-1])
+
+    before = load(db)
+    archive("backup", cluster=shared)
+    for file in archive.files():
+        damage(file)
+    archive("backup", cluster=shared)
+    archive("restore", "--table", "t", "--as", "copy", cluster=shared)
+    assert digest(db, "copy") == before
+    damage(file := archive.files("000002/*.rows")[0])
+    assert file.name in archive.refuses("prune", "--keep", 1)
+
+
+def test_a_restore_does_not_grant_on_public_again(shared, db, archive):
+    each(db, "CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk")
+    archive("backup", cluster=shared)
+    db.execute("REVOKE CREATE ON SCHEMA public FROM clerk")
+    archive("restore", ANY_TOKENS, cluster=shared)
+    assert db.execute("SELECT has_schema_privilege('clerk', 'public', 'create')").fetchone() == (False,)
+
+
 def test_only_a_superuser_may_have_nodes_copy(shared, db):
     db.execute("CREATE ROLE clerk LOGIN PASSWORD 'clerk'")
     with psycopg.connect(shared.urls[0], user="clerk", password="clerk", autocommit=True) as clerk:
@@ -396,6 +421,9 @@ def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive,
         clock(db, clock(db) + 28 * day)
         highest = db.execute(acquire, (1,)).fetchone()
         until(lambda: db.execute("SELECT FROM leasegrid.health WHERE message LIKE 'the archive lags%'").rowcount)
+        [address] = db.execute("SELECT min(http_addr) FROM leasegrid.nodes").fetchone()
+        metrics = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics").read()
+        assert int(re.search(rb"\nleasegrid_archive_lag_seconds\S* (\d+)", metrics)[1]) > 27 * 86400
         clock(db, clock(db) + 5 * day)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
             db.execute(acquire, (2,))
@@ -550,6 +578,18 @@ def test_a_follower_that_slept_lays_no_changes_over_a_backup_that_was_undone(arc
 
 
 @pytest.mark.long
+def test_a_hole_among_the_rounds_is_listed_and_gets_a_new_backup(shared, db, archive, follower):
+    insert(shared, "a")
+    until(lambda: len(list(archive.place.glob("rounds/*.json"))) > 4)
+    follower.kill()
+    sorted(archive.place.glob("rounds/*.json"))[-2].unlink()
+    assert re.search("any moment from backup 1.*\n.*follow no backup", archive("list"))
+    with archive.followed(shared):
+        until(lambda: "from backup 2" in archive("list"))
+        assert restored_names(archive, shared, insert(shared, "b")) == ["a", "b"]
+
+
+@pytest.mark.long
 def test_two_followers_keep_one_chain(shared, db, archive, follower):
     await_archived(archive, db)
     with archive.followed(shared):
@@ -574,6 +614,42 @@ def test_the_archive_keeps_up_while_the_followers_node_is_frozen(shared, db, arc
         os.kill(pid, signal.SIGCONT)
     for file in archive.place.glob("rounds/*.json"):
         assert file.stat().st_mtime - json.loads(file.read_text())["value"]["after"]["date"] / 1e6 < 10
+
+
+def test_a_server_that_ignores_conditional_writes_is_refused(shared):
+    """Its bucket has the empty object by which consoles make a folder, which must not count."""
+    files = {}
+    folder = b"<Key>x/</Key><Size>0</Size><LastModified>2027-01-01T00:00:00Z</LastModified>"
+
+    class Careless(BaseHTTPRequestHandler):
+        def do_GET(self):
+            listing = b"<ListBucketResult><Contents>%s</Contents></ListBucketResult>" % folder
+            body = listing if "?" in self.path else files.get(self.path)
+            self.send_response(404 if body is None else 200)
+            self.send_header("Content-Length", len(body or b""))
+            self.send_header("ETag", "any")
+            self.send_header("Last-Modified", self.date_time_string())
+            self.end_headers()
+            self.wfile.write(body if body and self.command != "HEAD" else b"")
+
+        do_HEAD = do_GET
+
+        def do_PUT(self):
+            files[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
+            self.do_GET()
+
+    with HTTPServer(("127.0.0.1", 0), Careless) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        archive = Archive("s3://bucket/x", AWS_ENDPOINT_URL=f"http://127.0.0.1:{server.server_port}")
+        try:
+            assert "If-None-Match" in archive.refuses("backup", cluster=shared)
+        finally:
+            server.shutdown()
+
+
+def test_missing_certificates_are_named(tmp_path):
+    hidden = {"SSL_CERT_DIR": str(tmp_path), "SSL_CERT_FILE": os.devnull}
+    assert "certificates" in Archive("s3://bucket/x", AWS_ENDPOINT_URL="https://127.0.0.1:9", **hidden).refuses("list")
 
 
 def test_s3(shared, db, endpoint):

@@ -80,7 +80,7 @@ def test_duckdb_reads_one_snapshot(source):
 
 def test_a_new_cluster_carries_on(source, own_cluster):
     path, old_token, definitions = source
-    own_cluster.command("restore", path)
+    own_cluster.command("restore", "--trust-dates", path)
     with psycopg.connect(own_cluster.urls[4], autocommit=True) as db:
         [(restored,)] = db.execute("SELECT leasegrid_definitions()")
         assert {**restored, "roles": None} == {**definitions, "roles": None}
@@ -101,7 +101,7 @@ def test_a_new_cluster_carries_on(source, own_cluster):
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 db.execute(forbidden)
     with pytest.raises(AssertionError, match="already has"):
-        own_cluster.command("restore", path)
+        own_cluster.command("restore", "--trust-dates", path)
 
 
 def flip_a_bit(path):
@@ -128,5 +128,5 @@ def raise_version(path):
 def test_a_bad_backup_is_refused_before_anything_is_loaded(source, cluster, db, tmp_path, file, harm, message):
     harm(shutil.copytree(source[0], tmp_path / "copy") / file)
     with pytest.raises(AssertionError, match=message):
-        cluster.command("restore", tmp_path / "copy")
+        cluster.command("restore", "--trust-dates", tmp_path / "copy")
     assert db.execute("SELECT to_regclass('accounts')").fetchone() == (None,)

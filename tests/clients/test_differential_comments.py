@@ -110,7 +110,7 @@ def test_a_backup_carries_them(own_cluster, postgres_url, tmp_path):
         db.execute(COMMENTED)
     own_cluster.command("backup", tmp_path / "backup")
     with new_cluster() as fresh:
-        fresh.command("restore", tmp_path / "backup")
+        fresh.command("restore", "--trust-dates", tmp_path / "backup")
         restored = answer(fresh.urls[0], "SELECT", DESCRIBED)
     # A backup leaves dropped columns out.
     assert restored == answer(

@@ -200,7 +200,7 @@ def restored(clusters, path):
     source, target = clusters
     source.command("backup", path)
     server = empty(target)
-    target.command("restore", path)
+    target.command("restore", "--trust-dates", path)
     return server
 
 

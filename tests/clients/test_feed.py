@@ -1,6 +1,9 @@
 """The change feed, through SQL and through the command."""
 
 import json
+import os
+import select
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -281,3 +284,17 @@ def test_the_command_goes_on_from_its_cursor_file(cluster, db, tmp_path):
     db.execute("INSERT INTO printed VALUES (2)")
     assert follow() == [("c", {"id": 2})]
     db.execute("DROP TABLE printed")
+
+
+@pytest.mark.parametrize("channel", [os.pipe, lambda: [end.detach() for end in socket.socketpair()]])
+def test_the_cursor_file_does_not_pass_lines_that_nobody_has_read(cluster, db, tmp_path, channel):
+    db.execute(f"CREATE TABLE piped (id int PRIMARY KEY) {KEPT}; INSERT INTO piped VALUES (1)")
+    command = "feed", "piped", "--snapshot", "--once", "--cursor-file", tmp_path / "cursor"
+    reader, writer = channel()
+    with subprocess.Popen([PROGRAM, *command, "--dir", cluster.dir], stdout=writer):
+        os.close(writer)
+        select.select([reader], [], [])
+        os.close(reader)
+    lines = map(json.loads, cluster.command(*command).splitlines())
+    db.execute("DROP TABLE piped")
+    assert brief(line for line in lines if "op" in line) == [("r", {"id": 1})]

@@ -224,5 +224,5 @@ def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
         run(PG_BIN / "pg_restore", "--exit-on-error", "--no-owner", "-j3", "-d", url, dump)
         assert described(url) == expected
     with new_cluster() as fresh:
-        fresh.command("restore", backup)
+        fresh.command("restore", "--trust-dates", backup)
         assert described(fresh.urls[0]) == expected

@@ -135,7 +135,7 @@ def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
     run(PG_BIN / "psql", postgres_url, "-c", "CREATE DATABASE ik_spare")
     own_cluster.command("backup", tmp_path / "backup")
     with new_cluster() as fresh:
-        fresh.command("restore", tmp_path / "backup")
+        fresh.command("restore", "--trust-dates", tmp_path / "backup")
         restored = described(fresh.urls[0])
     # An older one refuses a server that reports 16.
     is_new = int(run(PG_BIN / "pg_dump", "--version").split()[2].split(".")[0]) >= 16

@@ -1,5 +1,6 @@
 """A backup that reports success restores exactly, whatever it holds and whatever happened while it ran."""
 
+import hashlib
 import json
 import os
 import signal
@@ -317,3 +318,101 @@ def test_a_restore_waits_for_a_lease_but_not_for_a_frozen_node(own_cluster, tmp_
                 os.kill(node, signal.SIGKILL)
         # That node may have owned the new table, and then a commit would fail.
         db.execute("ROLLBACK")
+
+
+def definitions(db):
+    script = json.loads(db.execute("SELECT leasegrid_definitions()::text").fetchone()[0])
+    return sorted(script["before_rows"] + script["after_rows"]), sorted(script["roles"])
+
+
+def test_a_restore_gives_back_no_right_that_was_taken_away(own_cluster, tmp_path):
+    rights = [
+        "CREATE ON SCHEMA public {} clerk",
+        "CREATE ON SCHEMA public {} PUBLIC",
+        "CREATE ON DATABASE leasegrid {} clerk",
+        "payroll {} clerk",
+    ]
+    with connect(own_cluster) as db:
+        db.execute("""CREATE ROLE payroll; CREATE ROLE clerk CREATEDB; ALTER ROLE clerk SET lock_timeout = 5;
+            CREATE ROLE gone IN ROLE payroll; GRANT CREATE ON SCHEMA public TO gone;
+            CREATE SCHEMA own; CREATE TABLE t (id serial); CREATE VIEW v AS SELECT 1;
+            CREATE MATERIALIZED VIEW m AS SELECT 1;
+            ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT INSERT ON TABLES TO payroll""")
+        for kind in "TABLES", "SEQUENCES", "SCHEMAS":
+            db.execute(f"ALTER DEFAULT PRIVILEGES GRANT ALL ON {kind} TO clerk")
+        db.execute(";".join(f"GRANT {right.format('TO')}" for right in rights))
+        own_cluster.command("backup", tmp_path / "backup")
+        db.execute(";".join(f"REVOKE {right.format('FROM')}" for right in rights))
+        db.execute("""ALTER ROLE clerk NOCREATEDB; ALTER ROLE clerk RESET ALL;
+            ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE INSERT ON TABLES FROM payroll""")
+        before = definitions(db)
+        db.execute("""DROP SCHEMA own; DROP TABLE t; DROP VIEW v; DROP MATERIALIZED VIEW m;
+            REVOKE CREATE ON SCHEMA public FROM gone; DROP ROLE gone""")
+        own_cluster.command("restore", tmp_path / "backup")
+        assert definitions(db) == before
+
+
+def test_rules_that_rows_do_not_obey_come_back_as_they_were(shared, empty, tmp_path):
+    empty.execute("""CREATE SCHEMA s; SET search_path = s; CREATE DOMAIN d AS int;
+        CREATE TABLE casts (v int, g int GENERATED ALWAYS AS (v::d) STORED); CREATE INDEX ON casts ((v::d + 1));
+        INSERT INTO casts VALUES (-1), (NULL)""")
+    empty.execute("""ALTER DOMAIN d ADD CHECK (VALUE > 0); ALTER DOMAIN d SET NOT NULL;
+        CREATE TABLE late (p int); CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
+        CREATE TABLE early (p int REFERENCES parent ON DELETE CASCADE);
+        ALTER TABLE parent DISABLE TRIGGER ALL; ALTER TABLE early DISABLE TRIGGER ALL;
+        ALTER TABLE late ADD FOREIGN KEY (p) REFERENCES parent ON DELETE CASCADE""")
+    empty.execute("INSERT INTO early VALUES (1), (7); INSERT INTO late VALUES (1)")
+    before = definitions(empty)
+    shared.command("backup", tmp_path)
+    empty.execute("DROP SCHEMA s CASCADE")
+    shared.command("restore", tmp_path)
+    assert definitions(empty) == before
+    empty.execute("DELETE FROM parent; INSERT INTO early VALUES (8)")
+    assert [empty.execute(f"SELECT FROM {table}").rowcount for table in ("casts", "early", "late")] == [2, 3, 0]
+    empty.execute("DROP SCHEMA s CASCADE")
+
+
+def test_the_tables_of_a_restore_that_was_killed_cannot_be_used(shared, empty, tmp_path):
+    empty.execute("CREATE TABLE t (id serial PRIMARY KEY, note text); CREATE VIEW v AS TABLE t")
+    empty.execute("INSERT INTO t (note) SELECT md5(g::text) FROM generate_series(1, 500000) g")
+    empty.execute("CREATE MATERIALIZED VIEW m AS SELECT count(*) FROM t")
+    before = definitions(empty)
+    shared.command("backup", tmp_path)
+    empty.execute("DROP TABLE t CASCADE")
+    with subprocess.Popen([PROGRAM, "restore", "--url", shared.urls[0], tmp_path]) as restore:
+        while not empty.execute("SELECT FROM pg_tables WHERE tablename = 't'").rowcount:
+            assert restore.poll() is None
+            # It runs only in short steps, so that it cannot finish while this waits for an answer.
+            restore.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+            restore.send_signal(signal.SIGSTOP)
+        restore.kill()
+    for use in "TABLE t", "TABLE v", "TABLE m", "INSERT INTO t DEFAULT VALUES", "UPDATE t SET note = '' WHERE id = 1":
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has not finished"):
+            empty.execute(use)
+    assert empty.execute("SELECT nextval('t_id_seq')").fetchone()[0] > 500000
+    empty.execute("DROP TABLE t CASCADE; DROP SEQUENCE t_id_seq")
+    shared.command("restore", tmp_path)
+    assert definitions(empty) == before and empty.execute("SELECT count(*) FROM v").fetchone() == (500000,)
+    empty.execute("DROP TABLE t CASCADE")
+
+
+@pytest.mark.parametrize("version", [1, 3])
+def test_definitions_that_only_earlier_releases_took_come_back(shared, empty, tmp_path, version):
+    shared.command("backup", tmp_path)
+    manifest = json.loads((tmp_path / "manifest.json").read_text()) | {"version": version}
+    manifest["script"]["before_rows"] = [
+        f"CREATE TABLE racks (id integer, zone text, CONSTRAINT {'racks' if version == 1 else 'k'} PRIMARY KEY (id))",
+        "CREATE VIEW acts (x) AS SELECT pg_advisory_unlock_all() AS x",
+        "CREATE VIEW season (year) AS SELECT to_char('2027-06-01 00:00:00+00', 'YYYY') AS year FROM racks",
+        "CREATE VIEW matched (zone) AS SELECT zone FROM leasegrid.nodes NATURAL JOIN racks",
+    ]
+    (tmp_path / "manifest.json").write_text(text := json.dumps(manifest))
+    with open(tmp_path / "SHA256SUMS", "a") as sums:
+        sums.write(f"{hashlib.sha256(text.encode()).hexdigest()}  manifest.json\n")
+    shared.command("restore", tmp_path)
+    empty.execute("INSERT INTO racks VALUES (1, 'east')")
+    assert empty.execute("SELECT * FROM season, matched").fetchall() == [("2027", "east")]
+    with pytest.raises(psycopg.errors.InvalidObjectDefinition, match="pg_advisory_unlock_all"):
+        empty.execute("TABLE acts")
+    empty.execute("DROP VIEW acts, season, matched")

@@ -202,7 +202,7 @@ def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
         answers(source, 'DROP SCHEMA a, "B.c" CASCADE')
     with new_cluster() as fresh:
         answers(fresh.urls[0], "ALTER DATABASE leasegrid SET default_transaction_read_only = on")
-        fresh.command("restore", tmp_path / "backup")
+        fresh.command("restore", "--trust-dates", tmp_path / "backup")
         answers(fresh.urls[0], "BEGIN READ WRITE; ALTER DATABASE leasegrid RESET ALL; COMMIT")
         for url in fresh.urls[0], in_database(fresh.urls[0], "twin"):
             assert answers(url, DESCRIBED) == expected

@@ -277,5 +277,5 @@ def test_dumps_and_backups_carry_them(own_cluster, postgres_url, tmp_path):
             run(PG_BIN / "pg_restore", "--exit-on-error", "--no-owner", "-d", target, tmp_path / "dump")
     answers.append(described(source))
     with new_cluster() as fresh:
-        fresh.command("restore", backup)
+        fresh.command("restore", "--trust-dates", backup)
         assert [described(fresh.urls[0])] * len(answers) == answers

@@ -17,6 +17,8 @@ use crate::location::PATIENCE;
 pub struct Archive {
     pub location: Location,
     store: Box<dyn ObjectStore>,
+    /// A file that is there for as long as the location leads to this archive.
+    pub landmark: Option<String>,
 }
 
 /// Names a file, and tells it from any other.
@@ -49,8 +51,8 @@ impl Archive {
     }
 
     fn with_retries(location: &Location, retries: usize) -> Result<Archive> {
-        let store = location.connect(retries).map_err(|cause| failure(location, cause))?;
-        Ok(Archive { location: location.clone(), store })
+        let store = location.connect(retries).map_err(|cause| failure(location, with_root(&*cause)))?;
+        Ok(Archive { location: location.clone(), store, landmark: None })
     }
 
     /// `None` if the file is missing.
@@ -67,12 +69,39 @@ impl Archive {
         self.ask(request).await?.ok_or_else(|| failure(&self.location, "it does not exist"))
     }
 
+    /// While its volume is not mounted, a directory's path leads to the disk beneath, where writes succeed too.
+    async fn check_mounted(&self) -> Result<()> {
+        if let (Location::Directory(_), Some(landmark)) = (&self.location, &self.landmark)
+            && self.ask(self.store.head(&landmark.as_str().into())).await?.is_none()
+        {
+            return Err(failure(
+                &self.location,
+                format!("it no longer has {landmark}: is its volume mounted?"),
+            ));
+        }
+        Ok(())
+    }
+
+    async fn while_mounted<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check_mounted().await?;
+        let outcome = work.await;
+        self.check_mounted().await.and(outcome)
+    }
+
+    /// The volume may have gone and come back during a write.
+    async fn check_arrived(&self, path: &str) -> Result<()> {
+        if matches!(self.location, Location::Directory(_)) && self.size(path).await?.is_none() {
+            return Err(failure(&self.location, format!("it lacks {path}, which was just written")));
+        }
+        Ok(())
+    }
+
     pub async fn size(&self, path: &str) -> Result<Option<u64>> {
-        Ok(self.ask(self.store.head(&path.into())).await?.map(|file| file.size))
+        Ok(self.while_mounted(self.ask(self.store.head(&path.into()))).await?.map(|file| file.size))
     }
 
     pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
-        self.ask(async { self.store.get(&path.into()).await?.bytes().await }).await
+        self.while_mounted(self.ask(async { self.store.get(&path.into()).await?.bytes().await })).await
     }
 
     pub async fn read(&self, file: &Stored) -> Result<Bytes> {
@@ -88,7 +117,8 @@ impl Archive {
     /// Returns once it is durable.
     pub async fn write(&self, path: String, bytes: Bytes) -> Result<Stored> {
         let file = Stored { path, bytes: bytes.len() as u64, crc: crc32fast::hash(&bytes) };
-        self.change(self.store.put(&file.path.as_str().into(), bytes.into())).await.map(|_| file)
+        self.while_mounted(self.change(self.store.put(&file.path.as_str().into(), bytes.into()))).await?;
+        self.check_arrived(&file.path).await.map(|()| file)
     }
 
     pub async fn encode(&self, path: String, value: &impl Serialize) -> Result<Stored> {
@@ -103,14 +133,18 @@ impl Archive {
                 put => put.map(|_| true),
             }
         };
+        if self.while_mounted(self.change(put)).await? {
+            return self.check_arrived(path).await.map(|()| true);
+        }
         // A retry may have met its own first try.
-        Ok(self.change(put).await? || self.get(path).await? == Some(bytes))
+        Ok(self.get(path).await? == Some(bytes))
     }
 
     /// The path and size of each file in or beneath `folder`, in any order.
     pub fn list(&self, folder: &str) -> BoxStream<'_, Result<(String, u64)>> {
         let files = self.store.list(Some(&folder.into())).map_ok(|file| (file.location.into(), file.size));
-        files.map_err(|cause| failure(&self.location, cause)).boxed()
+        let check = || stream::once(self.check_mounted()).try_filter_map(|()| std::future::ready(Ok(None)));
+        check().chain(files.map_err(|cause| failure(&self.location, cause))).chain(check()).boxed()
     }
 
     /// Some may be gone already.
@@ -124,6 +158,15 @@ impl Archive {
 
 pub(crate) fn damaged(path: &str) -> Error {
     error!(DATA_CORRUPTED, "the archive's file {path} is damaged, or has been replaced")
+}
+
+/// A client that cannot be built says why only in its innermost error.
+fn with_root(cause: &(dyn std::error::Error + 'static)) -> String {
+    let (text, root) = (cause.to_string(), std::iter::successors(cause.source(), |own| own.source()).last());
+    match root.map(ToString::to_string) {
+        Some(root) if !text.contains(&root) => format!("{text}: {root}"),
+        _ => text,
+    }
 }
 
 fn failure(location: &Location, cause: impl Display) -> Error {

@@ -184,7 +184,7 @@ impl Archive {
         Ok(latest)
     }
 
-    async fn changes_in(&self, ChangeFile { stored, .. }: &ChangeFile) -> Result<Vec<Change>> {
+    pub(crate) async fn changes_in(&self, ChangeFile { stored, .. }: &ChangeFile) -> Result<Vec<Change>> {
         let plain = lz4_flex::block::decompress_size_prepended(&self.read(stored).await?)
             .map_err(|_| stored.damaged())?;
         postcard::from_bytes(&plain).map_err(|_| stored.damaged())

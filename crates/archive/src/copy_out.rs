@@ -167,8 +167,12 @@ impl CopyOut {
         let unflushed = async {
             let Some(rows) = unflushed else { return Ok(Vec::new()) };
             let (way, folder, layout) = (self.workers.way.clone(), self.folder.clone(), layout.clone());
-            self.assign(rows.owner, PutUnflushed { way, folder, first_id: self.random() >> 1, rows, layout })
-                .await
+            self.assign(
+                0,
+                rows.owner,
+                PutUnflushed { way, folder, first_id: self.random() >> 1, rows, layout },
+            )
+            .await
         };
         let (newest, older) = futures::future::try_join(unflushed, stored).await?;
         Ok(Piece { range, segments: [older, newest].concat() })
@@ -181,19 +185,19 @@ impl CopyOut {
             (self.workers.way.clone(), folders.map(|folder| format!("{folder}/{name}")).collect());
         let task = PutFile { way, paths, segment: segment.clone(), position };
         Ok(DataFile {
-            stored: self.assign(segment.stores[position], task).await?,
+            stored: self.assign(segment.checksum(position).0.into(), segment.stores[position], task).await?,
             file: segment.files[position].clone(),
         })
     }
 
-    async fn assign<T>(&self, node: NodeId, task: impl Task<Output = (T, u64)>) -> Result<T> {
-        let (output, bytes) = self.workers.run(Some(node), task).await?;
+    async fn assign<T>(&self, least: u64, node: NodeId, task: impl Task<Output = (T, u64)>) -> Result<T> {
+        let (output, bytes) = self.workers.run_moving(least, Some(node), task).await?;
         self.copied.fetch_add(bytes, Relaxed);
         Ok(output)
     }
 }
 
-/// Copies a data file to the last of `paths`, unless it is at any of them.
+/// Copies a data file to the last of `paths`, unless it is at any of them, and sound.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PutFile {
     way: Way,
@@ -209,8 +213,10 @@ impl Task for PutFile {
     async fn run(mut self, storage: &Arc<Storage>) -> Result<(Stored, u64)> {
         let (archive, (bytes, crc)) = (self.way.open().await?, self.segment.checksum(self.position));
         for path in &self.paths {
-            if archive.size(path).await? == Some(bytes.into()) {
-                return Ok((Stored { path: path.clone(), bytes: bytes.into(), crc }, 0));
+            let file = Stored { path: path.clone(), bytes: bytes.into(), crc };
+            match archive.read(&file).await {
+                Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => {}
+                read => return read.map(|_| (file, 0)),
             }
         }
         let body = storage.read_body(&self.segment, self.position).await?;

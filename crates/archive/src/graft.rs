@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use lg_catalog::{
-    Access, Catalog, DATABASE, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, SCHEMA, Sequence, Space,
-    Table, UserType, Values,
+    Access, Catalog, DATABASE, DATABASE_OID, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, SCHEMA,
+    Sequence, Space, Table, UserType, Values,
 };
 use lg_types::{Error, Result, error};
 use lg_value::{Type, Value};
@@ -27,6 +27,10 @@ pub struct OneTable {
 pub struct Graft {
     /// They still name the backup's storage and counters, which may be in use.
     pub added: Vec<Entry>,
+    /// A new cluster's first schema, if the backup has none of that name.
+    pub removed: Option<Oid>,
+    /// The backup's sequences that give way, each with the cluster's own.
+    pub namesakes: Vec<[Sequence; 2]>,
     /// The catalog's from now on, as later numbers are drawn from it.
     pub version: u64,
 }
@@ -34,6 +38,19 @@ pub struct Graft {
 impl Graft {
     /// A single table comes to belong to `role`.
     pub fn plan(saved: &Catalog, present: &Catalog, restore: &Restore, role: &str) -> Result<Graft> {
+        // Every cluster has the first database and its schema, so those are only its own once it has changed them.
+        // But the backup's own cluster may have changed them back since.
+        let may_replace = restore.only.is_none() && (!restore.is_in_place || present.version < saved.version);
+        let (initial, mut present) = (Catalog::initial(), present.clone());
+        let is_untouched =
+            |own: &Entry| may_replace && initial.entry(own.oid()).is_some_and(|first| first.is_like(own));
+        let removed = present.schema(DATABASE_OID, SCHEMA).map(|own| own.oid).filter(|&oid| {
+            saved.schema(DATABASE_OID, SCHEMA).is_none()
+                && present.entry(oid).is_some_and(is_untouched)
+                && present.contents(oid).next().is_none()
+        });
+        removed.into_iter().for_each(|oid| present.remove(oid));
+        let present = &present;
         let (own, mut shared) = match &restore.only {
             None => saved.entries().cloned().partition(|entry| entry.place().0 == Space::Relations),
             Some(only) => only.entries(saved, role)?,
@@ -75,22 +92,23 @@ impl Graft {
 
         let number = &mut |oid| numbers.get(&oid).copied().unwrap_or(oid);
         let mut renumbering = Renumbering { number, refresh: &|ty| present.refreshed(ty) };
-        let (mut added, mut merged, initial) = (Vec::new(), present.clone(), Catalog::initial());
+        let (mut added, mut namesakes, mut merged) = (Vec::new(), Vec::new(), present.clone());
         for (entry, other) in matched {
             let entry = renumbering.entry(entry.clone());
             if let Some((own, other)) = entry.user_type().zip(other.user_type()) {
                 check_means_the_same(own, other)?;
             }
-            // Every cluster has the first database and its schema, so those are only its own once it has changed them.
-            let is_untouched = initial.entry(other.oid()).is_some_and(|first| first.is_like(other));
-            added.extend((is_untouched && restore.only.is_none() && !entry.is_like(other)).then_some(entry));
+            if let Some((own, other)) = entry.sequence().zip(other.sequence()) {
+                namesakes.push([own, other].map(|sequence| Sequence::clone(sequence)));
+            }
+            added.extend((is_untouched(other) && !entry.is_like(other)).then_some(entry));
         }
         for entry in new {
             let entry = added.push_mut(renumbering.entry(entry.clone()));
             check_names_are_free(&merged, entry)?;
             merged.put(entry.clone());
         }
-        Ok(Graft { added, version })
+        Ok(Graft { added, removed, namesakes, version })
     }
 }
 

@@ -1,7 +1,7 @@
 //! The nodes' side of an archive (docs/formats/archive.md): they copy segments' files to it and from it, all at once.
 //!
 //! `location` and `archive` reach the files, and `contents` lists a backup's. `copy_out` and `copy_in` share the copying among
-//! `workers`, as `changes` does for the `rounds` between backups. `graft` adds a backup's definitions to a cluster's.
+//! `workers`, as `changes` does for the `rounds` between backups, in which `dates` finds a moment. `graft` adds a backup's definitions to a cluster's.
 //! The commands, in `lg_backup`, do the rest.
 
 mod archive;
@@ -9,6 +9,7 @@ mod changes;
 mod contents;
 mod copy_in;
 mod copy_out;
+mod dates;
 mod graft;
 mod location;
 mod renumber;
@@ -23,6 +24,6 @@ pub use copy_in::{CopyIn, Restore};
 pub use copy_out::{Backup, CopyOut};
 pub use graft::{Graft, OneTable};
 pub use location::Location;
-pub use rounds::{CHANGES, Mark, ROUNDS, Round, Rounds};
+pub use rounds::{CHANGES, Mark, ROUNDS, Round, Rounds, Span};
 pub use sealed::{seal, unseal};
 pub use workers::{Cluster, Job, Way, serve};

@@ -113,7 +113,11 @@ impl Location {
         };
         bucket.check()?;
         let _already = rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let options = ClientOptions::new().with_allow_http(true).with_timeout(PATIENCE);
+        let is_plain = bucket.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http:"));
+        let options = ClientOptions::new()
+            .with_allow_http(true)
+            .with_no_system_certificates(is_plain)
+            .with_timeout(PATIENCE);
         // It always gets keys, or it would ask the machine's metadata service for some.
         let mut s3 = AmazonS3Builder::new()
             .with_client_options(options)

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lg_types::release::Version;
@@ -49,6 +50,9 @@ pub struct ChangeFile {
 }
 
 impl Round {
+    /// So a round may take twice as long again before 10 s of commits are missing.
+    pub const PERIOD: Duration = Duration::from_secs(3);
+
     pub fn path(after: Timestamp) -> String {
         format!("{ROUNDS}/{:016x}.json", after.0)
     }
@@ -72,22 +76,19 @@ impl Round {
             Ok(())
         }
     }
+}
 
-    /// Should the cluster's time have leapt meanwhile, this errs on the early side.
-    fn time_at(&self, date: i64) -> Timestamp {
-        let Round { after, until, .. } = self;
-        let between = |early: i64, late: i64| {
-            std::time::Duration::from_micros(late.saturating_sub(early).max(0) as u64)
-        };
-        after.at.plus(between(after.date, date)).min(until.at.minus(between(date, until.date))).max(after.at)
-    }
+/// Rounds that follow each other with nothing missing.
+pub struct Span {
+    pub after: Timestamp,
+    pub until: Mark,
 }
 
 /// Those that an archive had when it was listed.
 pub struct Rounds<'a> {
-    archive: &'a Archive,
+    pub(crate) archive: &'a Archive,
     id: &'a str,
-    starts: Vec<Timestamp>,
+    pub(crate) starts: Vec<Timestamp>,
 }
 
 impl<'a> Rounds<'a> {
@@ -100,13 +101,46 @@ impl<'a> Rounds<'a> {
         Ok(Rounds { archive, id, starts })
     }
 
-    async fn read(&self, nth: usize) -> Result<Round> {
+    pub(crate) async fn read(&self, nth: usize) -> Result<Round> {
         self.archive.round(self.id, self.starts[nth]).await
     }
 
     pub async fn last(&self) -> Result<Option<Round>> {
         let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
         self.read(last).await.map(Some)
+    }
+
+    fn count_before(&self, at: Timestamp) -> usize {
+        self.starts.partition_point(|&start| start < at)
+    }
+
+    /// The end of the last chain that began by `at`.
+    pub async fn end_of_chain(&self, at: Timestamp) -> Result<Option<Mark>> {
+        let mut count = self.starts.len();
+        while let Some(last) = count.checked_sub(1) {
+            match self.read(last).await? {
+                Round { began, until, .. } if began <= at => return Ok(Some(until)),
+                Round { began, .. } => count = self.count_before(began).min(last),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Oldest first. To spare reading every round, it looks for missing ones only where a period is unaccounted for.
+    pub async fn spans(&self) -> Result<Vec<Span>> {
+        let (mut spans, mut count) = (Vec::new(), self.starts.len());
+        while let Some(mut first) = count.checked_sub(1) {
+            let Round { began, until, .. } = self.read(first).await?;
+            while first > self.count_before(began)
+                && (self.starts[first].since(self.starts[first - 1]) < Round::PERIOD * 3 / 2
+                    || self.read(first - 1).await?.until.at >= self.starts[first])
+            {
+                first -= 1;
+            }
+            spans.insert(0, Span { after: self.starts[first], until });
+            count = first;
+        }
+        Ok(spans)
     }
 
     /// The end of the last, or its start if it is damaged.
@@ -156,27 +190,7 @@ impl<'a> Rounds<'a> {
         Ok((all, version))
     }
 
-    /// The cluster's time at a date, in microseconds since 1970.
-    pub async fn time_at(&self, date: i64) -> Result<Timestamp> {
-        let (mut rest, mut found) = (0..self.starts.len(), None);
-        while !rest.is_empty() {
-            let middle = rest.start.midpoint(rest.end);
-            match self.read(middle).await? {
-                round if round.until.date < date => rest.start = middle + 1,
-                round => (rest.end, found) = (middle, Some(round)),
-            }
-        }
-        match found {
-            None => Err(self.not_reached().await),
-            Some(round) if date < round.after.date => Err(error!(
-                SNAPSHOT_TOO_OLD,
-                "the archive has no changes of that moment: the next are of {}", round.after
-            )),
-            Some(round) => Ok(round.time_at(date)),
-        }
-    }
-
-    async fn not_reached(&self) -> Error {
+    pub(crate) async fn not_reached(&self) -> Error {
         match self.last().await {
             Ok(Some(last)) => {
                 error!(INVALID_PARAMETER_VALUE, "the archive has changes only up to {}", last.until)

@@ -69,11 +69,13 @@ impl Way {
         let unseen = || {
             error!(IO_ERROR, "{location} is not the archive that the command sees: all nodes must share it")
         };
-        let archive = match (Archive::open_patiently(location), location) {
+        let mut archive = match (Archive::open_patiently(location), location) {
             (Err(cause), Location::Directory(_)) => return Err(unseen().with_detail(cause.message)),
-            (archive, _) => Arc::new(archive?),
+            (archive, _) => archive?,
         };
         archive.size(landmark).await?.ok_or_else(unseen)?;
+        archive.landmark = Some(landmark.clone());
+        let archive = Arc::new(archive);
         let (mut open, kept) = (OPEN.lock(), archive.clone());
         open.retain(|(_, archive)| archive.strong_count() > 0);
         open.push((self.clone(), Arc::downgrade(&archive)));
@@ -124,6 +126,16 @@ impl Workers {
         preferred: Option<NodeId>,
         task: impl Errand<Output = (T, u64)>,
     ) -> Result<(T, u64)> {
+        self.run_moving(0, preferred, task).await
+    }
+
+    /// For a task that moves `least` bytes even if it copies none.
+    pub async fn run_moving<T>(
+        &self,
+        least: u64,
+        preferred: Option<NodeId>,
+        task: impl Errand<Output = (T, u64)>,
+    ) -> Result<(T, u64)> {
         let (node, idle) =
             (self.choose(preferred), || Arc::new((Semaphore::new(TASKS_A_NODE), Pacer::default())));
         let pace = self.paces.lock().entry(node).or_insert_with(idle).clone();
@@ -135,7 +147,7 @@ impl Workers {
             }
             error
         })?;
-        pacer.book(Duration::from_secs(bytes) / (1 << 20) / self.mib_a_second.get());
+        pacer.book(Duration::from_secs(bytes.max(least)) / (1 << 20) / self.mib_a_second.get());
         Ok((output, bytes))
     }
 }

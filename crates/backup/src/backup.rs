@@ -35,6 +35,9 @@ const FILE_BYTES: usize = 128 << 20;
 /// After a failure a table is read in pieces, which shrink with each further one, so that some fit between faults.
 const PIECE_BYTES: std::ops::Range<u64> = 1 << 20..256 << 20;
 
+/// What file systems allow.
+const LONGEST_FOLDER: usize = 255;
+
 /// Writes a backup into `dir`, which must be new or empty.
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     let mut source = find_source(url).await?;
@@ -247,7 +250,10 @@ impl<'a> Files<'a> {
                 format!("%{b:02x}")
             }
         };
-        let folder: String = table.name.bytes().map(safe).collect();
+        let mut folder: String = table.name.bytes().map(safe).collect();
+        if folder.len() > LONGEST_FOLDER {
+            folder.replace_range(LONGEST_FOLDER / 2.., &format!("-{index}"));
+        }
         directory::create(&dir.join(&folder))?;
         let field = |(name, ty): (String, Type)| (Field::new(name, lg_columns::data_type(&ty), true), ty);
         // Parquet counts rows by their columns, so a table that has none gets one of NULLs.

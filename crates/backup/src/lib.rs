@@ -13,6 +13,7 @@ mod manifest;
 mod reader;
 mod references;
 mod restore;
+mod rights;
 mod snapshot;
 mod source;
 mod tokens;

@@ -122,10 +122,15 @@ impl Manifest {
     fn respell(&mut self) {
         let Script { roles, before_rows, after_rows, sequences, .. } = &mut self.script;
         let all = roles.iter_mut().map(|(_, create)| create).chain(before_rows).chain(after_rows);
-        let all: Vec<_> = all.collect();
+        let mut all: Vec<_> = all.collect();
         if self.version == 1 || self.version == 2 && all.iter().any(|own| lg_syntax::is_surely_old(own)) {
-            for statement in all {
-                *statement = lg_syntax::restorable(&lg_syntax::with_sequence_names(statement, sequences));
+            for statement in &mut all {
+                **statement = lg_syntax::restorable(&lg_syntax::with_sequence_names(statement, sequences));
+            }
+        }
+        for statement in all.into_iter().filter(|_| self.version <= 3) {
+            if let Some(view) = lg_syntax::view_of_version_3(statement) {
+                *statement = view;
             }
         }
     }

@@ -1,40 +1,68 @@
 //! From files to a cluster.
+//!
+//! One transaction makes the tables, many load them, and a last one gives them their owners. Until then they belong
+//! to a role whose name marks them as [`Role::UNFINISHED`], so that clients cannot use them even if the command is killed.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use lg_catalog::Role;
 use lg_client::{Client, Url};
+use lg_reflect::Script;
+use lg_syntax::ast::{Command, Define, DomainChange, Name, RelationKind, TableChange, TypeChange};
+use lg_value::quote_identifier;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::load::{self, connect};
 use crate::manifest::Manifest;
+use crate::rights::Rights;
 use crate::source::Source;
 use crate::tokens::{self, Tokens};
 use crate::{Summary, cluster_id, definitions};
 
 /// Checks the backup in `dir`, and loads it into a cluster that has none of its relations.
-/// Roles that the cluster already has keep their passwords.
+/// Roles that the cluster already has stay as they are.
 pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let manifest = Arc::new(Manifest::load(dir)?);
     let mut source = Source::find(url).await?;
-    let mut client = source.while_it_answers(prepare(url, &manifest, tokens)).await?;
+    let (mut client, ending) = source.while_it_answers(prepare(url, &manifest, tokens)).await?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interruption = async || {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        anyhow!("it was interrupted")
+    };
     let committed = source.while_it_answers(async { Ok(client.run("COMMIT").await?) }).await;
     committed.context("the restore failed: if it has left empty tables, drop them before trying again")?;
+    let filled = tokio::select! {
+        filled = source.while_it_answers(fill(client, &source, dir, &manifest, &ending)) => filled,
+        cause = interruption() => Err(cause),
+    };
     let whole = manifest.summary();
-    let cause = match source.while_it_answers(fill(client, &source, dir, &manifest)).await {
+    let cause = match filled {
         Ok(left_out) => return Ok(Summary { rows: whole.rows - left_out, left_out, ..whole }),
         Err(cause) => cause,
     };
-    Err(cause.context(match drop_relations(&mut source, &manifest).await {
+    let dropped = tokio::select! {
+        dropped = drop_relations(&mut source, &manifest) => dropped,
+        again = interruption() => Err(again),
+    };
+    Err(cause.context(match dropped {
         Ok(()) => "the restore failed, and its tables were dropped again",
         Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again",
     }))
 }
 
+/// Another try with the same backup takes it over.
+fn interim_owner(manifest: &Manifest) -> String {
+    format!("{}{}", Role::UNFINISHED, manifest.moment.time())
+}
+
 /// Moves the clock, and creates the roles and relations in a transaction that is still open.
-async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Client> {
+/// Also returns the statements that must follow the rows.
+async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<(Client, Vec<String>)> {
     let (script, mut client) = (&manifest.script, connect(url).await?);
-    client.run(lg_reflect::Script::SETTINGS).await?;
+    client.run(Script::SETTINGS).await?;
     let present = definitions(&mut client).await?;
     if let Some((_, name)) =
         script.relations.iter().find(|(_, name)| present.relations.iter().any(|own| own.1 == *name))
@@ -43,33 +71,101 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Clien
     }
     let in_place = manifest.cluster == Some(cluster_id(&mut client).await?);
     // Also in the backup's own cluster, which may be on old disks, or have been stood in for by another.
-    tokens::leap(&mut client, manifest.moment, manifest.first, tokens).await?;
-    if !in_place {
+    tokens::leap(&mut client, manifest.moment, manifest.first, tokens, in_place).await?;
+    if !in_place || !manifest.moment.is_remembered(&mut client).await {
         client.run("SELECT leasegrid_forget_aborts()").await?;
     }
     if manifest.version < 3 {
         client.run("SET leasegrid.restoring = older").await?;
     }
-    let new_roles = script.roles.iter().filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
-    begin_with(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
-    let made = definitions(&mut client).await?.before_rows;
-    for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
-        eprintln!("This definition could not be read, and fails until you replace it: {statement}");
+    let (owner, rights) = (interim_owner(manifest), Rights::new(script, &present, in_place));
+    let interim = (owner.clone(), format!("CREATE ROLE {owner}"));
+    let new_roles = script
+        .roles
+        .iter()
+        .chain([&interim])
+        .filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
+    let (creations, mut ending) = without_rules_of_domains(script);
+    let marks =
+        Vec::from_iter(script.after_rows.iter().filter_map(|statement| with_owner(statement, &owner)));
+    let statements =
+        new_roles.map(|(_, create)| create).chain(&creations).chain(rights.with_roles).chain(&marks);
+    begin_with(&mut client, statements).await?;
+    set_sequences(&mut client, manifest).await?;
+    for statement in rights.left_out {
+        eprintln!("The cluster's own roles and rights stay as they are, so this was not run: {statement}");
     }
-    Ok(client)
+    ending.extend(rights.after_rows.into_iter().cloned());
+    Ok((client, ending))
+}
+
+/// The script's first part, and the rules taken out of it. A cast in an index or a generated column would test rows
+/// against those, which may be newer than the rows.
+fn without_rules_of_domains(script: &Script) -> (Vec<String>, Vec<String>) {
+    let (mut rest, mut rules) = (Vec::new(), Vec::new());
+    for statement in &script.before_rows {
+        match (definition(statement), statement.strip_suffix(" NOT NULL")) {
+            (Some(Define::CreateDomain(domain)), Some(nullable)) => {
+                rest.push(nullable.into());
+                rules.push(format!("ALTER DOMAIN {} SET NOT NULL", name_sql(&domain.name)));
+            }
+            (
+                Some(Define::AlterType {
+                    change: TypeChange::Domain(DomainChange::AddConstraint(_)), ..
+                }),
+                _,
+            ) => rules.push(statement.clone()),
+            _ => rest.push(statement.clone()),
+        }
+    }
+    (rest, rules)
+}
+
+/// `None` unless the statement sets the owner of something that has rows.
+fn with_owner(statement: &str, owner: &str) -> Option<String> {
+    let (kind, name) = match definition(statement)? {
+        Define::AlterTable { name, changes, .. } if matches!(changes[..], [TableChange::SetOwner(_)]) => {
+            ("TABLE", name)
+        }
+        Define::SetOwner { kind: RelationKind::MaterializedView, name, .. } => ("MATERIALIZED VIEW", name),
+        _ => return None,
+    };
+    Some(format!("ALTER {kind} {} OWNER TO {owner}", name_sql(&name)))
+}
+
+fn definition(statement: &str) -> Option<Define> {
+    if let Ok(Command::Define(define)) = lg_syntax::parse(statement) { Some(*define) } else { None }
+}
+
+fn name_sql(name: &Name) -> String {
+    Vec::from_iter(name.qualifier.iter().chain([&name.name]).map(|part| quote_identifier(part))).join(".")
+}
+
+async fn set_sequences(client: &mut Client, manifest: &Manifest) -> Result<()> {
+    for (values, is_given) in [(&manifest.sequence_values, true), (&manifest.sequence_restarts, false)] {
+        for ((_, name), value) in manifest.script.sequences.iter().zip(values) {
+            if let Some(value) = value {
+                client.run(&format!("SELECT setval({name}, {value}, {is_given})")).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Through another node, if the one in use is what failed.
 async fn drop_relations(source: &mut Source, manifest: &Manifest) -> Result<()> {
-    let drops = manifest.script.drops();
+    let mut drops = manifest.script.drops();
+    drops.push(format!("DROP ROLE IF EXISTS {}", interim_owner(manifest)));
     let mut client = source.connect().await?;
     client.patience = None;
-    source.while_it_answers(transaction(&mut client, &drops)).await
-}
-
-async fn transaction(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
-    begin_with(client, statements).await?;
-    Ok(client.run("COMMIT").await.map(drop)?)
+    // Only so can a database be dropped in a transaction.
+    client.run("SET leasegrid.restoring = on").await?;
+    source
+        .while_it_answers(async {
+            begin_with(&mut client, &drops).await?;
+            Ok(client.run("COMMIT").await.map(drop)?)
+        })
+        .await
 }
 
 async fn begin_with(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
@@ -82,19 +178,18 @@ async fn begin_with(client: &mut Client, statements: impl IntoIterator<Item = &S
 }
 
 /// Returns how many rows were left out.
-async fn fill(mut client: Client, source: &Source, dir: &Path, manifest: &Arc<Manifest>) -> Result<u64> {
+async fn fill(
+    mut client: Client,
+    source: &Source,
+    dir: &Path,
+    manifest: &Arc<Manifest>,
+    ending: &[String],
+) -> Result<u64> {
     let left_out = load::all_rows(&mut client, source, dir, manifest).await?;
-    for (values, is_given) in [(&manifest.sequence_values, true), (&manifest.sequence_restarts, false)] {
-        for ((_, name), value) in manifest.script.sequences.iter().zip(values) {
-            if let Some(value) = value {
-                client.run(&format!("SELECT setval({name}, {value}, {is_given})")).await?;
-            }
-        }
+    begin_with(&mut client, ending.iter().chain([&format!("DROP ROLE {}", interim_owner(manifest))])).await?;
+    let made = definitions(&mut client).await?.before_rows;
+    for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
+        eprintln!("This definition could not be read, and fails until you replace it: {statement}");
     }
-    // A table's new owner gets its sequences too, so theirs are set later. What a grant means depends on the owner.
-    let mut statements: Vec<_> = manifest.script.after_rows.iter().collect();
-    statements.sort_by_key(|statement| {
-        (!statement.starts_with("ALTER "), statement.starts_with("ALTER SEQUENCE "))
-    });
-    transaction(&mut client, statements).await.map(|()| left_out)
+    Ok(client.run("COMMIT").await.map(|_| left_out)?)
 }

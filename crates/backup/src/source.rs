@@ -20,6 +20,8 @@ pub struct Source {
     pub cluster: String,
     /// The first is in use.
     urls: Vec<Url>,
+    /// It may be the only one that leads to the cluster from this machine.
+    given: Url,
     patience: Duration,
     /// Otherwise its connections keep the URL's database and `search_path`.
     spans_databases: bool,
@@ -36,7 +38,7 @@ impl Source {
         for node in client.run(nodes).await?.rows {
             urls.extend(node.text(0).and_then(|address| url.at(address)));
         }
-        Ok(Source { cluster, urls, patience: FIRST_PATIENCE, spans_databases: true })
+        Ok(Source { cluster, urls, given: url.clone(), patience: FIRST_PATIENCE, spans_databases: true })
     }
 
     /// For a command on a table that its user names.
@@ -47,7 +49,20 @@ impl Source {
             }
             found => found.map(|found| (found.cluster, found.urls))?,
         };
-        Ok(Source { cluster, urls, patience: FIRST_PATIENCE, spans_databases: false })
+        Ok(Source { cluster, urls, given: url.clone(), patience: FIRST_PATIENCE, spans_databases: false })
+    }
+
+    /// Learns of the nodes that have joined or left. One that is down may come back.
+    pub(crate) async fn refresh(&mut self) -> Result<()> {
+        let nodes = self
+            .connect()
+            .await?
+            .run("SELECT sql_addr FROM leasegrid.nodes WHERE state <> 'removed'")
+            .await?;
+        let others = Vec::from_iter(nodes.rows.iter().filter_map(|node| self.urls[0].at(node.text(0)?)));
+        self.urls.truncate(1);
+        self.urls.extend(others.into_iter().chain([self.given.clone()]));
+        Ok(())
     }
 
     pub fn nodes(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lg_client::Client;
 use lg_types::{Timestamp, YEAR};
 use lg_value::quote_literal;
@@ -24,8 +24,10 @@ pub(crate) const ADVICE: &str = "new tokens might be below some that were handed
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Tokens {
-    /// Above those of the cluster that was backed up, if the dates or an archive show how far those have got.
+    /// Above those of the cluster that was backed up, if an archive or that cluster's own clock shows how far those have got.
     Rise,
+    /// The same, if the dates show it.
+    RiseByDates,
     /// The same whatever the dates show, since this is the highest that was handed out.
     RiseAbove(u64),
     /// As in a new cluster.
@@ -47,9 +49,20 @@ pub(crate) struct Moment {
 
 impl Moment {
     pub async fn now(client: &mut Client) -> Result<Moment> {
-        let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
+        // A transaction's id is a reading of the clock too. A cluster that cannot commit still needs its backup.
+        let reading = match client.run("SET statement_timeout = '5s'; SELECT txid_current()").await {
+            Ok(id) => id,
+            Err(_) => client.run("SELECT leasegrid_clock(0)").await?,
+        };
+        let clock = reading.only_row()?.get(0)?;
         let [taken, taken_on_node] = dates(client).await?;
         Ok(Moment { clock, taken, taken_on_node })
+    }
+
+    /// Whether the cluster has no false record of what came before this. NULL says that it has forgotten all that.
+    pub async fn is_remembered(self, client: &mut Client) -> bool {
+        let answer = client.run(&format!("SELECT txid_status({})", self.clock)).await;
+        answer.is_ok_and(|answer| answer.rows.iter().any(|row| row.text(0) != Some("aborted")))
     }
 
     /// That of the first backup of the cluster, or of those that it was restored from. It may be this one.
@@ -98,6 +111,13 @@ impl Moment {
     }
 }
 
+impl From<lg_archive::Mark> for Moment {
+    fn from(mark: lg_archive::Mark) -> Moment {
+        let taken = Duration::from_micros(mark.date.max(0) as u64).as_secs();
+        Moment { clock: mark.at.0 as i64, taken, taken_on_node: taken }
+    }
+}
+
 fn believed(date: u64) -> Option<Timestamp> {
     Some(Timestamp::of_date(Duration::from_secs(date))).filter(|date| *date > Timestamp::MIN)
 }
@@ -108,9 +128,14 @@ pub(crate) async fn leap(
     own: Moment,
     first: Option<Moment>,
     tokens: Tokens,
+    is_in_place: bool,
 ) -> Result<()> {
     let highest = match tokens {
-        Tokens::Rise => None,
+        Tokens::Rise if !is_in_place || raise_clock(client, Timestamp::MIN).await? < own.time() => bail!(
+            "a backup cannot know of later tokens, so {ADVICE}. Or add --trust-dates, if the dates are right \
+             and the old cluster's clock has made no long leap since the backup"
+        ),
+        Tokens::Rise | Tokens::RiseByDates => None,
         Tokens::RiseAbove(highest) => Some(Timestamp(highest)),
         Tokens::Restart => return Ok(()),
     };
@@ -125,6 +150,19 @@ pub(crate) async fn leap(
         first.first(client).await?;
     }
     Ok(())
+}
+
+/// Past where any restore by the dates has leapt to, or the earliest time if they give no age. Without a `first`
+/// backup, one may have followed `own` at once.
+pub(crate) async fn reach_by_dates(
+    client: &mut Client,
+    own: Moment,
+    first: Option<Moment>,
+) -> Result<Timestamp> {
+    let today = dates(client).await?.map(believed);
+    let floors =
+        first.into_iter().chain([own]).filter_map(|first| floor_by_dates(own, Some(first), today).ok());
+    Ok(floors.max().map_or(Timestamp::MIN, |floor| floor.plus(MARGIN)))
 }
 
 pub(crate) async fn forget_first(client: &mut Client) -> Result<()> {

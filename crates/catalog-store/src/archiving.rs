@@ -85,10 +85,15 @@ impl Archiving {
         reached < self.archived || self.noted.contains(&reached)
     }
 
+    /// `None` if there is no archive, or the catalog does not answer soon.
+    pub async fn lag(gateway: &Arc<Gateway>) -> Option<Duration> {
+        let archiving = timeout(PATIENCE, Archiving::read(gateway)).await.ok()?.ok()??;
+        Some(gateway.host.clock.now().since(archiving.archived))
+    }
+
     /// For `status`, if there is an archive and it lags.
     pub async fn note(gateway: &Arc<Gateway>) -> Option<String> {
-        let archiving = timeout(PATIENCE, Archiving::read(gateway)).await.ok()?.ok()??;
-        let lag = Some(gateway.host.clock.now().since(archiving.archived)).filter(|lag| *lag > USUAL_LAG)?;
+        let lag = Archiving::lag(gateway).await.filter(|lag| *lag > USUAL_LAG)?;
         Some(format!("the archive lags {} s behind: is `leasegrid archive follow` running?", lag.as_secs()))
     }
 }

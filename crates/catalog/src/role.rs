@@ -64,6 +64,11 @@ impl Role {
     }
 }
 
+impl Role {
+    /// How the name of the role begins that owns a restore's tables until they have all their rows.
+    pub const UNFINISHED: &str = "leasegrid_unfinished_restore_";
+}
+
 impl Access {
     pub fn owned_by(owner: &str) -> Access {
         Access { owner: owner.into(), grants: BTreeMap::new() }
@@ -209,6 +214,13 @@ impl Catalog {
     /// What a definition names needs no right to its schema.
     pub fn check_relation(&self, role: &str, relation: &FullName, privilege: Privilege) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
+        // Only backups and restores span all databases.
+        if access.owner.starts_with(Role::UNFINISHED) && self.search.database.is_some() {
+            return Err(error!(NOT_IN_PREREQUISITE_STATE, "the restore of \"{relation}\" has not finished")
+                .with_detail(
+                    "If `leasegrid restore` no longer runs, drop what it has made and run it again.",
+                ));
+        }
         match self.allows(role, access, privilege) {
             true => Ok(()),
             false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for relation {relation}")),

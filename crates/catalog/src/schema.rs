@@ -95,6 +95,10 @@ impl Catalog {
 
     /// Who may use a new object of `owner`'s. It lies `within` a schema, or else a database.
     pub fn first_access(&self, owner: &str, class: Class, within: Oid) -> Access {
+        // A restore spans all databases, and gives each object exactly the privileges that it had.
+        if self.search.database.is_none() {
+            return Access::owned_by(owner);
+        }
         let default = |oid| self.entry(oid)?.defaults()?.get(&(owner.into(), class));
         let database = self.schema_numbered(within).map_or(within, |schema| schema.database);
         let mut access = default(database).cloned().unwrap_or_else(|| Access::owned_by(owner));

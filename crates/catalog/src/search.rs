@@ -48,6 +48,9 @@ pub fn no_such_schema(name: &str) -> Error {
     error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist")
 }
 
+/// They are no types, but `CREATE TABLE` takes them before any.
+const SERIALS: [&str; 6] = ["smallserial", "serial", "bigserial", "serial2", "serial4", "serial8"];
+
 impl Catalog {
     /// A copy that finds and spells names as this session does.
     pub fn searched_by(&self, search: Search) -> Catalog {
@@ -194,8 +197,11 @@ impl Catalog {
 
     /// With its schema, unless the name alone finds it. What is built in is searched first.
     pub fn name_sql(&self, space: Space, name: &FullName) -> String {
-        let may_be_built_in =
-            if space == Space::Types { lg_value::missing::is_type(name) } else { name.starts_with("pg_") };
+        let may_be_built_in = if space == Space::Types {
+            lg_value::missing::is_type(name) || SERIALS.contains(&&**name)
+        } else {
+            name.starts_with("pg_")
+        };
         if !may_be_built_in && self.is_visible(space, name) { quoted(name) } else { self.qualified_sql(name) }
     }
 

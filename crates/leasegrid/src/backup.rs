@@ -32,6 +32,9 @@ pub struct RestoreArgs {
     backup: BackupArgs,
     #[command(flatten)]
     tokens: TokenArgs,
+    /// Have new tokens pass those issued after the backup by its age. See docs/backup.md for when that is safe
+    #[arg(long, conflicts_with_all = ["restart_tokens", "highest_token"])]
+    trust_dates: bool,
 }
 
 #[derive(clap::Args)]
@@ -87,9 +90,10 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn restore(RestoreArgs { backup, tokens }: RestoreArgs) -> Result<()> {
+pub async fn restore(RestoreArgs { backup, tokens, trust_dates }: RestoreArgs) -> Result<()> {
     let dir = backup.directory()?;
-    let summary = lg_backup::restore(&backup.target.url().await?, dir, tokens.choice()).await?;
+    let tokens = if trust_dates { Tokens::RiseByDates } else { tokens.choice() };
+    let summary = lg_backup::restore(&backup.target.url().await?, dir, tokens).await?;
     say(format!("Restored {summary}."))?;
     ensure!(
         summary.left_out == 0,

@@ -1,6 +1,9 @@
 //! The `feed` command, which prints what `leasegrid_feed` returns, and goes on through another node if one fails.
 
+use std::fs::File;
 use std::io::{ErrorKind, Write};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -30,7 +33,7 @@ pub struct FeedArgs {
     /// Go on after the line that had this cursor
     #[arg(long)]
     cursor: Option<String>,
-    /// Go on from the cursor in this file, if it exists, and save each one there once it is printed
+    /// Go on from the cursor in this file, if it exists, and save each one there once its lines are on disk, or read from the pipe
     #[arg(long, value_name = "FILE", conflicts_with = "cursor")]
     cursor_file: Option<PathBuf>,
     /// Stop once the feed has caught up
@@ -89,6 +92,7 @@ async fn follow(
         let Mark { cursor, caught_up } = serde_json::from_str(page.rsplit('\n').next().unwrap_or_default())?;
         writeln!(std::io::stdout(), "{page}").context("cannot print the feed")?;
         if let Some(path) = &args.cursor_file {
+            await_delivery().await.context("cannot print the feed")?;
             write_private(path, &cursor)?;
         }
         // The tables may be renamed from now on.
@@ -97,6 +101,36 @@ async fn follow(
         if args.once && caught_up {
             return Ok(());
         }
+    }
+}
+
+/// Returns once no crash can lose what was printed before its reader has it.
+async fn await_delivery() -> std::io::Result<()> {
+    let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    let count_unread = match output.metadata()?.file_type() {
+        kind if kind.is_file() => return output.sync_data(),
+        kind if kind.is_fifo() => libc::FIONREAD,
+        kind if kind.is_socket() => libc::TIOCOUTQ,
+        _ => return Ok(()),
+    };
+    let mut was_closed = false;
+    loop {
+        let (mut unread, mut state) = (0, libc::pollfd { fd: output.as_raw_fd(), events: 0, revents: 0 });
+        // SAFETY: The descriptor is open, either request writes one `int`, and there is one `pollfd`.
+        if unsafe {
+            libc::ioctl(state.fd, count_unread, &raw mut unread) < 0 || libc::poll(&raw mut state, 1, 0) < 0
+        } {
+            return Err(std::io::Error::last_os_error());
+        }
+        // A socket's reader discards what it has left unread, and leaves an error instead.
+        let is_reset = count_unread == libc::TIOCOUTQ && state.revents & libc::POLLERR != 0;
+        if is_reset || was_closed && unread > 0 {
+            return Err(ErrorKind::BrokenPipe.into());
+        } else if unread == 0 {
+            return Ok(());
+        }
+        was_closed = state.revents != 0;
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
 

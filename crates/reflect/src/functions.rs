@@ -20,6 +20,13 @@ type Code = fn(&Call) -> Result<Value>;
 /// All but `format_type` give NULL for a NULL argument.
 static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("format_type", "oid int4", Type::Text, |c| {
+        // A bare `character` would have the length 1.
+        if c.args[1].as_int().is_some_and(|modifier| modifier < 0)
+            && let Some(ty) =
+                Type::from_oid(c.oid()).filter(|ty| ty.holds(&Type::Char(None)) || ty.holds(&Type::Padded))
+        {
+            return Ok(lg_catalog::type_sql(&ty).into());
+        }
         let modifier = c.args[1].as_int().unwrap_or(-1) as i32;
         Ok(user_types::type_name(c.catalog, c.oid(), modifier).unwrap_or("???".into()).into())
     }),

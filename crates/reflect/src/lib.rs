@@ -43,7 +43,12 @@ pub struct Table {
     /// `name type`, separated by commas. A column that is the same in every row ends with `=value`.
     columns: &'static str,
     /// Gives the leading columns. The rest have their fixed value, or else NULL.
-    rows: fn(&Catalog) -> Rows,
+    rows: Source,
+}
+
+enum Source {
+    ForAll(fn(&Catalog) -> Rows),
+    ByRole(fn(&Catalog, &str) -> Rows),
 }
 
 fn tables() -> impl Iterator<Item = &'static Table> {
@@ -76,12 +81,15 @@ impl Table {
             .map(|own| own.0)
     }
 
-    pub fn rows(&self, catalog: &Catalog) -> Result<Rows> {
+    pub fn rows(&self, catalog: &Catalog, role: &str) -> Result<Rows> {
         let fixed = |(_, ty, text): (_, Type, Option<_>)| {
             text.map_or(Ok(Value::Null), |text| Value::parse(text, &ty, &Context::default()))
         };
         let fixed = self.definitions().map(fixed).collect::<Result<Vec<_>>>()?;
-        let mut rows = (self.rows)(catalog);
+        let mut rows = match self.rows {
+            Source::ForAll(rows) => rows(catalog),
+            Source::ByRole(rows) => rows(catalog, role),
+        };
         rows.iter_mut().for_each(|row| row.extend_from_slice(&fixed[row.len()..]));
         Ok(rows)
     }

@@ -18,7 +18,7 @@ pub const ARRAY_IN: (Oid, &str) = (750, "array_in");
 pub const ARRAY_IN_SIGNATURE: &str = "array_in(cstring,oid,integer)";
 
 pub const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
-    Table { schema: PG_CATALOG, name, columns, rows }
+    Table { schema: PG_CATALOG, name, columns, rows: crate::Source::ForAll(rows) }
 }
 
 pub const fn empty(name: &'static str, columns: &'static str) -> Table {
@@ -30,7 +30,7 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_database",
         "datname name, datdba oid, oid oid, datacl text[], encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
-         datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C.UTF-8, \
+         datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C, \
          datlocale text, daticulocale text, daticurules text, \
          datcollversion text, datfrozenxid int8=0, datminmxid int8=0",
         schemas::databases,
@@ -52,7 +52,7 @@ pub static TABLES: &[Table] = &[
          attcompression char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
          attacl text[], attoptions text[], attfdwoptions text[], attalign char, atthasmissing bool=f, attmissingval text[]",
         |catalog| {
-            each_attribute(all_relations(catalog), |relation, a| {
+            let mut rows = each_attribute(all_relations(catalog), |relation, a| {
                 let identity =
                     a.identity().map_or("", |kind| if kind == Identity::Always { "a" } else { "d" });
                 let (ty, dimensions) = (a.ty, i64::from(a.ty.element().is_some()));
@@ -72,7 +72,9 @@ pub static TABLES: &[Table] = &[
                     ]
                     .concat(),
                 )
-            })
+            });
+            rows.extend(dropped_columns(catalog));
+            rows
         },
     ),
     table("pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", |catalog| {
@@ -460,6 +462,18 @@ pub fn collation(ty: &Type, declared: Option<Collation>) -> Oid {
         ty => ty.is_string().then_some(Collation::Default),
     };
     COLLATIONS.iter().find(|known| Some(known.1) == declared.or(own)).map_or(0, |known| known.0)
+}
+
+/// `pg_dump` needs a row for every number.
+fn dropped_columns(catalog: &Catalog) -> impl Iterator<Item = Vec<Value>> {
+    catalog.tables().flat_map(|table| {
+        let dropped = table.columns.iter().enumerate().filter(|(_, own)| own.hidden && !own.is_row_id());
+        dropped.map(|(position, own)| {
+            let number = table.column_number(position);
+            let name = format!("........pg.dropped.{number}........");
+            row![table.oid, name, 0, own.ty.size(), number, -1, 0, false, false, "", 0, "", "p", "", true]
+        })
+    })
 }
 
 pub fn each_attribute<'a>(

@@ -8,6 +8,7 @@ use lg_value::{Value, quote_identifier as quoted, quote_literal};
 
 use crate::objects::{LISTED_SYSTEM_SCHEMAS, role_oid};
 use crate::script::grants;
+use crate::standard::{ANY, is_shown};
 use crate::{Rows, Script, acl, row};
 
 pub fn namespaces(catalog: &Catalog) -> Rows {
@@ -23,9 +24,10 @@ pub fn namespaces(catalog: &Catalog) -> Rows {
     built_in.into_iter().chain(catalog.schemas().map(|own| describe(own))).collect()
 }
 
-pub fn schemata(catalog: &Catalog) -> Rows {
+pub fn schemata(catalog: &Catalog, role: &str) -> Rows {
     let built_in = LISTED_SYSTEM_SCHEMAS.map(|(_, name)| (name, ADMIN));
-    let all = built_in.into_iter().chain(catalog.schemas().map(|own| (&*own.name, &*own.access.owner)));
+    let shown = catalog.schemas().filter(|own| is_shown(catalog, role, &own.access, ANY));
+    let all = built_in.into_iter().chain(shown.map(|own| (&*own.name, &*own.access.owner)));
     all.map(|(name, owner)| row![catalog.database_name(), name, owner]).collect()
 }
 

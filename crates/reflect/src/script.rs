@@ -1,6 +1,6 @@
 //! The whole catalog as SQL statements that build it again, for backups.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{
     Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, PUBLIC, Role, SCHEMA,
@@ -75,6 +75,7 @@ impl Script {
         script.before_rows.extend(views().filter_map(|(_, view, query)| view_again(catalog, view, query)));
         script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
         script.domain_expressions(catalog);
+        script.foreign_keys(catalog);
         script.after_rows.extend(catalog.entries().flat_map(|entry| comments::statements(catalog, entry)));
         script
     }
@@ -167,15 +168,25 @@ impl Script {
         self.after_rows.extend(table.options().map(|(name, value)| {
             format!("ALTER TABLE {} SET ({name} = '{value}')", catalog.relation_sql(&table.name))
         }));
-        self.after_rows.extend(crate::objects::foreign_keys(catalog, table).map(|own| {
-            format!(
-                "ALTER TABLE {} ADD CONSTRAINT {} {}",
-                catalog.relation_sql(&table.name),
-                quoted(own.name),
-                own.definition()
-            )
-        }));
         self.rows_of(catalog, table);
+    }
+
+    /// In the order in which they were made, since `DISABLE TRIGGER` spares those that come after it.
+    fn foreign_keys(&mut self, catalog: &Catalog) {
+        let mut statements = BTreeMap::new();
+        let alter = |table: &Table, change: &str| {
+            format!("ALTER TABLE {} {change}", catalog.relation_sql(&table.name))
+        };
+        for own in catalog.tables().flat_map(|table| crate::objects::foreign_keys(catalog, table)) {
+            let add = format!("ADD CONSTRAINT {} {}", quoted(own.name), own.definition());
+            statements.insert(own.oid, vec![alter(own.table, &add)]);
+        }
+        for table in catalog.tables() {
+            if let Some(&last) = table.disabled_keys.iter().rfind(|oid| statements.contains_key(oid)) {
+                statements.entry(last).or_default().push(alter(table, "DISABLE TRIGGER ALL"));
+            }
+        }
+        self.after_rows.extend(statements.into_values().flatten());
     }
 
     fn rows_of(&mut self, catalog: &Catalog, table: &Table) {

@@ -1,15 +1,34 @@
-//! The tables of `information_schema`.
+//! The tables of `information_schema`. Each lists only what a role owns, or has certain privileges on.
 
-use lg_catalog::{Catalog, Collation, FullName, Identity, IndexKind};
+use lg_catalog::Privilege::{self, Create, Delete, Insert, Select, Truncate, Update, Usage};
+use lg_catalog::{Access, Catalog, Collation, FullName, Identity, IndexKind};
 use lg_value::{Type, Value};
 
 use crate::defaults::respelt;
 use crate::objects::*;
 use crate::pg_catalog::each_attribute;
-use crate::{INFORMATION_SCHEMA, PG_CATALOG, Rows, Table, row};
+use crate::{INFORMATION_SCHEMA, PG_CATALOG, Rows, Source, Table, row};
 
-const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
-    Table { schema: INFORMATION_SCHEMA, name, columns, rows }
+const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog, &str) -> Rows) -> Table {
+    Table { schema: INFORMATION_SCHEMA, name, columns, rows: Source::ByRole(rows) }
+}
+
+pub const ANY: &[Privilege] = &[Select, Insert, Update, Delete, Truncate, Usage, Create];
+const ON_COLUMNS: &[Privilege] = &[Select, Insert, Update];
+const TO_WRITE: &[Privilege] = &[Insert, Update, Delete, Truncate];
+
+pub fn is_shown(catalog: &Catalog, role: &str, access: &Access, by: &[Privilege]) -> bool {
+    catalog.is_superuser(role)
+        || catalog.is_member(role, &access.owner)
+        || by.iter().any(|&privilege| catalog.allows(role, access, privilege))
+}
+
+fn shown_constraints<'a>(
+    catalog: &'a Catalog,
+    role: &str,
+    by: &[Privilege],
+) -> impl Iterator<Item = Constraint<'a>> {
+    constraints(catalog).filter(move |c| is_shown(catalog, role, &c.table.access, by))
 }
 
 pub static TABLES: &[Table] = &[
@@ -17,7 +36,7 @@ pub static TABLES: &[Table] = &[
     table(
         "tables",
         "table_catalog name, table_schema name, table_name name, table_type varchar",
-        |catalog| {
+        |catalog, role| {
             let describe = |own: Relation| {
                 let kind = match own.kind {
                     Kind::Table(_) if catalog.is_temporary_schema(own.schema) => "LOCAL TEMPORARY",
@@ -26,20 +45,28 @@ pub static TABLES: &[Table] = &[
                 };
                 named(catalog, &FullName::new(own.schema, own.name), row![kind])
             };
-            tables_and_views(catalog).map(describe).collect()
+            tables_and_views(catalog, role, ANY).map(describe).collect()
         },
     ),
     table(
         "domains",
         "domain_catalog name, domain_schema name, domain_name name, data_type varchar, domain_default varchar, \
          udt_catalog name, udt_schema name, udt_name name",
-        crate::user_types::standard_domains,
+        |catalog, _| crate::user_types::standard_domains(catalog),
     ),
     table(
         "views",
         "table_catalog name, table_schema name, table_name name, view_definition varchar, is_updatable varchar=NO",
-        |catalog| {
-            catalog.views().map(|view| named(catalog, &view.name, row![view.query.sql(catalog)])).collect()
+        |catalog, role| {
+            let describe = |view: &lg_catalog::View| {
+                let query = is_shown(catalog, role, &view.access, &[]).then(|| view.query.sql(catalog));
+                named(catalog, &view.name, row![query])
+            };
+            catalog
+                .views()
+                .filter(|view| is_shown(catalog, role, &view.access, ANY))
+                .map(|view| describe(view))
+                .collect()
         },
     ),
     table(
@@ -55,8 +82,8 @@ pub static TABLES: &[Table] = &[
          is_self_referencing varchar=NO, interval_type varchar, interval_precision int4, character_set_catalog name, \
          character_set_schema name, character_set_name name, \
          scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4",
-        |catalog| {
-            each_attribute(tables_and_views(catalog), |relation, own| {
+        |catalog, role| {
+            each_attribute(tables_and_views(catalog, role, ON_COLUMNS), |relation, own| {
                 Some(named(
                     catalog,
                     &FullName::new(relation.schema, relation.name),
@@ -69,53 +96,61 @@ pub static TABLES: &[Table] = &[
         "sequences",
         "sequence_catalog name, sequence_schema name, sequence_name name, data_type varchar, start_value varchar, \
          minimum_value varchar, maximum_value varchar, increment varchar, cycle_option varchar=NO",
-        |catalog| {
+        |catalog, role| {
             let describe = |s: &lg_catalog::Sequence| {
                 let numbers = [s.start, s.min, s.max, s.increment].map(|n| n.to_string().into());
                 named(catalog, &s.name, [&row![s.ty.to_string()][..], &numbers].concat())
             };
-            catalog.sequences().map(|sequence| describe(sequence)).collect()
+            catalog
+                .sequences()
+                .filter(|own| is_shown(catalog, role, &own.access, ANY))
+                .map(|own| describe(own))
+                .collect()
         },
     ),
     table(
         "table_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
          table_name name, constraint_type varchar, is_deferrable varchar, initially_deferred varchar",
-        |catalog| {
+        |catalog, role| {
             let describe = |c: Constraint| {
                 let timing = c.rules().timing;
                 let own = row![c.kind, yes_no(timing.is_deferrable()), yes_no(timing.is_deferred())];
                 named(catalog, &c.table.name.sibling(c.name), named(catalog, &c.table.name, own))
             };
-            constraints(catalog).map(describe).collect()
+            shown_constraints(catalog, role, TO_WRITE).map(describe).collect()
         },
     ),
     table(
         "check_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, check_clause varchar",
-        |catalog| {
-            constraints(catalog)
+        |catalog, role| {
+            shown_constraints(catalog, role, &[])
                 .filter_map(|c| Some(named(catalog, &c.table.name.sibling(c.name), row![c.condition?])))
                 .collect()
         },
     ),
-    table("key_column_usage", COLUMN_USAGE, |catalog| {
-        column_usage(catalog, constraints(catalog).filter(|c| c.condition.is_none()))
+    table("key_column_usage", COLUMN_USAGE, |catalog, role| {
+        column_usage(catalog, shown_constraints(catalog, role, ON_COLUMNS).filter(|c| c.condition.is_none()))
     }),
-    table("constraint_column_usage", COLUMN_USAGE, |catalog| {
+    table("constraint_column_usage", COLUMN_USAGE, |catalog, role| {
         column_usage(
             catalog,
-            constraints(catalog).map(|c| match c.foreign {
-                Some(own) => Constraint { table: own.parent, columns: own.key.parent_columns.clone(), ..c },
-                None => c,
-            }),
+            constraints(catalog)
+                .map(|c| match c.foreign {
+                    Some(own) => {
+                        Constraint { table: own.parent, columns: own.key.parent_columns.clone(), ..c }
+                    }
+                    None => c,
+                })
+                .filter(|c| is_shown(catalog, role, &c.table.access, &[])),
         )
     }),
     table(
         "referential_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name, \
          unique_constraint_schema name, unique_constraint_name name, match_option varchar, update_rule varchar, delete_rule varchar",
-        |catalog| {
+        |catalog, role| {
             let describe = |c: Constraint| {
                 let (key, rules) = (parent_index(c.foreign?)?, c.rules());
                 let unique = if key.kind == IndexKind::Constraint {
@@ -130,7 +165,7 @@ pub static TABLES: &[Table] = &[
                     [&unique[..], &[if rules.is_full { "FULL" } else { "NONE" }.into()], &actions].concat(),
                 ))
             };
-            constraints(catalog).filter_map(describe).collect()
+            shown_constraints(catalog, role, TO_WRITE).filter_map(describe).collect()
         },
     ),
 ];
@@ -143,10 +178,18 @@ pub fn named(catalog: &Catalog, name: &FullName, rest: Vec<Value>) -> Vec<Value>
     [row![catalog.database_name(), catalog.schema_name(name.schema), &**name], rest].concat()
 }
 
-fn tables_and_views(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
-    relations(catalog).filter(|own| {
+fn tables_and_views<'a>(
+    catalog: &'a Catalog,
+    role: &str,
+    by: &[Privilege],
+) -> impl Iterator<Item = Relation<'a>> {
+    relations(catalog).filter(move |own| {
         matches!(own.kind, Kind::Table(lg_catalog::Table { materialized: None, .. }) | Kind::View(_))
             && !is_of_other_session(catalog, own.schema)
+            && catalog
+                .entry(own.oid)
+                .and_then(|own| own.access())
+                .is_some_and(|own| is_shown(catalog, role, own, by))
     })
 }
 

@@ -299,6 +299,16 @@ pub trait Control: Send + Sync + 'static {
     fn has_saved_time(&self, _time: Timestamp) -> bool {
         true
     }
+
+    /// Whether it would, whichever voters it has.
+    async fn is_time_safe(&self, _time: Timestamp) -> bool {
+        true
+    }
+
+    /// What date it was as this was called, by most of the voters that answer.
+    async fn date(&self) -> Option<std::time::Duration> {
+        None
+    }
 }
 
 impl NodeState {

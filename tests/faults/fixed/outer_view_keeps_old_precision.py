@@ -22,7 +22,7 @@ async def main():
         if os.environ.get("CONTROL") != "1":
             assert await ask(c, 1, "CREATE OR REPLACE VIEW inside AS SELECT a * a AS x FROM t") == []
         assert cli("backup", f"{c.root}/backup", "--url", c.url(1))[0] == 0
-        assert cli("restore", f"{c.root}/backup", "--url", fresh.url(1))[0] == 0
+        assert cli("restore", "--trust-dates", f"{c.root}/backup", "--url", fresh.url(1))[0] == 0
         before, after = [[await ask(one, 1, sql) for sql in (DECLARED, "TABLE outside")] for one in (c, fresh)]
         return verdict(before, after, before == after)
 

@@ -28,7 +28,7 @@ async def main():
         id = await conn.one("SELECT pg_current_xact_id()")
         await conn.q("COMMIT")
         print(cli("backup", f"{old.root}/backup", "--url", old.url(1)))
-        print(cli("restore", f"{old.root}/backup", "--url", new.url(1)))
+        print(cli("restore", "--trust-dates", f"{old.root}/backup", "--url", new.url(1)))
         asked = old if CONTROL else new
         print("its row:", await run(asked, "SELECT * FROM payments"))
         got = await ask(asked, 1, f"SELECT pg_xact_status('{id}')")

@@ -30,7 +30,7 @@ async def main():
         old.stop()
         await asyncio.sleep(1)  # Restores are told apart by their dates, in whole seconds.
         with cluster(FLAGS, 6, PORT + 10) as new:
-            command(new, "restore", f"{old.root}/first")
+            command(new, "restore", "--trust-dates", f"{old.root}/first")
             [[after]] = await ask(new, 1, "SELECT lease_acquire('t', 1)")
             return verdict(f"a token above {before}", after, int(after) > int(before))
 

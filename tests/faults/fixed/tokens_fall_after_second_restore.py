@@ -34,7 +34,7 @@ async def main():
         assert not (problems := old.wait_healthy(60)), problems
         [[before]] = await run(old, "SELECT lease_acquire('t', 1)")
         old.stop()
-        print(cli("restore", f"{old.root}/backup", "--url", new.url(1)))
+        print(cli("restore", "--trust-dates", f"{old.root}/backup", "--url", new.url(1)))
         [[after]] = await run(new, "SELECT lease_acquire('t', 1)")
         return verdict(f"a token above {before}", f"{after} ({int(after) - int(before):+})", int(after) > int(before))
 

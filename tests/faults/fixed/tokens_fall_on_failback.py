@@ -25,7 +25,7 @@ async def main():
         assert cli("backup", f"{a.root}/backup", "--url", a.url(1))[0] == 0
         last = await token(a)
         if not CONTROL:
-            assert cli("restore", f"{a.root}/backup", "--url", b.url(1))[0] == 0
+            assert cli("restore", "--trust-dates", f"{a.root}/backup", "--url", b.url(1))[0] == 0
             last = await token(b)
         await asyncio.sleep(3)
         assert await ask(a, 1, "DROP TABLE t", 30) == []

@@ -40,7 +40,7 @@ async def main():
             os.rename(c.dir(i) + ".image", c.dir(i))
         start(c)
         assert await ask(c, 1, "DROP TABLE IF EXISTS t") == []
-        assert cli("restore", f"{c.root}/backup", "--url", c.url(1))[0] == 0
+        assert cli("restore", "--trust-dates", f"{c.root}/backup", "--url", c.url(1))[0] == 0
         got = await token(c)
         return verdict(f"a token above {last}", got, got > last)
 

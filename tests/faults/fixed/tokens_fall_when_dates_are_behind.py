@@ -26,7 +26,7 @@ async def main():
             os.environ.update(LD_PRELOAD=FAKETIME, FAKETIME="-1d", FAKETIME_DONT_FAKE_MONOTONIC="1")
         with cluster(FLAGS, 6, PORT + 10) as new:
             restore = ["restore", f"{old.root}/backup", "--url", new.url(1)]
-            code, said = cli(*restore)
+            code, said = cli(*restore, "--trust-dates")
             if code and not CONTROL:
                 assert "--highest-token" in said, said
                 assert "42P01" in await ask(new, 1, "SELECT * FROM t")

@@ -35,7 +35,7 @@ async def main():
             subprocess.run([OLD, "backup", f"{new.root}/backup", "--url", old.url(1)], check=True)
         finally:
             old.stop()
-        code, said = cli("restore", f"{new.root}/backup", "--url", new.url(1))
+        code, said = cli("restore", "--trust-dates", f"{new.root}/backup", "--url", new.url(1))
         errors = [str(await ask(new, 1, f"INSERT INTO t VALUES (2, {n})"))[6:11] for n in (0, 1)]
         return verdict("a restore with both rules", (said, errors), code == 0 and errors == ["23514", "23505"])
 

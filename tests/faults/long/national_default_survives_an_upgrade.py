@@ -22,7 +22,7 @@ async def main():
             c.start(i)
         assert not (problems := c.wait_healthy(60)), problems
         with cluster(nodes=6, port=PORT + 10) as fresh:
-            harness.cli("restore", f"{c.root}/backup", "--url", fresh.url(1))
+            harness.cli("restore", "--trust-dates", f"{c.root}/backup", "--url", fresh.url(1))
             got = [await ask(own, 1, INSERT) for own in (c, fresh)]
         return verdict("'new' twice", got, got == [[["new"]]] * 2)
 

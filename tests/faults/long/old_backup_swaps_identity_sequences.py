@@ -39,7 +39,7 @@ async def main():
             assert cli("backup", backup, "--url", old.url(1))[0] == 0
         expected = await ask(old, 1, NAMES)
         assert await ask(old, 1, "DROP TABLE orders, orders_old") == []
-        print(cli("restore", backup, "--url", old.url(1)))
+        print(cli("restore", "--trust-dates", backup, "--url", old.url(1)))
         got = await ask(old, 1, NAMES)
         for name, value in zip(expected[0], (51, 6), strict=True):
             print(f"{name} should give {value}:", await ask(old, 1, f"SELECT nextval('{name}')"))

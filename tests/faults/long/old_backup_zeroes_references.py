@@ -29,7 +29,7 @@ async def main():
             c.start(i)
         assert not (problems := c.wait_healthy(60)), problems
         await ask(c, 1, "DROP TABLE t, r")
-        assert (said := harness.cli("restore", f"{c.root}/backup", "--url", c.url(1)))[0] == 0, said
+        assert (said := harness.cli("restore", "--trust-dates", f"{c.root}/backup", "--url", c.url(1)))[0] == 0, said
         after = [await ask(c, 1, sql) for sql in ASKED]
         return verdict(before, after, before == after)
 

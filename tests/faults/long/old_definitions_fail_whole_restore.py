@@ -31,7 +31,7 @@ async def main():
         with cluster("--row-cache-mib 16 --threads 1", 6, PORT + 10) as fresh:
             bad = 0
             for name in ("old", "new"):
-                got = cli("restore", f"{c.root}/{name}", "--url", fresh.url(1))
+                got = cli("restore", "--trust-dates", f"{c.root}/{name}", "--url", fresh.url(1))
                 bad |= verdict(f"the backup by the {name} build restores", got, got[0] == 0)
                 await ask(fresh, 1, "DROP TABLE IF EXISTS t")
             return bad

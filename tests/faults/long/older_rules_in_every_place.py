@@ -68,7 +68,9 @@ async def main():
         assert harness.cli("backup", f"{c.root}/newer", "--url", c.url(1))[0] == 0
         for backup in ("older", "newer"):
             await ask(c, 1, "DROP TABLE t, public.pg_class CASCADE; DROP VIEW v8, v13, v14, v16")
-            assert (said := harness.cli("restore", f"{c.root}/{backup}", "--url", c.url(1)))[0] == 0, said
+            assert (said := harness.cli("restore", "--trust-dates", f"{c.root}/{backup}", "--url", c.url(1)))[0] == 0, (
+                said
+            )
             await compare(backup)
         return verdict([], changed, not changed)
 

@@ -59,7 +59,9 @@ async def main():
             c.start(i)
         assert not (problems := c.wait_healthy(60)), problems
         with cluster(nodes=6, port=PORT + 10) as fresh:
-            assert (said := harness.cli("restore", f"{c.root}/backup", "--url", fresh.url(1)))[0] == 0, said
+            assert (said := harness.cli("restore", "--trust-dates", f"{c.root}/backup", "--url", fresh.url(1)))[
+                0
+            ] == 0, said
             after = await answers(c) + await answers(fresh)
         changed = [(old, new) for old, new in zip(2 * before, after, strict=True) if old != new]
         return verdict("the answers of 0.1.0", changed or "those", not changed)

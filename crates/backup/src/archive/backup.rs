@@ -22,17 +22,29 @@ pub(super) fn random_name() -> String {
 }
 
 pub async fn backup(url: &Url, location: &Location, mib_a_second: NonZeroU32) -> Result<Manifest> {
-    backup_through(&mut find_source(url).await?, location, mib_a_second).await
+    let mut source = find_source(url).await?;
+    found(location, &source.cluster).await?;
+    backup_through(&mut source, location, mib_a_second).await
 }
 
 pub(super) async fn open_for(source: &Source, location: &Location) -> Result<Backups> {
-    found(location, &source.cluster).await?;
     let backups = Backups::open(location).await?;
     ensure!(
         backups.label.cluster == source.cluster,
         "{location} is the archive of another cluster: give this one its own"
     );
     Ok(backups)
+}
+
+/// Also makes sure that the archive keeps two commands from writing the same file.
+pub(super) async fn leave_landmark(archive: &Archive, folder: &str) -> Result<String> {
+    let path = archive.write(format!("{folder}/{}", random_name()), Default::default()).await?.path;
+    ensure!(
+        !archive.create(&path, "replaced".into()).await?,
+        "{} ignores conditional writes (If-None-Match), which an archive needs",
+        archive.location
+    );
+    Ok(path)
 }
 
 pub(super) async fn backup_through(
@@ -50,8 +62,7 @@ pub(super) async fn backup_through(
             .ok();
     }
     let number = last.unwrap_or(0).checked_add(1).context("the archive has no number left")?;
-    let landmark = format!("{}/{}", folder(LANDMARKS, number), random_name());
-    let landmark = archive.write(landmark, Default::default()).await?.path;
+    let landmark = leave_landmark(archive, &folder(LANDMARKS, number)).await?;
     let job = super::job(format!("backup {number}"), archive, landmark, mib_a_second);
     let (previous, reached) = (previous.map(|own| own.contents), backups.reached().await?);
     let (request, mut starts) =
@@ -71,7 +82,7 @@ pub(super) async fn backup_through(
 }
 
 /// Makes an archive of a place that is new or empty.
-async fn found(location: &Location, cluster: &str) -> Result<()> {
+pub(super) async fn found(location: &Location, cluster: &str) -> Result<()> {
     if let Location::Directory(dir) = location {
         lg_types::directory::create(dir).with_context(|| format!("cannot create {location}"))?;
     }
@@ -82,8 +93,10 @@ async fn found(location: &Location, cluster: &str) -> Result<()> {
     // A listing fails at a new volume's `lost+found`, which only root may read.
     let is_new =
         matches!(location, Location::Directory(dir) if lg_types::directory::contents(dir)?.is_empty());
+    // S3's consoles make a folder as an object that has the prefix for its name.
+    let is_empty = archive.list("").try_all(|(path, _)| std::future::ready(path.is_empty()));
     ensure!(
-        is_new || archive.list("").try_next().await?.is_none() || archive.size(LABEL).await?.is_some(),
+        is_new || is_empty.await? || archive.size(LABEL).await?.is_some(),
         "{location} is no archive, and is not empty"
     );
     if let Location::Directory(dir) = location {

@@ -9,17 +9,16 @@ use lg_archive::{Follow, Job, Location, Round};
 use lg_client::Url;
 use lg_types::{SqlState, Timestamp, say};
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::backup::{backup_through, open_for, random_name};
+use super::backup::{backup_through, found, leave_landmark, open_for};
 use super::manifest::Backups;
 use crate::backup::find_source;
 use crate::source::Source;
 use crate::state_of;
 
 pub(super) const CALL: &str = "SELECT leasegrid_copy_changes($1)";
-/// So a round may take twice as long again before 10 s of commits are missing.
-const ROUND: Duration = Duration::from_secs(3);
+const ROUNDS_BETWEEN_LOOKS: u64 = 20;
 const BACKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// Goes on through any failure, until the cluster is told to [`stop`].
@@ -30,44 +29,49 @@ pub async fn follow(
     mib_a_second: NonZeroU32,
 ) -> Result<Infallible> {
     let mut source = find_source(url).await?;
+    found(location, &source.cluster).await?;
     let backups @ Backups { archive, .. } = &open_for(&source, location).await?;
-    let landmark = archive.write(format!("followers/{}", random_name()), Default::default()).await?.path;
+    let landmark = leave_landmark(archive, "followers").await?;
     let job = super::job("archiving".into(), archive, landmark, mib_a_second);
     let mut last = start(&mut source, location, retention, backups.rounds().await?.last().await?).await?;
     say(format!("Archiving all changes since {}.", last.until))?;
 
-    let (began, chains) = watch::channel(last.began);
-    let backing_up = back_up_each_chain(source.clone(), &job, chains);
+    let (chain, chains) = watch::channel((last.began, source.clone()));
+    let backing_up = back_up_each_chain(&job, chains);
     let following = async {
-        let (mut ticks, mut is_broken) = (interval(ROUND), false);
+        let (mut ticks, mut count) = (interval(Round::PERIOD), 0);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            let outcome = match is_broken {
-                true => {
-                    // Another command may have begun a new chain already.
-                    let other = async { backups.rounds().await.ok()?.last().await.ok()? };
-                    let other = other.await.filter(|other| other.began != last.began);
-                    start(&mut source, location, retention, other)
-                        .await
-                        .inspect(|_| ticks.reset_immediately())
-                }
-                false => next(&mut source, Follow::Next { job: job.clone(), last: last.clone() }).await,
-            };
-            match outcome {
-                Ok(round) => {
-                    began.send_if_modified(|began| std::mem::replace(began, round.began) != round.began);
-                    (last, is_broken) = (round, false);
-                }
-                Err(cause) if state_of(&cause) == Some(SqlState::NOT_IN_PREREQUISITE_STATE) => {
-                    return Err(cause);
-                }
+            let outcome = match next(&mut source, Follow::Next { job: job.clone(), last: last.clone() }).await
+            {
                 Err(cause) if state_of(&cause) == Some(SqlState::SNAPSHOT_TOO_OLD) => {
+                    let is_stopped = super::tokens::is_stopped(backups, &last).await.unwrap_or(false);
+                    ensure!(!is_stopped, "the cluster no longer keeps changes for this archive");
                     eprintln!(
                         "No moment between {} and the next backup can be restored: {cause:#}",
                         last.until
                     );
-                    is_broken = true;
+                    // Another command may have begun a new chain already.
+                    let other = async { backups.rounds().await.ok()?.last().await.ok()? };
+                    let other = other.await.filter(|other| other.began > last.began);
+                    start(&mut source, location, retention, other)
+                        .await
+                        .inspect(|_| ticks.reset_immediately())
+                }
+                outcome => outcome,
+            };
+            match outcome {
+                Ok(round) => {
+                    if count % ROUNDS_BETWEEN_LOOKS == 0 {
+                        let _next_time = timeout(Round::PERIOD, look_around(&mut source, backups)).await;
+                    }
+                    let now = (round.began, source.clone());
+                    chain.send_if_modified(|chain| std::mem::replace(chain, now).0 != round.began);
+                    (last, count) = (round, count + 1);
+                }
+                Err(cause) if state_of(&cause) == Some(SqlState::NOT_IN_PREREQUISITE_STATE) => {
+                    return Err(cause);
                 }
                 Err(cause) => {
                     eprintln!("Trying again: {cause:#}");
@@ -80,6 +84,12 @@ pub async fn follow(
         ended = following => ended,
         ended = backing_up => ended,
     }
+}
+
+/// For what seldom changes. The command may outlive every node that it began with.
+async fn look_around(source: &mut Source, backups: &Backups) -> Result<()> {
+    source.refresh().await?;
+    super::tokens::note_first_backup(source, backups).await
 }
 
 async fn start(
@@ -109,24 +119,25 @@ async fn ask(source: &mut Source, request: &Follow) -> Result<Round> {
     Ok(serde_json::from_str(&round)?)
 }
 
-/// Changes are of no use without a backup from after the start of their chain.
+/// Changes are of no use without a backup from after the start of their chain, and after any hole in it.
 async fn back_up_each_chain(
-    mut source: Source,
     job: &Job,
-    mut began: watch::Receiver<Timestamp>,
+    mut chains: watch::Receiver<(Timestamp, Source)>,
 ) -> Result<Infallible> {
-    let mut ensure_backup = async |began: Timestamp| {
+    let ensure_backup = async |(began, mut source): (Timestamp, Source)| {
         let (backups, location) = (Backups::open(&job.way.location).await?, &job.way.location);
         let newest = async { backups.read(backups.newest()?).await };
+        let spans = backups.rounds().await?.spans().await.unwrap_or_default();
+        let began = spans.last().map_or(began, |last| began.max(last.after));
         if !newest.await.is_ok_and(|newest| newest.contents.at >= began) {
             say(format!("Saved {}.", backup_through(&mut source, location, job.mib_a_second).await?))?;
         }
         anyhow::Ok(())
     };
     loop {
-        let chain = *began.borrow_and_update();
+        let chain = chains.borrow_and_update().clone();
         match ensure_backup(chain).await {
-            Ok(()) => began.changed().await?,
+            Ok(()) => chains.changed().await?,
             Err(cause) => {
                 eprintln!("The changes still need a backup: {cause:#}");
                 sleep(BACKUP_AGAIN_AFTER).await;

@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use indicatif::HumanBytes;
-use lg_archive::{Archive, Contents, Location, Rounds, folder, unseal};
+use lg_archive::{Archive, Contents, Location, Rounds, Span, folder, unseal};
 use lg_types::{SqlState, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -48,11 +48,12 @@ pub(super) struct Backups {
 
 impl Backups {
     pub async fn open(location: &Location) -> Result<Backups> {
-        let archive = Archive::open(location)?;
+        let mut archive = Archive::open(location)?;
         let label = archive
             .get(LABEL)
             .await?
             .with_context(|| format!("{location} is no archive: it lacks {LABEL}"))?;
+        archive.landmark = Some(LABEL.into());
         let (label, mut found) = (unseal(LABEL, &label)?, std::collections::BTreeMap::new());
         for (path, size) in archive.list(BACKUPS).try_collect::<Vec<_>>().await? {
             let digits = path.strip_suffix(".json").and_then(|stem| stem.rsplit('/').next());
@@ -105,23 +106,27 @@ impl Backups {
     }
 }
 
-/// A line for each backup, oldest first, and one for the changes.
+/// A line for each backup, and then for each unbroken span of changes. Both are oldest first.
 pub async fn list(location: &Location) -> Result<Vec<Result<String>>> {
-    let (backups, mut lines, mut first) = (Backups::open(location).await?, Vec::new(), None);
-    let last = backups.rounds().await?.last().await.transpose();
+    let (backups, mut lines, mut bases) = (Backups::open(location).await?, Vec::new(), Vec::new());
+    let rounds = backups.rounds().await?;
     for &number in &backups.numbers {
         let manifest = backups.read(number).await;
-        if let (Ok(manifest), Some(Ok(last))) = (&manifest, &last)
-            && (last.began..last.until.at).contains(&manifest.contents.at)
+        if let Ok(Manifest { contents, .. }) = &manifest
+            && rounds.have_undone(contents.at).await.is_ok_and(|is_undone| !is_undone)
         {
-            first.get_or_insert(number);
+            bases.push((number, contents.at));
         }
         lines.push(manifest.map(|manifest| manifest.to_string()));
     }
-    lines.extend(last.map(|last| match first {
-        Some(first) => Ok(format!("any moment from backup {first} to {}", last?.until)),
-        None => Ok(format!("changes up to {}, which follow no backup", last?.until)),
-    }));
+    let describe = |Span { after, until }| match bases.iter().find(|(_, at)| (after..until.at).contains(at)) {
+        Some((first, _)) => Ok(format!("any moment from backup {first} to {until}")),
+        None => Ok(format!("changes up to {until}, which follow no backup")),
+    };
+    match rounds.spans().await {
+        Ok(spans) => lines.extend(spans.into_iter().map(describe)),
+        Err(flaw) => lines.push(Err(flaw.into())),
+    }
     Ok(lines)
 }
 

@@ -5,7 +5,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use lg_archive::{CHANGES, DATA, Location, ROUNDS, Round, folder};
 
@@ -18,7 +18,11 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
     let backups @ Backups { archive, numbers, .. } = &Backups::open(location).await?;
     let newest = backups.newest()?;
     let (old, kept) = numbers.split_at((numbers.len() - 1).saturating_sub(older));
-    let Needed { mut files, since, flaws } = Needed::by(backups, kept).await;
+    let mut needed = Needed::by(backups, kept).await;
+    if !old.is_empty() {
+        needed.read_all(backups).await?;
+    }
+    let Needed { mut files, since, flaws } = needed;
     let (mut unneeded, mut bytes) = (Vec::new(), 0);
     let first_round = backups.rounds().await?.start_for(since.unwrap_or_default());
     for top in [ROUNDS, CHANGES, DATA, LANDMARKS] {
@@ -41,10 +45,18 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
     if let Some(flaw) = flaws.into_iter().chain(missing).next() {
         return Err(flaw.context("nothing was pruned, since a backup that would stay is not whole"));
     }
-    for &number in old {
-        archive.write(path_of(number), PRUNED.into()).await?;
-    }
+    let mark = async || {
+        for &number in old {
+            archive.write(path_of(number), PRUNED.into()).await?;
+        }
+        anyhow::Ok(())
+    };
+    // Marks come first, so that no backup looks whole and is not. But a full volume has no room for them yet.
+    let marked = mark().await;
     archive.delete(unneeded).await?;
+    if marked.is_err() {
+        mark().await.context("the old backups are deleted, but still listed: run this again")?;
+    }
     if let Location::Directory(root) = location {
         [DATA, LANDMARKS].into_iter().for_each(|top| tidy(root, top, newest));
     }

@@ -62,8 +62,11 @@ impl Point {
             }
             Point::Latest => {
                 let newest = backups.read(backups.newest()?).await?.contents.at;
-                let last = rounds.last().await?.filter(|last| last.until.at > newest);
-                last.map_or((newest, "".into()), |last| (last.until.at, last.until.to_string()))
+                if let Some(last) = rounds.last().await?.filter(|last| last.began > newest) {
+                    eprintln!("The latest changes, up to {}, follow no backup and are left out.", last.until);
+                }
+                let end = rounds.end_of_chain(newest).await?.filter(|end| end.at > newest);
+                end.map_or((newest, "".into()), |end| (end.at, end.to_string()))
             }
         };
         for &number in backups.numbers.iter().rev() {
@@ -107,7 +110,13 @@ pub async fn restore(
     } else {
         super::tokens::pass(&mut source, backups, choice.tokens).await?;
     }
-    if !is_in_place && request.only.is_none() {
+    // On old disks a cluster has its id, but lacks the records of later commits.
+    let lacks_commits = if is_in_place {
+        !super::tokens::has_passed(&mut source, backups).await?
+    } else {
+        request.only.is_none()
+    };
+    if lacks_commits {
         source.connect().await?.run("SELECT leasegrid_forget_aborts()").await?;
     }
     request.is_trial = false;

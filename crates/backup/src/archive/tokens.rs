@@ -1,19 +1,20 @@
-//! Whether an archive proves how far tokens have got. It reads no date.
+//! Whether an archive proves how far tokens have got.
 //!
 //! A cluster that is followed keeps its tokens within [`TOKEN_LEAD`] of its archive. Whatever ends that bound first
-//! leaves a file there: `stop`, and a restore into another cluster.
+//! leaves a file there if it can: `stop`, and a restore into another cluster. For the rest, dates add to the leap.
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use lg_archive::{Follow, Round};
+use lg_archive::{Follow, Round, seal, unseal};
 use lg_catalog_store::TOKEN_LEAD;
 use lg_types::Timestamp;
 
 use super::manifest::Backups;
 use crate::source::Source;
-use crate::tokens::{self, Tokens};
+use crate::tokens::{self, Moment, Tokens};
 
 const SUCCESSORS: &str = "successors";
+const FIRST_BACKUP: &str = "first-backup.json";
 
 fn stop_file(last: &Round) -> String {
     format!("stopped/{:016x}", last.began.0)
@@ -31,6 +32,38 @@ pub(super) async fn note_stop(backups: &Backups) -> Result<()> {
     Ok(())
 }
 
+pub(super) async fn is_stopped(backups: &Backups, last: &Round) -> Result<bool> {
+    Ok(backups.archive.size(&stop_file(last)).await?.is_some())
+}
+
+/// A restore of any of the cluster's portable backups leaps by the age of the first.
+pub(super) async fn note_first_backup(source: &mut Source, Backups { archive, .. }: &Backups) -> Result<()> {
+    let ask = "BEGIN READ ONLY; SELECT coalesce(leasegrid_first_backup(NULL), 'null')";
+    let note: String = source.connect().await?.run(ask).await?.only_row()?.get(0)?;
+    let first: Option<Moment> = serde_json::from_str(&note)?;
+    if let Some(bytes) = first.as_ref().map(seal).transpose()?
+        && archive.get(FIRST_BACKUP).await?.as_ref() != Some(&bytes)
+    {
+        archive.write(FIRST_BACKUP.into(), bytes).await?;
+    }
+    Ok(())
+}
+
+/// Whether all of the archive is known to lie in this cluster's own past.
+pub(super) async fn has_passed(source: &mut Source, backups: &Backups) -> Result<bool> {
+    let question = Follow::HasPassed { archive: backups.label.id.clone(), reached: backups.reached().await? };
+    Ok(super::call(source, super::follow::CALL, &question).await? == "true")
+}
+
+/// How far tokens have got if the bound ended unseen: by a `stop` while the archive was away, with a lost catalog, or
+/// by a restore of a portable backup.
+async fn reach_by_dates(client: &mut lg_client::Client, backups: &Backups) -> Result<Timestamp> {
+    let Some(last) = backups.rounds().await?.last().await? else { return Ok(Timestamp::MIN) };
+    let first =
+        backups.archive.get(FIRST_BACKUP).await?.map(|bytes| unseal(FIRST_BACKUP, &bytes)).transpose()?;
+    tokens::reach_by_dates(client, last.until.into(), first).await
+}
+
 /// Moves the cluster's clock past every token, whichever moment is restored.
 pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens) -> Result<()> {
     let (reached, is_in_place) = (backups.reached().await?, backups.label.cluster == source.cluster);
@@ -44,7 +77,7 @@ pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens)
     let highest = match tokens {
         Tokens::Restart => return Ok(()),
         Tokens::RiseAbove(highest) => Timestamp(highest),
-        Tokens::Rise => {
+        Tokens::Rise | Tokens::RiseByDates => {
             check_bound(source, backups, reached).await.map(|()| reached).with_context(unproven)?
         }
     };
@@ -53,6 +86,10 @@ pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens)
         // A needless leap would make every change that it keeps expire.
         return tokens::raise_clock(&mut client, reached.max(highest)).await.map(drop);
     }
+    let highest = match tokens {
+        Tokens::Rise => reach_by_dates(&mut client, backups).await.with_context(unproven)?,
+        _ => highest,
+    };
     let floor = tokens::leaving_enough(reached.plus(TOKEN_LEAD).max(highest))?;
     if tokens != Tokens::RiseAbove(0) {
         match backups.archive.write(successor_file(source, floor), Default::default()).await {
@@ -85,13 +122,10 @@ async fn check_bound(source: &mut Source, backups: &Backups, reached: Timestamp)
         );
     }
     let last = backups.rounds().await?.last().await?.context("the archive was not followed")?;
-    let is_bound =
-        archive.size(&stop_file(&last)).await?.is_none() && reached < last.until.at.plus(TOKEN_LEAD);
+    let is_bound = !is_stopped(backups, &last).await? && reached < last.until.at.plus(TOKEN_LEAD);
     ensure!(is_bound, "the archive has not been followed since {}", last.until);
     if label.cluster == source.cluster {
-        let question = Follow::HasPassed { archive: label.id.clone(), reached };
-        let has_passed = super::call(source, super::follow::CALL, &question).await?;
-        ensure!(has_passed == "true", "the cluster is on disks from before the archive's end");
+        ensure!(has_passed(source, backups).await?, "the cluster is on disks from before the archive's end");
     }
     Ok(())
 }

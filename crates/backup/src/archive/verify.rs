@@ -53,6 +53,22 @@ impl Needed {
         }
     }
 
+    /// Notes each file that is not sound. Returns how many bytes they all have.
+    pub async fn read_all(&mut self, backups: &Backups) -> Result<u64> {
+        let bytes = self.files.values().map(|file| file.bytes).sum();
+        let bar = progress_bar("Checking", bytes);
+        let check = async |file: &Stored| backups.archive.read(file).await.map(|_| bar.inc(file.bytes));
+        let mut checks = stream::iter(self.files.values()).map(check).buffer_unordered(FILES_AT_ONCE);
+        while let Some(outcome) = checks.next().await {
+            match outcome {
+                Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => self.flaws.push(flaw.into()),
+                outcome => outcome?,
+            }
+        }
+        bar.finish_and_clear();
+        Ok(bytes)
+    }
+
     fn add<'a>(&mut self, files: impl IntoIterator<Item = &'a Stored>) {
         self.files.extend(files.into_iter().map(|file| (file.path.clone(), file.clone())));
     }
@@ -71,22 +87,12 @@ pub async fn verify(location: &Location, only: Option<u32>) -> Result<(usize, u6
     if only.is_none() {
         needed.add_changes(backups.rounds().await?).await;
     }
-    let Needed { files, mut flaws, .. } = needed;
-    let bytes = files.values().map(|file| file.bytes).sum();
-    let bar = progress_bar("Checking", bytes);
-    let check = async |file: Stored| backups.archive.read(&file).await.map(|_| bar.inc(file.bytes));
-    let mut checks = stream::iter(files.into_values()).map(check).buffer_unordered(FILES_AT_ONCE);
-    while let Some(outcome) = checks.next().await {
-        match outcome {
-            Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => flaws.push(flaw.into()),
-            outcome => outcome?,
-        }
-    }
-    bar.finish_and_clear();
+    let bytes = needed.read_all(backups).await?;
+    let flaws = needed.flaws;
     flaws.iter().for_each(|flaw| eprintln!("{flaw:#}"));
     ensure!(
         flaws.is_empty(),
-        "{} files are missing or damaged. Delete those under data/ and take a new backup, which then copies them again",
+        "{} files are missing or damaged. Take a new backup, which does without them",
         flaws.len()
     );
     Ok((numbers.len(), bytes))

@@ -145,6 +145,7 @@ struct Scrape {
     release: Release,
     active_version: Version,
     oldest_unchecked: Option<Unchecked>,
+    archive_lag: Duration,
 }
 
 fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
@@ -176,6 +177,7 @@ pub async fn scrape(site @ Site { node, usage, .. }: &Site) -> String {
     let (tablets_owned, tablets_opening) = node.host.blocking(count).await;
     let (reading, leads) =
         (Reading::take(site, DISK_TIMEOUT).await, is_current && node.plane.leader() == Some(me));
+    let archive_lag = lg_sql::Archiving::lag(&node.gateway).await.unwrap_or_default();
     let (mut registry, mut text) = (Registry::with_prefix("leasegrid"), String::new());
     registry.register_collector(Box::new(Scrape {
         reading,
@@ -207,6 +209,7 @@ pub async fn scrape(site @ Site { node, usage, .. }: &Site) -> String {
         release: node.host.release.clone(),
         active_version: node.host.active_version(),
         oldest_unchecked: node.host.meters.oldest_unchecked(me),
+        archive_lag,
     }));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     text
@@ -274,6 +277,11 @@ impl Collector for Scrape {
                 "scrub_overdue",
                 "1 while that time is past the scrub's period.",
                 unchecked.is_some_and(Unchecked::is_overdue).into(),
+            ),
+            (
+                "archive_lag_seconds",
+                "How far a followed archive is known to be behind.",
+                self.archive_lag.as_secs(),
             ),
             ("set_aside", "1 while this node is set aside as slow or stalled.", self.is_set_aside.into()),
             ("control_leader", "1 on the node that leads the control plane.", self.leads.into()),

@@ -92,7 +92,7 @@ impl Visitor {
         cluster.succeed("backup", &[&backup]);
         self.check(&cluster.connect(1).await).await;
         let new = Cluster::start_with(6, &[]);
-        new.succeed("restore", &[&backup]);
+        new.succeed("restore", &[&backup, "--trust-dates"]);
         self.check(&new.connect(2).await).await;
     }
 }
@@ -195,7 +195,10 @@ async fn a_cluster_whose_time_has_passed_the_last_token_keeps_its_writes_and_say
     let (backup, new) =
         (cluster.dir().join("backup").to_str().unwrap().to_owned(), Cluster::start_with(6, &[]));
     cluster.succeed("backup", &[&backup]);
-    assert!(String::from_utf8_lossy(&new.run("restore", &[&backup]).stderr).contains("--restart-tokens"));
+    assert!(
+        String::from_utf8_lossy(&new.run("restore", &[&backup, "--trust-dates"]).stderr)
+            .contains("--restart-tokens")
+    );
     new.succeed("restore", &[&backup, "--restart-tokens"]);
     let client = new.connect(1).await;
     assert_eq!(one(&client, "SELECT count FROM visits WHERE id = 1").await, "7");

@@ -93,13 +93,25 @@ pub(super) async fn scan_piece(session: &mut Session, name: &str, start: &str, b
     Ok(end)
 }
 
+async fn first_backup_note(session: &Session) -> Result<Option<String>> {
+    let row = session.node.gateway.session(&session.role).get(store::TABLE, first_backup_row("").0).await?;
+    match row.map(|row| row.get(store::DEFINITION)).transpose()?.flatten() {
+        Some(Value::Bytes(note)) => Ok(Some(lg_value::utf8(&note)?.into())),
+        _ => Ok(None),
+    }
+}
+
 pub(super) async fn has_backup(session: &Session) -> Result<bool> {
-    Ok(session.node.gateway.session(&session.role).get(store::TABLE, first_backup_row("").0).await?.is_some())
+    Ok(first_backup_note(session).await?.is_some())
 }
 
 /// What the first backup noted, which is `note` if there was none. Without a note, it forgets that.
+/// A read-only transaction only reads it.
 pub(super) async fn first_backup(session: &mut Session, note: Option<&str>) -> Result<Value> {
     check_may_back_up(session)?;
+    if session.transaction.read_only && note.is_none() {
+        return first_backup_note(session).await.map(Value::from);
+    }
     session.check_writable("leasegrid_first_backup()")?;
     session.node.store.initialize().await?;
     let (key, row) = first_backup_row(note.unwrap_or_default());

@@ -13,7 +13,7 @@ use super::archive::{catalog_at, sections};
 use crate::ddl::retention;
 use crate::driver::Executor;
 use crate::server::Node;
-use crate::store::{Archiving, Section};
+use crate::store::{self, Archiving, Section};
 
 impl Executor<'_> {
     pub(super) async fn follow(&mut self, request: &str) -> Result<Value> {
@@ -22,13 +22,19 @@ impl Executor<'_> {
         node.store.initialize().await?;
         let round = match request {
             Follow::Start { archive, retention, last, reached } => {
-                super::clock::raise_clock(self.session, reached.0 as i64).await?;
+                super::clock::lift_clock(self.session, reached.0 as i64).await?;
                 Some(start(node, archive, retention, last, reached).await?)
             }
-            Follow::Next { job, last } => match next(node, cluster, job, last).await {
+            Follow::Next { job, last } => match (last.until.at, next(node, cluster, job, last).await) {
                 // Changes that a stop has taken away must not seem lost, or the command would start anew.
-                Err(_) if Archiving::read(&node.gateway).await?.is_none() => return Err(stopped()),
-                round => Some(round?),
+                (known, Err(_)) if Archiving::read(&node.gateway).await?.is_none() => {
+                    return Err(if is_rebuilt_since(node, known).await? {
+                        changes_are_gone()
+                    } else {
+                        stopped()
+                    });
+                }
+                (_, round) => Some(round?),
             },
             Follow::HasPassed { archive, reached } => {
                 let state = Archiving::read(&node.gateway).await?.filter(|own| own.archive == archive);
@@ -58,8 +64,15 @@ fn goes_elsewhere() -> Error {
     )
 }
 
-fn mark(node: &Node, at: Timestamp) -> Mark {
-    Mark { at, date: node.host.wall.now().as_micros() as i64 }
+/// `accept-loss` rebuilds a lost catalog from spare copies, which do not say that there is an archive.
+async fn is_rebuilt_since(node: &Node, time: Timestamp) -> Result<bool> {
+    let row = node.gateway.session("").get(store::INTACT, store::restore_row(0).0).await?;
+    Ok(store::number_in(row.as_ref())? > Some(time.0 as i64))
+}
+
+async fn mark(node: &Node, at: Timestamp) -> Mark {
+    let own = node.host.wall.now();
+    Mark { at, date: node.control.date().await.unwrap_or(own).as_micros() as i64 }
 }
 
 /// Has the round that passes `at` vouch for a backup of that time. Returns `false` if it is too late for that.
@@ -97,7 +110,7 @@ async fn start(
         return Ok(last);
     }
     let mut txn = node.gateway.session("");
-    let now = mark(node, txn.transaction_snapshot().await?.at());
+    let now = mark(node, txn.transaction_snapshot().await?.at()).await;
     Archiving::update(&node.gateway, |state| Ok(state.map(|old| old.noting(now.at)))).await?;
     let (version, (noted, storage, files)) = (node.host.active_version(), Default::default());
     let mut round = Round { archive, version, began: now.at, after: now, until: now, noted, storage, files };
@@ -142,7 +155,7 @@ async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Ro
     let Round { began, until: after, mut storage, .. } = last;
     let mut starts =
         BTreeMap::from_iter(storage.values().flatten().chain([&TableId::CATALOG]).map(|&id| (id, after.at)));
-    let until = mark(node, gateway.time_of(&Vec::from_iter(starts.keys().copied())).await?);
+    let until = mark(node, gateway.time_of(&Vec::from_iter(starts.keys().copied())).await?).await;
 
     let entries = sections(Section::Entries, Section::Counters);
     let mut edits = gateway.changes(&stores, TableId::CATALOG, entries, Position::after(after.at));

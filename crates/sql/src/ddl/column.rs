@@ -118,7 +118,9 @@ impl Editor<'_> {
     }
 
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
-        let (serial, position) = (serial(&column.ty), table.columns.len());
+        // A backup spells out a serial column, so there the word names a user's type.
+        let is_users = self.session.is_restoring()? && column.ty.name.user_type(&self.catalog).is_some();
+        let (serial, position) = (serial(&column.ty).filter(|_| !is_users), table.columns.len());
         let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
         self.plain_column(table, column.name.clone(), ty)?;
         table.columns[position].time_precision = self.time_precision(&column.ty);

@@ -89,7 +89,12 @@ impl Editor<'_> {
             .unwrap_or_default();
         key.iter().for_each(|&column| table.columns[column].not_null = true);
         std::mem::replace(&mut table.key, key).into_iter().for_each(|row_id| hide_column(table, row_id));
-        let name = self.index_name(table, declared.name, &[], "pkey", true)?;
+        // Version 0.1.0 let a key have the name of its table, or of that one's sequence.
+        let is_older = self.session.is_restoring()? && self.session.settings.restoring_older;
+        let is_taken =
+            |name: &String| *name == table.name.local || self.catalog.has_relation(&table.name.sibling(name));
+        let name = declared.name.filter(|name| !(is_older && is_taken(name)));
+        let name = self.index_name(table, name, &[], "pkey", true)?;
         table.primary_key = Some(PrimaryKey { oid: self.new_oid(), name });
         Ok(())
     }

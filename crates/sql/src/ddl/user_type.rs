@@ -123,7 +123,8 @@ impl Editor<'_> {
         let concerns_users = (&own.name, &own.values) != (&old.name, &old.values);
         self.catalog.put(own);
         if concerns_users {
-            self.renew_users(old.oid, is_stricter).await?;
+            let checks_rows = is_stricter && !self.session.is_restoring()?;
+            self.renew_users(old.oid, checks_rows).await?;
         }
         Ok(())
     }

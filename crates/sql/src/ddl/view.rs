@@ -41,9 +41,13 @@ impl Editor<'_> {
         let named = create.columns.iter().map(|name| (name.clone(), Type::Text)).collect();
         let (query, columns) = self.resolver()?.view(&create.query, &named)?;
         // This checks the role's privileges, and that what is stored can be run.
-        let (bound, _) =
-            self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?, false).await?;
-        refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
+        let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?, false).await;
+        let feature = "a view that locks rows or calls a function that acts";
+        let (query, columns) =
+            match bound.and_then(|(bound, _)| refuse([(changes_anything(&bound), feature)])) {
+                Ok(()) => (query, columns),
+                Err(cause) => self.resolver()?.unusable_view(&create.query, &columns, cause)?,
+            };
         let changes_precision = old.as_ref().is_some_and(|old| !columns.starts_with(&old.columns));
         let version = old.as_ref().map_or(0, |old| {
             old.version.wrapping_add(((&old.query, &old.columns) != (&query, &columns)).into())

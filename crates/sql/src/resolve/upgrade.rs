@@ -1,9 +1,9 @@
-//! Gives the definitions of catalog formats 1 and 2 the text that means the same today.
+//! Gives the definitions of catalog formats 1 to 3 the text that means the same today.
 //!
 //! Format 1 kept plain text, which is resolved here. Format 2 had some other rules: see `as_before`.
 
 use lg_catalog::{Catalog, Definition, Entry, Table, View};
-use lg_syntax::{modern_expression, modern_query};
+use lg_syntax::{modern_expression, modern_query, query_of_version_3};
 use lg_types::Result;
 
 use super::as_before::{wrap_table, wrap_view};
@@ -18,13 +18,17 @@ pub fn upgrade(format: i64, old: Catalog) -> Result<Catalog> {
         outlines
             .put(View { query: Definition::text(select_nulls(&old, &view.columns)), ..View::clone(view) });
     }
-    let resolver = Resolver { catalog: &outlines, origin: Origin::Older };
+    let resolver =
+        Resolver { catalog: &outlines, origin: if format < 3 { Origin::Older } else { Origin::Stored } };
     for entry in old.entries() {
         match (format, entry) {
             (1, Entry::Table(table)) => new.put(resolver.table_of_format_1(table)?),
             (1, Entry::View(view)) => {
-                let (query, columns) = resolver.view(&modern_query(&view.query.sql(&old)), &view.columns)?;
-                new.put(View { query, columns, ..View::clone(view) });
+                let text = modern_query(&view.query.sql(&old));
+                new.put(resolver.view_again(view, &query_of_version_3(&text).unwrap_or(text))?);
+            }
+            (_, Entry::View(view)) if let Some(text) = query_of_version_3(&view.query.sql(&old)) => {
+                new.put(resolver.view_again(view, &text)?)
             }
             (2, Entry::Table(table)) => new.put(wrap_table(table, &outlines)),
             (2, Entry::View(view)) => new.put(wrap_view(view, &outlines)),
@@ -35,6 +39,11 @@ pub fn upgrade(format: i64, old: Catalog) -> Result<Catalog> {
 }
 
 impl Resolver<'_> {
+    fn view_again(self, old: &View, text: &str) -> Result<View> {
+        let (query, columns) = self.view(text, &old.columns)?;
+        Ok(View { query, columns, ..old.clone() })
+    }
+
     fn table_of_format_1(self, old: &Table) -> Result<Table> {
         let (mut table, written) =
             (old.clone(), |text: &Definition| modern_expression(&text.sql(self.catalog)));
@@ -110,6 +119,35 @@ mod tests {
         };
         assert_eq!(read(2), format!("SELECT * FROM ({query}) leasegrid_as_before"));
         assert_eq!(read(3), query);
+    }
+
+    /// The query of the second of two views, `a` and `b`.
+    fn upgraded_reader(format: i64, inner: (&str, Type), outer: &str) -> String {
+        let (mut old, id) = (Catalog::initial(), ("id".to_owned(), Type::Int4));
+        for (oid, name, query, columns) in
+            [(1, "a", inner.0, vec![id.clone(), ("zone".into(), inner.1)]), (2, "b", outer, vec![id])]
+        {
+            let (name, query) = (FullName::public(name), Definition::text(query));
+            old.put(View { oid, name, query, columns, ..View::default() });
+        }
+        let new = upgrade(format, old).unwrap();
+        new.view(&FullName::public("b")).unwrap().query.sql(&new)
+    }
+
+    #[test]
+    fn a_view_may_read_one_that_has_a_column_of_rows() {
+        let rows = Type::OldRecord([Type::Int4, Type::Int4].into()).array();
+        let inner = ("SELECT 1 AS id, array_agg((1, 2)) AS zone", rows);
+        assert_eq!(upgraded_reader(1, inner, "SELECT id FROM a"), "SELECT id FROM a");
+    }
+
+    #[test]
+    fn a_view_does_not_see_the_columns_that_a_system_table_gained() {
+        for format in 1..=3 {
+            let outer = "SELECT id FROM leasegrid.nodes JOIN a USING (id) WHERE zone = 'east'";
+            let sql = upgraded_reader(format, ("SELECT 1 AS id, 'east' AS zone", Type::Text), outer);
+            assert!(sql.contains("tablets FROM leasegrid.nodes)") && !sql.contains("unusable"), "{sql}");
+        }
     }
 
     #[test]

@@ -3,8 +3,8 @@
 use lg_catalog::{Catalog, Definition, Part, Read, name_list};
 use lg_query::{Found, Notes};
 use lg_syntax::ast::{self, Span};
-use lg_types::{Result, error};
-use lg_value::quote_identifier as quoted;
+use lg_types::{Error, Result, error};
+use lg_value::{Type, quote_identifier as quoted};
 
 use super::{Edits, Resolver, refuse_parameters, text};
 use crate::program::Columns;
@@ -14,11 +14,19 @@ use crate::system::Vocabulary;
 impl Resolver<'_> {
     /// `named` are its first columns. Their types count only if it is stored, and cannot be resolved.
     pub fn view(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
-        self.query(written, named).or_else(|cause| {
-            let query =
-                format!("{} WHERE {}", select_nulls(self.catalog, named), self.failure(written, cause)?);
-            Ok((Definition::text(query), named.clone()))
-        })
+        self.query(written, named).or_else(|cause| self.unusable_view(written, named, cause))
+    }
+
+    /// One with these columns that fails when it is read. A client gets `cause` instead.
+    pub fn unusable_view(
+        self,
+        written: &str,
+        columns: &Columns,
+        cause: Error,
+    ) -> Result<(Definition, Columns)> {
+        let query =
+            format!("{} WHERE {}", select_nulls(self.catalog, columns), self.failure(written, cause)?);
+        Ok((Definition::text(query), columns.clone()))
     }
 
     fn query(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
@@ -66,8 +74,24 @@ impl Resolver<'_> {
     }
 }
 
+/// A value of this type. Nothing can be cast to that of a row, or to `void`.
+fn blank(catalog: &Catalog, ty: &Type) -> String {
+    let row = |fields: &[Type]| {
+        format!("ROW({})", Vec::from_iter(fields.iter().map(|ty| blank(catalog, ty))).join(", "))
+    };
+    match ty {
+        Type::OldRecord(fields) => row(fields),
+        Type::Record(fields) => row(fields),
+        Type::Array(item) if matches!(**item, Type::OldRecord(_) | Type::Record(_)) => {
+            format!("ARRAY[{}]", blank(catalog, item))
+        }
+        Type::Void => "NULL".into(),
+        _ => format!("NULL::{}", catalog.type_sql(ty)),
+    }
+}
+
 pub(super) fn select_nulls(catalog: &Catalog, columns: &Columns) -> String {
-    let column = |(name, ty): &(String, _)| format!("NULL::{} AS {}", catalog.type_sql(ty), quoted(name));
+    let column = |(name, ty): &(String, _)| format!("{} AS {}", blank(catalog, ty), quoted(name));
     format!("SELECT {}", columns.iter().map(column).collect::<Vec<_>>().join(", "))
 }
 

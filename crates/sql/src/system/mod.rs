@@ -199,7 +199,7 @@ impl System for Viewer {
             }
             _ => lg_reflect::table(Some(schema), name)
                 .ok_or_else(|| error!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"))?
-                .rows(&self.catalog),
+                .rows(&self.catalog, &self.facts.role),
         }
     }
 

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lg_archive::{CopyIn, Graft, Restore};
 use lg_catalog::{Entry, Sequence, Table};
 use lg_txn::Locking;
-use lg_types::{Key, Mode, Result, Span};
+use lg_types::{Key, Mode, Result, Span, error};
 use lg_value::Row;
 
 use crate::ddl::Editor;
@@ -21,7 +21,8 @@ impl Executor<'_> {
         let saved = self.session.node.store.decode(rows.clone()).await?.lasting();
         let mut editor = self.begin_edit().await?;
         editor.read_catalog().await?;
-        let Graft { added, .. } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        let Graft { added, namesakes, .. } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        editor.check_go_on(&namesakes, &rows).await?;
         if restore.is_trial {
             return Ok(());
         }
@@ -40,8 +41,11 @@ impl Executor<'_> {
         editor.finish_fills().await?;
 
         // The catalog may have changed meanwhile.
-        let Graft { added, version } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        let Graft { added, removed, namesakes, version } =
+            Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        editor.check_go_on(&namesakes, &rows).await?;
         editor.catalog.version = version;
+        removed.into_iter().for_each(|oid| editor.catalog.remove(oid));
         for entry in added {
             if let Some(mut table) = entry.table().map(|table| Table::clone(table)) {
                 let indexes = table.indexes.iter_mut().map(|index| &mut index.id);
@@ -59,6 +63,28 @@ impl Executor<'_> {
 }
 
 impl Editor<'_> {
+    /// A sequence that stands in for the backup's must not give that one's values again.
+    async fn check_go_on(&mut self, namesakes: &[[Sequence; 2]], rows: &BTreeMap<Key, Row>) -> Result<()> {
+        for [saved, present] in namesakes {
+            let key = |own: &Sequence| store::numbered_row(Section::Counters, own.counter, 0).0;
+            let row = self.session.node.gateway.session("").get(store::TABLE, key(present)).await?;
+            let then = store::number_in(rows.get(&key(saved)))?.unwrap_or(saved.first);
+            let now = store::number_in(row.as_ref())?.unwrap_or(present.first);
+            let is_behind = if saved.increment > 0 { now < then } else { now > then };
+            // A counter's row runs ahead of it by a varying amount, so the same one can seem to be behind.
+            if saved.counter != present.counter
+                && (is_behind || saved.increment.signum() != present.increment.signum())
+            {
+                return Err(error!(
+                    DUPLICATE_OBJECT,
+                    "the cluster has another sequence \"{}\", which would repeat the table's values: rename it, or make it go on from {then}",
+                    present.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// It gets a new one, since the sequence that it is a copy of may still count with the old.
     async fn restore_counter(&mut self, saved: &Sequence, rows: &BTreeMap<Key, Row>) -> Result<()> {
         let (counter, txn) = (self.session.node.host.random(), &mut self.session.txn);

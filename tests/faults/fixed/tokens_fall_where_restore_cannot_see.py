@@ -1,16 +1,17 @@
-"""The cases of docs/backup.md#tokens, in which neither a backup nor the dates show how far tokens have got. A restore
-into a new cluster then issues lower ones without a word. The control gives `--highest-token`. Needs LEASEGRID_OLD."""
+"""In these cases neither a backup nor the dates show how far tokens have got. A restore into a new cluster must refuse,
+and pass the highest token once it is given that."""
 
 import asyncio
 import os
 import sys
+import tarfile
 import tempfile
+from pathlib import Path
 from unittest.mock import patch
 
 from cluster import FAKETIME, cli
 from lib import ask, cluster, verdict
 
-CONTROL = os.environ.get("CONTROL") == "1"
 FLAGS = "--row-cache-mib 16 --threads 1"
 MONTH = 30 * 86400
 
@@ -21,7 +22,7 @@ async def run(c, sql):
 
 
 async def token(c):
-    return int((await run(c, "SELECT lease_acquire('t', 1)"))[0][0])
+    return int((await run(c, "SELECT lease_acquire('things', 1)"))[0][0])
 
 
 def command(c, *args):
@@ -29,7 +30,7 @@ def command(c, *args):
 
 
 async def first_backup(c, path):
-    await run(c, "CREATE TABLE t (id int PRIMARY KEY)")
+    await run(c, "CREATE TABLE things (id int PRIMARY KEY)")
     command(c, "backup", path)
 
 
@@ -49,28 +50,29 @@ async def dates_are_behind(path):
     return highest
 
 
-async def backups_of_an_early_release(path):
-    """The older of two is restored first, and its age gives it the larger margin."""
-    with patch("cluster.BIN", os.environ["LEASEGRID_OLD"]), cluster(FLAGS, 6) as old:
-        await first_backup(old, f"{path}-older")
-        await asyncio.sleep(40)
-        command(old, "backup", path)
-    with cluster(FLAGS, 6) as between:
-        command(between, "restore", f"{path}-older")
-        return await token(between)
+async def backup_of_an_early_release(path):
+    """The token stands for those of a cluster that an older backup was restored into, whose age gave it the larger margin."""
+    with tarfile.open(Path(__file__).parents[3] / "crates/leasegrid/tests/formats/version-1.tar.gz") as packed:
+        packed.extractall(Path(path).parent, filter="data")
+    return await clock_leapt(f"{path}-older")
 
 
 async def tokens_fall(case):
     with tempfile.TemporaryDirectory() as root, patch.dict(os.environ):
         highest = await case(f"{root}/backup")
         with cluster(FLAGS, 6) as new:
-            command(new, "restore", f"{root}/backup", *(["--highest-token", highest] if CONTROL else []))
+            code, said = cli("restore", f"{root}/backup", "--url", new.url(1))
+            if code:
+                assert "--highest-token" in said and await run(new, "SELECT 1 FROM information_schema.tables") == [], (
+                    said
+                )
+                command(new, "restore", f"{root}/backup", "--highest-token", highest)
             return await token(new) <= highest
 
 
 async def main():
     assert FAKETIME, "install libfaketime"
-    cases = [dates_are_behind, clock_leapt, backups_of_an_early_release]
+    cases = [dates_are_behind, clock_leapt, backup_of_an_early_release]
     fallen = [case.__name__ for case in cases if await tokens_fall(case)]
     return verdict("tokens fall in no case", fallen, not fallen)
 

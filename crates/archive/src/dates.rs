@@ -1,0 +1,72 @@
+//! From a date to the cluster's time, by the pairs of both that rounds have at their ends.
+//!
+//! The two do not keep step: the time stands still while all nodes are down and leaps as they start, and dates get corrected.
+
+use std::time::Duration;
+
+use lg_types::{Result, Timestamp, error};
+
+use crate::{Mark, Round, Rounds};
+
+/// How far the moment that is restored may be from the date that was asked for.
+const TOLERANCE: Duration = Duration::from_secs(3);
+
+impl Mark {
+    /// The time at `date`, had the two kept step from here.
+    fn carried_to(self, date: i64) -> Timestamp {
+        let between = Duration::from_micros(date.abs_diff(self.date));
+        if date > self.date { self.at.plus(between) } else { self.at.minus(between) }
+    }
+
+    fn is_in_step_with(self, other: Mark) -> bool {
+        (other.at.minus(TOLERANCE)..=other.at.plus(TOLERANCE)).contains(&self.carried_to(other.date))
+    }
+}
+
+impl Rounds<'_> {
+    /// `date` is in microseconds since 1970. It fails if some change may have come on either side of that.
+    pub async fn time_at(&self, date: i64) -> Result<Timestamp> {
+        let times = self.possible_times(date).await?;
+        let Some((&early, &late)) = times.iter().min().zip(times.iter().max()) else {
+            return Err(self.not_reached().await);
+        };
+        if late.since(early) > TOLERANCE {
+            for file in self.changes(early, late).await?.0.values().flatten() {
+                if self.archive.changes_in(file).await?.iter().any(|&(at, ..)| early < at && at <= late) {
+                    return Err(error!(
+                        INVALID_PARAMETER_VALUE,
+                        "the archive cannot tell which commits came before that date, since the cluster was down or a \
+                         clock leapt around then: give --to-clock a time from {early} to {late}"
+                    ));
+                }
+            }
+        }
+        Ok(early)
+    }
+
+    /// There are none for a date after the last round.
+    async fn possible_times(&self, date: i64) -> Result<Vec<Timestamp>> {
+        let (mut times, mut next) = (Vec::new(), None);
+        let mut stretches = Vec::from_iter(self.starts.len().checked_sub(1).map(|last| (0, last)));
+        while let Some((first, last)) = stretches.pop() {
+            let (Round { after, .. }, Round { until, .. }) =
+                futures::try_join!(self.read(first), self.read(last))?;
+            let has_date = (after.date..=until.date).contains(&date);
+            if first < last && (has_date || !after.is_in_step_with(until)) {
+                let middle = first.midpoint(last);
+                stretches.extend([(middle + 1, last), (first, middle)]);
+            } else if has_date {
+                times.extend([after, until].map(|mark| mark.carried_to(date).max(after.at).min(until.at)));
+            } else if date < after.date {
+                next.get_or_insert(after);
+            }
+        }
+        match next.filter(|_| times.is_empty()) {
+            Some(next) => Err(error!(
+                SNAPSHOT_TOO_OLD,
+                "the archive has no changes of that moment: the next are of {next}"
+            )),
+            None => Ok(times),
+        }
+    }
+}
