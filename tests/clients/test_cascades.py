@@ -34,3 +34,14 @@ INSERT INTO c SELECT *, i FROM p ¦ UPDATE p SET i = '24 hours' ¦ UPDATE p SET 
 """)
 def test_actions_keep_their_order(script, url, postgres_url):
     assert_alike(script, url, postgres_url)
+
+
+@scripts("""
+dropping it
+CREATE TABLE p (id int PRIMARY KEY) ¦ CREATE TABLE c (p int CONSTRAINT k REFERENCES p INITIALLY DEFERRED)
+INSERT INTO p VALUES (1) ¦ INSERT INTO c VALUES (1)
+BEGIN ¦ DELETE FROM p ¦ ALTER TABLE c DROP CONSTRAINT k ¦ COMMIT ¦ TABLE p
+BEGIN ¦ DELETE FROM p ¦ ALTER TABLE c DROP p ¦ ROLLBACK ¦ BEGIN ¦ DELETE FROM p ¦ DROP TABLE c ¦ COMMIT
+""")
+def test_a_key_has_checks_waiting(script, url, postgres_url):
+    assert_alike(script, url, postgres_url)

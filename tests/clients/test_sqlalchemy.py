@@ -39,21 +39,14 @@ def engine_for(url):
     return engine
 
 
-def counter_epochs(db):
-    return db.execute("SELECT id, epoch FROM leasegrid.tablets WHERE table_name = '(catalog)' ORDER BY id").fetchall()
-
-
-def test_the_orm(url, db):
+def test_the_orm(url):
     engine = engine_for(url)
     with Session(engine) as session, Session(engine) as rival:
         ann, bob = Customer(name="Ann"), Customer(name="Bob")
         session.add_all([ann, bob])
-        epochs = counter_epochs(db)
         session.flush()
-        # A request for values is sent again if the counter changes owners, and both may count.
-        assert ann.id == 10 or ann.id > 10 and counter_epochs(db) != epochs
-        assert bob.id == ann.id + 1
-        session.add_all(Order(customer=ann.id + n % 2, total=Decimal(n) / 4, details={"n": n}) for n in range(6))
+        assert (ann.id, bob.id) == (10, 11)
+        session.add_all(Order(customer=10 + n % 2, total=Decimal(n) / 4, details={"n": n}) for n in range(6))
         with pytest.raises(sa.exc.IntegrityError), session.begin_nested():
             session.add(Customer(name="Ann"))
         session.execute(insert(Customer).values(name="Bob").on_conflict_do_nothing(index_elements=["name"]))

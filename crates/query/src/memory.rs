@@ -7,27 +7,40 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use datafusion_common::DataFusionError;
 use datafusion_execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use lg_types::{Error, error};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
 const UNIT: usize = 1 << 20;
 /// What a query that expects to need no more may use without asking, so that it never waits behind
 /// large ones.
 const ALLOWANCE: usize = 16 << 20;
+/// Clients that stop reading may keep the pool for ever. So if no large query has been admitted for this long, the
+/// first in line starts with what is free, and spills.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
 
 pub struct Pool {
     free: Arc<Semaphore>,
     units: usize,
+    /// Held by the first of those that wait.
+    line: tokio::sync::Mutex<()>,
+    last_admitted: Mutex<Instant>,
 }
 
 impl Pool {
     pub fn new(bytes: usize) -> Pool {
         let units = (bytes / UNIT).min(u32::MAX as usize);
-        Pool { free: Arc::new(Semaphore::new(units)), units }
+        Pool {
+            free: Arc::new(Semaphore::new(units)),
+            units,
+            line: Default::default(),
+            last_admitted: Instant::now().into(),
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -48,12 +61,15 @@ impl Pool {
     pub async fn admit(&self, buffers: usize, tables: usize, wait: bool) -> Option<Arc<Budget>> {
         let wanted = buffers.saturating_add(tables);
         let units = if wanted <= ALLOWANCE { 0 } else { (wanted / UNIT).min(self.units / 2) };
-        let (free, wanted) = (self.free.clone(), units as u32);
-        let permit = if wait {
-            free.acquire_many_owned(wanted).await.ok()
+        let permit = if wait && units > 0 {
+            self.await_turn(units as u32).await
         } else {
-            free.try_acquire_many_owned(wanted).ok()
+            self.free.clone().try_acquire_many_owned(units as u32).ok()
         }?;
+        if units > 0 {
+            *self.last_admitted.lock() = Instant::now();
+        }
+        let units = permit.num_permits();
         let budget = self.unreserved();
         *budget.state.lock() = State {
             used: buffers.min(units * UNIT / 2),
@@ -61,6 +77,20 @@ impl Pool {
             permit: Some(permit),
         };
         Some(budget)
+    }
+
+    async fn await_turn(&self, units: u32) -> Option<OwnedSemaphorePermit> {
+        let _first = self.line.lock().await;
+        let deadline = *self.last_admitted.lock() + LONGEST_STANDSTILL;
+        let permit = match timeout_at(deadline, self.free.clone().acquire_many_owned(units)).await {
+            Ok(permit) => permit.ok(),
+            Err(_) => {
+                (0..=units).rev().find_map(|fewer| self.free.clone().try_acquire_many_owned(fewer).ok())
+            }
+        };
+        // Before the next in line looks.
+        *self.last_admitted.lock() = Instant::now();
+        permit
     }
 }
 
@@ -223,5 +253,15 @@ mod tests {
         sort.grow(2 * ALLOWANCE);
         assert!(count.try_grow(0).is_ok());
         assert!(count.try_grow(1).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_behind_idle_queries_moves_one_at_a_time() {
+        let (pool, began) = (Pool::new(8 * ALLOWANCE), Instant::now());
+        let admit = async || (pool.admit(0, usize::MAX, true).await.unwrap(), began.elapsed());
+        let all = futures::future::join_all([admit(), admit(), admit(), admit()]).await;
+        assert!(
+            all.iter().map(|(_, waited)| *waited).eq([0, 0, 1, 2].map(|turns| turns * LONGEST_STANDSTILL))
+        );
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A session's pid has its node in the high bits, so any node can pass a cancel on to the right one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -48,6 +48,8 @@ pub struct Activity {
     pub exported: Mutex<Weak<Timestamp>>,
     pub awaited: Mutex<Weak<AwaitedTable>>,
     pub leases: Arc<lg_txn::LeaseUsers>,
+    /// The nodes whose rows a view has left out, until its client is warned.
+    pub unheard: Mutex<BTreeSet<NodeId>>,
     venue: Venue,
     terminated: AtomicBool,
     has_lost_lock: AtomicBool,
@@ -224,6 +226,7 @@ impl Sessions {
             doing,
             exported: Default::default(),
             awaited: Default::default(),
+            unheard: Default::default(),
             leases: Arc::default(),
             venue,
             terminated,

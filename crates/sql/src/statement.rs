@@ -325,6 +325,7 @@ impl Session {
             };
             arguments.params.push(bytes.map_or(Ok(Value::Null), read)?.checked()?);
         }
+        self.apply_domains(bind.statement, &mut arguments)?;
         statement.check_constants()?;
         Ok(Bound { statement, arguments, simple: None, untold: None })
     }

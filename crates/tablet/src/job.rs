@@ -429,7 +429,7 @@ impl Tablet {
         self.parked.backlog.pop_front().map(|job| self.start(job)).is_some()
     }
 
-    fn start(&mut self, job: Box<dyn Job>) {
+    pub fn start(&mut self, job: Box<dyn Job>) {
         self.parked.last_id += 1;
         self.run(self.parked.last_id, job);
     }

@@ -140,6 +140,7 @@ ops! {
     0x417 AreLive => Vec<(Token, Span)>,
     0x41e Vouch => (),
     0x440 Count => Option<i64>,
+    0x44c CountOnce => Option<i64>,
     0x441 AcquireRow => (Vec<Token>, Option<Option<Row>>),
     0x442 LockNamed => Vec<Option<Token>>,
     0x430 WaitsAmong => Vec<WaitsFor>,
@@ -576,6 +577,10 @@ pub struct Count {
     /// It goes ahead only by multiples of this. If this and `step` are 0, it saves the true sum.
     pub unit: i64,
 }
+
+/// A [`Count`] of which only one copy adds. Since version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountOnce(pub Once, pub Count);
 
 /// Takes explicit leases, all or none, and answers with their tokens once they are saved.
 /// `once.id` becomes their user.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use lg_tablet::protocol::{Applied, Apply, Count, Hold, Wait};
+use lg_tablet::protocol::{Applied, Apply, Count, CountOnce, Hold, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId};
 use lg_value::Change;
 
@@ -81,9 +81,16 @@ struct Asking {
 
 impl Gateway {
     /// Sends `count`, as a transaction of its own.
-    pub async fn count(&self, table: Table, count: Count) -> Result<Option<i64>> {
+    pub async fn count(self: &Arc<Self>, table: Table, count: Count) -> Result<Option<i64>> {
         let copy = |_: &_| Count { txn: TxnId(self.host.clock.now()), ..count.clone() };
-        Ok(self.ask(Route::reading(table), &count.key, copy).await?.1)
+        if count.step == 0 || self.host.active_version() < 5 {
+            return Ok(self.ask(Route::reading(table), &count.key, copy).await?.1);
+        }
+        let identity = Identity::new(self);
+        Ok(self
+            .ask(Route::reading(table), &count.key, |tablet| CountOnce(identity.once, copy(tablet)))
+            .await?
+            .1)
     }
 
     async fn apply(

@@ -254,7 +254,8 @@ impl Session {
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.hide_writes(false);
         let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
-        tables.values_mut().for_each(|footprint| footprint.owed = None);
+        // What the statement that failed had begun.
+        tables.values_mut().for_each(|footprint| (footprint.owed, footprint.escalates) = (None, false));
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
             match step {
                 Undo::Write(table, key, Some(row)) => {

@@ -6,7 +6,6 @@ from collections import Counter
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from decimal import Decimal
-from math import inf
 
 import psycopg
 from psycopg import pq
@@ -38,6 +37,7 @@ def paths_of(statement):
         plans = [PLANS[0], PLANS[1], dice.choice([PLANS[2]] * 3 + [PLANS[3]])]
         # A write is saved by the last path only. Those at the owner need it to be the first plan's.
         plans.append(plans.pop(dice.choice([0, 0, 0, 1, 2])))
+        plans = [plan for plan in plans if not (statement.needs_one_worker and "workers" in plan)]
         for plan in plans:
             commits = not statement.unsaved and (plan == plans[-1] or not statement.writes)
             level = "" if commits and dice.random() < (0.7 if statement.writes else 0.4) else dice.choice(LEVELS)
@@ -56,7 +56,7 @@ class Server:
         self.db, self.other = (psycopg.connect(url, autocommit=True) for url in urls)
         names = re.findall(r"\b[a-z]\w*", scenario.objects)
         self.scenario, self.names, self.suffix = scenario, re.compile(rf"\b({'|'.join(names)})\b"), suffix
-        self.plan, self.epochs = "", None
+        self.plan = ""
         for db in self.db, self.other:
             self.run("; ".join(f"SET {setting}" for setting in scenario.settings), db=db)
         self.run("; ".join([scenario.setup, *indexes]))
@@ -105,12 +105,6 @@ class Server:
     def ask_sequence(self, call):
         sequence = self.scenario.sequence
         return int(self.run("SELECT " + call.format(sequence)).get_value(0, 0)) if sequence else 0
-
-    def counters_have_moved(self):
-        """Since the last call. A request for a sequence's values is then sent again, and both may count."""
-        before = self.epochs
-        self.epochs = self.rows(self.run("SELECT id, epoch FROM leasegrid.tablets WHERE table_name = '(catalog)'"))
-        return self.epochs != before
 
     def contents(self, db):
         return [row for query in self.scenario.contents for row in sorted(self.rows(self.run(query, db=db)))]
@@ -185,8 +179,6 @@ class Comparison:
                 "SET statement_timeout = '20s'; ANALYZE " + scenario.objects.partition("TABLE")[2].partition(";")[0]
             )
             ours = {name: open_server(random.sample(urls, 2), scenario.indexes) for name, urls in self.clusters.items()}
-            for server in ours.values() if scenario.sequence else ():
-                server.counters_have_moved()
             for place, statement in enumerate(scenario.statements):
                 is_last = place == len(scenario.statements) - 1
                 paths = [case.path] if case.path and is_last else list(paths_of(statement))
@@ -211,8 +203,6 @@ class Comparison:
             return None
         for path in paths:
             found, wanted = ours[path.cluster].outcome(statement, path), expected[path.has_parameters]
-            if wanted.get("calls", inf) < found.get("calls", 0) and ours[path.cluster].counters_have_moved():
-                found["calls"] = wanted["calls"]
             locks = THE_SAME if statement.locks == THE_SAME and path.level != "SERIALIZABLE" else AT_LEAST
             if part := difference(found, wanted, locks):
                 sides = f"--   PostgreSQL: {show(wanted, part, found)}\n--   Leasegrid: {show(found, part, wanted)}"

@@ -106,22 +106,23 @@ impl Sequences {
         self.forget_surplus();
     }
 
-    /// Each sequence with its current value, and last the one that `lastval` reads, as pairs in one array.
+    /// Each sequence with its current value, as pairs in one array, and then the one that `lastval` reads.
     pub(super) fn note_draws(&self) -> Value {
-        let mut current = self.taken.current.clone();
-        current.sort_by_key(|(oid, _)| Some(*oid) == self.taken.last);
-        Value::Array(current.into_iter().flat_map(|(oid, value)| [oid.into(), Value::Int(value)]).collect())
+        let pairs = self.taken.current.iter().flat_map(|&(oid, value)| [oid.into(), Value::Int(value)]);
+        Value::Array(pairs.chain(self.taken.last.map(Value::from)).collect())
     }
 
     /// Given such a note and its row's place, makes current again what was drawn between the row before and that one.
     pub(super) fn recall_draws(&mut self, args: &[Value]) -> Value {
         let [Value::Array(noted), place] = args else { return Value::Null };
         let before = std::mem::replace(&mut self.recalled, noted.clone());
-        for pair @ [oid, value] in noted.as_chunks().0 {
+        let (pairs, last) = noted.as_chunks();
+        for pair @ [oid, value] in pairs {
             if let (Some(oid), Some(value)) = (oid.as_int(), value.as_int())
                 && (*place == Value::Int(1) || !before.as_chunks().0.contains(pair))
             {
-                self.seen.get_or_insert_with(|| self.taken.clone()).draw(oid as Oid, value);
+                let note = if last == [Value::Int(oid)] { Taken::draw } else { Taken::set };
+                note(self.seen.get_or_insert_with(|| self.taken.clone()), oid as Oid, value);
             }
         }
         Value::Null
@@ -199,6 +200,15 @@ impl Name<'_> {
     }
 }
 
+fn check_any_of(catalog: &Catalog, role: &str, sequence: &Sequence, privileges: &[Privilege]) -> Result<()> {
+    let may = |relation: &FullName, privilege| catalog.check_privilege(role, relation, privilege).is_ok();
+    // Whoever may insert into a table may take values for its serial columns.
+    let inserts = |(oid, _)| catalog.name_of(oid).is_some_and(|table| may(&table, Privilege::Insert));
+    let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&sequence.name, privilege))
+        || privileges[0] == Privilege::Usage && sequence.owned_by.is_some_and(inserts);
+    if allowed_otherwise { Ok(()) } else { catalog.check_privilege(role, &sequence.name, privileges[0]) }
+}
+
 async fn find(session: &mut Session, name: Name<'_>, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
     session.confirm_catalog().await?;
     let (search, role) = (session.search(), session.role.clone());
@@ -206,16 +216,7 @@ async fn find(session: &mut Session, name: Name<'_>, privileges: &[Privilege]) -
         .in_catalog(|catalog: &Arc<Catalog>| {
             let found = name.relation(catalog, &search)?.entry.sequence();
             let sequence = found.ok_or_else(|| no_such_relation(name.text))?;
-            let may =
-                |relation: &FullName, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
-            // Whoever may insert into a table may take values for its serial columns.
-            let inserts = |(oid, _)| catalog.name_of(oid).is_some_and(|table| may(&table, Privilege::Insert));
-            let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&sequence.name, privilege))
-                || privileges[0] == Privilege::Usage && sequence.owned_by.is_some_and(inserts);
-            if !allowed_otherwise {
-                catalog.check_privilege(&role, &sequence.name, privileges[0])?;
-            }
-            Ok(sequence.clone())
+            check_any_of(catalog, &role, sequence, privileges).map(|()| sequence.clone())
         })
         .await
 }
@@ -262,11 +263,19 @@ pub(super) async fn next_value(session: &mut Session, name: Name<'_>, rows_left:
     }
 }
 
+/// `None` also if it has been dropped.
+async fn last_used(session: &mut Session) -> Result<Option<Oid>> {
+    session.confirm_catalog().await?;
+    let (catalog, last) = (session.catalog(), session.sequences.as_seen().last);
+    let Some(sequence) = last.and_then(|oid| catalog.entry(oid)?.sequence()) else { return Ok(None) };
+    check_any_of(&catalog, &session.role, sequence, &[Privilege::Usage, Privilege::Select]).map(|()| last)
+}
+
 /// Of the named sequence, or else of the last one used.
 pub(super) async fn current_value(session: &mut Session, name: Option<Name<'_>>) -> Result<i64> {
     let oid = match name {
         Some(name) => Some(find(session, name, &[Privilege::Usage, Privilege::Select]).await?.oid),
-        None => session.sequences.as_seen().last,
+        None => last_used(session).await?,
     };
     let own = session.sequences.as_seen().current.iter().find(|(sequence, _)| Some(*sequence) == oid);
     own.map(|(_, value)| *value).ok_or_else(|| {

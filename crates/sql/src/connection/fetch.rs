@@ -29,6 +29,8 @@ impl Connection {
         let (State::Running(output), Some(columns)) = (&mut cursor.state, &cursor.columns) else {
             return Err(no_rows(name));
         };
+        // `MOVE 0` counts the row that it is on.
+        let repeats_row = count == Some(0) && cursor.is_on_row;
         if !skip && formats.is_none() {
             describe(&mut self.writer, Some(columns), &cursor.formats);
         }
@@ -40,10 +42,15 @@ impl Connection {
             }
         };
         let moved = self.send(output, columns, count, encode).await?;
+        cursor.is_on_row = repeats_row || moved > 0 && Some(moved) == count;
         // Its client now knows that it has no more rows.
         output.basis.take_if(|_| Some(moved) != count);
         self.session.portals.put_back(name, cursor);
-        Ok(Output::rows(if skip { "MOVE" } else { "FETCH" }, Count::Affected(moved), Vec::new()))
+        Ok(Output::rows(
+            if skip { "MOVE" } else { "FETCH" },
+            Count::Affected(moved + u64::from(repeats_row)),
+            Vec::new(),
+        ))
     }
 
     /// The rows of a `FETCH` that has no promise.
@@ -60,6 +67,7 @@ impl Connection {
         // All that is left need not be read yet, since the cursor has no more use for it.
         let (more, basis) = (output.more.take_if(|_| count.is_none()), output.basis.clone());
         let rows = self.read_rows(output, count.map_or(ALL, |count| count as usize)).await?;
+        cursor.is_on_row = Some(rows.len() as u64) == count;
         self.session.portals.put_back(name, cursor);
         Ok((Output { more, basis, ..Output::rows("FETCH", Count::Returned, rows) }, columns))
     }
@@ -91,6 +99,7 @@ impl Connection {
         let wanted = promise.rows.min(limit.unwrap_or(u64::MAX));
         let sent = self.send_rows(source, columns, &portal.formats, Some(wanted)).await?;
         promise.rows -= sent;
+        cursor.is_on_row = sent == wanted;
         let has_more = promise.rows > 0 && source.may_have_rows();
         cursor.promise.take_if(|_| !has_more);
         self.session.portals.put_back(&name, cursor);
@@ -133,9 +142,12 @@ impl Connection {
             return Ok(());
         };
         let Some((name, mut heir)) = self.session.portals.take_if(|heir| heir.number == promise.to) else {
-            return self.send(source, columns, Some(promise.rows), |_, _| {}).await.map(drop);
+            cursor.is_on_row =
+                self.send(source, columns, Some(promise.rows), |_, _| {}).await? == promise.rows;
+            return Ok(());
         };
         let rows = self.read_rows(source, promise.rows as usize).await?;
+        cursor.is_on_row = rows.len() as u64 == promise.rows;
         heir.state = State::Running(Output {
             basis: source.basis.clone(),
             ..Output::rows("FETCH", Count::Returned, rows)

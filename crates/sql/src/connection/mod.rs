@@ -193,6 +193,7 @@ impl Connection {
                 }
                 None if !self.skipping
                     && self.one_by_one == 0
+                    && self.unstarted.is_none()
                     && self.socket.reader.steps().nth(1).is_some()
                     && let Some(result) = Box::pin(self.run_ahead()).await =>
                 {
@@ -326,6 +327,10 @@ impl Connection {
     }
 
     fn send_notices(&mut self) {
+        for node in std::mem::take(&mut *self.activity.unheard.lock()) {
+            self.session
+                .warn(error!(WARNING, "node {node} did not answer, so its part of the result is missing"));
+        }
         self.session.notices.drain(..).for_each(|(severity, notice)| self.writer.report(severity, &notice));
     }
 
@@ -432,14 +437,15 @@ impl Connection {
     }
 
     async fn parse(&mut self, name: &str, text: &str, oids: &[u32]) -> Result<()> {
-        let declared =
-            oids.iter().map(|&oid| declared_type(oid, &self.session)).collect::<Result<Vec<_>>>()?;
         self.start_statement(shown(text).into());
         if name.is_empty() {
             self.forget_unnamed().await;
         }
+        let declared =
+            oids.iter().map(|&oid| declared_type(oid, &self.session)).collect::<Result<Vec<_>>>()?;
         let statement = watch!(self).over(self.session.prepare(text, &declared)).await?;
         self.session.keep_statement(name, statement)?;
+        self.session.note_declared_types(name, oids);
         self.writer.parse_complete();
         self.parsed = Some(Untold::parsed(name, &self.writer));
         Ok(())

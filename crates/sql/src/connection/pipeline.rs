@@ -124,6 +124,9 @@ impl Connection {
         let mut unnamed = session.statements.get("").cloned();
         let bind = |Step { parse, bind, describe, length }: Step| {
             if let Some((text, oids)) = &parse {
+                if session.has_domains("") || !session.domains_among(oids).is_empty() {
+                    return None;
+                }
                 let declared = oids.iter().map(|&oid| super::declared_type(oid, session).ok());
                 unnamed = Some(session.cached(text, &declared.collect::<Option<Vec<Type>>>()?)?);
             }

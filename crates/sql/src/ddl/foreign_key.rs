@@ -76,7 +76,19 @@ impl Editor<'_> {
         let mut tables = ahead::changed_by(statement)
             .iter()
             .filter_map(|name| self.catalog.table(&name.relation(&self.catalog).ok()?).ok());
-        tables.try_for_each(|table| self.session.transaction.deferred.check_none_for(table))
+        let drops = |key: &&ForeignKey| {
+            let is_drop =
+                |change: &Change| matches!(change, Change::DropConstraint { name, .. } if *name == key.name);
+            matches!(statement, Define::AlterTable { changes, .. } if changes.iter().any(is_drop))
+        };
+        tables.try_for_each(|table| {
+            let parents =
+                table.foreign_keys.iter().filter(drops).filter_map(|key| key.parent_in(&self.catalog));
+            [table]
+                .into_iter()
+                .chain(parents)
+                .try_for_each(|own| self.session.transaction.deferred.check_none_for(own))
+        })
     }
 
     /// For a table that is being created. They come last, since they may refer to its own keys.

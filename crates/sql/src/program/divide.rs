@@ -44,15 +44,22 @@ pub(super) fn heads_chain(plan: &Plan) -> bool {
     }
 }
 
-/// Adds what it cuts off to `shared`. Returns those of `shared` that the session must run, in order, and how many of
-/// them come first for the sake of the `writes` in its `WITH`.
+pub(super) struct Division {
+    /// Those of `shared` that the session must run, in order.
+    pub staged: Vec<(usize, StageResult)>,
+    /// These two are as in [`Program`](super::Program).
+    pub writes_ahead: usize,
+    pub turns: Vec<usize>,
+}
+
+/// Adds what it cuts off to `shared`. The `writes` are those in its `WITH`.
 pub(super) fn divide(
     root: &mut Rooted,
     shared: &mut Vec<Rooted>,
     firsts: &[(usize, Yields)],
     writes: &[usize],
     own_params: usize,
-) -> Result<(Vec<(usize, StageResult)>, usize)> {
+) -> Result<Division> {
     let mut reads: Vec<_> =
         shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
     let written = shared.len();
@@ -83,7 +90,7 @@ pub(super) fn divide(
     *root = shared[written].take();
     let mut order = Order { shared, firsts, own_params, seen: Vec::new(), stages: Vec::new() };
     ahead.iter().for_each(|&index| order.add(index, StageResult::Shared(index)));
-    let ahead = order.stages.len();
+    let writes_ahead = order.stages.len();
     order.add_needs_of(&root.plan);
     let calls_on_lease = |expr: &Expr| call::effect(expr) == Effect::Leases;
     if (0..shared.len()).any(|at| !order.seen.contains(&at) && shared[at].plan.any_expr(calls_on_lease)) {
@@ -91,7 +98,8 @@ pub(super) fn divide(
             "Such a query never runs. Name it in FROM, or make the call in a statement of its own.",
         ));
     }
-    Ok((order.stages, ahead))
+    let turns = if writes.is_empty() { Vec::new() } else { order.turns(&root.plan, writes) };
+    Ok(Division { staged: order.stages, writes_ahead, turns })
 }
 
 /// The writes, and each query that leases or acts, and that a later write would overtake if it waited for its reader.
@@ -207,6 +215,19 @@ struct Order<'a> {
 }
 
 impl Order<'_> {
+    /// PostgreSQL runs what `root` reads, then `root`, and then the other `writes` from the last to the first.
+    fn turns(&self, root: &Plan, writes: &[usize]) -> Vec<usize> {
+        let mut theirs = Order { seen: Vec::new(), stages: Vec::new(), ..*self };
+        theirs.add_needs_of(root);
+        let of_root = theirs.stages.len();
+        writes.iter().rev().for_each(|&index| theirs.add(index, StageResult::Shared(index)));
+        let mut by_index = vec![0; self.shared.len()];
+        for (place, (index, _)) in theirs.stages.iter().enumerate() {
+            by_index[*index] = place + usize::from(place >= of_root);
+        }
+        self.stages.iter().map(|(index, _)| by_index[*index]).chain([of_root]).collect()
+    }
+
     fn add_needs_of(&mut self, plan: &Plan) {
         let mut needs: Vec<_> =
             plan.shared_reads().into_iter().map(|index| (index, StageResult::Shared(index))).collect();

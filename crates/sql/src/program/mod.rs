@@ -46,6 +46,8 @@ pub struct Program {
     pub stages: Vec<Stage>,
     /// How many of them belong to the writes in its `WITH`.
     pub writes_ahead: usize,
+    /// If it has such writes: for each stage and then for its body, when foreign keys deal with what that has written.
+    pub turns: Vec<usize>,
     pub body: Body,
     /// If a stage stands in a branch.
     pub dry_run: Option<DryRun>,
@@ -202,7 +204,8 @@ impl Program {
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
         let Bound { mut root, columns, params, mut shared, firsts, writes, tables, mut names, .. } = bound;
-        let (staged, writes_ahead) = divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
+        let divide::Division { staged, writes_ahead, turns } =
+            divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();
@@ -223,7 +226,7 @@ impl Program {
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
         let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
         program.may_owe_leases &= writes.is_empty();
-        Ok(Program { sources, dry_run, writes_ahead, ..program })
+        Ok(Program { sources, dry_run, writes_ahead, turns, ..program })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -243,6 +246,7 @@ impl Program {
             body,
             dry_run: None,
             writes_ahead: 0,
+            turns: Vec::new(),
             added_params,
             write_command,
             may_be_slow,

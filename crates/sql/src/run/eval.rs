@@ -125,7 +125,7 @@ impl Executor<'_> {
         Evaluation::new(self.session, inputs)
     }
 
-    pub(super) fn compute(&self, expr: &Expr, inputs: Inputs) -> Result<Value> {
+    pub fn compute(&self, expr: &Expr, inputs: Inputs) -> Result<Value> {
         expr.eval(&self.env(inputs))
     }
 

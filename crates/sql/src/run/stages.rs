@@ -139,6 +139,7 @@ impl Executor<'_> {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
+            self.attempt.duties.turn = program.turns.get(place).copied().unwrap_or(0);
             let rows = match body {
                 Body::Select(pipeline) => {
                     let acts = || body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None);
@@ -169,6 +170,7 @@ impl Executor<'_> {
             written.take_if(|_| place < program.writes_ahead);
         }
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
+        self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
         let mut output = self.run_body(&program.body, execution).await?;
         if written.is_some() || program.writes_ahead > 0 {
             self.drain(&mut output).await?;

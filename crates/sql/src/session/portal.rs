@@ -20,6 +20,8 @@ pub struct Portal {
     /// Its place among all that the session has opened, from 1.
     pub number: u64,
     pub promise: Option<Promise>,
+    /// Its last `FETCH` or `MOVE` has left it on a row, and not past the end.
+    pub is_on_row: bool,
     /// Whose further rows these are, once it runs.
     pub statement: Option<Arc<Statement>>,
 }
@@ -68,7 +70,16 @@ impl Portals {
         self.opened += 1;
         self.put_back(
             name,
-            Portal { state, columns, formats, hold, number: self.opened, promise: None, statement: None },
+            Portal {
+                state,
+                columns,
+                formats,
+                hold,
+                number: self.opened,
+                promise: None,
+                is_on_row: false,
+                statement: None,
+            },
         );
         Ok(())
     }

@@ -1,52 +1,107 @@
 //! A session's prepared statements, by name.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lg_catalog::{Oid, Search};
 use lg_threads::prefetch::Lines;
+use lg_types::{Result, error};
+use lg_value::Coercion;
+use lg_value::typing::Typer;
 use smallvec::SmallVec;
 
+use super::Session;
+use crate::driver::{Attempt, Executor};
+use crate::run::Arguments;
 use crate::statement::Statement;
+use crate::system::Vocabulary;
 
 /// How much of the list is prefetched: two dozen statements.
 const ACTIVE_BYTES: usize = 1024;
 
-/// One sorted list with short names in it, since that can be prefetched and a hash table cannot.
 #[derive(Default)]
-pub struct Prepared(Vec<(Name, Arc<Statement>)>);
+pub struct Prepared {
+    /// One sorted list with short names in it, since that can be prefetched and a hash table cannot.
+    all: Vec<(Name, Arc<Statement>)>,
+    /// The parameters that were declared as domains, with their positions. A plan knows only their base types.
+    domains: BTreeMap<String, Vec<(usize, Oid)>>,
+}
 
 type Name = SmallVec<[u8; 24]>;
 
 impl Prepared {
     /// The unnamed statement sorts last, where it is cheap to replace.
     fn position(&self, name: &str) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&Reverse(name.as_bytes()), |(own, _)| Reverse(own))
+        self.all.binary_search_by_key(&Reverse(name.as_bytes()), |(own, _)| Reverse(own))
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.all.len()
     }
 
     pub fn get(&self, name: &str) -> Option<&Arc<Statement>> {
-        Some(&self.0[self.position(name).ok()?].1)
+        Some(&self.all[self.position(name).ok()?].1)
     }
 
     pub fn insert(&mut self, name: &str, statement: Arc<Statement>) {
         match self.position(name) {
-            Ok(position) => self.0[position].1 = statement,
-            Err(position) => self.0.insert(position, (name.as_bytes().into(), statement)),
+            Ok(position) => self.all[position].1 = statement,
+            Err(position) => self.all.insert(position, (name.as_bytes().into(), statement)),
         }
     }
 
     pub fn remove(&mut self, name: &str) -> Option<Arc<Statement>> {
-        Some(self.0.remove(self.position(name).ok()?).1)
+        self.domains.remove(name);
+        Some(self.all.remove(self.position(name).ok()?).1)
     }
 
     pub fn remove_named(&mut self) {
-        self.0.retain(|(name, _)| name.is_empty());
+        self.domains.retain(|name, _| name.is_empty());
+        self.all.retain(|(name, _)| name.is_empty());
     }
 
     pub fn prefetch(&self) {
-        Lines::of(&self.0[..]).first(ACTIVE_BYTES).prefetch();
+        Lines::of(&self.all[..]).first(ACTIVE_BYTES).prefetch();
+    }
+}
+
+impl Session {
+    pub fn domains_among(&self, types: &[Oid]) -> Vec<(usize, Oid)> {
+        let is_domain =
+            |oid| oid >= lg_catalog::FIRST_OID && self.catalog().domains(Some(oid)).next().is_some();
+        types.iter().copied().enumerate().filter(|(_, oid)| is_domain(*oid)).collect()
+    }
+
+    /// Call for a statement that has just been kept.
+    pub fn note_declared_types(&mut self, statement: &str, types: &[Oid]) {
+        let domains = self.domains_among(types);
+        self.statements.domains.extend((!domains.is_empty()).then(|| (statement.into(), domains)));
+    }
+
+    pub fn has_domains(&self, statement: &str) -> bool {
+        self.statements.domains.contains_key(statement)
+    }
+
+    /// Rounds and checks the parameters that were declared as domains.
+    pub fn apply_domains(&mut self, statement: &str, arguments: &mut Arguments) -> Result<()> {
+        for (position, oid) in self.statements.domains.get(statement).cloned().unwrap_or_default() {
+            let catalog = self.catalog().searched_by(Search { role: None, ..self.search() });
+            let dropped =
+                || error!(UNDEFINED_OBJECT, "the type of parameter ${} has been dropped", position + 1);
+            let (own, domain) = catalog.domains(Some(oid)).next().ok_or_else(dropped)?;
+            let (ty, cast) = (own.ty(), lg_syntax::expression(&format!("value::{}", own.sql(&catalog)))?);
+            let cast = Vocabulary::beside(&catalog).scalar(
+                &mut Typer::default(),
+                Some(&domain.as_table()),
+                &cast,
+                "parameters",
+            )?;
+            let given = std::mem::take(&mut arguments.params[position]);
+            let row = [given.cast(&ty.unlimited(), &ty, Coercion::Assignment, &arguments.context)?];
+            let executor = Executor { session: self, attempt: &mut Attempt::default() };
+            arguments.params[position] = executor.compute(&cast, arguments.over(&row))?;
+        }
+        Ok(())
     }
 }

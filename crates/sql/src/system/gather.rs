@@ -1,11 +1,12 @@
-//! The system tables to which every node adds its own rows. A node that does not answer adds none.
+//! The system tables to which every node adds its own rows. A node that does not answer adds none, with a warning.
 
 use std::sync::Arc;
 
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::role_name;
-use lg_types::{Result, TableId, Timestamp};
+use lg_types::cluster::NodeState;
+use lg_types::{NodeId, Result, TableId, Timestamp, error};
 use lg_value::Value;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -64,9 +65,16 @@ pub fn serve(node: &Arc<Node>) {
 }
 
 impl Viewer {
-    /// The pids of those that are connected to this database.
+    /// The pids of those that are connected to this database. Only a node that is down may be left out.
     pub async fn sessions_in(&self, database: &str) -> Result<Vec<i64>> {
-        let all = self.gather(Topic::Activity).await?;
+        let (all, silent) = self.ask_live_nodes(Topic::Activity).await;
+        if let Some(node) = silent.iter().find(|node| self.node.control.map().state(**node).is_live()) {
+            return Err(error!(
+                SYSTEM_ERROR,
+                "node {node} did not answer, and may have sessions in \"{database}\""
+            ));
+        }
+        self.warn_of_missing(silent);
         Ok(all
             .iter()
             .filter(|row| row[0].as_str() == Some(database))
@@ -89,14 +97,34 @@ impl Viewer {
     }
 
     pub(super) async fn gather(&self, topic: Topic) -> Result<Vec<Values>> {
-        let (request, map) = (Gather { topic, roles: self.visible_roles() }, self.node.control.map());
-        let live = map.nodes.values().filter(|node| node.state.is_live());
-        let answers = join_all(
-            live.map(|node| timeout(PEER_TIMEOUT, self.node.net.call(node.id, Lane::Commit, &request))),
-        )
-        .await;
-        Ok(answers.into_iter().flatten().flatten().flatten().collect())
+        let (rows, silent) = self.ask_live_nodes(topic).await;
+        self.warn_of_missing(silent);
+        Ok(rows)
     }
+
+    /// Also returns the nodes that are down or did not answer.
+    async fn ask_live_nodes(&self, topic: Topic) -> (Vec<Values>, Vec<NodeId>) {
+        let (request, (live, mut silent)) =
+            (Gather { topic, roles: self.visible_roles() }, live_and_down(&self.node));
+        let ask = |node: &NodeId| timeout(PEER_TIMEOUT, self.node.net.call(*node, Lane::Commit, &request));
+        let (answers, mut rows) = (join_all(live.iter().map(ask)).await, Vec::new());
+        for (node, answer) in live.into_iter().zip(answers) {
+            if let Ok(Ok(own)) = answer { rows.extend(own) } else { silent.push(node) }
+        }
+        (rows, silent)
+    }
+
+    pub(super) fn warn_of_missing(&self, nodes: Vec<NodeId>) {
+        if let Some(own) = self.node.sessions.get(self.facts.pid) {
+            own.unheard.lock().extend(nodes);
+        }
+    }
+}
+
+pub(super) fn live_and_down(node: &Node) -> (Vec<NodeId>, Vec<NodeId>) {
+    let map = node.control.map();
+    let members = map.nodes.values().filter(|own| own.state != NodeState::Removed);
+    members.map(|own| own.id).partition(|&id| map.state(id).is_live())
 }
 
 impl Gather {

@@ -9,6 +9,7 @@ use lg_value::Value;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::gather::live_and_down;
 use super::{Viewer, int, text};
 use crate::activity::PEER_TIMEOUT;
 use crate::run::Values;
@@ -59,10 +60,13 @@ pub fn serve(node: &Node) {
     });
 }
 
-/// Returns the live nodes that did not answer.
-async fn ask_all<C: Call + Sync>(node: &Node, question: C, mut take: impl FnMut(C::Reply)) -> Vec<NodeId> {
-    let live =
-        Vec::from_iter(node.control.map().nodes.values().filter(|own| own.state.is_live()).map(|own| own.id));
+/// Returns those of the `live` nodes that did not answer.
+async fn ask_all<C: Call + Sync>(
+    node: &Node,
+    live: Vec<NodeId>,
+    question: C,
+    mut take: impl FnMut(C::Reply),
+) -> Vec<NodeId> {
     let question = &question;
     let ask =
         |id| async move { (id, timeout(PEER_TIMEOUT, node.net.call(id, Lane::Exchange, question)).await) };
@@ -83,7 +87,8 @@ impl Viewer {
                 *sum = sum.plus(totals);
             }
         };
-        ask_all(&self.node, ReadTallies, add).await;
+        let (live, down) = live_and_down(&self.node);
+        self.warn_of_missing([ask_all(&self.node, live, ReadTallies, add).await, down].concat());
         let rows = sums.into_iter().map(|(Shape { role, database, id }, (query, totals))| {
             let Totals { calls, rows, time, shortest, longest, squares } = totals;
             let (id, query) = if visible.has(role) {
@@ -111,7 +116,7 @@ impl Session {
             ));
         }
         let meant = args.iter().map(|arg| arg.as_int().unwrap_or(0)).collect();
-        match ask_all(&self.node, ForgetTallies(meant), drop).await.first() {
+        match ask_all(&self.node, live_and_down(&self.node).0, ForgetTallies(meant), drop).await.first() {
             Some(node) => {
                 Err(error!(SYSTEM_ERROR, "node {node} did not answer, and may still have its counts"))
             }

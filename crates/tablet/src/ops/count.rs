@@ -13,9 +13,9 @@ use tokio::time::Instant;
 
 use super::read::ready;
 use super::{Want, no_layout};
-use crate::job::{self, After, Progress, Serve, Step};
-use crate::ledger::Batch;
-use crate::protocol::{Count, Wait};
+use crate::job::{self, After, Job, Progress, Serve, Step};
+use crate::ledger::{Batch, Outcome};
+use crate::protocol::{Applied, Count, CountOnce, Once, Wait};
 use crate::record::Entry;
 use crate::tablet::Tablet;
 
@@ -43,10 +43,12 @@ impl Streak {
     }
 }
 
+#[derive(Clone)]
 pub struct Counter {
     /// The last request that wrote its row.
     request: Count,
     written: Timestamp,
+    values: Vec<Value>,
     now: i64,
     saved: i64,
     streak: Streak,
@@ -84,8 +86,15 @@ impl Count {
         let rows = vec![(self.key.clone(), Some(Row::encode(&values)))];
         tablet.write(holder, Entry::Write(Batch { at, rows, layout: None }));
         let used = tablet.uptime.instant();
-        let counter =
-            Counter { request: self.clone(), written: at, now, saved, streak: streak.with(self), used };
+        let counter = Counter {
+            request: self.clone(),
+            written: at,
+            values,
+            now,
+            saved,
+            streak: streak.with(self),
+            used,
+        };
         tablet.counters.insert(self.key.clone(), counter);
         Ok(now)
     }
@@ -143,7 +152,60 @@ impl Serve for Count {
     }
 }
 
+impl Serve for CountOnce {
+    type Answer = Option<i64>;
+    const ENDS_TXN: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Option<i64>, After)> {
+        let (sum, after) = self.1.step(tablet, progress)?;
+        // An answer from memory does not wait for this. An owner that dies before saving it skips numbers anyway.
+        if let Some(sum) = sum {
+            let applied = Applied { affected: true, returned: vec![Value::Int(sum)] };
+            tablet.log(Entry::Outcome(self.0.id, Outcome::Applied(applied)));
+        }
+        Ok((sum, after))
+    }
+
+    fn once(&self) -> Option<Once> {
+        Some(self.0)
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Option<i64>> {
+        let Outcome::Applied(applied) = outcome else { return None };
+        applied.returned.first().map(Value::as_int)
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        self.1.txn()
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.1.key()
+    }
+}
+
 impl Tablet {
+    /// Call just before it stops, so that a planned change of owner skips nothing.
+    pub fn save_true_counts(&mut self) {
+        let ahead = self.counters.values().filter(|counter| counter.now != counter.saved);
+        for Counter { request, mut values, now, .. } in Vec::from_iter(ahead.cloned()) {
+            let (holder, span) = (Holder::Txn(request.txn), Span::Key(request.key.clone()));
+            if self.locks.claim_on(holder, &span, Mode::Exclusive).is_none() {
+                self.start(self.giving_back(request));
+            } else if let Ok(at) = self.issue() {
+                // Its last write is still being saved, and there is no time to wait for that.
+                values[request.column] = Value::Int(now);
+                let rows = vec![(request.key.clone(), Some(Row::encode(&values)))];
+                self.write(holder, Entry::Write(Batch { at, rows, layout: None }));
+                self.counters.remove(&request.key);
+            }
+        }
+    }
+
+    fn giving_back(&self, last: Count) -> Box<dyn Job> {
+        job::new(Count { txn: TxnId(self.host.clock.now()), step: 0, unit: 0, ..last }, None, drop)
+    }
+
     /// Forgets the counters that are idle, once their rows have their true numbers.
     pub fn rest_counters(&mut self, now: Instant) {
         let mut ahead = Vec::new();
@@ -158,8 +220,7 @@ impl Tablet {
             !is_idle || gives_back
         });
         for request in ahead {
-            let give_back = Count { txn: TxnId(self.host.clock.now()), step: 0, ..request };
-            self.submit(job::new(give_back, None, drop));
+            self.submit(self.giving_back(request));
         }
     }
 }

@@ -157,7 +157,10 @@ impl Slot {
     pub fn pause(self: &Arc<Self>) {
         let mut state = self.state.lock();
         state.held = Some(Vec::new());
-        self.run(&mut state, Tablet::stop);
+        self.run(&mut state, |tablet| {
+            tablet.save_true_counts();
+            tablet.stop();
+        });
     }
 
     /// Sends every request away.

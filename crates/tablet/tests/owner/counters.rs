@@ -2,6 +2,7 @@
 
 use lg_tablet::protocol::*;
 use lg_txn::Table;
+use lg_types::NodeId;
 use lg_types::cluster::NodeState;
 use lg_value::Row;
 use lg_value::Value::Int;
@@ -74,4 +75,33 @@ async fn any_other_write_of_its_row_counts_from_then_on() {
     stop.writes.rows[0].1 = Some(Row::encode(&[Int(1), Int(6), Int(0)]));
     c.ask(TABLE, 1, stop).await.unwrap();
     assert_eq!((count(&c, 1).await, count(&c, 0).await), (None, Some(6)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_reaches_two_owners_counts_once() {
+    let c = with_counter().await;
+    let once = c.once();
+    assert_eq!(c.ask(TABLE, 1, CountOnce(once, counting(&c, 2))).await.unwrap(), Some(2));
+    c.kill(c.owner());
+    assert_eq!(c.ask(TABLE, 1, CountOnce(once, counting(&c, 2))).await.unwrap(), Some(2));
+    assert_eq!(count(&c, 1).await, Some(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_counter_skips_nothing_when_it_moves() {
+    let c = with_counter().await;
+    c.finalize();
+    let mut from = 0;
+    for turn in 0..60 {
+        let to = NodeId(c.owner().0 % 8 + 1);
+        count_to(&c, from, from + turn).await;
+        from += turn;
+        c.control.request_move(c.tablet(TABLE, 1).id, to);
+        while c.owner() != to {
+            count_to(&c, from, from + 3).await;
+            from += 3;
+            sleep(SECOND / 1000).await;
+        }
+    }
+    count_to(&c, from, from + 1).await;
 }

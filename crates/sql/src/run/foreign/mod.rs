@@ -35,6 +35,8 @@ pub struct Duties {
     changed: Vec<(lg_txn::Table, Vec<Key>)>,
     /// The same statement runs again next, and can look for the parents of both.
     pub may_wait: bool,
+    /// The [`Turn::cause`] of the statement's own edits.
+    pub turn: usize,
     /// How many edits it has noted.
     rows: usize,
     /// The one that is being written, if the edits are not the statement's own.
@@ -136,7 +138,8 @@ impl Duties {
         if table.disabled_keys.contains(&foreign_key) {
             return;
         }
-        let (wave, cause) = self.wave.as_ref().map_or((0, 0), |wave| (wave.number, wave.causes[position]));
+        let (wave, cause) =
+            self.wave.as_ref().map_or((0, self.turn), |wave| (wave.number, wave.causes[position]));
         let (key, turn) = (key::encode(&values), Turn { cause, row: self.rows + position });
         // One check serves all children of a parent, but a key that goes twice has two actions.
         let has_room = |own: &Duty| {
