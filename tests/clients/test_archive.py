@@ -583,7 +583,7 @@ def test_a_hole_among_the_rounds_is_listed_and_gets_a_new_backup(shared, db, arc
     until(lambda: len(list(archive.place.glob("rounds/*.json"))) > 4)
     follower.kill()
     sorted(archive.place.glob("rounds/*.json"))[-2].unlink()
-    assert re.search("any moment from backup 1.*\n.*follow no backup", archive("list"))
+    assert re.search("earlier moments from backup 1.*\n.*follow no backup", archive("list"))
     with archive.followed(shared):
         until(lambda: "from backup 2" in archive("list"))
         assert restored_names(archive, shared, insert(shared, "b")) == ["a", "b"]

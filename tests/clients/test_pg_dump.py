@@ -35,10 +35,13 @@ def spare_database(postgres_url):
         db.execute("DROP ROLE cat_reader, com_r")
 
 
-@pytest.mark.skipif(
+needs_pg_dump = pytest.mark.skipif(
     int(run(PG_BIN / "pg_config", "--version").split()[1].split(".")[0]) < 16,
     reason="pg_dump refuses a newer server, and Leasegrid reports 16. Set PG_BIN",
 )
+
+
+@needs_pg_dump
 def test_a_dump_restores_whole(own_cluster, spare_database, tmp_path):
     source, dump = own_cluster.urls[0], tmp_path / "dump"
     with psycopg.connect(source, autocommit=True) as db:
@@ -95,3 +98,18 @@ def test_access_share_keeps_out_changes_of_definition_and_no_writer(server, requ
             assert db.execute(write).rowcount == 1
         dumper.execute("COMMIT")
         db.execute("DROP TABLE dump_held")
+
+
+@needs_pg_dump
+def test_a_role_that_may_only_read_can_dump(own_cluster):
+    url = own_cluster.urls[0]
+    as_reader = psycopg.conninfo.make_conninfo(url, user="reader", password="reader")
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE USER reader PASSWORD 'reader'; CREATE TABLE t (id serial, word text)")
+        db.execute("INSERT INTO t (word) VALUES ('kept'); GRANT SELECT ON t, t_id_seq TO reader")
+        assert "1\tkept" in run(PG_BIN / "pg_dump", as_reader)
+        with psycopg.connect(as_reader, autocommit=True) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1; LOCK t IN ACCESS SHARE MODE")
+            db.execute("TRUNCATE t")
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                reader.execute("TABLE t")

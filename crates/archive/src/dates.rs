@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lg_types::{Result, Timestamp, error};
 
-use crate::{Mark, Round, Rounds};
+use crate::{Mark, Rounds};
 
 /// How far the moment that is restored may be from the date that was asked for.
 const TOLERANCE: Duration = Duration::from_secs(3);
@@ -49,8 +49,14 @@ impl Rounds<'_> {
         let (mut times, mut next) = (Vec::new(), None);
         let mut stretches = Vec::from_iter(self.starts.len().checked_sub(1).map(|last| (0, last)));
         while let Some((first, last)) = stretches.pop() {
-            let (Round { after, .. }, Round { until, .. }) =
-                futures::try_join!(self.read(first), self.read(last))?;
+            let (after, until) = match futures::try_join!(self.read_sound(first), self.read_sound(last))? {
+                (Some(first), Some(last)) => (first.after, last.until),
+                _ if first == last => continue,
+                (sound, _) => {
+                    stretches.push(if sound.is_some() { (first, last - 1) } else { (first + 1, last) });
+                    continue;
+                }
+            };
             let has_date = (after.date..=until.date).contains(&date);
             if first < last && (has_date || !after.is_in_step_with(until)) {
                 let middle = first.midpoint(last);

@@ -105,6 +105,20 @@ impl<'a> Rounds<'a> {
         self.archive.round(self.id, self.starts[nth]).await
     }
 
+    /// `None` if it is damaged.
+    pub(crate) async fn read_sound(&self, nth: usize) -> Result<Option<Round>> {
+        match self.read(nth).await {
+            Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => Ok(None),
+            round => round.map(Some),
+        }
+    }
+
+    /// For work that a damaged one must not stop.
+    pub async fn last_if_sound(&self) -> Result<Option<Round>> {
+        let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
+        self.read_sound(last).await
+    }
+
     pub async fn last(&self) -> Result<Option<Round>> {
         let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
         self.read(last).await.map(Some)
@@ -130,10 +144,14 @@ impl<'a> Rounds<'a> {
     pub async fn spans(&self) -> Result<Vec<Span>> {
         let (mut spans, mut count) = (Vec::new(), self.starts.len());
         while let Some(mut first) = count.checked_sub(1) {
-            let Round { began, until, .. } = self.read(first).await?;
+            count = first;
+            let Some(Round { began, until, .. }) = self.read_sound(first).await? else { continue };
             while first > self.count_before(began)
                 && (self.starts[first].since(self.starts[first - 1]) < Round::PERIOD * 3 / 2
-                    || self.read(first - 1).await?.until.at >= self.starts[first])
+                    || self
+                        .read_sound(first - 1)
+                        .await?
+                        .is_some_and(|own| own.until.at >= self.starts[first]))
             {
                 first -= 1;
             }
@@ -145,10 +163,7 @@ impl<'a> Rounds<'a> {
 
     /// The end of the last, or its start if it is damaged.
     pub async fn reached(&self) -> Result<Timestamp> {
-        match self.last().await {
-            Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => Ok(self.start_for(Timestamp::MAX)),
-            last => Ok(last?.map_or(Timestamp::MIN, |last| last.until.at)),
-        }
+        Ok(self.last_if_sound().await?.map_or(self.start_for(Timestamp::MAX), |last| last.until.at))
     }
 
     fn first_needed(&self, at: Timestamp) -> usize {

@@ -68,7 +68,7 @@ pub(super) async fn backup_through(
     let (request, mut starts) =
         (Backup { job, number, previous, archive: label.id.clone(), reached }, Tries::default());
     let manifest = loop {
-        match copy(source, &request, label).await {
+        match copy(source, &request, backups).await {
             Ok(manifest) => break manifest,
             Err(error) => start_again(source, &mut starts, error).await?,
         }
@@ -107,7 +107,12 @@ pub(super) async fn found(location: &Location, cluster: &str) -> Result<()> {
     Ok(())
 }
 
-async fn copy(source: &mut Source, request: &Backup, label: &Label) -> Result<Manifest> {
+async fn copy(
+    source: &mut Source,
+    request: &Backup,
+    backups @ Backups { label, .. }: &Backups,
+) -> Result<Manifest> {
+    super::tokens::note_old_disks(source, backups).await?;
     let rows = request.previous.as_ref().map_or(0, |previous| previous.stored_rows);
     let began = chrono::Utc::now().timestamp();
     let outcome = super::run(source, "SELECT leasegrid_copy_out($1)", request, &request.job, rows).await?;

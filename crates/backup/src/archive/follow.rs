@@ -33,7 +33,8 @@ pub async fn follow(
     let backups @ Backups { archive, .. } = &open_for(&source, location).await?;
     let landmark = leave_landmark(archive, "followers").await?;
     let job = super::job("archiving".into(), archive, landmark, mib_a_second);
-    let mut last = start(&mut source, location, retention, backups.rounds().await?.last().await?).await?;
+    let mut last =
+        start(&mut source, location, retention, backups.rounds().await?.last_if_sound().await?).await?;
     say(format!("Archiving all changes since {}.", last.until))?;
 
     let (chain, chains) = watch::channel((last.began, source.clone()));
@@ -99,6 +100,7 @@ async fn start(
     last: Option<Round>,
 ) -> Result<Round> {
     let backups = Backups::open(location).await?;
+    super::tokens::note_old_disks(source, &backups).await?;
     let reached = backups.reached().await?;
     ask(source, &Follow::Start { archive: backups.label.id, retention, last, reached }).await
 }
@@ -127,7 +129,7 @@ async fn back_up_each_chain(
     let ensure_backup = async |(began, mut source): (Timestamp, Source)| {
         let (backups, location) = (Backups::open(&job.way.location).await?, &job.way.location);
         let newest = async { backups.read(backups.newest()?).await };
-        let spans = backups.rounds().await?.spans().await.unwrap_or_default();
+        let spans = backups.rounds().await?.spans().await?;
         let began = spans.last().map_or(began, |last| began.max(last.after));
         if !newest.await.is_ok_and(|newest| newest.contents.at >= began) {
             say(format!("Saved {}.", backup_through(&mut source, location, job.mib_a_second).await?))?;

@@ -119,14 +119,15 @@ pub async fn list(location: &Location) -> Result<Vec<Result<String>>> {
         }
         lines.push(manifest.map(|manifest| manifest.to_string()));
     }
-    let describe = |Span { after, until }| match bases.iter().find(|(_, at)| (after..until.at).contains(at)) {
-        Some((first, _)) => Ok(format!("any moment from backup {first} to {until}")),
-        None => Ok(format!("changes up to {until}, which follow no backup")),
-    };
-    match rounds.spans().await {
-        Ok(spans) => lines.extend(spans.into_iter().map(describe)),
-        Err(flaw) => lines.push(Err(flaw.into())),
+    let mut spans = rounds.spans().await?.into_iter().peekable();
+    while let Some(Span { after, until }) = spans.next() {
+        let moments = if spans.peek().is_some() { "earlier moments" } else { "any moment" };
+        lines.push(Ok(match bases.iter().find(|(_, at)| (after..until.at).contains(at)) {
+            Some((first, _)) => format!("{moments} from backup {first} to {until}"),
+            None => format!("changes up to {until}, which follow no backup"),
+        }));
     }
+    lines.extend(rounds.last().await.err().map(|flaw| Err(flaw.into())));
     Ok(lines)
 }
 

@@ -62,6 +62,12 @@ impl Point {
             }
             Point::Latest => {
                 let newest = backups.read(backups.newest()?).await?.contents.at;
+                if let Err(flaw) = rounds.last().await
+                    && rounds.reached().await? <= newest
+                {
+                    eprintln!("Any changes after the newest backup are left out: {flaw}");
+                    return Ok((backups.read(backups.newest()?).await?, newest, "".into()));
+                }
                 if let Some(last) = rounds.last().await?.filter(|last| last.began > newest) {
                     eprintln!("The latest changes, up to {}, follow no backup and are left out.", last.until);
                 }
@@ -106,7 +112,8 @@ pub async fn restore(
 
     if is_in_place && request.only.as_ref().is_some_and(|only| only.new_name != only.name) {
         // No token has been issued for that table, but its row ids come from the clock too.
-        tokens::raise_clock(&mut source.connect().await?, until).await?;
+        let highest = if let Tokens::RiseAbove(highest) = choice.tokens { Timestamp(highest) } else { until };
+        tokens::raise_clock(&mut source.connect().await?, until.max(highest)).await?;
     } else {
         super::tokens::pass(&mut source, backups, choice.tokens).await?;
     }

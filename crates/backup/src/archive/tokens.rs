@@ -14,6 +14,7 @@ use crate::source::Source;
 use crate::tokens::{self, Moment, Tokens};
 
 const SUCCESSORS: &str = "successors";
+const UNDONE: &str = "undone";
 const FIRST_BACKUP: &str = "first-backup.json";
 
 fn stop_file(last: &Round) -> String {
@@ -25,8 +26,13 @@ fn successor_file(source: &Source, leapt_to: Timestamp) -> String {
     format!("{SUCCESSORS}/{}-{:016x}", source.cluster, leapt_to.0)
 }
 
+/// No token of the history that was undone is above `bound`.
+fn undone_file(bound: Timestamp) -> String {
+    format!("{UNDONE}/{:016x}", bound.0)
+}
+
 pub(super) async fn note_stop(backups: &Backups) -> Result<()> {
-    if let Some(last) = backups.rounds().await?.last().await? {
+    if let Some(last) = backups.rounds().await?.last_if_sound().await? {
         backups.archive.write(stop_file(&last), Default::default()).await?;
     }
     Ok(())
@@ -53,6 +59,17 @@ pub(super) async fn note_first_backup(source: &mut Source, Backups { archive, ..
 pub(super) async fn has_passed(source: &mut Source, backups: &Backups) -> Result<bool> {
     let question = Follow::HasPassed { archive: backups.label.id.clone(), reached: backups.reached().await? };
     Ok(super::call(source, super::follow::CALL, &question).await? == "true")
+}
+
+/// Before the archive gets more from a cluster that may be on old disks, which would hide that.
+pub(super) async fn note_old_disks(source: &mut Source, backups: &Backups) -> Result<()> {
+    if let Some(last) = backups.rounds().await?.last_if_sound().await?
+        && !is_stopped(backups, &last).await?
+        && !has_passed(source, backups).await?
+    {
+        backups.archive.write(undone_file(last.until.at.plus(TOKEN_LEAD)), Default::default()).await?;
+    }
+    Ok(())
 }
 
 /// How far tokens have got if the bound ended unseen: by a `stop` while the archive was away, with a lost catalog, or
@@ -125,6 +142,12 @@ async fn check_bound(source: &mut Source, backups: &Backups, reached: Timestamp)
     let is_bound = !is_stopped(backups, &last).await? && reached < last.until.at.plus(TOKEN_LEAD);
     ensure!(is_bound, "the archive has not been followed since {}", last.until);
     if label.cluster == source.cluster {
+        for (path, _) in archive.list(UNDONE).try_collect::<Vec<_>>().await? {
+            ensure!(
+                path <= undone_file(now),
+                "the cluster may be on disks from before some of the archive ({path})"
+            );
+        }
         ensure!(has_passed(source, backups).await?, "the cluster is on disks from before the archive's end");
     }
     Ok(())

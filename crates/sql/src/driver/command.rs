@@ -166,7 +166,18 @@ impl Executor<'_> {
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.session.patience() };
         for name in tables {
             let stored = Stored::new(Viewer::of(self.session).namespace().table_to_write(name)?);
-            self.session.catalog().check_may_lock(&self.session.role, &stored.table.name)?;
+            let (catalog, crate::session::Session { role, transaction, .. }) =
+                (self.session.catalog(), &*self.session);
+            if let Err(refusal) = catalog.check_may_lock(role, &stored.table.name) {
+                // A reader must hold nobody up. Its snapshot, as `pg_dump` has, fails instead if the table changes.
+                let has_snapshot =
+                    transaction.read_only && transaction.isolation() == lg_txn::Isolation::RepeatableRead;
+                if mode.is_some() || !has_snapshot {
+                    return Err(refusal);
+                }
+                catalog.check_privilege(role, &stored.table.name, lg_catalog::Privilege::Select)?;
+                continue;
+            }
             let Some(mode) = mode else {
                 // No row has the empty key, and every change to a table leases it.
                 let (key, locking) = (Span::Key(Key::default()), Locking::without_rows(Mode::Shared));
