@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `two_lost_shards_are_rebuilt_as_far_as_there_is_room` and `segments_that_find_no_room_hold_up_no_others` in `crates/rows/tests/rows/placement.rs`.
+**Test.** `tests/faults/fixed/one_full_disk_stops_rebuild.py`, by a model that tested the core under faults. Also `two_lost_shards_are_rebuilt_as_far_as_there_is_room` and `segments_that_find_no_room_hold_up_no_others` in `crates/rows/tests/rows/placement.rs`.

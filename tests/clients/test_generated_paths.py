@@ -6,7 +6,7 @@ import random
 import pytest
 from generated.paths import Case, Comparison, simpler
 from generated.search import Search, seeds
-from generated.topics import TOPICS, foreign_keys, indexes, merges, scenario, user_types
+from generated.topics import TOPICS, foreign_keys, indexes, loads, merges, scenario, user_types
 
 
 def test_paths(cluster, shrunk_cluster, postgres_url):
@@ -23,7 +23,13 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
 
 @pytest.mark.parametrize(
     ("topic", "name"),
-    [(foreign_keys, "foreign keys"), (user_types, "user types"), (indexes, "indexes"), (merges, "merges")],
+    [
+        (foreign_keys, "foreign keys"),
+        (user_types, "user types"),
+        (indexes, "indexes"),
+        (merges, "merges"),
+        (loads, "loads"),
+    ],
 )
 def test_one_topic(topic, name, cluster, shrunk_cluster, postgres_url):
     clusters = {"usual": cluster.urls, "shrunk": shrunk_cluster.urls}

@@ -149,7 +149,13 @@ impl View<'_> {
                         *newest = self.rows.adopted_at.max(*newest);
                         break;
                     }
-                    Some((_, row)) => return Some(Version { row: row.clone(), newest: *newest }),
+                    Some((at, row)) => {
+                        // A load that the snapshot lacks has left no version here to tell of it.
+                        if self.at < self.rows.adopted_at && self.rows.may_be_outdated(*at, row) {
+                            *newest = self.rows.adopted_at.max(*newest);
+                        }
+                        return Some(Version { row: row.clone(), newest: *newest });
+                    }
                     None => {}
                 }
             }

@@ -1,8 +1,18 @@
 //! Hides a statement's writes from its own reads, for one that has several. Leases still bring the latest rows.
 
-use lg_types::{Key, TableId};
+use std::collections::BTreeSet;
 
+use lg_types::{HashSet, Key, Result, TableId};
+
+use crate::load::find_among;
 use crate::{Session, Unsaved};
+
+/// What a transaction had written to one table at some time. The default is its start.
+#[derive(Default)]
+pub struct WritesSoFar {
+    buffered: Unsaved,
+    loads: usize,
+}
 
 impl Session {
     /// Starts or stops hiding the writes that follow. A rollback stops it too.
@@ -24,10 +34,27 @@ impl Session {
     }
 
     pub fn has_hidden_write(&self, table: TableId, key: &Key) -> bool {
-        self.hides_writes() && self.has_written_since(table, key, &self.visible_writes(table))
+        self.hides_writes() && self.has_buffered_since(table, key, &self.visible_writes(table))
     }
 
-    pub fn has_written_since(&self, table: TableId, key: &Key, earlier: &Unsaved) -> bool {
+    pub fn writes_so_far(&self, table: TableId) -> WritesSoFar {
+        WritesSoFar { buffered: self.unsaved_writes(table), loads: self.staged(table).len() }
+    }
+
+    /// Those of `keys` that it has written since `earlier`, by a load or otherwise.
+    pub async fn written_since(
+        &self,
+        table: TableId,
+        keys: impl Iterator<Item = Key>,
+        earlier: &WritesSoFar,
+    ) -> Result<HashSet<Key>> {
+        let later = self.staged(table).get(earlier.loads..).unwrap_or_default();
+        let (loaded, mut rest) = find_among(later, BTreeSet::from_iter(keys).into_iter().collect()).await?;
+        rest.retain(|key| self.has_buffered_since(table, key, &earlier.buffered));
+        Ok(loaded.into_iter().map(|(key, _)| key).chain(rest).collect())
+    }
+
+    fn has_buffered_since(&self, table: TableId, key: &Key, earlier: &Unsaved) -> bool {
         // A write may leave the same values. `earlier` keeps its rows alive, so no later one has their address.
         let address = |writes: &Unsaved| writes.get(key).map(|row| row.as_ref().map(|row| row.0.as_ptr()));
         address(&self.unsaved_writes(table)) != address(earlier)

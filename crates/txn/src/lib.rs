@@ -60,6 +60,7 @@ pub use deadline::went_unanswered;
 pub use explicit::LeaseName;
 pub use first_free::Candidates;
 pub use gateway::Gateway;
+pub use hidden::WritesSoFar;
 pub use leases::{Heir, Lease, LeaseUsers, Leases};
 pub use lg_tablet::protocol::{Applied, Count, Wait, Watched, Watchers};
 pub use load::{Loading, Rivalry};

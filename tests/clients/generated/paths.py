@@ -72,6 +72,12 @@ class Server:
     def run(self, sql, params=(), db=None):
         wire, text = (db or self.db).pgconn, self.names.sub(rf"\1_{self.suffix}", sql).encode()
         result = wire.exec_params(text, [param.encode() for param in params]) if params else wire.exec_(text)
+        if result.status == pq.ExecStatus.COPY_IN:
+            # Its rows are in a comment at its end.
+            wire.put_copy_data(text.partition(b"/*")[2].removesuffix(b"*/"))
+            wire.put_copy_end()
+            wire.flush()
+            (result,) = iter(wire.get_result, None)
         if result.status == pq.ExecStatus.FATAL_ERROR:
             raise Failed((result.error_field(pq.DiagnosticField.SQLSTATE) or b"").decode(), result.get_error_message())
         return result

@@ -33,7 +33,7 @@ class Statement:
 
     @property
     def writes(self):
-        return bool(re.search(r"\b(INSERT INTO|MERGE INTO|DELETE FROM|UPDATE \w+ (\w+ )?SET)\b", self.sql))
+        return bool(re.search(r"\b(INSERT INTO|FROM STDIN|MERGE INTO|DELETE FROM|UPDATE \w+ (\w+ )?SET)\b", self.sql))
 
     @property
     def takes_locks(self):

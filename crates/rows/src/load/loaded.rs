@@ -39,6 +39,10 @@ impl Loaded {
         (!segments.is_empty()).then(|| Loaded { run: Run(segments.to_vec()), ..*self })
     }
 
+    pub fn deletes_any(&self) -> bool {
+        self.run.0.iter().flat_map(|segment| segment.files.iter()).any(|file| file.deletions > 0)
+    }
+
     pub fn only_deletes(&self) -> bool {
         self.run.0.iter().all(|segment| segment.only_deletes())
     }

@@ -83,3 +83,14 @@ async fn overwritten_rows_are_reported_and_fail_until_they_are_given_up() {
     assert_eq!(cluster.trouble(), None);
     cluster.check(&rows(10..20)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_hears_that_a_later_load_has_its_key() {
+    let (cluster, load) = start().await;
+    cluster.put(5, cluster.now(), None);
+    let snapshot = cluster.now();
+    cluster.load([50].into_iter(), &mut Table::new()).await;
+    adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), 0..10).await]);
+    let version = cluster.get(&key(5), Some(snapshot)).await.unwrap();
+    assert!(version.row.is_none() && version.newest > snapshot);
+}

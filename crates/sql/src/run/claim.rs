@@ -59,7 +59,8 @@ impl Claim {
         let entries_suffice = shows_grants
             && pipeline.locked_lookup().is_some()
             && lookup.filter.is_none()
-            && index.is_some_and(tells_all);
+            && index.is_some_and(tells_all)
+            && !executor.session.txn.has_loaded_new_keys(lookup.stored.table.id);
         let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
         let is_checked = index.is_some()
             && entries_suffice

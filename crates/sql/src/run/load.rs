@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_catalog::{FullName, Index, Table};
 use lg_rows::{Load, LoadKind, RowNumber, Sorter};
 use lg_txn::{Loading, Rivalry};
-use lg_types::{Error, Key, Result};
+use lg_types::{Error, Key, Result, TableId, shrunk};
 use lg_value::{Row, Value, key};
 
 use super::write::{Changes, duplicate};
@@ -16,7 +16,10 @@ use crate::store::Section;
 
 /// From either size on, an insert is a load. Index entries count as rows.
 const LOAD_BYTES: usize = 16 << 20;
-const LOAD_ROWS: usize = 100_000;
+
+fn load_rows() -> usize {
+    shrunk(100_000, 20)
+}
 
 /// An update or delete becomes one later, since it then keeps out the writers of rows between its own.
 const TIMES_AS_MANY_TO_CHANGE: usize = 3;
@@ -25,13 +28,15 @@ const TIMES_AS_MANY_TO_CHANGE: usize = 3;
 #[derive(Default)]
 pub struct Loads {
     all: Vec<Loading>,
+    /// The unique indexes from which it takes entries.
+    frees_values: Vec<TableId>,
     /// An error should say which row of the input is at fault.
     numbers_rows: bool,
 }
 
 impl Loads {
     pub fn of_lines() -> Loads {
-        Loads { all: Vec::new(), numbers_rows: true }
+        Loads { numbers_rows: true, ..Loads::default() }
     }
 
     pub fn gate(table: &FullName) -> Key {
@@ -44,11 +49,11 @@ impl Loads {
     }
 
     pub fn is_due(table: &Table, rows: &[Values], bytes: usize) -> bool {
-        bytes >= LOAD_BYTES || rows.len() * (1 + table.indexes.len()) >= LOAD_ROWS
+        bytes >= LOAD_BYTES || rows.len() * (1 + table.indexes.len()) >= load_rows()
     }
 
     pub fn is_due_to_change(writes: usize, bytes: usize) -> bool {
-        bytes >= TIMES_AS_MANY_TO_CHANGE * LOAD_BYTES || writes >= TIMES_AS_MANY_TO_CHANGE * LOAD_ROWS
+        bytes >= TIMES_AS_MANY_TO_CHANGE * LOAD_BYTES || writes >= TIMES_AS_MANY_TO_CHANGE * load_rows()
     }
 }
 
@@ -119,7 +124,7 @@ impl Executor<'_> {
     /// Begins it if need be, with the key `first`.
     pub(super) async fn loading<'a>(
         &mut self,
-        Loads { all: loads, .. }: &'a mut Loads,
+        Loads { all: loads, frees_values, .. }: &'a mut Loads,
         writing: &Writing,
         (index, replaces): (Option<usize>, bool),
         first: &Key,
@@ -132,6 +137,9 @@ impl Executor<'_> {
         }
         let kind =
             LoadKind { replaces, ..self.load_kind(table, index.map(|position| &table.indexes[position])) };
+        frees_values.extend(
+            index.filter(|&position| replaces && table.indexes[position].is_unique()).map(|_| storage.id),
+        );
         let load = Load::new(&self.session.node.engine.storage, kind);
         let rivalry =
             index.is_none().then(|| Rivalry { gate: Loads::gate(&table.name), anchor: first.clone() });
@@ -139,12 +147,16 @@ impl Executor<'_> {
         Ok(loads.push_mut(loading))
     }
 
-    pub async fn finish_loads(&mut self, Loads { all: mut loads, .. }: Loads) -> Result<()> {
+    pub async fn finish_loads(&mut self, Loads { all: mut loads, frees_values, .. }: Loads) -> Result<()> {
         // Keys are freed first, so that rows may trade places.
         loads.sort_by_key(|loading| !loading.sorter.load.replaces);
         for loading in loads {
             let (load, finished) = (loading.sorter.load.clone(), self.session.txn.finish_load(loading).await);
             self.blame_if_failed(&load, finished).await?;
+            // Nobody can have heard of a lone statement before its commit has leased them.
+            if load.replaces && frees_values.contains(&load.table) && !self.attempt.alone {
+                self.session.txn.lease_freed_values(load.table).await?;
+            }
         }
         Ok(())
     }

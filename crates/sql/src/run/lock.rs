@@ -128,16 +128,18 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Whether this transaction has changed the target's part of `row` since its writes were `earlier`. A cursor
-    /// passes over such a row, as in PostgreSQL.
-    pub(super) fn has_written_since(
-        &self,
+    /// A cursor passes over the rows whose part of `target` its transaction has changed since `earlier`, as in PostgreSQL.
+    pub(super) async fn drop_written_since(
+        &mut self,
         target: &Target,
-        row: &[Value],
-        earlier: &lg_txn::Unsaved,
-    ) -> bool {
-        let key = target.stored.layout.key_of(&row[target.start..]);
-        self.session.txn.has_written_since(target.stored.table.id, &key, earlier)
+        rows: &mut Vec<Values>,
+        earlier: &lg_txn::WritesSoFar,
+    ) -> Result<()> {
+        let key = |row: &Values| target.stored.layout.key_of(&row[target.start..]);
+        let written =
+            self.session.txn.written_since(target.stored.table.id, rows.iter().map(key), earlier).await?;
+        rows.retain(|row| !written.contains(&key(row)));
+        Ok(())
     }
 
     /// A volatile condition may now fail whatever has changed in a row, but a row that nobody wrote has had its one draw.

@@ -3,12 +3,12 @@
 use std::borrow::Borrow;
 
 use lg_query::plan::Op;
-use lg_types::{HashSet, Result};
+use lg_types::{HashSet, Result, shrunk};
 use lg_value::{Expr, Value};
 use smallvec::SmallVec;
 
-use super::sweep::SAMPLE_ROWS;
-use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Loads, Output, Values};
+use super::sweep::sample_rows;
+use super::{ALL, Arguments, Count, Edit, Execution, Held, Loads, Output, Values};
 use crate::driver::Executor;
 use crate::program::{Modify, Source, Writing};
 
@@ -24,6 +24,10 @@ impl Written {
     pub fn output(self, command: &'static str) -> Output {
         Output::rows(command, Count::Affected(self.count), self.returned)
     }
+}
+
+pub(super) fn batch_rows() -> usize {
+    shrunk(super::BATCH_ROWS, 4)
 }
 
 pub(super) fn written_twice(command: &str) -> lg_types::Error {
@@ -87,8 +91,8 @@ impl Executor<'_> {
                 edits.push(Edit { old: (!inserts).then_some((key, old)), new });
             }
             // Rows may trade keys only within a batch, so it must not depend on how they were found.
-            while edits.len() >= BATCH_ROWS || is_last && !edits.is_empty() {
-                let count = edits.len().min(BATCH_ROWS);
+            while edits.len() >= batch_rows() || is_last && !edits.is_empty() {
+                let count = edits.len().min(batch_rows());
                 let changes = self.changes(writing, &edits[..count], arguments)?;
                 writes += changes.in_place.len();
                 writes +=
@@ -96,7 +100,7 @@ impl Executor<'_> {
                 let mut unloaded = batches.len();
                 if loads.is_none() {
                     held.add(changes.bytes())?;
-                    if (batches.len() + 1) * BATCH_ROWS == SAMPLE_ROWS
+                    if (batches.len() + 1) * batch_rows() == sample_rows()
                         && let Some(count) = Box::pin(self.sweep(modify, execution, (writes, held.0))).await?
                     {
                         return Ok(Written { count, ..written }.output(modify.command()));

@@ -50,7 +50,7 @@ pub(super) struct Progress {
     /// When its first rows reached the lock. Its source shows no later write.
     read_by: Option<Timestamp>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
-    earlier_writes: Option<Vec<lg_txn::Unsaved>>,
+    earlier_writes: Option<Vec<lg_txn::WritesSoFar>>,
     /// Rows of the source that a lock which skips has yet to try.
     candidates: Vec<Values>,
     /// The keys that have reached the lock, if a row may come by both an old and a new index entry.
@@ -178,7 +178,7 @@ impl Executor<'_> {
     /// Makes sure that it sees no later write, if need be by reading the rest of its source. Its steps still wait.
     pub async fn hide_later_writes(&mut self, stream: &mut Stream) -> Result<()> {
         if let (Some(lock), earlier @ None) = (stream.pipeline.lock(), &mut stream.progress.earlier_writes) {
-            let writes = |target: &Target| self.session.txn.unsaved_writes(target.stored.table.id);
+            let writes = |target: &Target| self.session.txn.writes_so_far(target.stored.table.id);
             *earlier = Some(lock.targets.iter().map(writes).collect());
         }
         match &mut stream.progress.origin {
@@ -472,7 +472,7 @@ impl Executor<'_> {
                 Step::Lock(lock) => {
                     for (target, earlier) in lock.targets.iter().zip(progress.earlier_writes.iter().flatten())
                     {
-                        rows.retain(|row| !self.has_written_since(target, row, earlier));
+                        Box::pin(self.drop_written_since(target, &mut rows, earlier)).await?;
                     }
                     if let (Some(met), [target]) = (&mut progress.met, &lock.targets[..]) {
                         rows.retain(|row| met.insert(target.stored.layout.key_of(&row[target.start..])));

@@ -1,17 +1,19 @@
 //! Has all nodes update or delete every row of a large key range, under one lease of it (docs/loading.md).
 
 use lg_rows::Crew;
-use lg_txn::{Isolation, Locking};
-use lg_types::{KeyRange, Result, Span};
+use lg_txn::{Isolation, Locking, Reading};
+use lg_types::{KeyRange, Result, Span, shrunk};
 use lg_value::{Action, Change, ChangePlan, Expr, Kind, Update};
 
 use super::rework::{Fate, Product};
 use super::{Arguments, Execution, Loads, Shares};
 use crate::driver::Executor;
-use crate::program::Modify;
+use crate::program::{Modify, Stored};
 
 /// A statement that has changed so many rows finds out how many its range has.
-pub(super) const SAMPLE_ROWS: usize = 8 * super::BATCH_ROWS;
+pub(super) fn sample_rows() -> usize {
+    shrunk(8, 2) * super::modify::batch_rows()
+}
 
 impl Modify {
     fn sets(&self, column: &usize) -> bool {
@@ -59,7 +61,7 @@ impl Modify {
 
 impl Executor<'_> {
     /// Runs the whole statement and returns its count of rows, if it can and they are enough for a load. Its first
-    /// [`SAMPLE_ROWS`] came to `writes` and `bytes`, of which none may have been buffered.
+    /// [`sample_rows`] came to `writes` and `bytes`, of which none may have been buffered.
     pub(super) async fn sweep(
         &mut self,
         modify: &Modify,
@@ -80,11 +82,12 @@ impl Executor<'_> {
         let crew = Crew::new(node.engine.storage.clone());
         let shares = Shares::of(&node.gateway, (stored.table.id, &range), &snapshot, &crew).await?;
         drop(snapshot);
-        let samples = shares.inner_rows as usize / SAMPLE_ROWS;
+        let samples = shrunk(shares.inner_rows, shares.rows) as usize / sample_rows();
         if !Loads::is_due_to_change(writes * samples, bytes * samples) {
             return Ok(None);
         }
         self.session.txn.lock(stored.storage(), vec![Span::Range(range.clone())], locking).await?;
+        self.check_writes_in(stored, &range).await?;
         let mut loads = Loads::default();
         for (index, product) in &products {
             let replaces = !matches!(product, Product::FilledEntries(_));
@@ -100,6 +103,16 @@ impl Executor<'_> {
         drop(snapshot);
         self.note_written(count as usize);
         self.finish_loads(loads).await.map(|()| Some(count))
+    }
+
+    /// [`Executor::check_write`] for each row of a range that it holds, in a table where it has no explicit lease.
+    async fn check_writes_in(&mut self, stored: &Stored, range: &KeyRange) -> Result<()> {
+        let declined = self.session.txn.leases.declined_in(stored.table.id, range);
+        if declined.is_empty() {
+            return Ok(());
+        }
+        let mut scan = self.session.txn.scan(stored.storage(), declined, Reading::default()).await?;
+        scan.next(1).await?.iter().flatten().try_for_each(|(key, _)| self.check_write(&stored.table, key))
     }
 
     fn range_to_sweep(&self, modify: &Modify, execution: &Execution) -> Result<Option<(KeyRange, Locking)>> {

@@ -138,7 +138,8 @@ impl Trial<'_> {
                 || !leases.are_plain()
                 || leases.has_any_in(table.id)
         };
-        access.index.is_some() && (!access.covers || minds_leases())
+        access.index.is_some()
+            && (!access.covers || minds_leases() || self.session.txn.has_loaded_new_keys(table.id))
     }
 
     /// The row of one entry of a unique index.
@@ -332,6 +333,15 @@ impl Trial<'_> {
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
             let rows = self.get(rows_of(&walk.table), keys).await?;
+            if self.session.txn.has_loaded_new_keys(walk.table.id) {
+                for (key, entry) in pages.iter().flatten() {
+                    if let Some(row) = find(&rows, key)
+                        && index.entry(&walk.layout.decode(row)?, key)?.is_none_or(|(_, own)| own != *entry)
+                    {
+                        return Err(Stop::Hopeless);
+                    }
+                }
+            }
             for page in &mut pages {
                 page.retain_mut(|(key, entry)| find(&rows, key).map(|row| entry.clone_from(row)).is_some());
             }

@@ -33,7 +33,10 @@ impl Tablet {
             let is_harmless = || {
                 let mut open = self.ledger.prepared.values();
                 open.any(|open| {
-                    Holder::Txn(open.txn) == holder && open.batch.layout.is_none() && harmless(&open.batch)
+                    Holder::Txn(open.txn) == holder
+                        && open.batch.layout.is_none()
+                        && open.loads.is_empty()
+                        && harmless(&open.batch)
                 })
             };
             if self.applying == Some(holder) || prepared && at <= arrived && !is_harmless() {

@@ -130,6 +130,13 @@ impl Leases {
         if self.refused.any_key || self.refused.all.iter().any(is_declined) { Err(lost(&[])) } else { Ok(()) }
     }
 
+    /// The keys in `range` for which a try gave NULL.
+    pub fn declined_in(&self, table: TableId, range: &KeyRange) -> Vec<Span> {
+        let declined =
+            self.refused.all.iter().filter(|own| own.table == table && own.cause == Cause::Declined);
+        lg_types::normalize(declined.flat_map(|own| &own.spans).filter_map(|span| span.clip(range)).collect())
+    }
+
     /// For a write that releases all leases.
     pub(crate) fn check_has_any_to_release(&self) -> Result<()> {
         let has_none = self.count() == 0 && self.lost_tokens().is_empty();

@@ -87,7 +87,17 @@ impl Staged {
         Ok(())
     }
 
-    /// The same, for another load of its transaction.
+    /// Whether `snapshot` is sure to have none of its keys.
+    pub(super) async fn is_apart_from(&self, gateway: &Gateway, snapshot: &Snapshot) -> Result<bool> {
+        let (load, none) = (&self.notice.load, HashSet::default());
+        let parts = gateway.plan_scan(Table::system(self.table.id), &self.loaded.range(), snapshot).await?;
+        let tasks =
+            parts.into_iter().flat_map(|part| Clashes::plan(&self.loaded, part.into_stack(), &none, load));
+        let runs = Vec::from_iter(tasks.map(|task| load.crew.assign(task)));
+        Ok(load.crew.each(runs).await?.iter().all(Vec::is_empty))
+    }
+
+    /// [`Staged::check_keys`], for another load of its transaction.
     pub(super) async fn check_against(&self, gateway: &Arc<Gateway>, earlier: &Staged) -> Result<()> {
         let (load, none) = (&self.notice.load, HashSet::default());
         let tasks = earlier.loaded.stacks().flat_map(|stack| Clashes::plan(&self.loaded, stack, &none, load));

@@ -36,7 +36,8 @@ impl Session {
         let gateway = self.gateway.clone();
         for staged in &mut *all {
             staged.notice.load.enter(Phase::Committing);
-            self.lock_gaps(staged, false).await?;
+            self.load_under_leases(staged).await?;
+            self.lock_gaps(staged, false, Some(staged.loaded.replaces)).await?;
             staged.check(&gateway).await?;
         }
         let gates =
@@ -49,12 +50,21 @@ impl Session {
         }
         for staged in &*all {
             // Whoever it waited for may have deleted a row, which the tablet must flush.
-            while self.lock_gaps(staged, true).await? {}
+            while self.lock_gaps(staged, true, Some(staged.loaded.replaces)).await? {}
         }
         // Those waits have no bound, and nothing else repairs a load's segments.
         futures::future::try_join_all(all.iter_mut().map(|staged| staged.check_and_mend(&gateway)))
             .await
             .map(drop)
+    }
+
+    /// Leases the keys that its last load of a unique `index` frees, so that whoever wants one waits for the outcome.
+    pub async fn lease_freed_values(&mut self, index: TableId) -> Result<()> {
+        let Some(staged) = self.staged(index).last().filter(|last| last.deletes_any).cloned() else {
+            return Ok(());
+        };
+        self.note_entries(index);
+        self.lock_gaps(&staged, true, None).await.map(drop)
     }
 
     /// From now on, or no longer, a request for many keys of `table` leases the gaps between them too. It then takes
@@ -91,9 +101,9 @@ impl Session {
     }
 
     /// Also leases what others hold of the load's own keys, and returns whether there was any.
-    async fn lock_gaps(&mut self, staged: &Staged, takes: bool) -> Result<bool> {
+    async fn lock_gaps(&mut self, staged: &Staged, takes: bool, for_load: Option<bool>) -> Result<bool> {
         let (table, loaded) = (self.as_saved(staged.table)?, &staged.loaded);
-        let mut others = self.ask_for_gaps(table, loaded.range(), takes, Some(loaded.replaces)).await?;
+        let mut others = self.ask_for_gaps(table, loaded.range(), takes, for_load).await?;
         let own = self.txn.footprint(table.id);
         others.retain(|span| !own.explicit.values().any(|hold| hold.span.covers(span)));
         let wanted = staged.reached_by(normalize(others)).await?;
@@ -119,7 +129,7 @@ impl Staged {
     }
 
     /// Those of some sorted spans in which it has a key.
-    async fn reached_by(&self, spans: Vec<Span>) -> Result<Vec<Span>> {
+    pub(super) async fn reached_by(&self, spans: Vec<Span>) -> Result<Vec<Span>> {
         let (keys, ranges): (Vec<_>, Vec<_>) =
             spans.into_iter().partition(|span| matches!(span, Span::Key(_)));
         let keys = Vec::from_iter(keys.iter().map(Span::start).cloned());

@@ -3,6 +3,7 @@
 //! A load of new keys relies on no lease while it sorts its rows and compares them with the table (`check`). Only its commit
 //! leases them (`gaps`), and looks once more at what was written since. So a change of owner costs it nothing.
 
+mod attached;
 mod check;
 mod gaps;
 mod notice;
@@ -18,9 +19,7 @@ use self::check::Checked;
 use self::notice::Notice;
 pub(crate) use self::overlay::find_among;
 use crate::footprint::Footprint;
-use crate::lock::write_under_shared_lease;
-use crate::read::concurrent_update;
-use crate::{Isolation, Locking, Session, Table, Wait};
+use crate::{Locking, Session, Table, Wait};
 
 /// Each follows the loss of an owner or a store during the commit before.
 const MAX_COMMITS: usize = 10;
@@ -48,6 +47,7 @@ pub struct Loading {
 pub(crate) struct Staged {
     pub loaded: Arc<Loaded>,
     pub notice: Arc<Notice>,
+    pub deletes_any: bool,
     table: Table,
     rivalry: Option<Rivalry>,
     checked: Checked,
@@ -103,15 +103,7 @@ impl Session {
         if self.leases.has_any_in(table.id) {
             let keys =
                 crate::footprint::normalize(rows.iter().map(|(key, ..)| Span::Key(key.clone())).collect());
-            self.check_fences(table.id, &keys).await?;
-            let mut leases =
-                Vec::from_iter(keys.iter().filter_map(|key| self.leases.at(table.id, key.start())));
-            leases.dedup_by_key(|lease| lease.token);
-            if leases.iter().any(|lease| lease.mode != Mode::Exclusive) {
-                return Err(write_under_shared_lease());
-            }
-            let holds = Vec::from_iter(leases.into_iter().map(|lease| lease.hold()));
-            self.acted_under(table, &holds);
+            self.write_under_leases(table, &keys).await?;
         }
         loading.sorter.add(rows).await
     }
@@ -123,21 +115,33 @@ impl Session {
     ) -> Result<()> {
         let Some(loaded) = sorter.finish().await? else { return Ok(()) };
         let earlier = self.staged(table.id).into();
-        let mut staged =
-            Staged { loaded: Arc::new(loaded), notice, table, rivalry, earlier, checked: Checked::default() };
+        let mut staged = Staged {
+            deletes_any: loaded.deletes_any(),
+            loaded: Arc::new(loaded),
+            notice,
+            table,
+            rivalry,
+            earlier,
+            checked: Checked::default(),
+        };
         sorter.load.enter(Phase::Checking);
         for earlier in self.staged(table.id).iter().filter(|_| !staged.loaded.replaces) {
             staged.check_against(&self.gateway, earlier).await?;
         }
-        if let Err(error) = staged.check(&self.gateway).await {
-            // The check leases nothing, and after a savepoint the transaction may rely on the row that it tells of.
-            if let Some(key) = sorter.load.clashing_key()
-                && self.txn.isolation == Isolation::Serializable
-                && self.get(table, key).await?.is_none()
-            {
-                return Err(concurrent_update());
+        while let Err(error) = staged.check(&self.gateway).await {
+            // The check leases nothing. Like any insert, it must wait for whoever may be deleting that row.
+            let locking = Locking { to_fill: true, ..Locking::new(Mode::Exclusive, Wait::Forever) };
+            let key = sorter.load.clashing_key().filter(|_| error.state == SqlState::UNIQUE_VIOLATION);
+            let Some(key) = key else { return Err(error) };
+            if !self.lock(table, vec![Span::Key(key)], locking).await?.rows.is_empty() {
+                return Err(error);
             }
-            return Err(error);
+        }
+        if let Some(snapshot) = self.txn.snapshot.as_ref().filter(|_| !staged.loaded.replaces)
+            && !staged.is_apart_from(&self.gateway, snapshot).await.unwrap_or(false)
+        {
+            // See `tables_past_snapshot`.
+            self.txn.footprint(table.id).newest = self.gateway.host.clock.now();
         }
         sorter.load.enter(Phase::Waiting);
         self.txn.add_load(table.id, staged);
@@ -149,12 +153,28 @@ impl Session {
         for loaded in runs {
             let (loaded, notice, table) = (Arc::new(loaded), notice.clone(), *table);
             let (rivalry, checked, earlier) = Default::default();
-            self.txn.add_load(table.id, Staged { loaded, notice, table, rivalry, checked, earlier });
+            self.txn.add_load(
+                table.id,
+                Staged {
+                    deletes_any: loaded.deletes_any(),
+                    loaded,
+                    notice,
+                    table,
+                    rivalry,
+                    checked,
+                    earlier,
+                },
+            );
         }
     }
 
     pub fn has_loads(&self) -> bool {
         self.txn.has_loaded
+    }
+
+    /// Until it commits, others can insert those keys too, and their index entries would lead it to its own rows.
+    pub fn has_loaded_new_keys(&self, table: TableId) -> bool {
+        self.staged(table).iter().any(|staged| !staged.loaded.replaces)
     }
 
     /// For a query to lay over its scan, beneath [`Session::unsaved_writes`].

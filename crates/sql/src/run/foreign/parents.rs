@@ -77,9 +77,9 @@ impl Executor<'_> {
             Latest::new(self.session).children(link, &parents, &HashSet::default(), most).await?,
             lg_txn::Table::system(link.child.id),
         );
-        let is_own = |key: &Key| {
-            most == 1 || self.session.txn.has_loads() || self.session.txn.has_written(storage.id, key)
-        };
+        let own =
+            self.session.txn.written_since(storage.id, found.iter().cloned(), &Default::default()).await?;
+        let is_own = |key: &Key| most == 1 || own.contains(key);
         let Some(key) = found.into_iter().find(is_own) else { return Ok(()) };
         let Some(row) = self.session.txn.get(storage, key).await? else { return Err(concurrent_change()) };
         self.refuse_orphan(link, &super::pick(&link.child.layout().decode(&row)?, &link.key.columns)).await
