@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_catalog::{ADMIN, Catalog, Sequence};
-use lg_txn::{Locking, Reading, Table};
+use lg_txn::{Locking, Reading, Table, Wait};
 use lg_types::cluster::{Control, ControlUnavailable};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::Row;
@@ -28,6 +28,8 @@ pub struct Storage {
     pub id: TableId,
     pub name: String,
     pub is_index: bool,
+    /// The process id of the session whose temporary table it is.
+    pub session: Option<u32>,
 }
 
 #[derive(Default)]
@@ -132,6 +134,22 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         Ok(tasks)
     }
 
+    pub async fn named(&self) -> Result<Vec<Storage>> {
+        Ok(storage(&*self.store.refresh().await?))
+    }
+
+    /// Destroys storage that has given up rows, unless a table has it. No feed, archive or unfinished change can use it.
+    pub async fn drop_unnamed(&self, forfeited: &BTreeSet<TableId>) -> Result<()> {
+        // A change that is under way may be about to name some.
+        let mut txn = self.store.gateway.session(ADMIN);
+        self.store.lock_definitions(&mut txn, Wait::Forever).await?;
+        let catalog = self.store.refresh().await?;
+        for &id in forfeited.iter().filter(|id| catalog.table_in(**id).is_none()) {
+            self.store.gateway.drop_table(id).await?;
+        }
+        txn.commit().await
+    }
+
     pub async fn missing(&self) -> Result<Vec<Storage>> {
         let Inventory { store, control, .. } = self;
         let mut missing = storage(&*store.refresh().await?);
@@ -162,12 +180,14 @@ fn spent_counter(sequence: &Sequence) -> [(Key, Row); 2] {
 fn storage(catalog: &Catalog) -> Vec<Storage> {
     let mut all = Vec::new();
     for table in catalog.tables() {
-        all.push(Storage { id: table.id, name: catalog.label(&table.name), is_index: false });
+        let session = catalog.schema_numbered(table.name.schema).and_then(|own| Some(own.session?.0));
+        all.push(Storage { id: table.id, name: catalog.label(&table.name), is_index: false, session });
         let indexes = table.indexes.iter();
         all.extend(indexes.map(|index| Storage {
             id: index.id,
             name: catalog.label(&table.name.sibling(&index.name)),
             is_index: true,
+            session,
         }));
     }
     all

@@ -45,9 +45,12 @@ pub struct Assessment {
     pub is_catalog_lost: bool,
     /// Stands for all of this but `undecided`.
     pub code: String,
-    /// Like `relations`, but no table names it, so no `REINDEX` can end its loss.
+    /// Like `relations`, but no lasting table names it, so no `REINDEX` can end its loss.
     #[serde(skip)]
     unnamed: BTreeSet<TableId>,
+    /// Those that have lost part of a temporary table, which goes only with its session.
+    #[serde(skip)]
+    sessions: BTreeSet<u32>,
     #[serde(skip)]
     losses: Vec<Loss>,
     /// Storage that was made after the map that control has gone on from.
@@ -100,11 +103,18 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         found.lines.extend(changes);
         let changed = found.losses.iter().filter(has_lost_rows).map(|loss| loss.table);
         for table in changed.filter(|table| *table != TableId::CATALOG) {
-            match names.of(table) {
+            found.sessions.extend(names.session_of(table));
+            match names.of(table).filter(|_| names.session_of(table).is_none()) {
                 Some(name) => found.relations.insert(name.into()),
                 None => found.unnamed.insert(table),
             };
         }
+        found.lines.extend(
+            found
+                .sessions
+                .iter()
+                .map(|pid| format!("session {pid}: all its temporary tables, so it is ended")),
+        );
         // Other losses may keep the catalog from being read. The assessment that follows theirs asks again.
         if found.losses.is_empty() {
             found.add_missing(site).await?;
@@ -198,16 +208,16 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
     }
     if !found.unnamed.is_empty() {
         let failed = |error| AdminError::Refused(format!("storage that no table uses is left: {error:#}"));
-        sweep(site, &found.unnamed).await.map_err(failed)?;
+        sweep(site, &found.sessions, &found.unnamed).await.map_err(failed)?;
     }
     Ok(tasks)
 }
 
-/// Only a change to the catalog can tell abandoned storage from that of a transaction under way, and each deletes it.
-async fn sweep(site: &Site, unnamed: &BTreeSet<TableId>) -> anyhow::Result<()> {
-    let view = format!("accept_loss_{:x}", site.node.host.random());
-    let mut client = site.connect().await?;
-    client.run(&format!("CREATE VIEW {view} AS SELECT 1; DROP VIEW {view}")).await?;
+async fn sweep(site: &Site, sessions: &BTreeSet<u32>, unnamed: &BTreeSet<TableId>) -> anyhow::Result<()> {
+    for pid in sessions {
+        site.connect().await?.run(&format!("SELECT pg_terminate_backend({pid})")).await?;
+    }
+    site.inventory.drop_unnamed(unnamed).await?;
     let mut maps = site.node.plane.watch();
     let gone = maps.wait_for(|map| !unnamed.iter().any(|table| map.tables.contains_key(table)));
     // What is still there shows in the command's last assessment.

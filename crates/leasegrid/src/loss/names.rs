@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lg_types::cluster::{ClusterMap, Control, Loss, LossKind};
+use lg_types::cluster::{ClusterMap, Loss, LossKind};
 use lg_types::{Key, KeyRange, TableId};
 use lg_value::key::{decode, display};
 
@@ -13,48 +13,35 @@ use crate::http::Site;
 const PATIENCE: Duration = Duration::from_secs(5);
 const ENTRIES: &str = "entries, which are rebuilt from its table";
 
-/// Each storage's kind and name.
 #[derive(Default)]
-pub struct Names(BTreeMap<TableId, (&'static str, String)>);
+pub struct Names(BTreeMap<TableId, lg_sql::Storage>);
 
 impl Names {
     pub async fn read(site: &Site) -> Result<Names> {
-        let read = async {
-            let mut client = site.connect().await?;
-            let map = site.node.plane.map();
-            let tables: BTreeMap<_, _> =
-                map.tablets().map(|tablet| (tablet.id.to_string(), tablet.table)).collect();
-            let indexes = client.run("SELECT indexname FROM pg_catalog.pg_indexes").await?.rows;
-            let mut names = Names::default();
-            for row in client.run("SELECT id, table_name FROM leasegrid.tablets").await?.rows {
-                let is_index = || indexes.iter().any(|index| index.text(0) == row.text(1));
-                if let Some(&table) =
-                    tables.get(&row.get::<String>(0)?).filter(|table| !names.0.contains_key(table))
-                {
-                    names.0.insert(table, (if is_index() { "index" } else { "table" }, row.get(1)?));
-                }
-            }
-            anyhow::Ok(names)
-        };
-        async { tokio::time::timeout(PATIENCE, read).await? }
-            .await
-            .context("the names of the tables cannot be read")
+        let read = async { anyhow::Ok(tokio::time::timeout(PATIENCE, site.inventory.named()).await??) };
+        read.await.map(Names::from_storage).context("the names of the tables cannot be read")
     }
 
     pub fn from_storage(all: Vec<lg_sql::Storage>) -> Names {
-        let entry = |own: lg_sql::Storage| (own.id, (if own.is_index { "index" } else { "table" }, own.name));
-        Names(all.into_iter().map(entry).collect())
+        Names(all.into_iter().map(|own| (own.id, own)).collect())
     }
 
     pub fn of(&self, table: TableId) -> Option<&str> {
-        self.0.get(&table).filter(|_| table != TableId::CATALOG).map(|(_, name)| name.as_str())
+        self.0.get(&table).map(|own| own.name.as_str())
+    }
+
+    pub fn session_of(&self, table: TableId) -> Option<u32> {
+        self.0.get(&table)?.session
     }
 
     /// Its kind, and what a line calls it.
     fn title(&self, table: TableId) -> (&'static str, String) {
         match self.0.get(&table) {
             _ if table == TableId::CATALOG => ("catalog", "the catalog".into()),
-            Some((kind, name)) => (*kind, format!("{kind} {name:?}")),
+            Some(lg_sql::Storage { name, is_index, .. }) => {
+                let kind = if *is_index { "index" } else { "table" };
+                (kind, format!("{kind} {name:?}"))
+            }
             None => ("storage", format!("storage {table}")),
         }
     }

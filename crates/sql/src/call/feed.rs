@@ -37,6 +37,11 @@ pub(super) async fn next_page(
     };
     session.venue.heavy().await;
     session.confirm_catalog().await?;
+    let lacks_one = |list| tables_in(&session.searched_catalog(), list).iter().any(Result::is_err);
+    if cursor.is_null() && tables.as_str().is_some_and(lacks_one) {
+        // A copy that is still trusted may lack a new table.
+        session.node.store.refresh().await?;
+    }
     let (node, catalog) =
         (session.node.clone(), session.node.store.known().catalog.searched_by(session.search()));
     let check =

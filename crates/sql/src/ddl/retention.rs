@@ -1,6 +1,6 @@
 //! How long each storage keeps its changes: for its table's feeds, or for the cluster's archive if that is longer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lg_catalog::{Catalog, Entry, Table};
 use lg_rows::{Cutoff, Position};
 use lg_txn::Wait;
-use lg_types::{KeyRange, Result, TableId, Timestamp, error};
+use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp, error};
 
 use super::{Draft, Editor};
 use crate::server::Node;
@@ -24,17 +24,27 @@ fn for_feeds(table: &Table, storage: TableId) -> Option<Duration> {
     table.feed.as_ref().filter(|_| storage == table.id).map(|feed| feed.retention)
 }
 
-/// Of a table and of each of its indexes.
+/// Of a table, of each of its indexes, and of the storage that it had earlier.
 fn retentions(
     catalog: &Catalog,
     entry: &Entry,
     archive: Option<Duration>,
-) -> Vec<(TableId, Option<Duration>)> {
+) -> BTreeMap<TableId, Option<Duration>> {
     let archive = archive.filter(|_| !catalog.is_temporary(entry));
-    entry
-        .storage()
-        .map(|id| (id, entry.table().and_then(|table| for_feeds(table, id)).max(archive)))
-        .collect()
+    let feed = entry.table().and_then(|table| table.feed.as_ref());
+    let past = feed
+        .into_iter()
+        .flat_map(|feed| feed.past.iter().map(|(shape, _)| (shape.storage, Some(feed.retention))));
+    let present = entry.storage().map(|id| (id, entry.table().and_then(|table| for_feeds(table, id))));
+    past.chain(present).map(|(id, own)| (id, own.max(archive))).collect()
+}
+
+async fn tell(node: &Node, id: TableId, retention: Option<Duration>) -> Result<()> {
+    match node.gateway.keep_changes(id, retention, false).await {
+        // Earlier storage goes once its changes have expired.
+        Err(dropped) if dropped.state == SqlState::STALE_PLAN => Ok(()),
+        told => told,
+    }
 }
 
 /// Tells some storage what it is now. Call it for all once archiving has begun or ended.
@@ -45,7 +55,7 @@ pub async fn apply(node: &Node, is_wanted: impl Fn(&TableId) -> bool) -> Result<
         (node.store.lock_version(&mut txn, Wait::Forever).await?, for_archive(node).await?);
     let all = catalog.entries().flat_map(|entry| retentions(&catalog, entry, archive));
     let wanted = all.chain([(TableId::CATALOG, archive)]).filter(|(id, _)| is_wanted(id));
-    let calls = Vec::from_iter(wanted.map(|(id, retention)| node.gateway.keep_changes(id, retention, false)));
+    let calls = Vec::from_iter(wanted.map(|(id, retention)| tell(node, id, retention)));
     stream::iter(calls).buffer_unordered(TOLD_AT_ONCE).try_collect::<()>().await?;
     txn.commit().await
 }
@@ -66,14 +76,16 @@ impl Editor<'_> {
 pub(super) async fn before_commit(node: &Node, Draft { base, current, created, .. }: &Draft) -> Result<()> {
     let version = |entry: Option<&Entry>| Some(entry?.table()?.version);
     let changed = base.edits(current).filter(|edit| version(edit.old) != version(edit.new));
-    for entry in Vec::from_iter(changed.filter_map(|edit| edit.new)) {
+    for (old, entry) in Vec::from_iter(changed.filter_map(|edit| Some((edit.old, edit.new?)))) {
         let archive = for_archive(node).await?.filter(|_| !current.is_temporary(entry));
+        // The commit may yet fail, so no time is shortened before it.
+        let before = old.map(|old| retentions(base, old, archive)).unwrap_or_default();
         for (id, retention) in retentions(current, entry, archive) {
             if archive.is_some() && created.contains(&id) {
                 check_kept_from_start(node, id).await?;
             }
             if retention.is_some() {
-                node.gateway.keep_changes(id, retention, false).await?;
+                tell(node, id, retention.max(before.get(&id).copied().flatten())).await?;
             }
         }
     }
@@ -99,12 +111,10 @@ async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
 
 /// Frees what no feed needs any more, and destroys `unused` storage as soon as its readers allow.
 pub(super) fn after_commit(node: &Arc<Node>, Draft { base, current, .. }: &Draft, unused: &[TableId]) {
-    let fed =
-        |entry: Option<&Entry>| entry?.table().filter(|table| table.feed.is_some()).map(|table| table.id);
-    let reset = base.edits(current).filter(|edit| edit.new.is_some() && fed(edit.new).is_none());
-    let reset = Vec::from_iter(
-        reset.filter(|edit| fed(edit.old).is_some()).flat_map(|edit| edit.new).flat_map(Entry::storage),
-    );
+    let kept = |entry: Option<&Entry>| Some(entry?.table()?.feed.as_ref()?.retention);
+    let shortened =
+        base.edits(current).filter(|edit| kept(edit.new) < kept(edit.old)).flat_map(|edit| edit.new);
+    let reset = Vec::from_iter(shortened.flat_map(|entry| retentions(current, entry, None).into_keys()));
     if !reset.is_empty() {
         let node = node.clone();
         tokio::spawn(async move {

@@ -43,10 +43,16 @@ impl Node {
         let of_slot = |slot: Arc<Slot>| {
             let list = |tablet: &mut Tablet| {
                 Vec::from_iter(tablet.ledger.prepared.iter().map(|(id, prepared)| {
-                    let keys = || prepared.batch.rows.iter().map(|(key, _)| key);
-                    let range = keys().min().zip(keys().max());
-                    let range =
-                        range.map(|(first, last)| KeyRange { start: first.clone(), end: Some(last.next()) });
+                    let rows = prepared
+                        .batch
+                        .rows
+                        .iter()
+                        .map(|(key, _)| KeyRange { start: key.clone(), end: Some(key.next()) });
+                    let all =
+                        KeyRange::union(rows.chain(prepared.loads.iter().map(|load| load.range())).collect());
+                    let range = all.first().zip(all.last());
+                    let range = range
+                        .map(|(first, last)| KeyRange { start: first.start.clone(), end: last.end.clone() });
                     let peers = Peers::of(&slot.info, &prepared.participants).keys;
                     Undecided { id: *id, writes: range.map(|range| (slot.info.table, range)), peers }
                 }))
