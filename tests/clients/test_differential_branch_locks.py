@@ -74,8 +74,7 @@ def story(url, sql, level):
     with connect(url) as db, connect(url) as holder:
         db.execute(MADE)
         holder.execute("BEGIN; SELECT FROM bl_held FOR UPDATE")
-        # The timeout is for the known issue serializable_subquery_ignores_nowait.
-        db.execute(f"BEGIN ISOLATION LEVEL {level}; SET LOCAL lock_timeout = '3 s'")
+        db.execute(f"BEGIN ISOLATION LEVEL {level}")
         seen = [outcome(db, sql)]
         db.execute("ROLLBACK")
         holder.execute("ROLLBACK")

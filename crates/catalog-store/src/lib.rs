@@ -20,7 +20,8 @@ pub use changes::{check_size, read_version, save};
 pub use inventory::{Inventory, SpareCopy, Storage};
 pub use older::Upgrade;
 pub use rows::{
-    DEFINITION, INTACT, NUMBER, Section, TABLE, number_in, numbered_row, restore_row, setting_row,
+    DEFINITION, INTACT, NUMBER, Section, TABLE, key_of, number_in, numbered_row, restore_row, row,
+    setting_row,
 };
 pub use spare::Spare;
 pub use store::{Known, Store, bar_trust};

@@ -154,6 +154,7 @@ ops! {
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
+    0x48a GiveUp => (),
     0x439 Obstacles => Vec<Obstacle>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
@@ -404,6 +405,20 @@ pub struct GiveBack {
     pub txn: TxnId,
     /// So that a late copy harms no later lease.
     pub granted_before: Timestamp,
+}
+
+/// Ends some of a transaction's latest leases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GiveUp {
+    pub txn: TxnId,
+    /// Their tokens. The end keeps a late copy from harming a later lease.
+    pub granted: std::ops::Range<Token>,
+    /// Only those on these single keys, which are sorted.
+    pub keys: Option<Vec<Key>>,
+}
+
+impl GiveUp {
+    pub const SINCE: lg_types::release::Version = 5;
 }
 
 /// Restarts the [`TRANSACTION_TERM`] of these transactions, and keeps participants from resolving their

@@ -143,8 +143,8 @@ impl Session {
         let spans =
             |keys: &[(Key, bool)]| keys.iter().map(|(key, _)| Span::Key(key.clone())).collect::<Vec<_>>();
         self.leases.check_not_lost(table.id, &spans(&claims.keys))?;
-        let leased: Vec<_> =
-            claims.keys.extract_if(.., |(key, _)| self.leases.at(table.id, key).is_some()).collect();
+        let is_leased = |key: &Key| self.leases.in_use_on(table.id, &Span::Key(key.clone())).next().is_some();
+        let leased = Vec::from_iter(claims.keys.extract_if(.., |(key, _)| is_leased(key)));
         if !leased.is_empty() {
             let locking = Locking { to_fill: true, ..Locking::new(Mode::Exclusive, wait) };
             let rows = self.lock(table, spans(&leased), locking).await?.rows;

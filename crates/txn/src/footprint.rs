@@ -42,6 +42,17 @@ pub(crate) struct Footprint {
     /// The latest saved write of the keys that it has leased, as far as it has read them.
     pub newest: Timestamp,
     pub owed: Option<Box<Owed>>,
+    /// What each grant has replaced. Kept only once there is a savepoint.
+    pub replaced: Option<Vec<(Token, Replaced)>>,
+    /// Its lock is `ACCESS EXCLUSIVE`.
+    pub bars_readers: bool,
+    /// No other transaction's lock on the whole table ended after this, as far as its leases tell.
+    pub unlocked: Timestamp,
+}
+
+pub(crate) enum Replaced {
+    Key(Key, Option<Mode>),
+    Range((Mode, Key), Option<(KeyRange, Token)>),
 }
 
 pub(crate) struct HeldKey {
@@ -87,6 +98,10 @@ impl Footprint {
         self.version = table.version.filter(|&version| version != Layout::UNSAVED).or(self.version);
         match span {
             Span::Key(key) => {
+                if let Some(replaced) = &mut self.replaced {
+                    replaced
+                        .push((token, Replaced::Key(key.clone(), self.keys.get(&key).map(|held| held.mode))));
+                }
                 let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });
                 if !held.mode.keeps_row() {
                     (held.mode, held.saved) = (mode, None);
@@ -104,11 +119,61 @@ impl Footprint {
                     && range.covers(keys)
                 {
                     since = since.min(*earlier);
-                    self.ranges.remove(&inner.clone());
+                    self.set_range(inner.clone(), None, token);
                 }
-                self.ranges.entry(place).or_insert((range, since));
+                if !self.ranges.contains_key(&place) {
+                    self.set_range(place, Some((range, since)), token);
+                }
             }
         }
+    }
+
+    fn set_range(&mut self, place: (Mode, Key), held: Option<(KeyRange, Token)>, grant: Token) {
+        let before = match held {
+            Some(held) => self.ranges.insert(place.clone(), held),
+            None => self.ranges.remove(&place),
+        };
+        if let Some(replaced) = &mut self.replaced {
+            replaced.push((grant, Replaced::Range(place, before)));
+        }
+    }
+
+    pub fn has_grant_since(&self, first: Token) -> bool {
+        self.replaced.as_ref().and_then(|all| all.last()).is_some_and(|(token, _)| *token >= first)
+    }
+
+    /// Goes back to the leases that it had at a savepoint.
+    pub fn undo_grants_since(&mut self, first: Token) {
+        while let Some((_, step)) =
+            self.replaced.as_mut().and_then(|all| all.pop_if(|(token, _)| *token >= first))
+        {
+            match step {
+                Replaced::Key(key, Some(mode)) => {
+                    self.keys.get_mut(&key).into_iter().for_each(|held| held.mode = mode)
+                }
+                Replaced::Key(key, None) => _ = self.keys.remove(&key),
+                Replaced::Range(place, Some(held)) => _ = self.ranges.insert(place, held),
+                Replaced::Range(place, None) => _ = self.ranges.remove(&place),
+            }
+        }
+        self.range_rows.clear();
+        self.oldest.get_mut().retain(|_, oldest| oldest.token < first);
+        let whole = Span::Range(KeyRange::default());
+        self.locks_table &= self.holds(&whole, Mode::Shared);
+        self.bars_readers &= self.holds(&whole, Mode::Exclusive);
+        if self.keys.is_empty() && self.ranges.is_empty() {
+            self.version = None;
+        }
+    }
+
+    /// `false` if it has no lease on just that key, or had one before the token `first`.
+    pub fn forget_key_since(&mut self, key: &Key, first: Token) -> bool {
+        let is_new = self.keys.get(key).is_some_and(|held| held.since >= first);
+        if is_new {
+            self.keys.remove(key);
+            self.oldest.get_mut().retain(|_, oldest| oldest.token < first);
+        }
+        is_new
     }
 
     /// The row as this transaction sees it, if no owner need be asked.
@@ -144,7 +209,7 @@ impl Footprint {
         self.keys.range(keys).map(move |(key, held)| own(Span::Key(key.clone()), held.since)).chain(ranges)
     }
 
-    /// An owner ends a transaction's own leases all together, so the oldest of those stands for the rest.
+    /// An owner loses a transaction's own leases all together, so the oldest of those stands for the rest.
     pub fn oldest_in(&self, tablet: &KeyRange) -> Option<Hold> {
         self.own_holds(tablet).min_by_key(|hold| hold.token)
     }

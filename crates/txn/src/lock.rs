@@ -325,6 +325,7 @@ impl Session {
         self.txn.leased_requests += 1;
         let footprint = self.txn.footprint(table.id);
         footprint.newest = footprint.newest.max(grant.page.newest);
+        footprint.unlocked = footprint.unlocked.max(grant.table_unlocked);
         footprint
     }
 

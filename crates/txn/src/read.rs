@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_rows::Limit;
-use lg_tablet::protocol::{FreshRead, Glance, Hold, PAGE_BYTES, Page, Read, Window};
+use lg_tablet::protocol::{FreshRead, Glance, Hold, PAGE_BYTES, Page, Read, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, error};
 use lg_value::Row;
 
@@ -132,7 +133,7 @@ impl Session {
                 .iter()
                 .zip(&reach)
                 .flat_map(|(scan, reach)| scan.spans.iter().filter_map(|span| span.clip(reach)));
-            self.lock_spans(table, parts.collect(), Locking::without_rows(Mode::Shared)).await?;
+            self.lock_spans(table, parts.collect(), self.locking_to_read(table)).await?;
             try_join_all(open.iter_mut().zip(reach).map(|(scan, reach)| scan.read_within(reach, max_rows)))
                 .await?;
         }
@@ -225,7 +226,7 @@ impl Session {
             }
             Isolation::Serializable if !leases_now => None,
             Isolation::Serializable => {
-                Box::pin(self.lock_spans(table, spans.to_vec(), Locking::without_rows(Mode::Shared))).await?;
+                Box::pin(self.lock_spans(table, spans.to_vec(), self.locking_to_read(table))).await?;
                 None
             }
         })
@@ -238,8 +239,7 @@ impl Session {
         }
         if self.txn.isolation == Isolation::Serializable {
             for (table, range) in ranges.iter().filter(|(table, _)| table.version.is_some()) {
-                self.lock(*table, vec![Span::Range(range.clone())], Locking::without_rows(Mode::Shared))
-                    .await?;
+                self.lock(*table, vec![Span::Range(range.clone())], self.locking_to_read(*table)).await?;
             }
         }
         let snapshot =
@@ -283,6 +283,16 @@ impl Session {
             }));
         }
         self.check_unchanged(table, leased, snapshot).await
+    }
+
+    /// At REPEATABLE READ, fails if another transaction has written `key` since the snapshot. It takes no lease.
+    pub async fn check_not_newer(&mut self, table: Table, key: &Key) -> Result<()> {
+        let is_own = self.txn.tables.get(&table.id).is_some_and(|own| own.writes.contains_key(key));
+        if self.isolation_for(table) == Isolation::RepeatableRead && !is_own {
+            let snapshot = self.transaction_snapshot().await?;
+            self.check_unchanged(table, vec![Span::Key(key.clone())], &snapshot).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn check_unchanged(
@@ -331,6 +341,12 @@ impl Session {
         } else {
             Err(concurrent_update())
         }
+    }
+
+    fn locking_to_read(&self, table: Table) -> Locking {
+        let wait =
+            if self.impatient_in.contains(&table.id) { Wait::For(Duration::ZERO) } else { Wait::Forever };
+        Locking { wait, ..Locking::without_rows(Mode::Shared) }
     }
 
     pub(crate) fn isolation_for(&self, table: Table) -> Isolation {

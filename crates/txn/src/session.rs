@@ -1,5 +1,7 @@
 //! One connection's transaction: its life, its buffered writes and its savepoints.
 
+mod give_up;
+
 use std::sync::Arc;
 
 use lg_tablet::protocol::{Hold, Vouch, Wait};
@@ -43,6 +45,8 @@ pub struct Session {
     pub number: u32,
     /// Limits the waits that are given no limit of their own, such as a SERIALIZABLE read's.
     pub patience: Wait,
+    /// The running statement locks rows of these with `NOWAIT`, so its SERIALIZABLE reads do not wait there either.
+    pub impatient_in: Vec<TableId>,
     /// See [`Session::note_second_try`].
     pub(crate) tried_again: Timestamp,
     /// See [`Session::rely_since`].
@@ -112,6 +116,7 @@ impl Gateway {
             role: role.into(),
             number: 0,
             patience: Wait::Forever,
+            impatient_in: Vec::new(),
             tried_again: Timestamp::MIN,
             relies_since: None,
             leases: Leases::default(),
@@ -247,10 +252,11 @@ impl Session {
 
     /// No lease may be owed.
     pub fn savepoint(&mut self) -> Savepoint {
+        self.txn.tables.values_mut().for_each(|own| _ = own.replaced.get_or_insert_default());
         Savepoint(self.txn.undo.get_or_insert_default().len())
     }
 
-    /// Undoes the writes since `savepoint`. Leases stay until the transaction ends.
+    /// Undoes the writes since `savepoint`. Leases stay: see [`Session::give_up_since`].
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.hide_writes(false);
         let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
@@ -353,7 +359,8 @@ impl Transaction {
     }
 
     pub fn footprint(&mut self, table: TableId) -> &mut Footprint {
-        self.tables.or_insert_with(table, Footprint::default)
+        let replaced = self.undo.as_ref().map(|_| Vec::new());
+        self.tables.or_insert_with(table, || Footprint { replaced, ..Footprint::default() })
     }
 
     /// The explicit lease of this token, if it has acted under that.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{Key, Mode, Result, Span, TableId};
+use lg_types::{Key, Mode, Result, Span, TableId, Timestamp};
 use tokio::time::sleep;
 
 use crate::leases::Asker;
@@ -22,7 +22,25 @@ impl Session {
     /// The transaction has leased all of `table`, and its lock is `ACCESS EXCLUSIVE`.
     pub async fn bar_readers(&mut self, table: TableId) -> Result<()> {
         let (route, txn) = (Route::reading(Table::system(table)), self.txn.holder(&self.gateway).id);
+        self.txn.footprint(table).bars_readers = true;
         self.gateway.ask(route, &Key::default(), |_| BarReaders(txn)).await.map(drop)
+    }
+
+    /// Those of [`Session::bar_readers`].
+    pub fn barred_tables(&self) -> impl Iterator<Item = TableId> {
+        self.txn.tables.iter().filter(|(_, own)| own.bars_readers).map(|(&table, _)| table)
+    }
+
+    /// Each with a time after which no other transaction's lock on all of it has ended. None ends under an explicit lease.
+    pub fn written_tables(&self) -> impl Iterator<Item = (TableId, Timestamp)> {
+        self.txn.tables.iter().filter(|(_, own)| own.has_writes()).map(|(&table, own)| {
+            (table, own.explicit.keys().map(|token| Timestamp(token.0)).fold(own.unlocked, Ord::max))
+        })
+    }
+
+    /// Whether the transaction has leased keys of `table`, or acted under an explicit lease there.
+    pub fn relies_on_any_in(&self, table: TableId) -> bool {
+        self.holds_any_in(table) || self.txn.tables.get(&table).is_some_and(|own| !own.explicit.is_empty())
     }
 
     /// A statement has just read `tables`, so this node's clock has passed those of the owners that it asked.

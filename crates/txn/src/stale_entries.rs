@@ -15,7 +15,7 @@ use crate::holder::Holding;
 use crate::session::Transaction;
 use crate::{Gateway, Session};
 
-/// What the gateway knows of a transaction that writes entries while it has explicit leases.
+/// What the gateway knows of a transaction that leases entries while it has explicit leases.
 #[derive(Default)]
 pub(crate) struct Entries {
     indexes: FewMap<TableId, ()>,
@@ -57,6 +57,15 @@ impl Transaction {
 }
 
 impl Session {
+    /// Call after a statement. It may have leased entries only to look at them, or before it had an explicit lease.
+    pub fn note_all_entries(&mut self, is_index: impl Fn(TableId) -> bool) {
+        if self.leases.count() > 0 {
+            let held =
+                self.txn.tables.keys().copied().filter(|&table| self.holds_any_in(table) && is_index(table));
+            Vec::from_iter(held).into_iter().for_each(|index| self.note_entries(index));
+        }
+    }
+
     /// Call before leasing entries of `index`.
     pub fn note_entries(&mut self, index: TableId) {
         if self.leases.count() > 0 && !std::mem::replace(&mut self.txn.shares_entries, true) {

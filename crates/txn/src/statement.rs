@@ -100,6 +100,7 @@ impl Session {
     /// Undoes what it did to explicit leases, and gives back those that it was granted, unless they have names.
     pub async fn statement_failed(&mut self) {
         self.relies_since = None;
+        self.impatient_in.clear();
         let mut granted = Vec::new();
         for Grant { lease: lease @ (table, _, token), is_named, was_held } in self.leases.statement_failed() {
             // A savepoint may let the transaction go on.

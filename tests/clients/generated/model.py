@@ -84,6 +84,9 @@ class Transaction:
     advisory: list = field(default_factory=list)
     table_locks: dict = field(default_factory=dict)
     tables_read: set = field(default_factory=set)
+    tables_queried: set = field(default_factory=set)
+    # Rows have changed under an ACCESS EXCLUSIVE lock on one of those since.
+    is_overtaken: bool = False
     savepoints: list = field(default_factory=list)
     # The turn in which it read or wrote under each lease.
     relies_on: dict = field(default_factory=dict)
@@ -148,6 +151,12 @@ class Client:
         if any_lost(txn.relies_on):
             self.rollback()
             raise Fails("55L01")
+        if txn.is_overtaken and txn.writes:
+            self.tolerated["40001"] = "it read a table before a lock on that had ended"
+        barred = {table for table, mode in txn.table_locks.items() if mode == "ACCESS EXCLUSIVE"}
+        for other in self.others():
+            if other.txn and txn.written_under and barred & other.txn.tables_queried:
+                other.txn.is_overtaken = True
         world.time += 1
         world.history += [
             Write(world.time, key, self, txn.written_under.get(key), n is None) for key, n in txn.writes.items()
@@ -243,6 +252,8 @@ class Client:
         self.txn.tables_read |= {table for table, _ in keys}
         if self.txn.level == SERIALIZABLE:
             yield from self.lock(keys, SHARED)
+        else:
+            self.txn.tables_queried |= {table for table, _ in keys}
         for lease in self.use_leases(keys):
             hidden = self.world.writes_since(self.txn.time, keys & lease.keys)
             if hidden and self.txn.level == REPEATABLE_READ:

@@ -99,14 +99,19 @@ def end(word):
 def savepoint(client):
     txn = client.txn
     require(txn.is_block)
-    txn.savepoints.append((dict(txn.writes), list(txn.releases_at_commit), dict(client.cursors), len(txn.advisory)))
+    leases = dict(txn.locks), set(txn.unsure), dict(txn.table_locks)
+    txn.savepoints.append(
+        (dict(txn.writes), list(txn.releases_at_commit), dict(client.cursors), len(txn.advisory), leases)
+    )
 
 
 @statement("ROLLBACK TO s", revives=True)
 def rollback_to(client):
     txn = client.txn
     require(txn.savepoints)
-    writes, releases, cursors, locks = txn.savepoints[-1]
+    writes, releases, cursors, locks, leases = txn.savepoints[-1]
+    if txn.level != SERIALIZABLE:
+        txn.locks, txn.unsure, txn.table_locks = (own.copy() for own in leases)
     del txn.advisory[locks:]
     txn.writes, txn.releases_at_commit, txn.failed = dict(writes), list(releases), False
     client.cursors = {name: cursor for name, cursor in client.cursors.items() if cursors.get(name) is cursor}
@@ -222,6 +227,7 @@ def insert(table, id, n, on_conflict=""):
     def effect(client):
         note_write(client, table)
         client.take_snapshot()
+        was_held = key in client.txn.locks
         yield from client.lock(frozenset([key]), EXCLUSIVE)
         old = client.latest(key)
         # What a newer row does to a snapshot's insert is PostgreSQL's to judge, in tests/stories.
@@ -233,6 +239,8 @@ def insert(table, id, n, on_conflict=""):
         if old is not None and not on_conflict:
             raise Fails("23505")
         if old is not None and on_conflict == "skip":
+            if not was_held and client.txn.level != SERIALIZABLE and client.txn.locks.pop(key, None):
+                client.txn.unsure.add((table, NO_ID))
             return ["AFFECTS 0"]
         client.write(key, n + (old or 0))
         return ["AFFECTS 1"]

@@ -5,6 +5,7 @@ mod outline;
 mod waits;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use lg_types::{HashMap, Mode, Span, Timestamp, Token, invariant};
@@ -245,6 +246,33 @@ impl LockTable {
         }
         self.holdings[holding].held.retain(|claim| self.claims.contains(*claim));
         self.advance(loose);
+    }
+
+    /// Frees a live holder's claims that have such a token, and whose spans are `named`. It looks back only as far as its
+    /// first older claim. `false` if there are too many for one call.
+    pub fn give_up_latest(
+        &mut self,
+        holder: Holder,
+        tokens: &Range<Token>,
+        named: impl Fn(&Span) -> bool,
+    ) -> bool {
+        let (holding, mut loose, mut kept, mut freed) = (self.live[&holder], Loose::new(), Vec::new(), 0);
+        while freed < DRAIN_SLICE
+            && let Some(&id) = self.holdings[holding].held.last()
+            && let Claim { ref span, token, .. } = self.claims[id]
+            && token.is_none_or(|token| token >= tokens.start)
+        {
+            self.holdings[holding].held.pop();
+            if token.is_some_and(|token| token < tokens.end) && named(span) {
+                self.free(id, &mut loose);
+                freed += 1;
+            } else {
+                kept.push(id);
+            }
+        }
+        self.holdings[holding].held.extend(kept.into_iter().rev());
+        self.advance(loose);
+        freed < DRAIN_SLICE
     }
 
     /// Frees more claims of a large holder that has ended. Returns whether any are left.

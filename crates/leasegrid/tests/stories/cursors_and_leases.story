@@ -120,6 +120,8 @@ a> SELECT lease_use('t', 5, {several}); SAVEPOINT s
 t
 a> UPDATE t SET n = 0 WHERE id = 5
 ERROR 55000
+a> ROLLBACK TO s; INSERT INTO t VALUES (15, 0)
+ERROR 55000
 a> ROLLBACK TO s; FETCH c
 ERROR 40001
 a> ROLLBACK; SELECT lease_release('t', 1, {one}), lease_release('t', 5, {several})

@@ -114,3 +114,56 @@ c> DELETE FROM old WHERE id = 1
 a> ROLLBACK TO s; SELECT count(*) FROM old
 0
 a> ROLLBACK
+
+# ROLLBACK TO ends the later leases: on rows, ranges, values, parents and tables, also those of a statement that failed.
+a> CREATE TABLE jobs (id int PRIMARY KEY, code int UNIQUE, p int REFERENCES p); INSERT INTO p VALUES (1, 1)
+a> INSERT INTO jobs SELECT n, n FROM generate_series(1, 9) n
+a> BEGIN; SELECT id FROM jobs WHERE id = 1 FOR SHARE; SELECT id FROM jobs WHERE id BETWEEN 3 AND 4 FOR UPDATE; SAVEPOINT s
+1
+3
+4
+a> UPDATE jobs SET p = 1, code = 20 WHERE id = 1; DELETE FROM jobs WHERE id BETWEEN 2 AND 6
+c> UPDATE jobs SET code = 50 WHERE id = 5
+WAITS
+a> ROLLBACK TO s
+c resumes
+AFFECTS 1
+b> INSERT INTO jobs VALUES (20, 20); DELETE FROM p; SELECT id FROM jobs WHERE id < 7 ORDER BY id FOR SHARE SKIP LOCKED
+1
+2
+5
+6
+b> DELETE FROM jobs WHERE id = 1
+ERROR 55P03
+c> BEGIN; DELETE FROM jobs WHERE id = 8
+a> SELECT id FROM jobs WHERE id IN (7, 8) FOR UPDATE NOWAIT
+ERROR 55P03
+a> ROLLBACK TO s
+c> SELECT id FROM jobs WHERE id = 7 FOR UPDATE NOWAIT; ROLLBACK
+7
+a> LOCK TABLE jobs; ROLLBACK TO s
+b> SELECT id FROM jobs WHERE id < 7 ORDER BY id FOR UPDATE SKIP LOCKED; INSERT INTO p SELECT id, id FROM jobs
+2
+5
+6
+
+# It leases them anew when it needs them, and sees what was written in between.
+a> UPDATE jobs SET code = code + 1 WHERE id = 5 RETURNING code; SELECT id FROM jobs WHERE id = 1 FOR UPDATE
+51
+1
+b> SELECT id FROM jobs WHERE id < 7 ORDER BY id FOR SHARE SKIP LOCKED
+2
+6
+a> COMMIT
+
+# DO NOTHING keeps only what it inserts, or had before.
+a> BEGIN; SELECT id FROM jobs WHERE id = 1 FOR UPDATE
+1
+a> INSERT INTO jobs VALUES (1, 31), (2, 32), (33, 3), (34, 34), (34, 35) ON CONFLICT DO NOTHING
+AFFECTS 1
+b> DELETE FROM jobs WHERE id IN (2, 3); INSERT INTO jobs VALUES (33, 32)
+b> DELETE FROM jobs WHERE id = 1
+ERROR 55P03
+b> INSERT INTO jobs VALUES (34, 99)
+ERROR 55P03
+a> COMMIT

@@ -175,7 +175,11 @@ WAITS
 a> UPDATE source SET n = 5; COMMIT
 b resumes
 5
+
+# It has seen the row both before and after that lock, which PostgreSQL would not have let it.
 b> COMMIT
+ERROR 40001
+b> INSERT INTO target SELECT 10, n FROM source
 
 # The holder of an explicit lease waits too, but not for a lock that is held up by that lease.
 b> SELECT lease_acquire('target', 10, ttl => '10 min') > 0
@@ -206,3 +210,75 @@ b resumes
 AFFECTS 1
 b> INSERT INTO numbered (v) VALUES (4); SELECT count(DISTINCT n) FROM numbered
 4
+
+# A transaction that read before an ACCESS EXCLUSIVE lock ended cannot write after it, in any table of that lock.
+a> CREATE TABLE prices (id int PRIMARY KEY, n int); CREATE TABLE totals (n int); INSERT INTO prices VALUES (1, 1)
+b> BEGIN; SELECT count(*) FROM prices
+1
+c> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM prices
+1
+d> BEGIN; SELECT n FROM prices WHERE id = 1
+1
+a> BEGIN; LOCK TABLE prices, totals; INSERT INTO prices VALUES (2, 2); COMMIT
+b> INSERT INTO totals VALUES (1); COMMIT
+ERROR 40001
+c> INSERT INTO prices VALUES (3, 2); COMMIT
+ERROR 40001
+d> SELECT lease_acquire('prices', 1, ttl => '1 min'); UPDATE prices SET n = 0 WHERE id = 1; COMMIT
+ERROR 40001
+d> SELECT lease_release()
+1
+
+# A change of definition takes that lock too.
+b> BEGIN; SELECT n FROM prices WHERE id = 1
+1
+a> ALTER TABLE prices ALTER n TYPE bigint USING n * 100
+b> UPDATE prices SET n = 2 WHERE id = 1; COMMIT
+ERROR 40001
+b> BEGIN; SELECT n FROM prices WHERE id = 1
+100
+a> ALTER TABLE prices ADD unit text; UPDATE prices SET n = n * 10
+b> UPDATE prices SET n = 101 WHERE id = 1; COMMIT
+ERROR 40001
+b> BEGIN; SELECT count(*) FROM prices
+2
+a> TRUNCATE prices
+b> INSERT INTO prices VALUES (3, 3); COMMIT
+ERROR 40001
+
+# Weaker locks, and those under which no row changes, leave it alone.
+b> BEGIN; SELECT count(*) FROM prices
+0
+a> BEGIN; LOCK TABLE prices IN EXCLUSIVE MODE; INSERT INTO prices VALUES (1, 1); COMMIT
+a> BEGIN; LOCK TABLE prices; COMMIT
+a> ALTER TABLE prices DROP unit
+b> INSERT INTO prices VALUES (2, 2); COMMIT
+
+# A change to a view and a write that reads it wait for each other.
+a> CREATE VIEW rate AS SELECT 1 AS n; CREATE VIEW above AS SELECT n FROM rate
+a> BEGIN; CREATE OR REPLACE VIEW rate AS SELECT 2 AS n; UPDATE totals SET n = 2
+b> BEGIN; INSERT INTO prices VALUES (3, 3); INSERT INTO totals SELECT n FROM above RETURNING n
+WAITS
+a> COMMIT
+b resumes
+2
+a> BEGIN; DROP VIEW rate CASCADE; ROLLBACK
+WAITS
+c> CREATE TABLE meanwhile (n int)
+b> COMMIT
+a resumes
+
+# A plain query holds nothing up, so its transaction fails if it goes on to write.
+b> BEGIN; SELECT n FROM rate
+2
+c> BEGIN; SELECT n FROM rate
+2
+d> BEGIN; SELECT n FROM rate
+2
+a> BEGIN; CREATE OR REPLACE VIEW rate AS SELECT 3 AS n; UPDATE totals SET n = 3
+b> INSERT INTO totals VALUES (2); COMMIT
+ERROR 40001
+a> COMMIT
+c> INSERT INTO totals VALUES (2); COMMIT
+ERROR 40001
+d> COMMIT

@@ -151,6 +151,7 @@ impl Connection {
         let (mut leased, was_blank) = (1, self.session.transaction.is_blank());
         let (mut outputs, limit) =
             (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
+        let began = self.session.node.host.clock.now();
         for next in 1..=writes.len() {
             let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
             let mut duties = std::mem::take(&mut self.attempt.duties);
@@ -180,6 +181,12 @@ impl Connection {
         } else {
             let patience = self.session.patience();
             watch!(self).over(self.session.txn.take_owed(patience)).await?;
+            if let Kind::Planned(planning) = &writes[0].bound.statement.kind {
+                let (mut executor, runs) = (executor!(self), writes.iter().map(arguments_of));
+                watch!(self)
+                    .over(Box::pin(executor.give_up_skipped_ahead(&planning.program, runs, began)))
+                    .await?;
+            }
         }
         Ok(outputs)
     }

@@ -5,6 +5,7 @@ use lg_txn::{Locking, Wait};
 use lg_types::{KeyRange, Mode, Result, Span};
 use lg_value::{Value, key};
 
+use super::Editor;
 use crate::run::Loads;
 use crate::server::Node;
 use crate::session::Session;
@@ -51,6 +52,34 @@ pub(super) async fn await_loads(session: &mut Session, statement: &Define) -> Re
         session.txn.await_loads(Loads::gate(table), session.patience()).await?;
     }
     Ok(())
+}
+
+impl Editor<'_> {
+    /// A change must wait for its views' writers, and should not have the catalog in hand meanwhile.
+    pub(super) async fn lease_named_views(&mut self, statement: &Define) -> Result<()> {
+        let names = match statement {
+            Define::CreateView(create) if create.or_replace => std::slice::from_ref(&create.name),
+            _ => changed_by(statement),
+        };
+        let owned = names
+            .iter()
+            .filter_map(|name| name.relation(&self.catalog).ok())
+            .filter(|name| !self.catalog.is_temporary_schema(name.schema) && self.check_owner(name).is_ok());
+        let views = owned.filter_map(|name| Some(self.catalog.view(&name)?.oid)).collect();
+        self.session.lease_views(views, Mode::Exclusive, self.session.patience()).await
+    }
+
+    /// The same for all that the statement has in fact replaced, renamed or dropped, as by a cascade.
+    pub(super) async fn lease_changed_views(&mut self) -> Result<()> {
+        let before = self.session.catalog();
+        let changed = before.edits(&self.catalog).filter_map(|edit| {
+            let old = edit.old?.view().filter(|old| !before.is_temporary_schema(old.name.schema))?;
+            let new = edit.new.and_then(|entry| entry.view());
+            new.is_none_or(|new| (&new.name, new.version) != (&old.name, old.version)).then_some(edit.oid)
+        });
+        let views = Vec::from_iter(changed.filter(|_| !self.is_private));
+        self.session.lease_views(views, Mode::Exclusive, self.session.patience()).await
+    }
 }
 
 pub(super) fn changed_by(statement: &Define) -> &[Name] {

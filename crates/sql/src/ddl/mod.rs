@@ -190,10 +190,12 @@ impl Executor<'_> {
                 editor.lease_to_drop(statement).await?;
             }
             Box::pin(editor.build_indexes_ahead(statement)).await?;
+            editor.lease_named_views(statement).await?;
             editor.lease_catalog().await?;
         }
         let output = editor.apply(statement).await?;
         editor.check_effects(statement)?;
+        editor.lease_changed_views().await?;
         editor.publish();
         Ok(output)
     }

@@ -202,7 +202,9 @@ impl Executor<'_> {
             Box::pin(self.session.confirm_views(meanings.as_deref())).await?;
         }
         if !alone {
+            meanings.iter().for_each(|meanings| self.session.note_views(meanings));
             self.session.txn.note_sources(&program.sources);
+            self.session.txn.note_all_entries(|id| catalog.table_in(id).is_some_and(|table| table.id != id));
         }
         if self.session.transaction.level == Isolation::Serializable
             && *reliance != Reliance::None

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lg_query::plan::RowLock;
 use lg_txn::{Isolation, Locking, Wait};
-use lg_types::{Key, Result, SqlState, error};
+use lg_types::{Key, Result, SqlState, Timestamp, error};
 
 use super::Arguments;
 use super::insert::stable_values;
@@ -77,5 +77,22 @@ impl Executor<'_> {
             }
             leased => leased.map(|_| keys.len()),
         }
+    }
+
+    /// Ends the leases that were taken ahead, since `began`, for rows that `DO NOTHING` has then skipped.
+    pub async fn give_up_skipped_ahead<'a>(
+        &mut self,
+        program: &Program,
+        runs: impl Iterator<Item = &'a Arguments>,
+        began: Timestamp,
+    ) -> Result<()> {
+        if let (Body::Insert(insert), Some(stored)) = (&program.body, program.writes_one_key())
+            && insert.on_conflict.as_ref().is_some_and(|own| own.update.is_none())
+            && self.may_give_up_in(stored)
+        {
+            let keys = runs.filter_map(|run| program.key_to_write(run).transpose()).collect::<Result<_>>()?;
+            self.session.txn.give_up_unwritten(stored.table.id, keys, began).await?;
+        }
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use lg_query::plan::{OnConflict, RowLock};
 use lg_txn::{Isolation, Locking};
-use lg_types::{HashMap, HashSet, Key, KeyRange, Result};
+use lg_types::{HashMap, HashSet, Key, KeyRange, Result, Timestamp};
 use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 
 use super::eval::is_whole_row;
@@ -259,6 +259,7 @@ impl Executor<'_> {
         let (stored, locking) =
             (&writing.stored, Locking { to_fill: true, ..self.locking(RowLock::TO_WRITE) });
         rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
+        let (began, mut skipped) = (self.session.node.host.clock.now(), Vec::new());
         self.lease_likely_rows(writing, on_conflict, &rows, locking).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
@@ -272,7 +273,10 @@ impl Executor<'_> {
                 &on_conflict.update,
             ) {
                 (None, _) => (None, proposed),
-                (Some(_), None) => continue,
+                (Some(_), None) => {
+                    skipped.push(proposed);
+                    continue;
+                }
                 (Some(key), Some(update)) => {
                     if touched.contains(&key) || self.session.txn.has_hidden_write(stored.table.id, &key) {
                         // An earlier row may have a duplicate, which comes first.
@@ -305,6 +309,35 @@ impl Executor<'_> {
         if self.attempt.later != Later::All {
             self.attempt.later = Later::Nothing;
             self.session.txn.take_owed(self.session.patience()).await?;
+        }
+        if !skipped.is_empty() && self.may_give_up_in(stored) {
+            Box::pin(self.give_up_skipped(writing, on_conflict, &skipped, began)).await?;
+        }
+        Ok(())
+    }
+
+    /// A check of a foreign key, or a change of definition, may rely on the lease of a row that was skipped.
+    pub(super) fn may_give_up_in(&self, Stored { table, .. }: &Stored) -> bool {
+        !self.attempt.alone
+            && self.session.transaction.draft.is_none()
+            && table.foreign_keys.iter().all(|key| key.parent != table.oid)
+    }
+
+    /// `DO NOTHING` has leased their keys, since `began`, only to wait for their writers.
+    async fn give_up_skipped(
+        &mut self,
+        writing: &Writing,
+        on_conflict: &OnConflict,
+        rows: &[Values],
+        began: Timestamp,
+    ) -> Result<()> {
+        let indexes = on_conflict.arbiters.iter().copied().filter(Option::is_some);
+        for arbiter in Vec::from_iter(indexes.chain([None])) {
+            let keys = rows
+                .iter()
+                .filter_map(|row| claim(writing, arbiter, row).transpose())
+                .collect::<Result<_>>()?;
+            self.session.txn.give_up_unwritten(writing.storage(arbiter).id, keys, began).await?;
         }
         Ok(())
     }
@@ -353,9 +386,10 @@ impl Executor<'_> {
                 // At REPEATABLE READ, a clash with a row that is newer than the snapshot is a conflict.
                 && let Some(found) = self.lease_key(storage, &key, false).await?
             {
-                return arbiter
-                    .map_or(Ok(key), |position| writing.indexes[position].row_key(&found))
-                    .map(Some);
+                let Some(position) = arbiter else { return Ok(Some(key)) };
+                let key = writing.indexes[position].row_key(&found)?;
+                Box::pin(self.session.txn.check_not_newer(writing.stored.storage(), &key)).await?;
+                return Ok(Some(key));
             }
         }
         Ok(None)

@@ -154,16 +154,35 @@ impl Held {
 
 impl Executor<'_> {
     pub async fn run(&mut self, program: &Program, arguments: &Arguments) -> Result<Output> {
+        if let Some(meanings) = self.attempt.meanings.as_deref().filter(|own| own.has_views())
+            && self.must_hold_views(program)
+        {
+            Box::pin(self.session.hold_views(meanings)).await?;
+        }
         match &program.point {
             Some(point)
                 if arguments.wanted != Some(0)
                     && !self.session.settings.skips_fast_paths
                     && !(arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
-                self.run_point(point, arguments).await
+                let is_noted = !self.attempt.alone && !program.sources.is_empty();
+                let began = is_noted.then(|| self.session.node.host.clock.now());
+                let output = self.run_point(point, arguments).await?;
+                began.into_iter().for_each(|began| self.session.note_reads(&program.sources, began));
+                Ok(output)
             }
             _ => Box::pin(self.run_in_batches(program, arguments)).await,
         }
+    }
+
+    /// A change to a view need not wait for rows that nobody else can see. But it must not overtake them for ever.
+    fn must_hold_views(&self, program: &Program) -> bool {
+        let saved = &self.session.node.store.known().catalog;
+        program.bodies().filter_map(|body| body.writing()).any(|writing| {
+            let table = saved.table_in(writing.stored.table.id);
+            self.attempt.follows.is_some()
+                || table.is_some_and(|own| !saved.is_temporary_schema(own.name.schema))
+        })
     }
 
     /// Brings all of an output's rows into memory.

@@ -71,6 +71,9 @@ impl Executor<'_> {
         let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
         self.attempt.lookups = unstaged.is_some().then(Vec::new);
         self.rely_from(execution.began);
+        let locked = program.bodies().filter_map(|body| body.source().lock()).flat_map(|lock| &lock.targets);
+        self.session.txn.impatient_in =
+            locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
         let mut result = if program.stages.is_empty() && program.shown.is_empty() {
             self.run_body(&program.body, &execution).await
         } else {
@@ -83,6 +86,10 @@ impl Executor<'_> {
             result = self.meet_table_locks(&program.body).await.and(result);
         }
         self.session.txn.rely_since(None);
+        self.session.txn.impatient_in.clear();
+        if result.is_ok() && !self.attempt.alone {
+            self.session.note_reads(&program.sources, execution.began);
+        }
         if let (Some(lookups), Some(unstaged), Ok(output)) =
             (self.attempt.lookups.take(), unstaged, &mut result)
             && (output.more.is_some()

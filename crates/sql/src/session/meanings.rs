@@ -67,6 +67,20 @@ impl Meanings {
         self.by_name.values().any(|meaning| meaning.is_view())
     }
 
+    pub(super) fn views(&self) -> Vec<Oid> {
+        let oid = |meaning: &Meaning| if let Meaning::View(oid, _) = meaning { Some(*oid) } else { None };
+        self.by_name.values().filter_map(oid).collect()
+    }
+
+    /// Adds the names of `other` that `count`, and that it lacks.
+    fn add(&mut self, other: &Meanings, count: fn(Meaning) -> bool) {
+        for (name, meaning) in other.by_name.iter().filter(|(_, meaning)| count(**meaning)) {
+            if !self.by_name.contains_key(name) {
+                self.by_name.insert(name.clone(), *meaning);
+            }
+        }
+    }
+
     /// The first name, of those that `count`, which means something else in `catalog`.
     fn changed_in(&self, catalog: &Catalog, count: fn(Meaning) -> bool) -> Option<&str> {
         let mut counted = self.by_name.iter().filter(|(_, meaning)| count(**meaning));
@@ -177,17 +191,20 @@ impl Session {
             self.txn.vouch().await?;
         }
         self.confirm_earlier_meanings().await?;
-        for (name, meaning) in
-            own.filter(|_| !self.transaction.holds_catalog()).iter().flat_map(|own| &own.by_name)
-        {
-            if !self.transaction.meanings.by_name.contains_key(name) {
-                self.transaction.meanings.by_name.insert(name.clone(), *meaning);
-            }
+        if let Some(own) = own.filter(|_| !self.transaction.holds_catalog()) {
+            self.transaction.meanings.add(own, |_| true);
         }
         Ok(())
     }
 
-    /// Fails if another transaction has changed what a name meant to this SERIALIZABLE one.
+    /// A statement has read through the views of `own`. If its transaction writes, they must last until it commits.
+    pub fn note_views(&mut self, own: &Meanings) {
+        if !self.transaction.holds_catalog() {
+            self.transaction.meanings.add(own, Meaning::is_view);
+        }
+    }
+
+    /// Fails if another transaction has changed what a name meant to this one.
     pub(super) async fn confirm_earlier_meanings(&mut self) -> Result<()> {
         let latest = match &self.transaction.draft {
             _ if self.transaction.meanings.is_empty() => return Ok(()),

@@ -5,10 +5,12 @@ mod exported;
 mod granted;
 mod leased;
 mod meanings;
+mod overtaken;
 mod portal;
 mod prepared;
 mod rights;
 mod transaction;
+mod views;
 
 use std::sync::{Arc, Weak};
 
@@ -193,7 +195,14 @@ impl Session {
     pub fn follow_catalog(&mut self, catalog: &Arc<Catalog>) -> Result<()> {
         if self.followed.as_ptr() != Arc::as_ptr(catalog) {
             self.check_role(catalog)?;
-            self.leased.follow(catalog, &mut self.txn.leases, &self.node.host);
+            // That of an imported snapshot may be older than the leases.
+            let latest = self.node.store.known().catalog.clone();
+            let is_of_snapshot = self.transaction.pinned.is_some() && self.transaction.draft.is_none();
+            self.leased.follow(
+                if is_of_snapshot { &latest } else { catalog },
+                &mut self.txn.leases,
+                &self.node.host,
+            );
             self.followed = Arc::downgrade(catalog);
         }
         Ok(())

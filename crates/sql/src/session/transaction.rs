@@ -7,6 +7,7 @@ use lg_catalog::{Catalog, DATABASE, DATABASE_ALIAS, Privilege, Role};
 use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
+use super::overtaken::FirstReads;
 use super::{Meanings, Session};
 use crate::call;
 use crate::ddl::{self, Draft, Fill};
@@ -61,8 +62,9 @@ pub struct Transaction {
     pub(super) pinned: Option<(Arc<Catalog>, u64)>,
     /// `pinned` is known to be no older than its snapshot, either.
     pub(super) has_catalog_of_snapshot: bool,
-    /// What its statements have relied on, if it is SERIALIZABLE.
+    /// What its statements have relied on: their views, and more if it is SERIALIZABLE.
     pub(super) meanings: Meanings,
+    pub(super) first_reads: FirstReads,
     /// A backup is reading this table, and its scans cover only these keys.
     pub piece: Option<(TableId, lg_types::KeyRange)>,
     /// For its latest statement that shows locks or sizes.
@@ -76,6 +78,7 @@ pub struct Transaction {
 
 struct Savepoint {
     name: String,
+    time: lg_types::Timestamp,
     writes: lg_txn::Savepoint,
     deferred: crate::run::Deferred,
     /// Its base, and what it was then.
@@ -213,6 +216,7 @@ impl Session {
         self.transaction.deferred.forget_checks();
         (self.transaction.has_run, self.transaction.pinned, self.transaction.id) = (false, None, None);
         (self.transaction.has_catalog_of_snapshot, self.transaction.meanings) = Default::default();
+        self.transaction.first_reads = FirstReads::default();
     }
 
     pub fn check_not_failed(&self, command: Option<&Command>) -> Result<()> {
@@ -326,6 +330,7 @@ impl Session {
             TransactionControl::RollbackTo(name) => {
                 self.venue.heavy_if_rows(self.transaction.rows_written).await;
                 self.rollback_to(name)?;
+                Box::pin(self.give_up_later_leases()).await?;
                 return Box::pin(self.txn.settle_advisory_locks()).await.map(|()| Output::done("ROLLBACK"));
             }
             TransactionControl::Commit { chain } if self.transaction.block != Block::Failed => {
@@ -364,6 +369,7 @@ impl Session {
         }
         transaction.savepoints.push(Savepoint {
             name: name.into(),
+            time: self.node.host.clock.now(),
             writes: self.txn.savepoint(),
             deferred: transaction.deferred.clone(),
             draft: transaction.draft.as_ref().map(|draft| (draft.base.clone(), draft.current.clone())),
@@ -409,6 +415,19 @@ impl Session {
         Ok(())
     }
 
+    /// Those since its last savepoint. A change of definition relies on them even once it is undone.
+    async fn give_up_later_leases(&mut self) -> Result<()> {
+        let (Some(last), None) = (self.transaction.savepoints.last(), &self.transaction.draft) else {
+            return Ok(());
+        };
+        let given_up = self.txn.give_up_since(last.time).await;
+        if given_up.is_err() {
+            // It cannot tell which it has.
+            self.transaction.savepoints.clear();
+        }
+        given_up
+    }
+
     /// Ends the transaction, whatever the result.
     pub async fn commit(&mut self) -> Result<()> {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
@@ -420,7 +439,9 @@ impl Session {
         }
         let result = match &self.transaction {
             Transaction { id: None, draft: None, new_password: None, meanings, .. }
-                if meanings.is_empty() =>
+                if meanings.is_empty()
+                    && self.txn.barred_tables().next().is_none()
+                    && !self.may_be_overtaken() =>
             {
                 match self.transaction.block {
                     Block::None => self.txn.commit_statement().await,
@@ -435,8 +456,11 @@ impl Session {
 
     async fn prepare_extras(&mut self) -> Result<()> {
         // One that only read comes before a later change.
-        if self.transaction.rows_written > 0 || self.transaction.draft.is_some() {
+        if self.has_written_rows() || self.transaction.draft.is_some() {
+            self.hold_earlier_views().await?;
             self.confirm_earlier_meanings().await?;
+            self.check_not_overtaken().await?;
+            self.mark_locked_tables().await?;
         }
         if let Some(changed) = self.transaction.new_password.take() {
             ddl::save_password(self, &changed).await?;

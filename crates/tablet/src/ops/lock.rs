@@ -5,10 +5,10 @@ use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
-use crate::job::{After, Progress, Serve, Step};
+use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, GiveBack, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock, Untangle,
-    Vouch, Wait, WaitsAmong, WaitsFor,
+    Blockers, GiveBack, GiveUp, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock,
+    Untangle, Vouch, Wait, WaitsAmong, WaitsFor,
 };
 use crate::tablet::Tablet;
 
@@ -116,6 +116,29 @@ impl Serve for GiveBack {
             tablet.end_unless_pinned(self.txn);
         }
         Ok(((), After::Nothing))
+    }
+}
+
+impl Serve for GiveUp {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        let holder = Holder::Txn(self.txn);
+        if let Some((_, Term::Until(_))) = tablet.locks.status(holder) {
+            if tablet.table_lockers.contains(&holder) {
+                (tablet.table_unlocked, tablet.has_seen_table_lock) = (tablet.host.clock.now(), true);
+            }
+            let is_named = |span: &Span| match (&self.keys, span) {
+                (Some(keys), Span::Key(key)) => keys.binary_search(key).is_ok(),
+                (keys, _) => keys.is_none(),
+            };
+            let is_done = tablet.locks.give_up_latest(holder, &self.granted, is_named);
+            tablet.wake_granted(false);
+            if !is_done {
+                return Err(Need::Turn.into());
+            }
+        }
+        Ok(((), After::Confirmed))
     }
 }
 

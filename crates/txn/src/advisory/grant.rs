@@ -124,6 +124,10 @@ impl Session {
             {
                 return Remedy::Fail(Box::new(victim));
             }
+            drop(victim);
+            if found > 0 {
+                gateway.let_others_pass(waiter, &asker).await;
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
-use lg_tablet::protocol::{Obstacle, Obstacles};
+use lg_tablet::protocol::{Obstacle, Obstacles, Untangle, WaitsAmong, WaitsFor};
 use lg_types::{NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -45,14 +45,30 @@ impl Gateway {
     /// Whether `txn` waits for an explicit lease of `asker`, which is itself waiting. With `or_its_txn`, a wait for its
     /// transaction counts too, if that leads through another connection.
     pub(crate) async fn is_held_up_by(&self, txn: TxnId, asker: &Asker, or_its_txn: bool) -> bool {
-        self.any_is_held_up_by(BTreeSet::from([Obstacle::Txn(txn)]), asker, or_its_txn, false).await
+        self.chain_to(BTreeSet::from([Obstacle::Txn(txn)]), asker, or_its_txn, false).await.is_some()
     }
 
     /// Whether `asker`, which waits as `txn`, waits for another connection that waits for it.
     pub(crate) async fn holds_up_itself(&self, txn: TxnId, asker: &Asker, only_direct: bool) -> bool {
+        self.cycle_of(txn, asker, only_direct).await.is_some()
+    }
+
+    /// Sends the transactions on such a cycle to the front of their lines, if they wait for it only by way of those.
+    pub(crate) async fn let_others_pass(&self, txn: TxnId, asker: &Asker) {
+        let cycle = self.cycle_of(txn, asker, false).await.unwrap_or_default();
+        let txns = Vec::from_iter(cycle.iter().filter_map(as_txn));
+        for keys in by_keys(&self.waiters_among(txns.clone()).await).into_keys() {
+            let waits = self.gather([(keys.clone(), WaitsAmong { txns: txns.clone() })].into_iter()).await;
+            for WaitsFor { waiter, wait, .. } in waits.into_iter().filter(|own| !own.is_direct) {
+                self.tell(keys.0, &keys.1, Lane::Commit, &Untangle::Pass(waiter, wait));
+            }
+        }
+    }
+
+    async fn cycle_of(&self, txn: TxnId, asker: &Asker, only_direct: bool) -> Option<BTreeSet<Obstacle>> {
         let mut others = self.follow(Hop::Wait { only_direct }, &[Obstacle::Txn(txn)]).await;
         others.retain(|obstacle| !asker.keeps(obstacle));
-        self.any_is_held_up_by(others, asker, true, only_direct).await
+        self.chain_to(others, asker, true, only_direct).await
     }
 
     /// Whether `txn` waits only for those ahead of it in line, as far as can be told.
@@ -60,13 +76,14 @@ impl Gateway {
         self.follow(Hop::Wait { only_direct: true }, &[Obstacle::Txn(txn)]).await.is_empty()
     }
 
-    async fn any_is_held_up_by(
+    /// All that was found to wait for `asker`, if one of `first` does.
+    async fn chain_to(
         &self,
         first: BTreeSet<Obstacle>,
         asker: &Asker,
         or_its_txn: bool,
         only_direct: bool,
-    ) -> bool {
+    ) -> Option<BTreeSet<Obstacle>> {
         let (mut met, mut new, mut kept) = (first.clone(), Vec::from_iter(first.clone()), Vec::new());
         let (mut hops, mut stuck, mut counts_txn) = (Vec::new(), BTreeSet::new(), false);
         while stuck.is_empty() {
@@ -77,7 +94,7 @@ impl Gateway {
                 counts_txn = or_its_txn;
                 (Hop::Connection, take(&mut kept))
             } else {
-                return false;
+                return None;
             };
             new = Vec::from_iter(self.follow(hop, &from).await.into_iter().filter(|&next| met.insert(next)));
             let counts = |next: &&Obstacle| counts_txn || matches!(next, Obstacle::Lease(..));
@@ -91,15 +108,14 @@ impl Gateway {
             let waiting = from.iter().zip(next).filter(|(_, next)| !next.is_disjoint(&stuck));
             stuck.extend(Vec::from_iter(waiting.map(|(&one, _)| one)));
         }
-        !stuck.is_disjoint(&first)
+        (!stuck.is_disjoint(&first)).then_some(stuck)
     }
 
     /// Leaves out the nodes that are slow to answer.
     async fn follow(&self, hop: Hop, from: &[Obstacle]) -> BTreeSet<Obstacle> {
         match hop {
             Hop::Wait { only_direct } => {
-                let txn = |one: &Obstacle| if let Obstacle::Txn(txn) = one { Some(*txn) } else { None };
-                let waiting = self.waiters_among(from.iter().filter_map(txn).collect()).await;
+                let waiting = self.waiters_among(from.iter().filter_map(as_txn).collect()).await;
                 self.gather(
                     by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns, only_direct })),
                 )
@@ -115,6 +131,10 @@ impl Gateway {
             }
         }
     }
+}
+
+fn as_txn(obstacle: &Obstacle) -> Option<TxnId> {
+    if let Obstacle::Txn(txn) = obstacle { Some(*txn) } else { None }
 }
 
 fn gateway_of(obstacle: Obstacle) -> NodeId {

@@ -1,0 +1,103 @@
+//! Fails a transaction that read a table before an `ACCESS EXCLUSIVE` lock had ended, and that writes after it.
+//!
+//! Reads and such locks do not wait for each other, yet the lock's holder counts on coming wholly before or after each
+//! reader. So its commit writes a mark for the table. A reader looks at the marks' times as it commits, but only if a
+//! table that it writes may have been locked or changed since its first read.
+
+use std::sync::Arc;
+
+use lg_catalog::Catalog;
+use lg_txn::{Isolation, Locking, Reading};
+use lg_types::{Key, Mode, Result, Span, TableId, Timestamp, error};
+use lg_value::{Row, Value};
+use smallvec::SmallVec;
+
+use super::Session;
+use crate::store::{self, Section};
+
+/// Tables share so many marks, which therefore need never be removed.
+const MARKS: u64 = 4096;
+
+/// The tables that a transaction has read without a lease.
+#[derive(Default)]
+pub struct FirstReads {
+    /// As of the first.
+    catalog: Option<Arc<Catalog>>,
+    /// Each shows all that was written up to its time. The earliest comes first.
+    tables: SmallVec<[(TableId, Timestamp); 4]>,
+}
+
+/// It sorts after the commits, so no sweep takes it.
+fn mark(table: TableId) -> (Key, Row) {
+    store::row(Section::Commits, &format!("locked {:03x}", table.0 % MARKS), Value::Null, Value::Null)
+}
+
+impl Session {
+    /// A statement has read `tables`, but not before `since`.
+    pub fn note_reads(&mut self, tables: &[lg_txn::Table], since: Timestamp) {
+        for table in tables {
+            // A lease there has waited for any such lock, and keeps out the next.
+            if !self.txn.relies_on_any_in(table.id)
+                && self.transaction.isolation() != Isolation::Serializable
+                && self.transaction.first_reads.tables.iter().all(|(read, _)| *read != table.id)
+            {
+                if self.transaction.first_reads.catalog.is_none() {
+                    self.transaction.first_reads.catalog = Some(self.catalog());
+                }
+                self.transaction.first_reads.tables.push((table.id, since));
+            }
+        }
+    }
+
+    pub(super) fn has_written_rows(&self) -> bool {
+        self.transaction.rows_written > 0 || self.txn.has_loads()
+    }
+
+    pub(super) fn may_be_overtaken(&self) -> bool {
+        let FirstReads { catalog: Some(then), tables } = &self.transaction.first_reads else { return false };
+        let now = self.catalog();
+        let version = |catalog: &Catalog, storage| catalog.table_in(storage).map(|table| table.version);
+        self.txn.written_tables().any(|(storage, unlocked)| {
+            unlocked > tables[0].1
+                || !Arc::ptr_eq(then, &now) && version(then, storage) != version(&now, storage)
+        })
+    }
+
+    /// Call before the commit.
+    pub(super) async fn check_not_overtaken(&self) -> Result<()> {
+        if !self.may_be_overtaken() {
+            return Ok(());
+        }
+        let (FirstReads { catalog, tables }, mut apart) =
+            (&self.transaction.first_reads, self.node.gateway.session(&self.role));
+        let keys = tables.iter().map(|&(table, _)| vec![Span::Key(mark(table).0)]).collect();
+        let mut scans = apart.scans(store::TABLE, keys, Reading::default()).await?;
+        let marks = apart.next_pages(store::TABLE, &mut scans, 1).await?;
+        for ((&(table, since), scan), mark) in tables.iter().zip(scans).zip(marks) {
+            if !mark.is_empty() && scan.newest > since {
+                let table = catalog.as_ref().and_then(|catalog| catalog.table_in(table));
+                let name = table.map_or("a table".into(), |table| format!("\"{}\"", table.name));
+                return Err(error!(
+                    SERIALIZATION_FAILURE,
+                    "could not serialize access: {name} was locked and changed after this transaction read it"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Call before the commit. A lock under which no row has changed leaves its readers alone.
+    pub(super) async fn mark_locked_tables(&mut self) -> Result<()> {
+        let (saved, own) = (self.node.store.known().catalog.clone(), self.catalog());
+        let is_due = |&storage: &TableId| {
+            saved.table_in(storage).is_some_and(|table| !saved.is_temporary_schema(table.name.schema))
+                && (self.has_written_rows() || own.table_in(storage).is_none())
+        };
+        let marks = Vec::from_iter(self.txn.barred_tables().filter(is_due).map(mark));
+        if !marks.is_empty() {
+            let keys = marks.iter().map(|(key, _)| Span::Key(key.clone())).collect();
+            self.txn.lock(store::TABLE, keys, Locking::without_rows(Mode::Exclusive)).await?;
+        }
+        marks.into_iter().try_for_each(|(key, row)| self.txn.write(store::TABLE.id, key, Some(row)))
+    }
+}

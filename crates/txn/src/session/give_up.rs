@@ -1,0 +1,68 @@
+//! Ends some of a transaction's leases before the rest, where PostgreSQL would hold no lock.
+//!
+//! A SERIALIZABLE transaction keeps all, since they also stand for what it has read.
+
+use futures::future::try_join_all;
+use lg_tablet::protocol::GiveUp;
+use lg_types::{Key, Result, Span, TableId, Timestamp, Token};
+
+use crate::footprint::normalize;
+use crate::route::{Leg, Route};
+use crate::{Isolation, Session, Table};
+
+impl Session {
+    fn may_give_up(&self) -> bool {
+        self.txn.isolation != Isolation::Serializable
+            && !self.txn.has_loaded
+            && self.gateway.host.active_version() >= GiveUp::SINCE
+    }
+
+    /// Ends the leases that were granted after `time`, at which it made the savepoint that it has just rolled back to.
+    /// Those on the catalog stay. If this fails, the transaction must not go on.
+    pub async fn give_up_since(&mut self, time: Timestamp) -> Result<()> {
+        let Some(holder) = self.txn.holder.as_ref().filter(|_| self.may_give_up()) else { return Ok(()) };
+        let granted = Token(time.0)..Token(self.gateway.host.clock.now().0);
+        let mut tablets = holder.with(|holding| Vec::from_iter(holding.tablets.values().cloned()));
+        tablets.retain(|tablet| tablet.table != TableId::CATALOG);
+        let has_news =
+            |table| self.txn.tables.get(&table).is_some_and(|own| own.has_grant_since(granted.start));
+        // A request that failed may have got some leases, of which there is no record.
+        tablets.retain(|tablet| holder.has_failed() || has_news(tablet.table));
+        for tablet in &tablets {
+            self.txn
+                .tables
+                .get_mut(&tablet.table)
+                .into_iter()
+                .for_each(|own| own.undo_grants_since(granted.start));
+        }
+        let request = GiveUp { txn: holder.id, granted, keys: None };
+        let asks = tablets
+            .iter()
+            .map(|own| self.gateway.ask_each(Table::system(own.table), &own.range, |_| request.clone()));
+        try_join_all(Vec::from_iter(asks)).await.map(drop)
+    }
+
+    /// Ends the leases on those of `keys` that it first leased after `time`, and has not written. If this fails,
+    /// the transaction may go on only after [`Session::give_up_since`].
+    pub async fn give_up_unwritten(
+        &mut self,
+        table: TableId,
+        mut keys: Vec<Key>,
+        time: Timestamp,
+    ) -> Result<()> {
+        let (true, Some(holder), Some(own)) =
+            (self.may_give_up(), &self.txn.holder, self.txn.tables.get_mut(&table))
+        else {
+            return Ok(());
+        };
+        let granted = Token(time.0)..Token(self.gateway.host.clock.now().0);
+        keys.retain(|key| !own.writes.contains_key(key) && own.forget_key_since(key, granted.start));
+        let spans = normalize(keys.into_iter().map(Span::Key).collect());
+        let request = |leg: &Leg<Span>| GiveUp {
+            txn: holder.id,
+            granted: granted.clone(),
+            keys: Some(leg.items.iter().map(Span::start).cloned().collect()),
+        };
+        self.gateway.each(Route::reading(Table::system(table)), &spans, request).await.map(drop)
+    }
+}
