@@ -12,5 +12,6 @@
   The records that open a log are exempt: with two rounds, splits fell behind a sudden load. The journal's format is now 2.
 - **Four could still hide it,** in 2 of the 70 sets of four, with all eight nodes up. Recovery decided on the first six answers, and the two stores that knew could be the slowest.
   It now waits for every store that is up whenever six are silent, lost or restarted (`no_five_old_disks_hide_a_write_while_all_nodes_are_up`). An ordinary takeover has one such store, and waits for no more than before.
-- **What remains.** The map has no second round. If three voters are rolled back, and neither the other two nor any other node had saved a change, it is undone.
+- **The map.** Three voters that are rolled back undo a change that no other node has saved. So a new log, and [an operator's command](finalize_is_forgotten.md), wait for six copies.
+- **What remains.** Four old disks and two silent stores can be all six that had a write. The other two then hold what they would after a power cut with two dead nodes and no such write, where recovery must finish. So no rule can notice it.
 - **Tests.** `three_old_disks_are_noticed_after_a_single_write` in `crates/log/tests/faults.rs`, and `tests/faults/long/three_old_disks.py`.

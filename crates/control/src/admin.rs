@@ -204,7 +204,17 @@ impl Plane {
     pub(crate) async fn administer(&self, request: Request) -> Result<(), AdminError> {
         match self.ask(request).await? {
             Answer::Refused(reason) => Err(AdminError::Refused(reason)),
-            _ => Ok(()),
+            _ => self.await_copies(MIN_NODES).await,
         }
+    }
+
+    /// Until others have saved a change too, three old voters would undo it unnoticed.
+    pub(crate) async fn await_copies(&self, enough: usize) -> Result<(), AdminError> {
+        let spread = async {
+            while self.voter.copy.spread(enough).await.is_err() {
+                sleep(LOOK_AGAIN).await;
+            }
+        };
+        timeout(ASK_TIMEOUT, spread).await.map_err(|_| AdminError::Unavailable)
     }
 }

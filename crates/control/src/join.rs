@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lg_mux::Lane;
-use lg_types::cluster::{Control, ControlUnavailable, Member, NodeInfo, NodePlan, NodeState};
+use lg_types::cluster::{ClusterMap, Control, ControlUnavailable, Member, NodeInfo, NodePlan, NodeState};
 use lg_types::{ClusterId, list};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -156,15 +156,18 @@ impl Plane {
         }
     }
 
-    /// Comes back after being taken for dead.
+    /// Comes back after being taken for dead, or once a cluster that has moved has forgotten its address.
     pub(crate) async fn stay_joined(self: Arc<Self>) {
         let me = Member { node: self.host.node, boot: self.host.boot };
         let mut maps = self.feed.watch();
+        let is_out = |map: &Arc<ClusterMap>| {
+            !map.is_live(me) || map.nodes[&me.node].peer_addr != self.config.peer_addr
+        };
         loop {
             let seems_removed = tokio::select! {
                 biased;
                 () = self.feed.barred.notified() => true,
-                Ok(map) = maps.wait_for(|map| !map.is_live(me)) => map.state(me.node) == NodeState::Removed,
+                Ok(map) = maps.wait_for(is_out) => map.state(me.node) == NodeState::Removed,
             };
             if !seems_removed {
                 if !witness::would_vouch(me.node, &self.net, &self.feed).await {

@@ -140,7 +140,7 @@ impl Planner {
     /// A node has started, or has come back from being thought down. One that was lost or removed comes back
     /// only to give up its shards.
     pub fn join(&mut self, mut node: NodeInfo) {
-        if self.map.is_live(node.member()) {
+        if self.map.is_live(node.member()) && self.map.nodes[&node.id].peer_addr == node.peer_addr {
             return;
         }
         let plan =

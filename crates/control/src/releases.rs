@@ -22,7 +22,9 @@ const LOOK_AGAIN: Duration = Duration::from_millis(250);
 impl Plane {
     /// Turns on the newest version that the nodes speak, for good. Returns it.
     pub async fn finalize(&self) -> Result<Version, AdminError> {
-        self.administer(Request::Finalize).await.map(|()| self.host.active_version())
+        self.administer(Request::Finalize).await?;
+        // It is a node's own copy of the map that turns an older program away.
+        self.await_copies(usize::MAX).await.map(|()| self.host.active_version())
     }
 
     /// No leader can tell a node anything while the transport refuses it, so this heeds the transport.

@@ -60,7 +60,7 @@ pub struct Progress {
 pub enum Health {
     #[default]
     Sound,
-    /// It works, but would not survive the loss of a zone. It turns worn once a new epoch would.
+    /// It works, but has too few stores in some zone. It turns worn once a new epoch would have enough.
     Crowded(String),
     /// It works, but a member restarted or is leaving. Save a last checkpoint and start a new epoch.
     Worn(String),

@@ -114,7 +114,7 @@ impl Record {
     pub fn pack_shard(&self, record: u64, position: u8, flags: u8, list: &mut Vec<u8>) {
         let mut shard = self.whole(record);
         (shard.position, shard.flags) = (position, shard.flags | flags);
-        if let Some(coded) = &self.coded {
+        if let Some(coded) = self.coded.as_ref().filter(|_| flags & Shard::STAYS_WHOLE == 0) {
             (shard.flags, shard.bytes) = (shard.flags & !Shard::WHOLE, coded.shard(position.into()));
         }
         shard.pack_with_fences(&self.fences, list);

@@ -7,7 +7,8 @@
 //! caught halfway. So a coded record is reported only once six stores have been told, by the next append or by an empty
 //! one. A record that its stores got whole needs no such round: any store that could have been told can give it back.
 //!
-//! A position stays within its trio, so no zone has more than two shards. Only a *crowded* log has given that up.
+//! A position stays within its trio, so no zone has more than two shards. Only a *crowded* log has given that up, and
+//! its stores keep whole copies instead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -91,6 +92,11 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
+    /// What it has of the unsaved records no longer counts.
+    fn start_again(&mut self) {
+        (self.sent, self.durable, self.term) = (0, 0, self.term.wrapping_add(1));
+    }
+
     fn has_backed_within(&self, time: Duration, now: Instant) -> bool {
         self.backed_at.is_some_and(|at| now < at + time)
     }
@@ -281,7 +287,9 @@ impl Tail {
     pub fn call_in_spares(&mut self, rank: impl Fn(&Seat) -> Rank, may_crowd: bool) {
         let is_prompt = |seat: &Seat| !rank(seat).0;
         if self.seats_that(is_prompt).count() >= SHARDS {
-            self.is_crowded |= may_crowd && !self.can_spread(is_prompt);
+            if may_crowd && !self.can_spread(is_prompt) && !std::mem::replace(&mut self.is_crowded, true) {
+                self.seats.iter_mut().for_each(Seat::start_again);
+            }
             self.replace_senders(&rank, |sender, spare| sender.0 && !spare.0);
         }
     }
@@ -308,8 +316,8 @@ impl Tail {
                 self.senders[position] = spare;
                 let seat = &mut self.seats[spare];
                 if seat.position != Some(position as u8) {
-                    (seat.position, seat.sent, seat.durable) = (Some(position as u8), 0, 0);
-                    seat.term = seat.term.wrapping_add(1);
+                    seat.position = Some(position as u8);
+                    seat.start_again();
                 }
             }
         }
@@ -345,6 +353,7 @@ impl Tail {
             let opening = *self.opening.get_or_insert(last);
             record.depart(seat.sent > opening, rounds, now);
             let flags = if seat.sent < opening { Shard::NEXT_IS_SAVED } else { 0 };
+            let flags = flags | if self.is_crowded { Shard::STAYS_WHOLE } else { 0 };
             record.pack_shard(seat.sent, position as u8, flags, shards);
         }
         let Notice { version, trimmed, ref floor, floor_version } = self.notice;

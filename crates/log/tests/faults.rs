@@ -552,3 +552,15 @@ async fn what_was_saved_amid_churn_survives_a_power_cut_and_two_bad_disks() {
         assert!(recovered.iter().zip(&appended).all(|(got, (_, sent))| got == sent), "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_stores_that_are_left_of_a_lost_log_have_clocks_above_its_tokens() {
+    let mut cluster = Cluster::start(19, 6).await;
+    let token = cluster.node(4).host.clock.now().plus(lg_types::YEAR);
+    cluster.open(1).await.save("a grant".into(), &[fence(b"k", token.0)]).await.unwrap();
+    for id in 1..=3 {
+        cluster.restart(id, Some(Image::default())).await;
+    }
+    assert!(matches!(cluster.delay(1).await, Delay::Lost(_)));
+    assert!(cluster.node(4).host.clock.now() > token);
+}

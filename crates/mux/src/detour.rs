@@ -32,6 +32,10 @@ const SILENT_SLICES: u32 = 6;
 const SLICE: Duration = Duration::from_millis(250);
 /// Changing back to the direct way breaks the connection, so it waits this long for a moment without streams.
 const SPARE_STREAMS: Duration = Duration::from_secs(60);
+/// A way that takes dials, and whose connections time out this soon after each other, drops some packets, such as large ones.
+const RELAPSE: Duration = Duration::from_secs(5);
+/// No test would show that such a way has mended. Trying it costs another stall.
+const SHUN_FOR: Duration = Duration::from_secs(300);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 
 /// Asks for a way to `to`. The node at the far end accepts with an empty message.
@@ -63,6 +67,9 @@ struct State {
     addresses: HashMap<NodeId, String>,
     /// The tests under way, which all who ask for the same node share.
     tests: HashMap<NodeId, WeakShared<BoxFuture<'static, bool>>>,
+    /// When each node's direct connection last timed out.
+    timeouts: HashMap<NodeId, Instant>,
+    shunned_until: HashMap<NodeId, Instant>,
     surveyed: Option<Instant>,
     rng: fastrand::Rng,
 }
@@ -75,8 +82,15 @@ impl Detours {
         dialler: Dialler,
         accept: impl Fn(Socket) + Send + 'static,
     ) -> Arc<Detours> {
-        let (addresses, tests, surveyed) = Default::default();
-        let state = Mutex::new(State { addresses, tests, surveyed, rng: fastrand::Rng::with_seed(seed) });
+        let (addresses, tests, timeouts, shunned_until, surveyed) = Default::default();
+        let state = Mutex::new(State {
+            addresses,
+            tests,
+            timeouts,
+            shunned_until,
+            surveyed,
+            rng: fastrand::Rng::with_seed(seed),
+        });
         let detours = Arc::new(Detours { id: net.id(), net: net.downgrade(), dialler, state });
         let this = detours.clone();
         net.serve::<Knock>(|_, Knock, responder| responder.reply(&()));
@@ -98,8 +112,24 @@ impl Detours {
         self.state.lock().addresses.get(&node).cloned()
     }
 
-    /// Dials directly, and through a relay if the peer's machine does not answer.
+    pub fn note_timeout(&self, peer: NodeId) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if state.timeouts.insert(peer, now).is_some_and(|last| now < last + RELAPSE) {
+            state.shunned_until.insert(peer, now + SHUN_FOR);
+        }
+    }
+
+    fn is_shunned(&self, peer: NodeId) -> bool {
+        self.state.lock().shunned_until.get(&peer).is_some_and(|until| Instant::now() < *until)
+    }
+
+    /// Dials directly, and through a relay if the peer's machine does not answer, or the direct way is shunned.
     pub async fn dial(self: Arc<Self>, peer: NodeId) -> io::Result<Socket> {
+        if self.is_shunned(peer)
+            && let Ok(Some(socket)) = timeout(CONNECT_TIMEOUT, self.find(peer)).await
+        {
+            return Ok(socket);
+        }
         let address = self.address(peer);
         let mut direct = (self.dialler)(peer, address.clone());
         let early = timeout(LOOK_AFTER, &mut direct).await;
@@ -225,7 +255,8 @@ impl Detours {
         let mut since = None;
         loop {
             sleep(TEST_TIMEOUT).await;
-            since = self.test(peer).await.then(|| since.unwrap_or_else(Instant::now));
+            since =
+                (!self.is_shunned(peer) && self.test(peer).await).then(|| since.unwrap_or_else(Instant::now));
             let Some(since) = since else { continue };
             let has_streams = |link: LinkStats| link.lanes.iter().any(|lane| lane.streams > 0);
             if since.elapsed() >= SPARE_STREAMS || !self.link(peer).await.is_some_and(has_streams) {

@@ -2,7 +2,7 @@
 //!
 //! A frame is a little-endian `u16` length, a postcard [`Header`], and a payload that fills the rest.
 
-use lg_types::release::Versions;
+use lg_types::release::{Misfit, Versions};
 use lg_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ pub(crate) const MAX_PAYLOAD: usize = 16 << 10;
 pub(crate) enum Violation {
     #[error("the peer is not a Leasegrid node")]
     Magic,
+    #[error("{}", Misfit::OtherNeedsFullStop)]
+    FirstRelease,
     #[error("the peer sent {0}")]
     Frame(&'static str),
 }
@@ -38,7 +40,7 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    /// Every version keeps this size and layout, so that any two nodes can tell whether they fit.
+    /// Every release after 0.1.0 keeps this size and layout, so that any two nodes can tell whether they fit.
     pub const BYTES: usize = 40;
 
     pub fn encode(&self) -> [u8; Hello::BYTES] {
@@ -55,6 +57,8 @@ impl Hello {
     pub fn decode(bytes: &[u8; Hello::BYTES]) -> Result<Hello, Violation> {
         if bytes[..4] != MAGIC {
             return Err(Violation::Magic);
+        } else if matches!(bytes[4..6], [1 | 2, 0]) {
+            return Err(Violation::FirstRelease);
         }
         let versions = Versions { oldest: bytes[4], newest: bytes[5], active: bytes[39] };
         let (from, to, boot, cluster, dials, busy) =
@@ -168,4 +172,19 @@ pub(crate) fn read<'a>(input: &mut &'a [u8]) -> Result<Option<(Header, &'a [u8])
     let Some((frame, rest)) = whole else { return Ok(None) };
     *input = rest;
     postcard::take_from_bytes(frame).map(Some).map_err(|_| Violation::Frame("an unknown frame"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_release_is_known_by_its_greeting() {
+        for dials in [0_u64, 1, 77] {
+            let mut bytes = [0; Hello::BYTES];
+            postcard::to_slice(&(MAGIC, [2_u8, 0], NodeId(1), NodeId(7), u64::MAX, dials, true), &mut bytes)
+                .unwrap();
+            assert_eq!(Hello::decode(&bytes), Err(Violation::FirstRelease));
+        }
+    }
 }

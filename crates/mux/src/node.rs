@@ -227,6 +227,8 @@ impl Node {
             }
             Command::Serve { method, handler } => drop(self.shared.handlers.insert(method, handler)),
             Command::Chore(chore) => self.chores.push(chore),
+            // That is how the map says that it knows none.
+            Command::SetAddress { address, .. } if address.is_empty() => {}
             Command::SetAddress { node, address } => self.detours.set_address(node, address),
             Command::SetCluster(cluster) => self.set_cluster(cluster),
             Command::SetCredentials(credentials) => self.set_credentials(*credentials),

@@ -88,6 +88,10 @@ impl Fences {
         keys.chain(ranges.filter(|fence| fence.token != Token::default()))
     }
 
+    pub fn highest_token(&self) -> Token {
+        self.floor.below.max(self.indexed).max(self.recent.highest())
+    }
+
     pub fn prefetch(&self) {
         self.recent.prefetch();
     }

@@ -82,6 +82,8 @@ impl<'a> Shard<'a> {
     pub const NEXT_IS_SAVED: u8 = 4;
     /// The data is the whole record. The store cuts it down to its position once it knows the record to be saved.
     pub const WHOLE: u8 = 8;
+    /// The store does not cut it down, since one zone may have three of its six.
+    pub const STAYS_WHOLE: u8 = 16;
 
     pub fn is_whole(&self) -> bool {
         self.flags & Shard::WHOLE != 0

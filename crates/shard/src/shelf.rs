@@ -7,7 +7,7 @@
 
 use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, Epoch, HashMap, HashSet, TabletId, invariant};
+use lg_types::{BootId, Epoch, HashMap, HashSet, TabletId, Token, invariant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -132,6 +132,10 @@ impl Shelf {
 
     pub fn tablets(&self) -> Vec<TabletId> {
         self.tablets.keys().copied().collect()
+    }
+
+    pub fn highest_token(&self, tablet: TabletId) -> Token {
+        self.tablets.get(&tablet).map_or(Token::default(), |tablet| tablet.fences.highest_token())
     }
 
     fn is_open(&self, id: LogId) -> bool {

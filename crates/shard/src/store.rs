@@ -16,7 +16,7 @@ use lg_mux::{Net, Responder};
 use lg_threads::doorbell::{self, Doorbell};
 use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, Host, TabletId, invariant};
+use lg_types::{BootId, Host, TabletId, Timestamp, invariant};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -160,11 +160,16 @@ impl Store {
         net.serve::<Appends>(move |_, request, responder| store.receive(request, responder));
         let store = shared.clone();
         net.serve::<Confirm>(move |_, request, responder| responder.reply(&store.confirm(&request)));
-        let store = shared.clone();
+        let (store, host) = (shared.clone(), scrubber.host.clone());
         net.serve::<Seal>(move |_, seal, responder| {
-            let store = store.clone();
+            let (store, host) = (store.clone(), host.clone());
             tokio::spawn(async move {
-                let page = store.state().await.shelf.seal(&seal, &store.map.borrow());
+                let page = {
+                    let shelf = &mut store.state().await.shelf;
+                    // Should the log be lost with its ceiling, tokens go on above all clocks.
+                    let _ = host.clock.hear(Timestamp(shelf.highest_token(seal.log.tablet).0));
+                    shelf.seal(&seal, &store.map.borrow())
+                };
                 responder.reply(&page);
             });
         });

@@ -121,8 +121,11 @@ impl Chunk {
         let (mut kept, mut coded) = (Vec::with_capacity(self.shards.len() / 3), Coded::default());
         for shard in unpack::<Shard>(&self.shards).flatten() {
             let Some((data, _fences)) = shard.split() else { continue };
-            let bytes = if shard.is_whole() { coded.shard_of(data, shard.position.into()) } else { data };
-            pack(&Shard { flags: shard.flags & !Shard::WHOLE, bytes, ..shard }, &mut kept);
+            let (flags, bytes) = match shard.is_whole() && shard.flags & Shard::STAYS_WHOLE == 0 {
+                true => (shard.flags & !Shard::WHOLE, coded.shard_of(data, shard.position.into())),
+                false => (shard.flags, data),
+            };
+            pack(&Shard { flags, bytes, ..shard }, &mut kept);
         }
         kept.shrink_to_fit();
         self.shards = kept;

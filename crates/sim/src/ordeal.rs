@@ -226,19 +226,14 @@ pub fn was_prompt(
         // A snapshot takes hundreds of round trips, one after another.
         let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { STALL };
         let mut met = strikes.iter().filter(|at| ended >= **at && began < **at + WITHOUT_A_ZONE);
-        let is_excused = |at: &Duration| match op.kind {
-            Kind::Snapshot => ended < *at + WITHOUT_A_ZONE + limit,
-            _ => {
-                op.error().is_none_or(|error| error.state != SqlState::SYSTEM_ERROR)
-                    && ended < *at + WITHOUT_A_ZONE
-            }
+        let is_scan = op.kind == Kind::Snapshot;
+        let is_struck =
+            met.any(|at| ended < *at + WITHOUT_A_ZONE + if is_scan { limit } else { Duration::ZERO });
+        let is_failure = |state| {
+            state == SqlState::OUTCOME_UNKNOWN || state == SqlState::SYSTEM_ERROR && !(is_struck && is_scan)
         };
-        if met.any(is_excused) {
-            continue;
-        }
-        let is_failure = |state| [SqlState::SYSTEM_ERROR, SqlState::OUTCOME_UNKNOWN].contains(&state);
         let has_failed = began >= settled && op.error().is_some_and(|error| is_failure(error.state));
-        if has_failed || ended > began.max(settled) + limit {
+        if has_failed || !is_struck && ended > began.max(settled) + limit {
             return Err(format!("op {}, begun at {began:.1?}, ended as {:?}", op.id, op.ended));
         }
     }

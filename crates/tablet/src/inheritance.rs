@@ -24,6 +24,7 @@ pub struct Inheritance {
     pub rows: Rows,
     pub txns: Vec<TxnLeases>,
     pub loaders: Vec<TxnId>,
+    pub batches: Vec<(TxnId, Token)>,
     pub terms: Terms,
     pub snapshots: Snapshots,
     pub requests_per_second: f32,

@@ -155,7 +155,7 @@ impl Ledger {
         match entry {
             Entry::Checkpoint { ledger, .. } => *self = ledger.into_owned(),
             Entry::Segments { .. } | Entry::History(_) | Entry::Rows(_) => {}
-            Entry::Keep(..) | Entry::Forget(_) | Entry::Loaders(_) => {}
+            Entry::Keep(..) | Entry::Forget(_) | Entry::Loaders(_) | Entry::Batches(_) => {}
             Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
             Entry::Outcome(id, outcome) => self.remember(id, outcome),
             Entry::Write(batch) => return Some(self.commit(batch)),

@@ -20,7 +20,7 @@ use crate::snapshots::{Carried, Kept};
 const NEWEST: u8 = formats::TABLET_LOG.at(release::NEWEST);
 /// What the records are marked with that follow a log's first, which has the version that was active then.
 const VERSION: u8 = 4;
-/// The first version in which a prepare has all its modes, and a handover names its loaders.
+/// The first version in which a prepare has all its modes, and a handover names its loaders and batches.
 pub const EXACT_LEASES: u8 = 5;
 
 pub type Version = (Key, Timestamp, Option<Row>);
@@ -79,6 +79,8 @@ pub enum Entry<'a> {
     History(Arc<History>),
     /// Part of the handover before it: the transactions that have leased gaps.
     Loaders(Vec<TxnId>),
+    /// Likewise those that hold the rest of a batch, each with a token that the floor must not pass.
+    Batches(Vec<(TxnId, Token)>),
 }
 
 impl Entry<'_> {
@@ -156,6 +158,7 @@ pub struct Replayed {
     pub txns: Vec<TxnLeases>,
     pub is_handed_over: bool,
     pub loaders: Vec<TxnId>,
+    pub batches: Vec<(TxnId, Token)>,
     pub terms: Terms,
     pub kept: Kept,
     pub snapshots: Vec<Carried>,
@@ -207,6 +210,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))
                 }
                 Entry::Loaders(loaders) => state.loaders = std::mem::take(loaders),
+                Entry::Batches(batches) => state.batches = std::mem::take(batches),
                 Entry::Keep(at, term, manifest) => drop(state.kept.insert(*at, (*term, manifest.take()))),
                 Entry::Forget(at) => drop(state.kept.remove(at)),
                 _ => {}

@@ -90,7 +90,7 @@ pub struct Tablet {
     pub floor: Token,
     first_floor: Option<Token>,
     /// Transactions that hold the rest of a batch, each with a token under all that its parts will bring.
-    batches: Vec<(TxnId, Token)>,
+    pub batches: Vec<(TxnId, Token)>,
     /// See [`Locked::rekeyed`](crate::protocol::Locked::rekeyed). It is not logged, so a new owner assumes the worst.
     pub rekeyed: Timestamp,
     /// The undecided or unsaved writers that may change a row's key.
@@ -176,7 +176,7 @@ impl Tablet {
             expired: BTreeMap::new(),
             floor: Token::default(),
             first_floor: from.first_floor,
-            batches: Vec::new(),
+            batches: from.batches,
             issued_at: None,
             serving: false,
             last_tick: Instant::now(),
@@ -378,8 +378,9 @@ impl Tablet {
             terms: self.terms(&self.ledger),
             snapshots,
         });
-        if !self.loaders.is_empty() && self.host.active_version() >= EXACT_LEASES {
+        if self.host.active_version() >= EXACT_LEASES {
             self.log(Entry::Loaders(self.loading_txns()));
+            self.log(Entry::Batches(self.batches.clone()));
         }
     }
 
@@ -578,10 +579,10 @@ impl Tablet {
         cost
     }
 
-    /// Keeps the floor from passing `token` while `txn` lasts.
-    pub fn expect_more_parts(&mut self, txn: TxnId, token: Token) {
+    /// Keeps the floor where it is while `txn` lasts.
+    pub fn expect_more_parts(&mut self, txn: TxnId) {
         self.batches.retain(|&(other, _)| other != txn && self.locks.held_by(Holder::Txn(other)) > 0);
-        self.batches.push((txn, token.max(self.floor)));
+        self.batches.push((txn, self.floor));
     }
 
     /// Lets stores forget all fences but those of young and live leases.

@@ -378,6 +378,9 @@ impl<'a> Acquiring<'a> {
             Some(name) => self.hold_named(spans, name).await?,
             None => self.hold(spans, queued_since).await?,
         };
+        if spans.len() > PART {
+            self.announce_parts(holder.id, spans).await?;
+        }
         let leases = self.with_new_tokens(spans);
         self.unanswered = Some(Unanswered::Leases(holder.id, leases.clone()));
         let converted = self.convert(holder.id, &leases).await;
@@ -386,6 +389,12 @@ impl<'a> Acquiring<'a> {
         }
         // A span keeps its token if an earlier try's lease on it is still live.
         converted.map(|tokens| spans.iter().map(|span| tokens[span.start()]).collect())
+    }
+
+    /// Sends each tablet an empty part, after which its floor passes no token that is slow to arrive.
+    async fn announce_parts(&self, txn: TxnId, spans: &[Span]) -> Result<()> {
+        let empty = |_: &Leg<Span>| self.request(txn, Vec::new(), AT_ONCE);
+        self.session.gateway.each(self.route(), spans, empty).await.map(drop)
     }
 
     /// With `was_at_once`, the owner chose the token, and must be asked for it first.

@@ -202,13 +202,27 @@ impl MapCopy {
             .chain(others)
             .filter(|node| map.state(**node).is_live())
             .take(GROUP_SIZE.max(members.len()));
+        self.is_saved_by(nodes.copied().collect(), MIN_NODES, Mark::of(&map)).await
+    }
+
+    /// Succeeds once `enough` nodes have saved the cached map, or all that can.
+    pub async fn spread(&self, enough: usize) -> Result<(), ControlUnavailable> {
+        let map = self.feed.map();
+        let nodes = Vec::from_iter(
+            map.nodes.keys().copied().filter(|node| map.state(*node).can_save()).take(enough.max(GROUP_SIZE)),
+        );
+        let enough = enough.min(nodes.len());
+        self.is_saved_by(nodes, enough, Mark::of(&map)).await.then_some(()).ok_or(ControlUnavailable)
+    }
+
+    async fn is_saved_by(&self, nodes: Vec<NodeId>, enough: usize, mark: Mark) -> bool {
         let ask = |node: &NodeId| match self.host.active_version() {
-            REHEARSAL => self.net.call(*node, Lane::Commit, &RehearsedSave(Mark::of(&map))),
-            _ => self.net.call(*node, Lane::Commit, &Save(Mark::of(&map))),
+            REHEARSAL => self.net.call(*node, Lane::Commit, &RehearsedSave(mark)),
+            _ => self.net.call(*node, Lane::Commit, &Save(mark)),
         };
-        let (mut answers, mut done, mut full) = (FuturesUnordered::from_iter(nodes.map(ask)), 0, 0);
+        let (mut answers, mut done, mut full) = (FuturesUnordered::from_iter(nodes.iter().map(ask)), 0, 0);
         let count = async {
-            while done < MIN_NODES
+            while done < enough
                 && let Some(answer) = answers.next().await
             {
                 done += usize::from(matches!(answer, Ok(Saving::Done)));
@@ -217,7 +231,7 @@ impl MapCopy {
         };
         self.patience.wait(count).await;
         // Only an open tablet can be dropped, which is what makes room. A search counts the full ones as missing.
-        done + full >= MIN_NODES
+        done + full >= enough
     }
 }
 

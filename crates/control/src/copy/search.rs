@@ -85,7 +85,7 @@ impl MapCopy {
     }
 
     /// Asks `contacts`, whose addresses are known, and the nodes of `own` and of each later map that it finds.
-    pub async fn search(&self, own: Arc<ClusterMap>, contacts: Vec<NodeId>) -> Found {
+    pub async fn search(&self, own: Arc<ClusterMap>, contacts: Vec<NodeId>, is_relocating: bool) -> Found {
         let (mut map, mut answers) = (own.clone(), BTreeMap::new());
         let mut unasked = BTreeSet::from_iter(contacts.iter().copied().filter(|_| own.nodes.is_empty()));
         loop {
@@ -94,7 +94,7 @@ impl MapCopy {
                 if answers.get(&node.id).is_none_or(Option::is_none) && unasked.insert(node.id) {
                     let is_known =
                         contacts.contains(&node.id) || self.feed.map().nodes.contains_key(&node.id);
-                    if !is_known {
+                    if !is_known && !is_relocating {
                         self.net.set_address(node.id, &node.peer_addr);
                     }
                 }

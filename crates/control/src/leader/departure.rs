@@ -14,11 +14,10 @@ use std::time::Duration;
 
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::census::Census;
 use super::{Event, Leader};
-use crate::GROUP_SIZE;
 use crate::protocol::Recency;
 use crate::unsettled::Unsettled;
 
@@ -29,7 +28,6 @@ const REST_PER_NODE: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub struct Departures {
     proofs: BTreeMap<NodeId, Proof>,
-    down_since: BTreeMap<NodeId, Instant>,
     /// Removed nodes that have started again, and wait to hear whether their shards are wanted.
     returned: BTreeSet<NodeId>,
 }
@@ -101,20 +99,12 @@ impl Departures {
     }
 
     /// Keeps a proof for each node that should have one, and returns those that are to go once it is done.
-    fn review(&mut self, map: &ClusterMap, remove_after: Duration, now: Instant) -> Vec<Arc<NodeInfo>> {
-        let in_state = |state| map.nodes.values().filter(move |node| node.state == state);
-        let (up, down) = (in_state(NodeState::Up).count(), in_state(NodeState::Down).count());
-        // Many away at once looks like an outage that will end, and a small cluster has nowhere to rebuild.
-        // Such time does not count, or the last to return from an outage would be removed.
-        let counts = up >= GROUP_SIZE && down <= (up / 20).max(2);
-        let since = |node: &Arc<NodeInfo>| (node.id, self.down_since.get(&node.id).copied().unwrap_or(now));
-        let is_counted = |node: &&Arc<NodeInfo>| counts && !map.placement.maintenance.contains_key(&node.id);
-        self.down_since = in_state(NodeState::Down).filter(is_counted).map(since).collect();
+    fn review(&mut self, map: &ClusterMap, overdue: &BTreeSet<NodeId>) -> Vec<Arc<NodeInfo>> {
         self.returned.retain(|node| map.state(*node) == NodeState::Removed);
 
         let is_due = |node: &NodeInfo| {
             node.state != NodeState::Removed && node.plan == NodePlan::Leave && !map.takes_shards(node)
-                || self.down_since.get(&node.id).is_some_and(|since| now - *since >= remove_after)
+                || overdue.contains(&node.id)
         };
         let is_draining = |node: &NodeInfo| node.plan == NodePlan::Drain && !node.state.is_written_off();
         let needs_proof =
@@ -134,7 +124,8 @@ impl Leader {
         loop {
             sleep(REVIEW_EVERY).await;
             let map = self.feed.map();
-            let due = self.departures.lock().review(&map, self.config.remove_after, Instant::now());
+            let overdue = self.absences.longer_than(self.config.remove_after, &map);
+            let due = self.departures.lock().review(&map, &overdue);
             for node in due {
                 if self.departures.lock().finding(&node) == Finding::Free {
                     let _ = self.events.send(Event::Free(node)).await;

@@ -13,6 +13,8 @@ use crate::raft::VOTERS;
 /// Past this many nodes without a zone, they are only counted.
 const MOST_LISTED: usize = 20;
 
+const KINDS: [&str; 3] = ["logs", "segments", "voters"];
+
 /// What a log would suffer, least first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Harm {
@@ -26,26 +28,72 @@ pub fn notes(census: &Census) -> impl Iterator<Item = String> {
     (!census.map.zones.is_empty()).then(|| zones(census)).flatten().into_iter().chain(machines(census))
 }
 
-/// What has yet to be spread over the zones. An operator waits for health before working on the next one.
+/// What has yet to be spread. An operator waits for health before working on the next zone or machine.
 pub fn problems(census: &Census) -> Vec<String> {
-    let map = &census.map;
-    if !map.is_zoned() {
-        return Vec::new();
+    let ring = Ring::new(&census.map);
+    let by_zones = if census.map.is_zoned() { crowded_in_zones(census, &ring) } else { [false; 3] };
+    let problem = |((kind, in_zones), on_machines): ((_, bool), bool)| {
+        let domains = in_zones.then_some("zones").or(on_machines.then_some("machines"))?;
+        Some(format!("some {kind} have yet to be spread over the {domains}"))
+    };
+    KINDS.into_iter().zip(by_zones).zip(crowded_on_machines(census, &ring)).filter_map(problem).collect()
+}
+
+/// For each of [`KINDS`], whether it would bear the loss of fewer machines than the nodes that are up allow.
+fn crowded_on_machines(census: &Census, ring: &Ring) -> [bool; 3] {
+    let (map, mut fresh) = (&census.map, BTreeMap::new());
+    let mut most_borne = |owner| {
+        *fresh
+            .entry(owner)
+            .or_insert_with(|| machines_borne(map, &LogRef::new(Epoch(0), &ring.group(owner), map)))
+    };
+    let mut logs = map.tablets().filter_map(|tablet| Some((tablet.owner.node, tablet.log.as_ref()?)));
+    let could_spread =
+        |count, crowding: usize| (1..crowding.min(TRIO)).any(|each| has_room(map, count, each));
+    [
+        logs.any(|(owner, log)| machines_borne(map, log) < most_borne(owner)),
+        could_spread(MIN_NODES, crowding(census)),
+        could_spread(VOTERS, ring.crowding(&map.voters)),
+    ]
+}
+
+/// Whether `count` nodes are up with only `each` on a machine, once they lie as evenly as can be over the zones.
+fn has_room(map: &ClusterMap, count: usize, each: usize) -> bool {
+    let (mut machines, is_zoned) = (BTreeMap::new(), map.is_zoned());
+    for node in map.nodes.values().filter(|node| node.state == NodeState::Up) {
+        machines.entry(&node.machine).or_insert((map.zone(node.id).filter(|_| is_zoned), 0)).1 += 1;
     }
-    let (ring, mut fresh) = (Ring::new(map), BTreeMap::new());
+    let room = |to_a_zone: usize, each: usize| -> usize {
+        let mut zones = BTreeMap::<_, usize>::new();
+        machines.values().for_each(|&(zone, up)| *zones.entry(zone).or_default() += each.min(up));
+        zones.into_values().map(|room| room.min(to_a_zone)).sum()
+    };
+    let to_a_zone = (ZONE_SHARDS..=count).find(|&to_a_zone| room(to_a_zone, count) >= count);
+    to_a_zone.is_some_and(|to_a_zone| room(to_a_zone, each) >= count)
+}
+
+/// How many machines `log` can do without, whichever they are.
+fn machines_borne(map: &ClusterMap, log: &LogRef) -> usize {
+    let machines = Vec::from_iter(log.members.iter().map(|member| &map.nodes[&member.node].machine));
+    let seats =
+        |machine| machines.iter().enumerate().filter(move |(_, own)| *own == machine).map(|(seat, _)| seat);
+    let bears_one = machines.iter().all(|machine| log.trios.can_do_without(seats(machine)));
+    usize::from(bears_one) + usize::from(machines.iter().all(|machine| seats(machine).count() == 1))
+}
+
+fn crowded_in_zones(census: &Census, ring: &Ring) -> [bool; 3] {
+    let (map, mut fresh) = (&census.map, BTreeMap::new());
     let mut least_harm = |owner| {
         *fresh.entry(owner).or_insert_with(|| worst(map, &LogRef::new(Epoch(0), &ring.group(owner), map)).0)
     };
     let mut logs = map.tablets().filter_map(|tablet| Some((tablet.owner.node, tablet.log.as_ref()?)));
     let up = by_zone(map, map.nodes.keys().filter(|node| map.state(**node) == NodeState::Up));
     let room: usize = up.values().map(|up| ZONE_SHARDS.min(*up)).sum();
-    let kinds = [
-        ("logs", logs.any(|(owner, log)| worst(map, log).0 > least_harm(owner))),
-        ("segments", room >= MIN_NODES && zone_crowding(census) > ZONE_SHARDS),
-        ("voters", room >= VOTERS && ring.zone_crowding(&map.voters) > VOTERS / 2),
-    ];
-    let behind = kinds.into_iter().filter(|(_, is_behind)| *is_behind);
-    behind.map(|(kind, _)| format!("some {kind} have yet to be spread over the zones")).collect()
+    [
+        logs.any(|(owner, log)| worst(map, log).0 > least_harm(owner)),
+        room >= MIN_NODES && zone_crowding(census) > ZONE_SHARDS,
+        room >= VOTERS && ring.zone_crowding(&map.voters) > VOTERS / 2,
+    ]
 }
 
 fn by_zone<'a>(map: &'a ClusterMap, nodes: impl Iterator<Item = &'a NodeId>) -> BTreeMap<&'a str, usize> {
@@ -78,6 +126,10 @@ fn worst<'a>(map: &'a ClusterMap, log: &LogRef) -> (Harm, &'a str) {
     };
     let zones = BTreeSet::from_iter(log.members.iter().filter_map(|member| map.zone(member.node)));
     zones.into_iter().map(harm).max().unwrap_or((Harm::None, ""))
+}
+
+fn crowding(census: &Census) -> usize {
+    census.map.tablets().filter_map(|tablet| Some(census.report(tablet)?.crowding)).max().unwrap_or(0)
 }
 
 fn zone_crowding(census: &Census) -> usize {
@@ -125,15 +177,12 @@ fn zones(census: &Census) -> Option<String> {
 
 fn machines(census: &Census) -> Option<String> {
     let (map, ring) = (&census.map, Ring::new(&census.map));
-    let shards = |group: &Vec<NodeId>| {
-        let (log, machine) = (LogRef::new(Epoch(0), group, map), |node| &map.nodes[&node].machine);
-        let is_spared = |node: &NodeId| log.can_do_without(|member| machine(member.node) == machine(*node));
-        ring.crowding(group).min(if group.iter().all(is_spared) { 2 } else { usize::MAX })
+    let shards = |log: &LogRef| match machines_borne(map, log) {
+        0 => ring.crowding(&Vec::from_iter(log.members.iter().map(|member| member.node))),
+        borne => TRIO - borne,
     };
-    let groups: BTreeSet<_> = map.tablets().map(|tablet| &tablet.group).collect();
-    let groups = groups.into_iter().map(shards).max().unwrap_or(0);
-    let segments =
-        map.tablets().filter_map(|tablet| Some(census.report(tablet)?.crowding)).max().unwrap_or(0);
+    let groups = map.tablets().flat_map(|tablet| &tablet.log).map(shards).max().unwrap_or(0);
+    let segments = crowding(census);
     let voters = ring.crowding(&map.voters);
     Some(if groups > 2 {
         format!("losing one machine could lose data: {groups} stores of one group share a machine")

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_shard::coding::PARITY;
-use lg_types::cluster::{ClusterMap, Era};
+use lg_types::cluster::{ClusterMap, Era, NodeInfo};
 use lg_types::list;
 use tokio::time::{Instant, sleep};
 
 use super::{Leader, term};
-use crate::delta::Delta;
+use crate::delta::{Delta, Edit};
 use crate::history;
 use crate::raft::voters_of;
 
@@ -53,13 +53,24 @@ impl Leader {
             // Six nodes have each change. Three may have old disks, so all but two must be heard to notice that.
             let is_early = found.away.len() > PARITY && began.elapsed() < STRAGGLERS;
             let era = Some(Era { id, after: base });
-            return (!is_outdated && !is_early).then_some(Delta { base, edits: Vec::new(), era });
+            return (!is_outdated && !is_early).then(|| Delta { base, edits: self.relocation(&map), era });
         };
         if !found.awaited().is_empty() {
             tracing::warn!("waiting for nodes {}, which may have a later map", list(found.awaited()));
             return None;
         }
         let after = leap.max(history::past(found.map.version));
-        Some(Delta::going_on_from(&found.map, base, Era { id, after }))
+        let mut map = ClusterMap::clone(&found.map);
+        self.relocation(&map).iter().for_each(|edit| edit.apply(&mut map));
+        Some(Delta::going_on_from(&map, base, Era { id, after }))
+    }
+
+    /// Forgets every address, if the cluster may be a copy. Each node brings its own when it joins.
+    fn relocation(&self, map: &ClusterMap) -> Vec<Edit> {
+        let forget = |node: &Arc<NodeInfo>| {
+            let (peer_addr, sql_addr, http_addr) = Default::default();
+            Edit::Node(Arc::new(NodeInfo { peer_addr, sql_addr, http_addr, ..NodeInfo::clone(node) }))
+        };
+        map.nodes.values().filter(|_| self.voter.is_relocating()).map(forget).collect()
     }
 }

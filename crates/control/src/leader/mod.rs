@@ -3,6 +3,7 @@
 //! One loop owns the planner. It takes every request that has queued, commits their one delta, spreads
 //! it and answers. Balancing, health checks and changes of voters are slow, and run beside it.
 
+mod absence;
 mod balance;
 mod census;
 mod court;
@@ -28,6 +29,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use self::absence::Absences;
 use crate::Config;
 use crate::delta::{Delta, Edit};
 use crate::feed::Feed;
@@ -65,6 +67,7 @@ struct Leader {
     events: mpsc::Sender<Event>,
     accounts: Mutex<balance::Accounts>,
     busy_tablet_split: Notify,
+    absences: Arc<Absences>,
     departures: Mutex<departure::Departures>,
     ledger: Mutex<Ledger>,
     slowness: Mutex<slowness::Slowness>,
@@ -72,8 +75,20 @@ struct Leader {
     time_is_asked: Notify,
 }
 
-/// Serves requests for the leader: by leading when Raft says so, and otherwise by passing them on.
 pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, config: Config) {
+    let absences = Arc::<Absences>::default();
+    tokio::join!(biased; absences.count(&feed), serve(host, net, feed.clone(), voter, config, &absences));
+}
+
+/// Serves requests for the leader: by leading when Raft says so, and otherwise by passing them on.
+async fn serve(
+    host: Arc<Host>,
+    net: Net,
+    feed: Arc<Feed>,
+    voter: Arc<Voter>,
+    config: Config,
+    absences: &Arc<Absences>,
+) {
     let inbox = Arc::new(Mutex::new(None::<mpsc::Sender<Event>>));
     let (leading, relay, reigns) = (inbox.clone(), net.clone(), feed.clone());
     net.serve::<Ask>(move |_, ask, responder| {
@@ -117,6 +132,7 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
             events,
             accounts,
             busy_tablet_split: Notify::new(),
+            absences: absences.clone(),
             departures,
             ledger: Mutex::default(),
             slowness: Mutex::default(),

@@ -333,12 +333,16 @@ impl Term {
             }
             return;
         }
-        let Joiner { node, release, zone } = joiner;
+        let Joiner { node, release, mut zone } = joiner;
         let (id, map) = (node.id, self.planner.map());
         // It would end the placement by zones.
-        if zone.is_none() && !map.nodes.contains_key(&id) && !map.tables.is_empty() && map.is_zoned() {
-            let reason = "every node of this cluster has a zone; give this one its own with --zone";
-            return self.waiting.push((responder, Answer::Refused(reason.into())));
+        if zone.is_none() && !map.tables.is_empty() && map.is_zoned() {
+            let has_stayed = map.nodes.get(&id).is_some_and(|known| known.machine == node.machine);
+            zone = map.zones.get(&id).filter(|_| has_stayed).cloned();
+            if zone.is_none() {
+                let reason = "every node of this cluster has a zone; give this one its own with --zone";
+                return self.waiting.push((responder, Answer::Refused(reason.into())));
+            }
         }
         if let Err(misfit) = releases::may_join(&release, map.active) {
             tracing::warn!("node {id} cannot join with release {}", release.name);
@@ -356,7 +360,9 @@ impl Term {
                 return;
             }
             // A node at a new address has to wait for its old self to be declared down.
-            Some(known) if known.state.is_live() && known.peer_addr != node.peer_addr => {
+            Some(known)
+                if known.state.is_live() && !["", &node.peer_addr].contains(&known.peer_addr.as_str()) =>
+            {
                 tracing::warn!(
                     "{} asks to join as node {id}, which is up at {}",
                     node.peer_addr,

@@ -68,6 +68,12 @@ impl Voter {
         let (applied, marks, seen) = (self.machine.map(), self.marks(), self.feed.seen());
         // A founder admits nobody until the other voters have the log, so their floors must come from polling.
         let leading = self.is_followed() && applied.version > 0;
+        let (is_relocating, latest) = (self.is_relocating(), self.copy.latest());
+        // A voter keeps its address in the log however often it moves.
+        let current = |(node, saved): (NodeId, String)| {
+            (node, latest.nodes.get(&node).map_or(saved, |known| known.peer_addr.clone()))
+        };
+        let shown = |(node, address)| (node, if is_relocating { String::new() } else { address });
         self.journal.read(|saved| {
             let in_log = saved.entries.values().rev().find_map(|entry| match &entry.payload {
                 EntryPayload::Membership(membership)
@@ -90,10 +96,10 @@ impl Voter {
                 cluster: self.feed.identity.get(),
                 marks,
                 reached: Floor { vote: saved.vote, last: saved.last() },
-                voters: voters.collect(),
+                voters: voters.map(current).map(shown).collect(),
                 history,
                 seen,
-                contacts: saved.contacts.clone(),
+                contacts: saved.contacts.clone().into_iter().map(shown).collect(),
                 leading,
                 written_off: states
                     .into_iter()

@@ -11,6 +11,7 @@ mod journal;
 mod network;
 mod recovery;
 mod refound;
+mod relocation;
 mod storage;
 mod twin;
 
@@ -78,6 +79,7 @@ pub struct Voter {
     pub shards: OnceLock<Shards>,
     seeds: Addresses,
     address: String,
+    has_relocated: bool,
     floor: Mutex<Option<Floor>>,
     starting: OnceCell<Raft>,
     started: watch::Sender<Option<Raft>>,
@@ -103,6 +105,7 @@ impl Voter {
         feed.recall(if copied.version > seen.version { copied } else { seen });
         let machine = Machine::open(host.clone(), journal.clone(), feed.clone())?;
         let voter = Arc::new(Voter {
+            has_relocated: relocation::has_relocated(host.node, config, &copy.latest()),
             host,
             net,
             feed,
@@ -120,7 +123,7 @@ impl Voter {
             recovery: Mutex::default(),
         });
         let remembered = voter.journal.read(|saved| saved.contacts.clone());
-        for (node, address) in remembered.iter().chain(&config.seeds) {
+        for (node, address) in remembered.iter().filter(|_| !voter.has_relocated).chain(&config.seeds) {
             voter.net.set_address(*node, address);
         }
         network::serve(&voter);
@@ -142,6 +145,11 @@ impl Voter {
         if let Some(raft) = self.started.borrow().clone() {
             tokio::spawn(async move { raft.shutdown().await });
         }
+    }
+
+    /// Whether the addresses on its disk may be those of the cluster that it was copied from.
+    pub fn is_relocating(&self) -> bool {
+        self.has_relocated && self.feed.version() == 0
     }
 
     /// Nodes that are likely to know the leader.

@@ -119,7 +119,7 @@ impl Voter {
 
     /// The latest map that descends from `own`, among the copies of all nodes.
     pub async fn find_copy(&self, own: Arc<ClusterMap>) -> Found {
-        let mut found = self.copy.search(own, self.contacts()).await;
+        let mut found = self.copy.search(own, self.contacts(), self.is_relocating()).await;
         found.give_up_on(&self.recovery.lock().verdicts.given_up);
         found
     }

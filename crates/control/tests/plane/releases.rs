@@ -136,3 +136,15 @@ async fn a_new_cluster_starts_at_the_newest_version_that_all_its_founders_speak(
         assert_eq!(cluster.map().active, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_node_forgets_finalize_in_a_power_cut_right_after_it() {
+    let mut cluster = Cluster::start(8).await;
+    restart(&mut cluster, 1..=8, &Release::rehearsal()).await;
+    cluster.plane(1).pause_balancing(true).await.unwrap();
+    cluster.plane(1).finalize().await.unwrap();
+    (1..=8).for_each(|node| cluster.kill(node));
+    for node in 1..=8 {
+        assert!(cluster.boot_on(node, Release::own()).await.unwrap_err().to_string().starts_with(OUTDATED));
+    }
+}

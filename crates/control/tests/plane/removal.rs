@@ -250,3 +250,13 @@ async fn even_a_short_spell_in_which_a_node_was_needed_renews_its_entry() {
     [NodeState::Down, NodeState::Up].into_iter().for_each(|state| cluster.set_state(NodeId(1), state));
     assert!(!Arc::ptr_eq(&before, &cluster.map().nodes[&NodeId(7)]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_goes_on_counting_a_nodes_absence() {
+    let mut cluster = Cluster::start(12).await;
+    cluster.kill(7);
+    sleep(ms(100_000)).await;
+    let leader = cluster.leader().await;
+    cluster.kill(leader);
+    assert!(cluster.until("removal", removed(7)).await < ms(40_000));
+}

@@ -140,3 +140,57 @@ async fn a_zone_gets_its_vote_back_once_its_disks_have_room_and_not_before() {
     cluster.disks[&8].set_full(false);
     assert!(cluster.until("its vote", |map| map.voters.contains(&NodeId(8))).await < ms(15_000));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_healthy_only_once_it_has_spread_to_a_machine_that_returned() {
+    let mut cluster = Cluster::start_on(12, 3, 1).await;
+    cluster.create_tables(100..=120).await;
+    let most = |nodes: Vec<NodeId>| {
+        (0..3).map(|machine| nodes.iter().filter(|node| node.0 % 3 == machine).count()).max()
+    };
+    let lies = |map: &ClusterMap, stores, voters| {
+        map.tablets().all(|tablet| most(tablet.log_stores().collect()) == Some(stores))
+            && most(map.voters.clone()) == Some(voters)
+    };
+    [2, 5, 8, 11].into_iter().for_each(|node| cluster.kill(node));
+    cluster.until("two machines", |map| lies(map, 4, 3)).await;
+    healthy(&cluster).await;
+    for node in [2, 5, 8, 11] {
+        cluster.boot(node).await;
+    }
+    healthy(&cluster).await;
+    assert!(lies(&cluster.map(), 3, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_segment_is_a_problem_only_if_the_machines_allow_for_better() {
+    for (machines, crowding, is_problem) in
+        [(1, 6, false), (2, 4, false), (3, 2, false), (3, 3, true), (5, 2, false), (8, 2, true)]
+    {
+        let cluster = Cluster::start_on(9, machines, 1).await;
+        healthy(&cluster).await;
+        let tablet = cluster.map().tablets().next().unwrap().id;
+        cluster.reports.lock().entry(tablet).or_default().crowding = crowding;
+        sleep(ms(3000)).await;
+        let problem = is_problem.then_some("some segments have yet to be spread over the machines");
+        assert_eq!(
+            cluster.plane(1).health().await.unwrap().problems,
+            problem.as_slice(),
+            "{machines} machines"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_restarts_without_its_zone_does_not_turn_zones_off() {
+    let mut cluster = start_in("aaabbbccc").await;
+    cluster.zones = "";
+    cluster.kill(9);
+    cluster.boot(9).await;
+    cluster.entered(9).await;
+    assert_eq!(cluster.map().zone(NodeId(9)), Some("c"));
+    cluster.kill(9);
+    cluster.machines = 2;
+    cluster.boot(9).await;
+    assert!(matches!(cluster.exit_of(9).await, Exit::Failed(why) if why.contains("--zone")));
+}

@@ -160,7 +160,13 @@ impl NodeArgs {
             self.query_memory_mib.or(file.query_memory_mib),
         )?;
 
-        let machine = self.machine.or(file.machine).unwrap_or_else(host_name);
+        let machine = match self.machine {
+            // The image sets it so, since a container's host name is not its machine's.
+            Some(name) if name.is_empty() => file.machine.context(
+                "set --machine or LEASEGRID_MACHINE to the name of the real machine that this node runs on",
+            )?,
+            name => name.or(file.machine).unwrap_or_else(host_name),
+        };
         ensure!((1..=255).contains(&machine.len()), "--machine must be from 1 to 255 bytes long");
         let zone = self.zone.or(file.zone);
         ensure!(

@@ -22,7 +22,7 @@ const REMOVED: &str = "removed";
 pub struct Identity {
     format: u32,
     pub id: u16,
-    /// The secrets' fingerprint at the last start. Control has the cluster's lasting id.
+    /// The secrets' fingerprint at the first start, which 0.3.0 and earlier check. Control has the cluster's lasting id.
     cluster: String,
     pub http_addr: String,
     pub secrets: PathBuf,
@@ -36,6 +36,34 @@ impl Identity {
         let unchecked = fs::read(&path).ok().and_then(|bytes| toml::from_slice::<Identity>(&bytes).ok());
         ensure!(!unchecked.is_some_and(|found| found.is_damaged()), Damaged(path));
         read_versioned(&path, FORMAT)
+    }
+
+    /// The file changes only with the node's settings, so that the program which ran last can still come back.
+    fn save(mut self, dir: &Path) -> Result<()> {
+        let old = match Identity::read(dir) {
+            // Nothing rests on this file, so damage to it must not keep the node down.
+            Err(error) if error.is::<Damaged>() => None,
+            result => result?,
+        };
+        if let Some(old) = old {
+            ensure!(
+                old.id == self.id,
+                "{} holds the data of node {}, not of node {}",
+                dir.display(),
+                old.id,
+                self.id
+            );
+            self.cluster.clone_from(&old.cluster);
+            if self == (Identity { checksum: None, ..old }) {
+                return Ok(());
+            }
+        }
+        if let Err(error) = write_private(&dir.join(FILE), &toml::to_string(&self.sealed())?) {
+            // A node with a full disk must start, so that tables can be dropped. Its next start tries again.
+            ensure!(dir.join(FILE).exists(), error);
+            tracing::warn!("{error:#}; going on with the old file");
+        }
+        Ok(())
     }
 
     fn sealed(self) -> Identity {
@@ -70,25 +98,7 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
     let (id, cluster, http_addr) =
         (config.id.0, secrets.fingerprint(), config.services.control.http_addr.clone());
     let secrets = config.secrets.clone();
-    let identity = Identity { format: FORMAT, id, cluster, http_addr, secrets, checksum: None }.sealed();
-    let old = match Identity::read(dir) {
-        // Nothing rests on this file, so damage to it must not keep the node down.
-        Err(error) if error.is::<Damaged>() => None,
-        result => result?,
-    };
-    if let Some(old) = &old {
-        ensure!(old.id == id, "{} holds the data of node {}, not of node {id}", dir.display(), old.id);
-        if old.cluster != identity.cluster {
-            tracing::info!("the secrets may have changed since this node last started");
-        }
-    }
-    if old.as_ref() != Some(&identity)
-        && let Err(error) = write_private(&dir.join(FILE), &toml::to_string(&identity)?)
-    {
-        // A node with a full disk must start, so that tables can be dropped. Its next start tries again.
-        ensure!(dir.join(FILE).exists(), error);
-        tracing::warn!("{error:#}; going on with the old file");
-    }
+    Identity { format: FORMAT, id, cluster, http_addr, secrets, checksum: None }.save(dir)?;
     if was_removed(dir) {
         fs::remove_file(dir.join(REMOVED))?;
     }
@@ -128,6 +138,16 @@ pub fn read_versioned<T: serde::de::DeserializeOwned>(path: &Path, format: u32) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_start_with_the_same_settings_leaves_an_older_programs_file_alone() {
+        let (dir, (http_addr, secrets)) = (tempfile::tempdir().unwrap(), Default::default());
+        let old =
+            Identity { format: FORMAT, id: 3, cluster: "old".into(), http_addr, secrets, checksum: None };
+        fs::write(dir.path().join(FILE), toml::to_string(&old).unwrap()).unwrap();
+        Identity { cluster: "new".into(), ..old.clone() }.save(dir.path()).unwrap();
+        assert!(Identity::read(dir.path()).unwrap() == Some(old));
+    }
 
     #[test]
     fn no_flipped_bit_passes_for_another_identity_or_version() {

@@ -70,7 +70,8 @@ fn abort_on_panic() {
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         let runs_queries = matches!(std::thread::current().name(), Some("prompt" | "background" | "reserve"));
-        if lg_types::invariant::is_broken() || !(runs_queries || lg_sql::in_connection()) {
+        let is_caught = runs_queries || lg_sql::in_connection() || lg_types::invariant::is_contained();
+        if lg_types::invariant::is_broken() || !is_caught {
             std::process::abort();
         }
     }));

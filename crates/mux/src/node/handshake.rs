@@ -8,7 +8,7 @@ use std::io;
 use std::task::Poll;
 use std::time::Duration;
 
-use lg_types::release::Versions;
+use lg_types::release::{Misfit, Versions};
 use lg_types::{ClusterId, NodeId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -150,6 +150,7 @@ impl Node {
         };
         let Some((greeting, mut frames)) = input.split_first_chunk() else { return connection.keep(input) };
         match Hello::decode(greeting) {
+            Err(Violation::FirstRelease) => self.refuse_misfit(id, Misfit::OtherNeedsFullStop),
             Err(violation) => self.disconnect(id, io::Error::other(violation)),
             Ok(Hello { cluster: Some(other), .. }) if self.cluster.is_some_and(|own| own != other) => {
                 let message = format!("a node of another cluster, {other}, has its address");
@@ -163,10 +164,7 @@ impl Node {
                 self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, message));
             }
             Ok(hello) if let Err(misfit) = self.versions.check(hello.versions) => {
-                if self.misfits.insert(id, misfit) != Some(misfit) {
-                    tracing::warn!("node {id} counts as down: {misfit}");
-                }
-                self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, misfit));
+                self.refuse_misfit(id, misfit)
             }
             Ok(hello) if hello.busy => {
                 // The peer's own dial should arrive during the pause.
@@ -189,6 +187,13 @@ impl Node {
                 }
             }
         }
+    }
+
+    fn refuse_misfit(&mut self, id: NodeId, misfit: Misfit) {
+        if self.misfits.insert(id, misfit) != Some(misfit) {
+            tracing::warn!("node {id} counts as down: {misfit}");
+        }
+        self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, misfit));
     }
 
     fn open(&mut self, id: NodeId, connection: Connection, hello: Hello) {
@@ -262,7 +267,7 @@ impl Node {
 
     /// Ends a peer's connection or dial.
     pub(super) fn disconnect(&mut self, id: NodeId, error: io::Error) {
-        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, TimedOut, UnexpectedEof};
         let Some(mut peer) = self.peers.remove(&id) else { return };
         if matches!(peer.link.state.closing, Closing::Offered | Closing::Agreed) {
             // Whatever was queued since the offer goes on a new connection.
@@ -274,6 +279,9 @@ impl Node {
                 self.peers.insert(id, peer);
             }
         } else if peer.phase.breaks() {
+            if error.kind() == TimedOut && matches!(peer.phase, Phase::Open { .. }) {
+                self.detours.note_timeout(id);
+            }
             peer.link.fail(NetError::Broken, &mut self.shared);
             self.announce(id, PeerChange::Dropped);
             if id != self.id {

@@ -34,6 +34,10 @@ impl Recent {
         self.keys.iter().map(|(key, token)| (key, token))
     }
 
+    pub fn highest(&self) -> Token {
+        self.groups.last().map_or(Token::default(), |last| last.highest)
+    }
+
     pub fn prefetch(&self) {
         Lines::of(&self.groups[self.groups.len().saturating_sub(3)..]).prefetch();
         Lines::after(&self.keys, 2).prefetch();

@@ -111,13 +111,13 @@ impl Run {
             let (hung, _) = zones.part(left[0]);
             hung.iter().take(2).for_each(|&id| self.cluster.disk(id).set_stalled(true));
             let len = self.rng.usize(..24_000);
-            self.write(len);
+            (0..4).for_each(|_| _ = self.write(len));
             sleep(SECOND).await;
         }
         if self.rng.bool() {
             self.write_stale().await;
         }
-        let (acknowledged, is_sound) = (self.saved(), self.owned.progress.borrow().health == Health::Sound);
+        let acknowledged = self.saved();
         let (is_wiped, is_everywhere) = (self.rng.u8(..3) == 0, self.rng.u8(..3) == 0);
         let is_down = |id: &u16| is_everywhere || *id == OWNER || zone.contains(id) || old.contains(id);
         for id in self.cut_power(is_down) {
@@ -130,7 +130,7 @@ impl Run {
             }
         }
         self.perhaps_rezone(&mut zones);
-        let must_finish = zones.is_fit && is_sound && old.is_empty();
+        let must_finish = zones.is_fit && old.is_empty();
         self.count("zones_survived", usize::from(must_finish));
         self.recover(left[0], acknowledged, zone.len() + old.len(), must_finish).await
     }

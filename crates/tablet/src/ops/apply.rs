@@ -6,7 +6,7 @@
 
 use lg_lease::{Holder, Term};
 use lg_log::Fence;
-use lg_types::{Key, Mode, Span, Timestamp, TxnId};
+use lg_types::{Error, Key, Mode, Span, Timestamp, TxnId, invariant};
 use lg_value::{Row, Write};
 
 use super::read::ready;
@@ -34,7 +34,8 @@ impl Apply {
     fn compute(&self, tablet: &mut Tablet, ride: &mut Ride, at: Timestamp) -> Step<Applied> {
         tablet.check_not_overtaken(self.relies_since)?;
         let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
-        let outcome = self.change.run_at_owner(layout, ride.row.as_ref())?;
+        let outcome = invariant::contain(|| self.change.run_at_owner(layout, ride.row.as_ref()))
+            .ok_or_else(|| Error::internal("an expression panicked; see the log of its row's owner"))??;
         let affected = outcome.write != Write::Nothing;
         if affected {
             tablet.check_writable(self.under.is_some(), matches!(outcome.write, Write::Put(_)))?;

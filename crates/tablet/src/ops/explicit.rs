@@ -169,16 +169,12 @@ impl Acquire {
     /// A large batch comes in parts, and its transaction holds the keys of those that are still to come.
     fn let_go(&self, tablet: &mut Tablet) {
         let (holder, locks) = (Holder::Txn(self.txn), &mut tablet.locks);
-        let (are_brought, mut held_since) = (self.is_part(), None);
+        let are_brought = self.is_part();
         if are_brought {
-            let mut spans = self.spans.iter().filter_map(|(span, _)| span.clip(&tablet.range));
-            held_since = spans.find_map(|span| Some(locks.claim_on(holder, &span, self.mode)?.1));
             locks.give_up(holder, self.spans.iter().filter_map(|(span, _)| span.clip(&tablet.range)));
         }
         if are_brought && locks.held_by(holder) > 0 {
-            if let Some(since) = held_since {
-                tablet.expect_more_parts(self.txn, since);
-            }
+            tablet.expect_more_parts(self.txn);
             tablet.wake_granted(false);
         } else {
             tablet.free(holder, false);

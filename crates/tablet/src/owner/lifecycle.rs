@@ -207,6 +207,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         rows,
         txns: replayed.txns,
         loaders: replayed.loaders,
+        batches: replayed.batches,
         terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.kept, replayed.snapshots, open_rows),
         requests_per_second: 0.0,

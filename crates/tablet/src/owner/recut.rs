@@ -140,6 +140,7 @@ impl Tablet {
             rows: self.rows.part(range.clone()),
             txns: self.txn_leases().into_iter().map(part).filter(|txn| !txn.grants.is_empty()).collect(),
             loaders: self.loading_txns(),
+            batches: self.batches.clone(),
             snapshots: self.snapshots.part(&range),
             // A batch's tokens may be on their way for as long as the split takes.
             first_floor: Some(self.floor),

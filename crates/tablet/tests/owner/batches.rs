@@ -9,6 +9,7 @@ use lg_types::{HashMap, Mode, Span, SqlState, Token};
 use tokio::time::sleep;
 
 use crate::cluster::*;
+use crate::inheritance::{Change, undergo};
 use crate::ranges::{SYSTEM, terms, two_tablets};
 
 fn keys(count: i64) -> Vec<Span> {
@@ -139,4 +140,22 @@ async fn a_part_that_is_sent_again_leaves_the_rest_held() {
     let granted = c.ask(TABLE, -1, first.clone()).await.unwrap();
     assert_eq!(c.ask(TABLE, -1, first).await, Ok(granted));
     c.ask(TABLE, -2, second).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_or_a_split_between_parts_leaves_the_later_tokens_good() {
+    for change in [Change::Move, Change::Split] {
+        let c = Cluster::with(Config { flush_bytes: 2 << 10, ..Config::default() }).await;
+        c.finalize();
+        let parts = two_parts(&c).await;
+        c.ask(TABLE, -1, Acquire { once: c.once(), spans: Vec::new(), ..parts[0].clone() }).await.unwrap();
+        sleep(2 * SECOND).await;
+        undergo(&c, change).await;
+        c.load(1..50, 0).await;
+        c.load(1..50, 1).await;
+        sleep(2 * SECOND).await;
+        for part in parts {
+            c.ask(TABLE, -1, part).await.unwrap();
+        }
+    }
 }

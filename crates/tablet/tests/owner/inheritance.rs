@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use crate::cluster::*;
 
 #[derive(Clone, Copy, Debug)]
-enum Change {
+pub enum Change {
     Takeover,
     Move,
     Split,
@@ -17,7 +17,7 @@ enum Change {
 
 const CHANGES: [Change; 3] = [Change::Takeover, Change::Move, Change::Split];
 
-async fn undergo(c: &Cluster, change: Change) {
+pub async fn undergo(c: &Cluster, change: Change) {
     let before = c.tablet(TABLE, 1);
     match change {
         Change::Takeover => c.kill(c.owner()),

@@ -90,7 +90,6 @@ async fn a_batch_that_fails_keeps_what_it_was_granted() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "ms]")] // A known issue.
 async fn a_name_takes_nothing_from_the_terms_of_a_large_batch() {
     let mut left = Vec::new();
     for terms in [terms(), named()] {

@@ -2,7 +2,8 @@
 
 use lg_tablet::protocol::*;
 use lg_types::{KeyRange, Mode, Span, Timestamp, Token, TxnId};
-use lg_value::Change;
+use lg_value::typing::Typer;
+use lg_value::{Action, Change, Expr, Type, Update};
 
 use crate::cluster::*;
 
@@ -121,4 +122,22 @@ async fn an_owner_and_its_successors_outlive_requests_that_make_no_sense() {
         assert_eq!(c.get(TABLE, 3).await, Some(round));
     }
     assert!((2000..8000).contains(&succeeded), "{succeeded} of 10,000 succeeded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expression_that_panics_fails_only_its_statement() {
+    let c = Cluster::start().await;
+    c.load(1..2, 0).await;
+    let epoch = c.tablet(TABLE, 1).epoch;
+    let mut call = Typer::default().call("mod", vec![Expr::column(1, Type::Int8); 2]).unwrap();
+    call.args.pop();
+    let broken = Change::new(Action::Update(Update { filter: None, set: vec![(1, call)] }), Vec::new());
+    let apply = async |change| {
+        let (mut session, table) = (c.gateway.session("test"), lg_txn::Table::system(TABLE));
+        session.apply(table, key(1), &change, Wait::Forever, std::future::pending()).await.map(drop)
+    };
+    let error = apply(broken).await.unwrap_err();
+    assert!(error.message.contains("panicked"), "{error}");
+    apply(Change::add(1, 1)).await.unwrap();
+    assert_eq!((c.get(TABLE, 1).await, c.tablet(TABLE, 1).epoch), (Some(1), epoch));
 }
