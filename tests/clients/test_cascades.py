@@ -1,6 +1,23 @@
 """The actions of foreign keys come in PostgreSQL's order, and for the same changes."""
 
+import os
+import random
+
+from generated.paths import Case, Comparison, simpler
+from generated.search import Search, seeds
+from generated.topics import cascades
 from twins import assert_alike, scripts
+
+
+def test_generated_statements(cluster, shrunk_cluster, postgres_url):
+    clusters = {"usual": cluster.urls, "shrunk": shrunk_cluster.urls}
+    search = Search(
+        lambda seed: Case(cascades.scenario(random.Random(seed))),
+        lambda: Comparison(postgres_url, clusters, os.getpid()),
+        simpler,
+    )
+    counts = search.run(seeds(8), at_once=8)
+    assert counts["cascades", "errors"] < counts["cascades", "statements"] / 2
 
 
 @scripts("""
@@ -25,6 +42,18 @@ CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1), (2)
 CREATE TABLE c (b int REFERENCES p ON DELETE CASCADE, a int UNIQUE REFERENCES p ON DELETE SET NULL)
 CREATE TABLE g (a int REFERENCES c (a) ON UPDATE CASCADE ON DELETE CASCADE)
 INSERT INTO c VALUES (2, 1) ¦ INSERT INTO g VALUES (1) ¦ DELETE FROM p ¦ TABLE c ¦ TABLE g
+
+two cascades change one key
+CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1), (2), (3)
+CREATE TABLE c (a int PRIMARY KEY REFERENCES p ON UPDATE CASCADE, b int REFERENCES p ON UPDATE CASCADE)
+INSERT INTO c VALUES (2, 1), (3, 3) ¦ UPDATE p SET id = id - 1 ¦ TABLE c ORDER BY a
+
+a key is respelled and then deleted
+CREATE TABLE p (id numeric PRIMARY KEY) ¦ INSERT INTO p VALUES (1), (2)
+CREATE TABLE c (a numeric UNIQUE REFERENCES p ON UPDATE CASCADE, b numeric REFERENCES p ON DELETE CASCADE)
+CREATE TABLE g (a numeric REFERENCES c (a) ON UPDATE CASCADE ON DELETE SET NULL)
+INSERT INTO c VALUES (1, 2) ¦ INSERT INTO g VALUES (1)
+WITH later AS (DELETE FROM p WHERE id = 2) UPDATE p SET id = 1.0 WHERE id = 1 ¦ TABLE g
 
 equal values in another spelling
 CREATE TABLE p (i interval PRIMARY KEY, f float8 UNIQUE) ¦ INSERT INTO p VALUES ('1 day', 0)

@@ -19,6 +19,20 @@ def test_lastval(script, url, postgres_url):
     assert_alike(script, url, postgres_url)
 
 
+@scripts("""
+declared domains
+CREATE SCHEMA shop ¦ SET search_path = shop ¦ CREATE DOMAIN code AS varchar(2) NOT NULL CHECK (VALUE <> 'no')
+CREATE DOMAIN "Day" AS timestamp(0) ¦ CREATE DOMAIN short AS code CHECK (length(VALUE) = 1)
+PREPARE q(code, "Day", short) AS SELECT $1 || '', $2::text ¦ RESET search_path
+EXECUTE q('a', '2027-01-01 10:00:00.7', 'b') ¦ EXECUTE q('abc', NULL, 'b') ¦ EXECUTE q('no', NULL, 'b')
+EXECUTE q('a', NULL, NULL) ¦ EXECUTE q('a', NULL, 'bc')
+ALTER DOMAIN shop.code DROP NOT NULL ¦ EXECUTE q(NULL, NULL, 'b')
+DEALLOCATE q ¦ PREPARE q(text) AS SELECT $1 ¦ EXECUTE q('no')
+""")
+def test_parameters(script, url, postgres_url):
+    assert_alike(script, url, postgres_url)
+
+
 def test_a_parse_declares_a_domain(db):
     db.execute("BEGIN; CREATE DOMAIN st_price AS numeric(10, 2) CHECK (VALUE >= 0)")
     oids = db.execute("SELECT oid FROM pg_type WHERE typname = 'st_price'").fetchone()

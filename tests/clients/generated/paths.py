@@ -195,7 +195,7 @@ class Comparison:
 
     def compare(self, statement, paths, theirs, ours):
         for server in (theirs, *ours.values()) if statement.saved else ():
-            server.run(statement.saved)
+            server.run(server is theirs and statement.saved_reference or statement.saved)
         topic = theirs.scenario.topic
         reference = replace(statement, sql=statement.reference or statement.sql)
         expected = {

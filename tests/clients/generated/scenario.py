@@ -21,6 +21,8 @@ class Statement:
     # What PostgreSQL runs in its place, if its answer to `sql` would depend on its plan.
     reference: str = ""
     keeps_order: bool = False
+    # What PostgreSQL runs in place of `saved`.
+    saved_reference: str = ""
     # What it does depends on the order in which it finds rows, which several workers would leave to chance.
     needs_one_worker: bool = False
 

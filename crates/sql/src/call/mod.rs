@@ -144,8 +144,9 @@ impl Request {
     pub fn new(call: Call, exprs: &[Expr], args: Vec<Value>, inputs: &Inputs) -> Request {
         let key_types =
             [1, 2].map(|position| exprs.get(position).map_or(Type::Unknown, |key| key.ty.clone()));
-        let has_fixed_name =
-            exprs.first().is_some_and(|name| matches!(name.kind, Kind::Const(_) | Kind::Param(_)));
+        let has_fixed_name = exprs.first().is_some_and(|name| {
+            matches!(name.kind, Kind::Const(_) | Kind::Param(_)) && name.ty != signature::LATE_NAME
+        });
         Request { call, args, key_types, has_fixed_name, context: *inputs.context }
     }
 }

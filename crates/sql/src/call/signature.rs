@@ -161,7 +161,14 @@ pub(super) fn call_numbered(id: usize) -> Option<Call> {
     FUNCTIONS.get(id).map(|function| function.call)
 }
 
+/// The type of a sequence's name that was given as text. Unlike a bare literal, it is looked up anew at each call.
+pub(super) const LATE_NAME: Type = Type::Varchar(None);
+
 impl Call {
+    fn names_sequence(self) -> bool {
+        matches!(self, Call::NextValue | Call::CurrentValue | Call::SetValue)
+    }
+
     pub fn numbered(id: usize) -> Result<Call> {
         call_numbered(id).ok_or_else(|| Error::internal(format!("no function {id}")))
     }
@@ -261,6 +268,9 @@ pub fn bind(
             }
             None => Expr::constant(Value::Null, ty),
             Some(key) if takes == Takes::Key => lease::bind_key(typer, key, &key_types)?,
+            Some(name) if position == 0 && name.ty.is_string() && function.call.names_sequence() => {
+                typer.coerce(name, &LATE_NAME, Coercion::Explicit)?
+            }
             // Some drivers declare every string as varchar.
             Some(argument) if argument.ty.is_string() || argument.ty == Type::Reference => {
                 typer.coerce(argument, &ty, Coercion::Explicit)?

@@ -79,12 +79,13 @@ impl Executor<'_> {
             Command::Reset(None) => self.session.reset_all().map(|()| "RESET")?,
             Command::Show(name) => return self.session.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
-                let types: Vec<_> = types
-                    .iter()
-                    .map(|ty| Ok(lg_query::data_type(ty, &self.session.catalog())?.unlimited()))
-                    .collect::<Result<_>>()?;
-                let statement = self.session.prepare(text, &types).await?;
-                self.session.keep_statement(name, statement).map(|()| "PREPARE")?
+                let catalog = self.session.searched_catalog();
+                let bases = types.iter().map(|ty| Ok(lg_query::data_type(ty, &catalog)?.unlimited()));
+                let statement = self.session.prepare(text, &bases.collect::<Result<Vec<_>>>()?).await?;
+                self.session.keep_statement(name, statement)?;
+                let oids = types.iter().map(|ty| ty.name.user_type(&catalog).map_or(0, |own| own.oid));
+                self.session.note_declared_types(name, &Vec::from_iter(oids));
+                "PREPARE"
             }
             Command::Deallocate(Some(name)) => {
                 let missing =
@@ -252,6 +253,7 @@ impl Executor<'_> {
             self.session.venue.heavy_if(converted.may_be_slow()).await;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }
+        self.session.apply_domains(name, &mut arguments)?;
         statement.check_constants()?;
         Ok(Bound { statement, arguments, simple: None, untold: None })
     }

@@ -182,12 +182,14 @@ impl Executor<'_> {
         for position in 0..stored.table.indexes.len() {
             all.extend(Some(self.index_moves(writing, position, edits)?).filter(|moves| !moves.is_empty()));
         }
-        if all.iter().any(|moves| !moves.freed.is_empty())
-            || edits.iter().any(|edit| edit.replaces(&stored.table.key))
-        {
-            self.note_parents(stored, edits);
+        if !self.attempt.duties.are_noted() {
+            if all.iter().any(|moves| !moves.freed.is_empty())
+                || edits.iter().any(|edit| edit.replaces(&stored.table.key))
+            {
+                self.note_parents(stored, edits);
+            }
+            self.attempt.duties.note_children(&stored.table, edits);
         }
-        self.attempt.duties.note_children(&stored.table, edits);
         Ok(Changes { in_place, moves: all })
     }
 

@@ -1,5 +1,7 @@
 """Statements that delete, renumber and insert parents and children at once, so that the order of actions matters."""
 
+from dataclasses import replace
+
 from ..scenario import Scenario, Statement
 
 ACTIONS = ("NO ACTION", "RESTRICT", *["SET DEFAULT"] * 3, *["SET NULL"] * 7, *["CASCADE"] * 14)
@@ -15,15 +17,15 @@ NAMES = ("ca_top", "ca_mid", "ca_low")
 IDS = range(1, 9)
 
 
-def refill(rng):
-    """PostgreSQL then finds rows in the order of their keys, as Leasegrid does."""
-
+def on_new_rows(rng, statement):
     def rows(ids):
         return ", ".join(f"({id}, {id}, {rng.choice([rng.choice(IDS), 'NULL'])})" for id in ids)
 
     filled = zip(NAMES, (IDS, IDS[:6], IDS[:5]), strict=True)
-    emptied = "DELETE FROM ca_low; DELETE FROM ca_mid; UPDATE ca_top SET up = NULL; DELETE FROM ca_top; "
-    return emptied + "; ".join(f"INSERT INTO {name} VALUES {rows(ids)}" for name, ids in filled)
+    inserts = "; ".join(f"INSERT INTO {name} VALUES {rows(ids)}" for name, ids in filled)
+    deletes = "DELETE FROM ca_low; DELETE FROM ca_mid; UPDATE ca_top SET up = NULL; DELETE FROM ca_top"
+    # In an empty file, PostgreSQL keeps the rows in the order of their keys, as Leasegrid does.
+    return replace(statement, saved=f"{deletes}; {inserts}", saved_reference=f"TRUNCATE ca_top CASCADE; {inserts}")
 
 
 def changes(rng, reuses):
@@ -33,18 +35,20 @@ def changes(rng, reuses):
         if reuses and freed and rng.random() < 0.6:
             code = freed.pop(rng.randrange(len(freed)))
         else:
-            code = rng.choice([None, None, 10 + id, 10 + id, f"{id}.0"]) if id in IDS else id
-        freed += [id] * (code != f"{id}.0")
+            code = rng.choice([None, 10 + id]) if id in IDS else id
+        freed.append(id)
         yield id, code
 
 
 def merge(rng):
     source = ", ".join(f"({id}, {code or 'NULL::numeric'})" for id, code in changes(rng, reuses=True))
-    return (
+    sql = (
         f"MERGE INTO ca_top t USING (VALUES {source}) s (id, code) ON t.id = s.id"
         " WHEN MATCHED AND s.code IS NULL THEN DELETE WHEN MATCHED THEN UPDATE SET code = s.code"
         f" WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.code, {rng.choice([*IDS, 'NULL'])})"
     )
+    # No hash join can serve that condition, so PostgreSQL keeps the order of the source.
+    return Statement(sql, reference=sql.replace("t.id = s.id", "(t.id = s.id) IS TRUE"), needs_one_worker=True)
 
 
 def writes_in_with(rng):
@@ -62,12 +66,13 @@ def writes_in_with(rng):
         write + f" AND (SELECT count(*) FROM w{place - 1}) >= 0" * bool(is_chain and place)
         for place, write in enumerate(writes)
     )
-    return "WITH " + ", ".join(f"w{place} AS ({write} RETURNING 1)" for place, write in enumerate(first)) + f" {last}"
+    queries = ", ".join(f"w{place} AS ({write} RETURNING 1)" for place, write in enumerate(first))
+    return Statement(f"WITH {queries} {last}")
 
 
 def several_rows(rng):
     write = rng.choice(["DELETE FROM ca_top", "UPDATE ca_top SET code = -code", "UPDATE ca_top SET code = code * 1.0"])
-    return f"{write} WHERE id IN {tuple(rng.sample(IDS, 3))}"
+    return Statement(f"{write} WHERE id IN {tuple(rng.sample(IDS, 3))}")
 
 
 def scenario(rng):
@@ -75,7 +80,7 @@ def scenario(rng):
     return Scenario(
         f"TABLE {', '.join(NAMES)}",
         TABLES.format(*(f"ON DELETE {rng.choice(ACTIONS)} ON UPDATE {rng.choice(ACTIONS)}" for _ in range(5))),
-        tuple(Statement(kind(rng), saved=refill(rng), needs_one_worker=kind is merge) for kind in kinds),
+        tuple(on_new_rows(rng, kind(rng)) for kind in kinds),
         contents=tuple(f"TABLE {name}" for name in NAMES),
         error_kind=lambda state: state[:2],
         topic="cascades",

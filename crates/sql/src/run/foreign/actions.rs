@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use lg_catalog::{KeyAction, Oid};
 use lg_query::plan::RowLock;
 use lg_types::{HashSet, Key, Result};
-use lg_value::{Coercion, Expr, Value};
+use lg_value::{Coercion, Expr, Value, key};
 
-use super::{Duty, Event, Link, Noted, Turn, Wave};
+use super::{Duty, Event, Link, Noted, Turn, Wave, key_in};
 use crate::driver::Executor;
 use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values};
@@ -28,6 +28,8 @@ struct Rule<'a> {
 struct Child {
     key: Key,
     row: Values,
+    /// What it was before any action, once it has met one.
+    saved: Option<Values>,
     /// That of the last parent that it has met.
     turn: Option<Turn>,
     /// The foreign keys whose values a cascade has changed, each with the wave of that parent. Any parent that gave those
@@ -44,6 +46,20 @@ impl Rule<'_> {
         (self.duty.event, self.action) == (Event::ParentDeleted, KeyAction::Cascade)
     }
 
+    fn noted_for(&self, child: &Child) -> Result<Option<&Noted>> {
+        let Duty { keys, event, .. } = self.duty;
+        Ok(match event {
+            Event::ChildWritten => keys
+                .get(&key_in(&child.row, &self.link.key.columns))
+                .filter(|own| key::encode(&own.new) == child.key),
+            _ => keys.get(&self.link.reference_in(&child.row)?),
+        })
+    }
+
+    fn only_respells(&self, parent: &Noted) -> bool {
+        self.action == KeyAction::Cascade && key::encode(&parent.new) == key::encode(&parent.values)
+    }
+
     /// Those that it sets.
     fn columns(&self) -> &[usize] {
         let key = &self.link.key;
@@ -56,7 +72,7 @@ impl Child {
     fn next_parent<'a>(&self, rules: &'a [Rule]) -> Result<Option<(&'a Rule<'a>, &'a Noted)>> {
         let mut next: Option<(&Rule, &Noted)> = None;
         for rule in rules {
-            if let Some(parent) = rule.duty.keys.get(&rule.link.reference_in(&self.row)?)
+            if let Some(parent) = rule.noted_for(self)?
                 && Some(parent.turn) > self.turn
                 && !self.followed.iter().any(|&(key, wave)| key == rule.link.key.oid && parent.wave <= wave)
                 && next.is_none_or(|(_, other)| parent.turn < other.turn)
@@ -69,8 +85,8 @@ impl Child {
 }
 
 impl Executor<'_> {
-    /// `duties` are parents', and have one child table. Returns whether it wrote.
-    pub(super) async fn follow_parents(&mut self, duties: &[Duty]) -> Result<bool> {
+    /// `duties` have one child table. Returns whether it wrote.
+    pub(super) async fn follow_parents(&mut self, duties: &[&Duty]) -> Result<bool> {
         let (mut rules, children) = loop {
             let catalog = self.session.catalog();
             let rules = Vec::from_iter(duties.iter().filter_map(|duty| {
@@ -86,7 +102,7 @@ impl Executor<'_> {
         let settled =
             if writes { self.change_children(&mut rules, children).await? } else { HashSet::default() };
         for rule in &rules {
-            if rule.only_checks() {
+            if rule.only_checks() && rule.duty.event != Event::ChildWritten {
                 self.require_no_children(rule.duty, &settled).await?;
             }
         }
@@ -108,7 +124,10 @@ impl Executor<'_> {
                 );
             }
         }
-        Ok(rows.into_iter().map(|(key, row)| Child { key, row, turn: None, followed: Vec::new() }).collect())
+        Ok(rows
+            .into_iter()
+            .map(|(key, row)| Child { key, row, saved: None, turn: None, followed: Vec::new() })
+            .collect())
     }
 
     /// Returns the keys of those that are left.
@@ -127,57 +146,70 @@ impl Executor<'_> {
         self.session.venue.heavy_if(Expr::are_slow(writing.exprs())).await;
         self.session.txn.tighten_table_lock(writing.stored.storage()).await?;
 
-        let (mut settled, mut number) = (HashSet::default(), 0);
-        loop {
+        let (mut outcomes, mut number) = (Vec::new(), 0);
+        while !children.is_empty() {
             let (mut edits, mut causes, all) = (Vec::new(), Vec::new(), std::mem::take(&mut children));
             for (rows_left, mut child) in (1..=all.len()).rev().zip(all) {
-                let Some((rule, parent)) = self.next_action(&mut child, rules)? else {
-                    settled.insert(child.key);
+                let Some((rule, parent)) = self.next_action(&mut child, rules).await? else {
+                    outcomes.extend(
+                        child.saved.map(|saved| Edit { old: Some((child.key, saved)), new: Some(child.row) }),
+                    );
                     continue;
                 };
                 causes.push(parent.turn.cause);
-                let Child { key, row: old, turn, mut followed } = child;
+                let Child { key, row: old, saved, turn, mut followed } = child;
+                let saved = saved.unwrap_or_else(|| old.clone());
                 if rule.deletes() {
+                    outcomes.push(Edit { old: Some((key.clone(), saved)), new: None });
                     edits.push(Edit { old: Some((key, old)), new: None });
                     continue;
                 }
                 let mut row = self.acted_on(&old, rule, parent, &arguments, rows_left).await?;
                 writing.generate(&mut row)?;
+                self.check(&writing, &row, &arguments)?;
                 for Rule { link, .. } in &*rules {
                     if link.reference_in(&row)? != link.reference_in(&old)? {
                         followed.extend(
                             (rule.action == KeyAction::Cascade).then_some((link.key.oid, parent.wave)),
                         );
                     } else if link.key.oid == rule.link.key.oid
+                        && !rule.only_respells(parent)
                         && self.forbids_children(link, rule.action, parent)
                     {
                         // A default, or a new key that the child's type rounds, may be the very key that has gone.
                         return Err(self.still_referenced(link, rule.action, &parent.values));
                     }
                 }
-                edits.push(Edit { old: Some((key, old)), new: Some(row.clone()) });
-                children.push(Child { key: writing.stored.layout.key_of(&row), row, turn, followed });
+                edits.push(Edit { old: Some((key.clone(), old)), new: Some(row.clone()) });
+                children.push(Child { key, row, saved: Some(saved), turn, followed });
             }
-            if edits.is_empty() {
-                return Ok(settled);
-            }
-            // In one batch, so that they may trade keys as their parents did.
             self.attempt.duties.wave = Some(Wave { number, causes });
-            self.write(&writing, &edits, &arguments).await?;
-            (self.attempt.duties.wave, number) = (None, number + 1);
+            self.note_parents(&writing.stored, &edits);
+            self.attempt.duties.note_children(&table, &edits);
+            number += 1;
         }
+        // In one batch, so that they may trade keys as their parents did.
+        self.write(&writing, &outcomes, &arguments).await?;
+        self.attempt.duties.wave = None;
+        Ok(outcomes.iter().flat_map(|edit| &edit.new).map(|row| writing.stored.layout.key_of(row)).collect())
     }
 
     /// Fails if `child` breaks a check that comes before that.
-    fn next_action<'a>(
-        &self,
+    async fn next_action<'a>(
+        &mut self,
         child: &mut Child,
-        rules: &'a [Rule],
+        rules: &'a [Rule<'a>],
     ) -> Result<Option<(&'a Rule<'a>, &'a Noted)>> {
         while let Some((rule, parent)) = child.next_parent(rules)? {
             child.turn = Some(parent.turn);
             if !rule.only_checks() {
                 return Ok(Some((rule, parent)));
+            } else if rule.duty.event == Event::ChildWritten {
+                if self.attempt.duties.takes_parent_later(&rule.link, parent) {
+                    continue;
+                }
+                let keys = [(key::encode(&parent.values), parent.clone())].into_iter().collect();
+                Box::pin(self.require_parents(&Duty { keys, ..*rule.duty }, false)).await?;
             } else if self.forbids_children(&rule.link, rule.action, parent) {
                 return Err(self.still_referenced(&rule.link, rule.action, &parent.values));
             }

@@ -39,7 +39,7 @@ pub struct Duties {
     pub turn: usize,
     /// How many edits it has noted.
     rows: usize,
-    /// The one that is being written, if the edits are not the statement's own.
+    /// The latest, while the edits are those of actions.
     wave: Option<Wave>,
 }
 
@@ -82,7 +82,7 @@ struct Noted {
     /// Its [`Wave::number`], or 0.
     wave: usize,
     values: Values,
-    /// What an updated parent has instead.
+    /// What an updated parent has instead, or the primary key of the first child.
     new: Values,
 }
 
@@ -126,6 +126,24 @@ impl Duties {
         self.queue.is_empty() && self.changed.is_empty()
     }
 
+    /// Whether the edits that are being written have been noted already, wave by wave.
+    pub(super) fn are_noted(&self) -> bool {
+        self.wave.is_some()
+    }
+
+    /// Whether an action has taken the parent of `child` away, though its turn comes later. That parent's own duty then sees
+    /// to the child.
+    fn takes_parent_later(&self, link: &Link, child: &Noted) -> bool {
+        let Ok(parent) = link.as_parent(&child.values).map(|values| key::encode(&values)) else {
+            return false;
+        };
+        let of_parents = self
+            .queue
+            .iter()
+            .filter(|own| own.foreign_key == link.key.oid && own.event != Event::ChildWritten);
+        of_parents.filter_map(|own| own.keys.get(&parent)).any(|gone| gone.turn.cause > child.turn.cause)
+    }
+
     /// For the edit at `position` among those that are being noted.
     fn add(
         &mut self,
@@ -163,10 +181,16 @@ impl Duties {
             for (position, edit) in
                 edits.iter().enumerate().filter(|(_, edit)| edit.changes(&foreign.columns))
             {
-                if let Some(values) =
-                    edit.new.as_ref().map(|row| pick(row, &foreign.columns)).filter(needs_parent)
+                if let Some(row) = &edit.new
+                    && let Some(values) = Some(pick(row, &foreign.columns)).filter(needs_parent)
                 {
-                    self.add(foreign.oid, table, Event::ChildWritten, position, [values, Vec::new()]);
+                    self.add(
+                        foreign.oid,
+                        table,
+                        Event::ChildWritten,
+                        position,
+                        [values, pick(row, &table.key)],
+                    );
                 }
             }
         }
@@ -260,7 +284,13 @@ impl Executor<'_> {
             let end = actions.first().and_then(|(_, duty)| duty.first_turn());
             let mut due = Vec::from_iter(checks.iter_mut().map(|(_, duty)| duty.take_before(end)));
             due.sort_by_cached_key(Duty::first_turn);
-            for duty in &due {
+            for duty in &mut due {
+                if duty.event == Event::ChildWritten
+                    && *has_acted
+                    && let Some(link) = Link::of(&catalog, duty.foreign_key)
+                {
+                    duty.keys.retain(|_, child| !self.attempt.duties.takes_parent_later(&link, child));
+                }
                 self.make_check(duty, *has_acted).await?;
             }
             let Some(&(child, _)) = actions.first() else { return Ok(()) };
@@ -270,6 +300,9 @@ impl Executor<'_> {
             if let [duty] = &group[..] {
                 *has_acted |= Box::pin(self.delete_ahead(duty, depth)).await?;
             }
+            // An orphan that the statement has written must not vanish by a later action.
+            let written = checks.iter().filter(|(own, _)| *own == child && depth == 1).map(|(_, duty)| duty);
+            let group = Vec::from_iter(group.iter().chain(written));
             *has_acted |= Box::pin(self.follow_parents(&group)).await?;
         }
     }
