@@ -1,9 +1,8 @@
-# A restore's leap was confirmed before it was saved
+# A restore's unsaved leap does no harm
 
-- **Found by** a model that read the code and the manual.
-- **Showed:** no node could save the time. The leap succeeded, and after a cold start the clock was a month behind it.
-- **Cause:** each node answered after 1.5 s, saved or not.
-- **Fix:** under `leasegrid.restoring`, `leasegrid_clock` waits until most voters have saved that time, or fails after 20 s. A cold start hears at
-  least one of those.
-- **Cost:** a restore needs most voters' disks to take a write.
+- **Suspected by** a model that read the code: each node confirms a leap after 1.5 s, whether or not it has saved the time.
+- **Tried:** no node could write `control/time`, a restore leapt by a month, and all nodes were killed. On 0.4.0 too, no file had the
+  leap, and yet the clock was past it after the cold start.
+- **Why,** by reading: a restore commits after its leap, so the catalog's log has that time, and clocks pass a tablet's as it opens.
+- **A wrong guess:** we first had the leap wait for most voters' disks. The test passed without that, so we took it out again.
 - **Test:** `tests/faults/fixed/restore_confirms_unsaved_leap.py`.

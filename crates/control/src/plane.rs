@@ -364,10 +364,6 @@ impl Control for Plane {
         self.feed.time.has_saved(time)
     }
 
-    async fn is_time_safe(&self, time: Timestamp) -> bool {
-        self.feed.time.have_most_saved(&self.map().voters, time).await
-    }
-
     async fn date(&self) -> Option<Duration> {
         self.feed.time.median_date(&self.map().voters).await
     }

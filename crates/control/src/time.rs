@@ -172,11 +172,6 @@ impl Timekeeper {
         *self.saved.lock() >= Some(time)
     }
 
-    pub async fn have_most_saved(&self, nodes: &[NodeId], time: Timestamp) -> bool {
-        let samples = self.ask(nodes.to_vec(), PATIENCE).await;
-        samples.iter().filter(|sample| sample.reading.saved >= Some(time)).count() > nodes.len() / 2
-    }
-
     pub async fn median_date(&self, nodes: &[NodeId]) -> Option<Duration> {
         let mut dates = Vec::from_iter(self.ask(nodes.to_vec(), PATIENCE).await.iter().map(|sample| {
             // So that it is never after the date of the question.

@@ -300,11 +300,6 @@ pub trait Control: Send + Sync + 'static {
         true
     }
 
-    /// Whether it would, whichever voters it has.
-    async fn is_time_safe(&self, _time: Timestamp) -> bool {
-        true
-    }
-
     /// What date it was as this was called, by most of the voters that answer.
     async fn date(&self) -> Option<std::time::Duration> {
         None

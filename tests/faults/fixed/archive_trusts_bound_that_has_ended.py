@@ -39,6 +39,8 @@ async def follow_for_two_rounds(c, root):
 
 
 async def stopped_unseen(c, root):
+    # As after an earlier restore. Otherwise a new cluster's time, which begins at its date, would pass the tokens.
+    await number(c, f"SELECT leasegrid_clock(leasegrid_clock(0) + {30 * DAY * SECOND})")
     await follow_for_two_rounds(c, root)
     command(c, "archive", "stop", "--archive-is-gone")
     await number(c, f"SELECT leasegrid_clock(leasegrid_clock(0) + {60 * DAY * SECOND})")

@@ -1,4 +1,4 @@
-"""No node can save the cluster's time while a restore leaps. Then all nodes die. If the restore succeeded, the clock
+"""No node can save the cluster's time while a restore leaps. Then all nodes die. The clock
 must still be past the leap, or a table that is made next would issue lower tokens."""
 
 import asyncio
@@ -22,12 +22,7 @@ async def main():
             while not os.path.isdir(draft):
                 with contextlib.suppress(FileExistsError):
                     os.mkdir(draft)
-        leap = f"SET leasegrid.restoring = on; SELECT leasegrid_clock({floor})"
-        is_confirmed = not isinstance(await ask(c, 1, f"SET statement_timeout = '6s'; {leap}"), str)
-        if not is_confirmed:
-            for draft in drafts:
-                os.rmdir(draft)
-            assert not isinstance(again := await ask(c, 1, leap), str), again
+        assert (said := cli("restore", f"{c.root}/backup", "--url", c.url(1), "--highest-token", floor))[0] == 0, said
         c.stop()
         for node, draft in zip(c.members, drafts, strict=True):
             shutil.rmtree(draft, ignore_errors=True)

@@ -151,7 +151,9 @@ async def check_flaws(c, place):
 
     first, second, *_ = (own["contents"]["at"] for own in values("backups/*"))
     rounds = [own for own in values("rounds/*.json") if first < own["until"]["at"] < second]
-    changes = [place / file["stored"]["path"] for own in rounds for files in own["files"].values() for file in files]
+    # A restore reads no changes of storage that `TRUNCATE` has replaced by then.
+    live = [str(id) for ids in rounds[-1]["storage"].values() for id in ids]
+    changes = [place / file["stored"]["path"] for own in rounds for id in live for file in own["files"].get(id, [])]
     restore = "restore", place, "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
     for files in place.glob("data/*1/*.rows"), changes:
         *_, other, file = sorted(files, key=os.path.getsize)

@@ -9,7 +9,7 @@ use lg_value::{Row, Value, key};
 use serde::de::DeserializeOwned;
 
 use super::backup::check_may_back_up;
-use super::clock::lift_clock;
+use super::clock::raise_clock;
 use super::counter::save_true_count;
 use super::follow::note_backup;
 use crate::driver::Executor;
@@ -46,7 +46,7 @@ impl Executor<'_> {
 
     pub(super) async fn copy_out(&mut self, request: &str) -> Result<Value> {
         let (cluster, backup) = self.begin_copy::<Backup>(request).await?;
-        lift_clock(self.session, backup.reached.0 as i64).await?;
+        raise_clock(self.session, backup.reached.0 as i64).await?;
         let (copy, node) = (CopyOut::new(cluster, &backup).await?, self.session.node.clone());
         node.store.initialize().await?;
         let latest = node.store.refresh().await?.lasting();

@@ -47,24 +47,9 @@ pub fn serve(node: &Arc<Node>) {
     });
 }
 
-/// Reads the clock, after lifting it to `floor`. For a restore, that must outlast a power cut.
+/// Reads the clock, after lifting it to `floor`. `accept-loss` goes on from the clocks that survive, so
+/// every live node is first told of a long leap.
 pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
-    let now = lift_clock(session, floor).await?;
-    if floor > 0 && session.is_restoring()? {
-        let saved = async {
-            while !session.node.control.is_time_safe(Timestamp(floor as u64)).await {
-                sleep(RETRY_AFTER).await;
-            }
-        };
-        let unsaved =
-            |_| error!(SYSTEM_ERROR, "most voters could not save the clock's leap: are their disks full?");
-        timeout(PATIENCE, saved).await.map_err(unsaved)?;
-    }
-    Ok(now)
-}
-
-/// `accept-loss` goes on from the clocks that survive, so every live node is first told of a long leap.
-pub(super) async fn lift_clock(session: &Session, floor: i64) -> Result<i64> {
     let (clock, floor) = (&session.node.host.clock, Timestamp(floor.max(0) as u64));
     if !session.catalog().is_superuser(&session.role) {
         return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));

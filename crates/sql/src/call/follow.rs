@@ -22,7 +22,7 @@ impl Executor<'_> {
         node.store.initialize().await?;
         let round = match request {
             Follow::Start { archive, retention, last, reached } => {
-                super::clock::lift_clock(self.session, reached.0 as i64).await?;
+                super::clock::raise_clock(self.session, reached.0 as i64).await?;
                 Some(start(node, archive, retention, last, reached).await?)
             }
             Follow::Next { job, last } => match (last.until.at, next(node, cluster, job, last).await) {
