@@ -13,6 +13,6 @@ IMAGE = Path(__file__).resolve().parents[3] / "dist/Containerfile"
 lines = [line.split()[1:] for line in IMAGE.read_text().splitlines() if line.startswith("ENV ")]
 env = dict(os.environ, **dict(word.split("=", 1) for line in lines for word in line))
 with tempfile.TemporaryDirectory() as work:
-    command = [BIN, "node", "--id", "1", "--dir", work, "--peers", f"1=127.0.0.1:{PORT}"]
+    command = [BIN, "node", "--id", "1", "--dir", work, "--peers", f"1=127.0.0.1:{PORT},2=127.0.0.1:{PORT + 1}"]
     said = subprocess.run(command, env=env, capture_output=True, text=True, timeout=60).stderr
 sys.exit(verdict("it asks for LEASEGRID_MACHINE", said, "LEASEGRID_MACHINE" in said))
