@@ -6,7 +6,7 @@ import random
 import pytest
 from generated.paths import Case, Comparison, simpler
 from generated.search import Search, seeds
-from generated.topics import TOPICS, foreign_keys, indexes, loads, merges, scenario, user_types
+from generated.topics import TOPICS, foreign_keys, groups, indexes, loads, merges, scenario, user_types
 
 
 def test_paths(cluster, shrunk_cluster, postgres_url):
@@ -27,6 +27,7 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
         (foreign_keys, "foreign keys"),
         (user_types, "user types"),
         (indexes, "indexes"),
+        (groups, "groups"),
         (merges, "merges"),
         (loads, "loads"),
     ],
