@@ -425,6 +425,10 @@ impl Scan {
         Ok(rows)
     }
 
+    pub fn snapshot_at(&self) -> Option<Timestamp> {
+        self.snapshot.as_ref().map(Snapshot::at)
+    }
+
     /// The keys that it has passed, unless it has a snapshot. It lacks the writes that were still being saved, which
     /// may be older than the read itself, but are later than all that it shows.
     pub fn read_without_snapshot(&self) -> impl Iterator<Item = Extent> {

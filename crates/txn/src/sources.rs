@@ -26,6 +26,11 @@ impl Session {
         self.gateway.ask(route, &Key::default(), |_| BarReaders(txn)).await.map(drop)
     }
 
+    /// If its next wait for a lease is part of a deadlock, it is the one to fail.
+    pub fn yield_in_next_wait(&mut self) {
+        self.txn.holder(&self.gateway).do_without_next();
+    }
+
     /// Those of [`Session::bar_readers`].
     pub fn barred_tables(&self) -> impl Iterator<Item = TableId> {
         self.txn.tables.iter().filter(|(_, own)| own.bars_readers).map(|(&table, _)| table)

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_types::{KeyRange, Result, TableId, Token};
+use lg_types::{KeyRange, Result, Span, TableId, Token};
 use lg_value::Row;
 use tokio::time::timeout;
 
 use crate::footprint::normalize;
-use crate::leases::Grant;
-use crate::{Extent, Reading, Session, Snapshot, Table};
+use crate::leases::{Grant, without};
+use crate::{Extent, Reading, Session, Snapshot, Table, Unsaved};
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
 const GIVING_BACK: Duration = Duration::from_secs(1);
@@ -31,13 +31,14 @@ impl Session {
         Ok(())
     }
 
-    /// Whether keys of these leases have a write that one of `extents` lacks. Like any read, it shuts out
-    /// their earlier users.
+    /// Whether keys of these leases have a write that one of `extents` lacks, and that `laid_over` does not make up for. Like
+    /// any read, it shuts out their earlier users.
     pub async fn hides_write_under(
         &mut self,
         table: TableId,
         tokens: &[Token],
         extents: &[Extent],
+        laid_over: &Unsaved,
     ) -> Result<bool> {
         let mut by_time = BTreeMap::<_, Vec<_>>::new();
         for lease in tokens.iter().filter_map(|&token| self.leases.in_use(token)) {
@@ -51,14 +52,34 @@ impl Session {
         }
         for (until, spans) in by_time {
             self.settle(table).await?;
-            let outsider = self.gateway.session(&self.role);
-            let mut scan = outsider.start_scan(Table::system(table), normalize(spans), Reading::default())?;
+            let mut outsider = self.gateway.session(&self.role);
+            let spans = outsider.leave_out_equal(table, normalize(spans), laid_over).await?;
+            let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
             while scan.next(usize::MAX).await?.is_some() {}
             if scan.newest > until {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// `spans`, without the keys whose saved rows are just as `writes` has them.
+    async fn leave_out_equal(
+        &mut self,
+        table: TableId,
+        spans: Vec<Span>,
+        writes: &Unsaved,
+    ) -> Result<Vec<Span>> {
+        let mut keys = Vec::from_iter(
+            spans.iter().flat_map(|span| writes.range(&span.to_range())).map(|(key, _)| key.clone()),
+        );
+        if keys.is_empty() {
+            return Ok(spans);
+        }
+        let saved = BTreeMap::from_iter(self.get_all(Table::system(table), keys.clone(), None).await?);
+        keys.retain(|key| writes.get(key).and_then(Option::as_ref) == saved.get(key));
+        let equal = Vec::from_iter(keys.into_iter().map(Span::Key));
+        Ok(spans.iter().flat_map(|span| without(span.to_range(), &equal)).collect())
     }
 
     /// Fails if `snapshot` has hidden a write among `reads` to a key that the statement was granted, or took over, after

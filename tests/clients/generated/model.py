@@ -64,7 +64,7 @@ class Cursor:
     # The turn of each lease that its connection had when it opened.
     turns: dict
     # What its transaction had written by then.
-    own_writes: frozenset
+    own_writes: dict
     txn: "Transaction"
 
 
@@ -367,8 +367,13 @@ class Client:
                     raise Unspecified
                 raise Fails("40001")
             elif cursor.turns.get(lease) != lease.turn:
-                if any(write.key in cursor.own_writes for write in writes):
-                    self.tolerated["40001"] = "held_cursor_fails_for_write_that_it_shows"
+                rewritten = {key for key, n in cursor.own_writes.items() if n != self.world.rows.get(key)}
+                # A row that was deleted and inserted again may differ in another column.
+                if any(
+                    write.key in rewritten or write.deletes and cursor.own_writes.get(write.key) is not None
+                    for write in writes
+                ):
+                    self.tolerated["40001"] = "a row has changed since the cursor's transaction wrote it"
                 elif writes and lease.turn:
                     self.tolerated["40001"] = "own_write_fails_fetch_after_idle_loan"
                 else:

@@ -337,7 +337,7 @@ def declare(name, where, is_held, order="id"):
         txn.tables_read.add(where.table)
         rows = lines(client.visible(where.keys))
         turns = {lease: lease.turn for lease in client.carried() if lease.user is client}
-        client.cursors[name] = Cursor(where.keys, rows, txn.time, is_held, txn.level, turns, frozenset(txn.writes), txn)
+        client.cursors[name] = Cursor(where.keys, rows, txn.time, is_held, txn.level, turns, dict(txn.writes), txn)
 
     return effect
 

@@ -282,3 +282,12 @@ a> COMMIT
 c> INSERT INTO totals VALUES (2); COMMIT
 ERROR 40001
 d> COMMIT
+
+# If the change waits for its rows, the change goes on.
+b> BEGIN; SELECT n FROM rate; UPDATE totals SET n = 3
+3
+a> BEGIN; CREATE OR REPLACE VIEW rate AS SELECT 4 AS n; UPDATE totals SET n = 4; COMMIT
+WAITS
+b> COMMIT
+ERROR 40001
+a resumes

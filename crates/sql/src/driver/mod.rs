@@ -37,6 +37,8 @@ pub struct Attempt {
     pub first_names: Option<Arc<Catalog>>,
     /// What it has read without a snapshot, if its client may take its rows later.
     pub lookups: Option<Vec<lg_txn::Extent>>,
+    /// The time of its earliest snapshot.
+    pub snapshot_at: Option<lg_types::Timestamp>,
     pub wrote: bool,
     /// It did something that a rollback does not undo.
     pub acted: bool,

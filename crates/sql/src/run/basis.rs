@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{Oid, Table};
-use lg_txn::{Extent, Isolation, Lease};
-use lg_types::{HashMap, KeyRange, RequestId, Result, Span, TableId, Token, error};
+use lg_txn::{Extent, Isolation, Lease, Unsaved};
+use lg_types::{HashMap, KeyRange, RequestId, Result, Span, TableId, Timestamp, Token, error};
 
 use super::{Arguments, Execution, Output};
 use crate::driver::Executor;
@@ -16,6 +16,8 @@ pub struct Basis {
     /// With the storage that each had.
     tables: BTreeMap<Oid, TableId>,
     shown: Vec<Extent>,
+    /// The writes of its own transaction that it shows too, though their commit is later.
+    own_writes: BTreeMap<TableId, Unsaved>,
     /// The leases that have been granted or taken over since, by the storage that they are in.
     to_compare: BTreeMap<TableId, Vec<Token>>,
     /// With the user that the connection last was. Later writes under them are its own, unless another user comes between.
@@ -35,6 +37,10 @@ impl Executor<'_> {
             && !program.sources.is_empty()
     }
 
+    pub(super) fn note_snapshot(&mut self, at: Timestamp) {
+        self.attempt.snapshot_at = Some(self.attempt.snapshot_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
     /// For a program that has run. A snapshot shows all that was written before it began, and `lookups` had none.
     pub(super) async fn basis_of(
         &mut self,
@@ -44,6 +50,9 @@ impl Executor<'_> {
     ) -> Result<Box<Basis>> {
         let until = match self.session.transaction.isolation() {
             Isolation::RepeatableRead => self.session.txn.transaction_snapshot().await?.at(),
+            Isolation::ReadCommitted if program.write_command.is_none() => {
+                self.attempt.snapshot_at.unwrap_or(execution.began)
+            }
             _ => execution.began,
         };
         let pipelines = Vec::from_iter(program.bodies().map(Body::source));
@@ -70,6 +79,11 @@ impl Executor<'_> {
             tables: read.map(|table| (table.oid, table.id)).collect(),
             compared,
             under,
+            own_writes: program
+                .sources
+                .iter()
+                .map(|table| (table.id, txn.unsaved_writes(table.id)))
+                .collect(),
             shown,
             to_compare: BTreeMap::new(),
             outdated_for: Vec::new(),
@@ -142,8 +156,9 @@ impl Basis {
             next.get_mut().retain(|&token| txn.leases.in_use(token).is_some());
             let (kept, released): (Vec<_>, Vec<_>) =
                 next.get().iter().partition(|&&token| txn.leases.keeps(token));
+            let own_writes = self.own_writes.get(next.key()).cloned().unwrap_or_default();
             for tokens in [kept, released] {
-                if txn.hides_write_under(*next.key(), &tokens, &self.shown).await? {
+                if txn.hides_write_under(*next.key(), &tokens, &self.shown, &own_writes).await? {
                     self.outdated_for.extend(tokens);
                 }
             }

@@ -4,7 +4,7 @@ use std::vec;
 
 use lg_query::plan::{Reach, RowLock};
 use lg_txn::{Locked, Locking, Reading, Scan};
-use lg_types::{Key, KeyRange, Result, Span, SqlState};
+use lg_types::{Key, KeyRange, Result, Span, SqlState, Timestamp};
 use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
@@ -74,6 +74,8 @@ impl Executor<'_> {
         }
         let scan = self.session.txn.scan(stored.storage(), spans, reading).await?;
         self.attempt.lookups.iter_mut().for_each(|lookups| lookups.extend(scan.read_without_snapshot()));
+        // Without one, those keys are all that it reads.
+        self.note_snapshot(scan.snapshot_at().unwrap_or(Timestamp::MAX));
         Ok(Cursor::of_pages(Pages::Table(scan)))
     }
 

@@ -236,6 +236,7 @@ impl Executor<'_> {
     /// A snapshot of `reads`, for queries that may scan the `scanned` tables.
     async fn view_of(&mut self, reads: &Reads, scanned: &[Arc<Table>]) -> Result<Arc<Seen>> {
         let (snapshot, mut tables) = (self.session.txn.snapshot(reads).await?, HashMap::default());
+        self.note_snapshot(snapshot.at());
         self.confirm_meanings().await?;
         self.session.venue.heavy_if(self.session.txn.holds_leases()).await;
         for table in scanned {

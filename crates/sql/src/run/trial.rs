@@ -128,6 +128,7 @@ impl Executor<'_> {
                 }
                 _ => Some(self.session.node.gateway.guess_snapshot()),
             };
+            let at = snapshot.as_ref().map_or(execution.began, Snapshot::at);
             let trial = Trial {
                 session: self.session,
                 execution,
@@ -139,7 +140,10 @@ impl Executor<'_> {
                 read_ahead: None,
             };
             match trial.rows_of(shortcut).await {
-                Ok(rows) => return Ok(Some(rows)),
+                Ok(rows) => {
+                    self.note_snapshot(at);
+                    return Ok(Some(rows));
+                }
                 Err(Stop::Failed(error)) if error.state == SqlState::SNAPSHOT_TOO_OLD && chooses => {}
                 // Its order may have met a row that the engine's would not, or an index that nobody has pinned.
                 Err(Stop::Failed(error))

@@ -12,7 +12,7 @@ use lg_types::{Error, Mode, Result, Span, SqlState, error};
 use super::{Meanings, Session};
 use crate::store::{self, Section};
 
-/// For one whom the change may be waiting for, in a way that no search for deadlocks would find.
+/// For a commit, which nothing interrupts, and for a holder of explicit leases, which the change may be waiting for.
 const BRIEFLY: Wait = Wait::For(Duration::from_secs(1));
 
 impl Session {
@@ -21,7 +21,7 @@ impl Session {
         match self.txn.leases.count() {
             _ if self.transaction.holds_catalog() => return Ok(()),
             0 => self.lease_views(meanings.views(), Mode::Shared, self.patience()).await?,
-            _ => self.share_views_or_fail(meanings.views(), BRIEFLY).await?,
+            _ => self.share_views_or_fail(meanings.views()).await?,
         }
         match self.confirm_views(Some(meanings)).await {
             // Its next try keeps the leases, so no further change can come first.
@@ -37,18 +37,22 @@ impl Session {
         if self.transaction.holds_catalog() {
             return Ok(());
         }
-        self.share_views_or_fail(self.transaction.meanings.views(), Wait::For(Duration::ZERO)).await
+        self.share_views_or_fail(self.transaction.meanings.views()).await
     }
 
-    async fn share_views_or_fail(&mut self, views: Vec<Oid>, wait: Wait) -> Result<()> {
+    async fn share_views_or_fail(&mut self, views: Vec<Oid>) -> Result<()> {
+        if views.is_empty() {
+            return Ok(());
+        }
+        self.txn.yield_in_next_wait();
         let as_conflict = |error: Error| match error.state {
-            SqlState::LOCK_NOT_AVAILABLE => error!(
+            SqlState::LOCK_NOT_AVAILABLE | SqlState::DEADLOCK => error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access: a view that this transaction reads is being changed"
             ),
             _ => error,
         };
-        self.lease_views(views, Mode::Shared, wait).await.map_err(as_conflict)
+        self.lease_views(views, Mode::Shared, BRIEFLY).await.map_err(as_conflict)
     }
 
     pub async fn lease_views(&mut self, views: Vec<Oid>, mode: Mode, wait: Wait) -> Result<()> {

@@ -15,7 +15,7 @@ use lg_tablet::protocol::{Hold, Obstacle};
 use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId};
 
 pub use refused::Heir;
-pub(crate) use refused::lost;
+pub(crate) use refused::{lost, without};
 pub(crate) use undo::Grant;
 pub use users::LeaseUsers;
 

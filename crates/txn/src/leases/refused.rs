@@ -172,7 +172,7 @@ impl Leases {
 }
 
 /// The parts of `range` that lie outside the sorted `holes`.
-fn without(range: KeyRange, holes: &[Span]) -> Vec<Span> {
+pub(crate) fn without(range: KeyRange, holes: &[Span]) -> Vec<Span> {
     let (mut parts, mut next) = (Vec::new(), Some(range.start.clone()));
     for hole in reaching(holes, &range) {
         parts.extend(next.map(|start| KeyRange { start, end: Some(hole.start().clone()) }));
