@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/faults/fixed/large_delete_fails_on_nearly_full_disks.py`.
+**Test.** `tests/faults/fixed/large_delete_fails_on_nearly_full_disks.py`, and `large_delete_waits_for_flush_on_full_disks.py` beside it.

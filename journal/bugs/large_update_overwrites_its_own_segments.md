@@ -12,6 +12,8 @@ For damage that is already there, from version 5 an audit names each shard's che
 
 An audit reads no label itself, so that it never waits for a disk. At first a scrub just after a restart therefore found nothing. Stores now remember what was asked for, and tell the owners when a label disagrees.
 
+An index build has the same tasks. A covering index over the same long rows was built by hand afterwards, and a scrub found no damage.
+
 **Cost.** A store keeps each label in memory, with the checksum asked for: about 100 bytes more for a file.
 
 **Test.** `tests/faults/fixed/large_update_overwrites_its_own_segments.py`. `crates/rows/tests/rows/loads.rs`, and `tests/faults/long/overwritten_segments_look_healthy.py`, which has the real 0.4.0 do the damage.

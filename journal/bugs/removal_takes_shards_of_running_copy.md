@@ -10,4 +10,4 @@
 
 **Cost.** A removal waits for such a load, as documented.
 
-**Test.** `tests/faults/fixed/removal_takes_shards_of_running_copy.py`.
+**Test.** `tests/faults/fixed/removal_takes_shards_of_running_copy.py`. No test removes a node during a whole range, an index build or a restore.

@@ -66,3 +66,10 @@ def test_a_load_does_not_commit_under_a_shared_lease_that_it_borrows_later(pair)
     loader.execute(f"BEGIN; {LOAD}; SELECT lease_use('t', 50, {token})")
     with pytest.raises(errors.ObjectNotInPrerequisiteState):
         loader.execute("COMMIT")
+
+
+def test_a_loaded_key_cannot_be_acquired(pair):
+    loader, _ = pair
+    loader.execute(f"BEGIN; {LOAD}; SELECT lease_acquire('t', 101)")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState):
+        loader.execute("SELECT lease_acquire('t', 50)")

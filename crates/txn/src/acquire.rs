@@ -167,7 +167,7 @@ impl Session {
                         .iter()
                         .any(|((mode, _), (range, _))| mode.keeps_row() && span.clip(range).is_some())
             };
-            if spans.iter().any(locked) {
+            if spans.iter().any(locked) || Box::pin(self.has_loaded_any(table, spans)).await? {
                 return Err(refuse("a transaction lease"));
             }
         }

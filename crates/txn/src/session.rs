@@ -179,9 +179,10 @@ impl Session {
 
     /// Call before inserting at `key`. If the transaction has deleted a row there, its waiters would take the new one for that.
     pub fn note_insert(&mut self, table: TableId, key: &Key) {
-        if let Some(own) = self.txn.tables.get_mut(&table)
-            && matches!(own.writes.get(key), Some(None))
-        {
+        let Some(own) = self.txn.tables.get_mut(&table) else { return };
+        // Only its segments could tell which rows a load has deleted.
+        own.rekeys |= own.loads.iter().any(|load| load.deletes_any);
+        if matches!(own.writes.get(key), Some(None)) {
             own.rekeys |= own.refills.len() == MAX_REFILLS;
             own.refills.extend((!own.rekeys).then(|| key.clone()));
         }

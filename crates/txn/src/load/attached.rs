@@ -30,7 +30,7 @@ impl Session {
     }
 
     /// Those keys count as held, though only its commit leases them.
-    pub async fn has_loaded_any(&self, table: TableId, spans: &[Span]) -> Result<bool> {
+    pub(crate) async fn has_loaded_any(&self, table: TableId, spans: &[Span]) -> Result<bool> {
         for staged in self.staged(table) {
             if !staged.reached_by(normalize(spans.to_vec())).await?.is_empty() {
                 return Ok(true);
