@@ -5,4 +5,5 @@
 - **Cause:** a cursor counted as showing the writes up to its node's clock before it ran, and a restarted node's clock is 3 s ahead of that.
 - **Fix:** it has the time of the snapshot that it really took.
 - **Cost:** none. A cursor that leases its rows, by locking or at SERIALIZABLE, still goes by its node's clock.
-- **Test:** `tests/faults/fixed/fetch_fails_for_earlier_write_after_restart.py`.
+- **Test:** `tests/faults/fixed/fetch_fails_for_write_before_its_snapshot.py`, which delays the snapshot. The first script, now in `tests/faults/long`,
+  passed four runs of four on 0.4.0, whose clocks all leap as a node joins.
