@@ -109,6 +109,11 @@ def test_parquet_values_keep_their_meaning_in_other_types(stored, tmp_path):
         assert got == expected if isinstance(expected, list) else expected in got, written
 
 
+def test_a_url_that_asks_for_a_checked_certificate_is_refused_by_name(tmp_path):
+    command = [PROGRAM, "import", "--url", "postgresql://u:p@127.0.0.1:1/d?sslmode=verify-full", "t", tmp_path]
+    assert "sslmode=require" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
 def test_csv_fields_keep_their_meaning(stored, tmp_path):
     for text, ty, options, expected in [
         ('5" pipe\n"a,""b""\nc"\n6""\n', "text", [], ['5" pipe', 'a,"b"\nc', '6""']),
@@ -122,6 +127,7 @@ def test_csv_fields_keep_their_meaning(stored, tmp_path):
         ('""\nNA\n"NA"\n', "text", ["--null", "NA"], ["", None, "NA"]),
         ("01/01/2027\n01/02/2027\n", "date", [], '"01/02/2027" may have its day or its month first'),
         ('"1.2.2027 10:00"\n', "timestamp", [], "--date-order"),
+        ('"{""01/02/2027 10:00""}"\n', "timestamp[]", [], "--date-order"),
         ("01/02/2027\n", "date", ["--date-order", "dmy"], ["2027-02-01"]),
         ("01/02/2027\n", "date", ["--date-order", "mdy"], ["2027-01-02"]),
         ("01/02/2027\n01/13/2027\n", "date", [], ["2027-01-02", "2027-01-13"]),

@@ -42,7 +42,13 @@ impl FromStr for Url {
         let invalid = |cause: &dyn fmt::Display| {
             error!(INVALID_PARAMETER_VALUE, "expected postgresql://USER:PASSWORD@HOST:PORT/DATABASE: {cause}")
         };
-        let config = Config::from_str(url).map_err(|error| invalid(&error))?;
+        let config = Config::from_str(url).map_err(|error| match url.contains("sslmode=verify-") {
+            true => error!(
+                FEATURE_NOT_SUPPORTED,
+                "this command checks no certificate: give sslmode=require, and no sslrootcert"
+            ),
+            false => invalid(&error),
+        })?;
         let ([Host::Tcp(host)], Some(_)) = (config.get_hosts(), config.get_user()) else {
             return Err(invalid(&"it needs a user and one host"));
         };

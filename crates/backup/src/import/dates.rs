@@ -1,7 +1,8 @@
 //! Refuses to guess whether a file's 01/02/2027 is in January.
 
 use anyhow::{Result, bail};
-use lg_value::Type;
+use lg_value::DateOrder::{Dmy, Mdy};
+use lg_value::{Context, Type, Value};
 
 /// What one file's dates tell of their order.
 #[derive(Clone, Default)]
@@ -16,21 +17,19 @@ pub(super) enum DateOrder {
 
 impl DateOrder {
     pub fn note(&mut self, field: &[u8], ty: &Type) -> Result<()> {
+        let item = if let Type::Array(item) = ty { item } else { ty };
         if matches!(self, DateOrder::Certain)
-            || !matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
+            || !matches!(item, Type::Date | Type::Timestamp | Type::TimestampTz)
         {
             return Ok(());
         }
-        let text = str::from_utf8(field).unwrap_or_default().trim();
-        let mut parts = text.splitn(3, ['/', '-', '.', ' ']);
-        let mut number = || parts.next().filter(|part| part.len() <= 2)?.parse::<u8>().ok();
-        match (number(), number()) {
-            (Some(13..), Some(..=12)) => {
-                bail!("the date {:?} does not begin with a month: give --date-order", format!("{text:.200}"))
-            }
-            (Some(_), Some(13..)) => *self = DateOrder::Certain,
-            (Some(first), Some(second)) if first != second && matches!(self, DateOrder::Unknown) => {
-                *self = DateOrder::Doubtful(format!("{text:.200}"));
+        let read = |order| Value::read(field, false, ty, &Context { order, ..Context::default() });
+        let text = || format!("{:.200}", String::from_utf8_lossy(field));
+        match (read(Mdy), read(Dmy)) {
+            (Err(_), Ok(_)) => bail!("the date {:?} does not begin with a month: give --date-order", text()),
+            (Ok(_), Err(_)) => *self = DateOrder::Certain,
+            (Ok(one), Ok(other)) if one != other && matches!(self, DateOrder::Unknown) => {
+                *self = DateOrder::Doubtful(text())
             }
             _ => {}
         }

@@ -98,7 +98,12 @@ impl Fields {
         let (field, column) = (&self.field[..], self.columns.get(self.column).filter(|_| !self.is_header));
         let value = if let [b'"', inner @ .., b'"'] = field.trim_ascii() { inner } else { field };
         let is_blank_line = ends_line && self.column == 0 && field.is_empty();
-        column.into_iter().try_for_each(|column| self.dates.note(value, &column.ty))?;
+        // The items of an array have doubled quotes here, and no date needs any.
+        let bare =
+            value.contains(&b'"').then(|| Vec::from_iter(value.iter().copied().filter(|&byte| byte != b'"')));
+        column
+            .into_iter()
+            .try_for_each(|column| self.dates.note(bare.as_deref().unwrap_or(value), &column.ty))?;
         if value.is_empty() && !is_blank_line && column.is_some_and(|column| !column.may_be_empty) {
             // In quotes, or a last line of one field would vanish.
             out.extend([b"\"", self.null.as_bytes(), b"\""].concat());

@@ -16,7 +16,7 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::dates::DateOrder;
 use super::table::Column;
-use super::texts::texts;
+use super::texts::{Marks, texts};
 use crate::feed::{Data, Sink};
 
 /// By default the reader turns INT96 into nanoseconds, which wrap outside the years 1677 to 2262.
@@ -44,6 +44,9 @@ fn in_microseconds(field: &FieldRef) -> FieldRef {
     Arc::new(field.as_ref().clone().with_data_type(match field.data_type() {
         Timestamp(_, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
         List(item) | LargeList(item) | FixedSizeList(item, _) => List(in_microseconds(item)),
+        Dictionary(_, values) => {
+            return in_microseconds(&field.as_ref().clone().with_data_type(*values.clone()).into());
+        }
         other => other.clone(),
     }))
 }
@@ -68,10 +71,12 @@ impl Data for Rows {
         let writer = lg_copy::Writer::new(Options::new(&[], &columns, Direction::To)?, Default::default());
         let uuids =
             fields_with(file.parquet_schema(), |leaf| leaf.logical_type_ref() == Some(&LogicalType::Uuid));
+        let is_from_duckdb =
+            file.metadata().file_metadata().created_by().is_some_and(|name| name.starts_with("DuckDB"));
         for batch in file.build()? {
             let (batch, mut columns, mut text) = (batch?, Vec::new(), Vec::new());
             for (nth, (array, Column { ty, .. })) in batch.columns().iter().zip(&self.columns).enumerate() {
-                let values = texts(array, ty, uuids.contains(&nth))
+                let values = texts(array, ty, Marks { has_uuids: uuids.contains(&nth), is_from_duckdb })
                     .with_context(|| format!("cannot read the column {:?}", names[nth]))?;
                 for value in &values {
                     if let Value::Text(text) = value {

@@ -9,8 +9,15 @@ use lg_value::{Type, Value};
 
 use crate::infinity;
 
-/// With `are_uuids`, the file says so of its binary values.
-pub(super) fn texts(array: &dyn Array, ty: &Type, are_uuids: bool) -> Result<Vec<Value>> {
+/// What a file says of a column beyond its type in Arrow.
+#[derive(Clone, Copy)]
+pub(super) struct Marks {
+    pub has_uuids: bool,
+    /// Its extreme nanoseconds are infinities. Other writers mean days in 1677 and 2262.
+    pub is_from_duckdb: bool,
+}
+
+pub(super) fn texts(array: &dyn Array, ty: &Type, marks: Marks) -> Result<Vec<Value>> {
     use DataType::*;
     let each = |text: &dyn Fn(usize) -> Result<String>| {
         let nulls = array.logical_nulls();
@@ -24,10 +31,12 @@ pub(super) fn texts(array: &dyn Array, ty: &Type, are_uuids: bool) -> Result<Vec
         let formatter = ArrayFormatter::try_new(array, &options)?;
         each(&|row| Ok(prefix.to_owned() + &formatter.value(row).try_to_string()?))
     };
-    let cast_to = |other: &DataType| texts(&cast(array, other)?, ty, are_uuids);
+    let cast_to = |other: &DataType| texts(&cast(array, other)?, ty, marks);
     let show = |value: Value, ty: &Type| value.to_text(ty, &Default::default());
     let is_dated = matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
     match (array.data_type(), ty) {
+        // Writers give any type to a column that has no values.
+        _ if array.logical_null_count() == array.len() => Ok(vec![Value::Null; array.len()]),
         (Dictionary(_, values), _) => cast_to(values),
         // The shortest digits of a narrow float name another number among wider ones.
         (Float16, _) | (Float32, Type::Float8) => cast_to(&Float64),
@@ -39,7 +48,9 @@ pub(super) fn texts(array: &dyn Array, ty: &Type, are_uuids: bool) -> Result<Vec
             let (ticks, formatter) = (cast(array, &Int64)?, ArrayFormatter::try_new(array, &options)?);
             let own = if zone.is_some() { Type::TimestampTz } else { Type::Timestamp };
             each(&|row| match ticks.as_primitive::<Int64Type>().value(row) {
-                end if end.saturating_abs() == i64::MAX => {
+                end if end.saturating_abs() == i64::MAX
+                    && (marks.is_from_duckdb || *unit != TimeUnit::Nanosecond) =>
+                {
                     Ok(show(infinity::from_file(Value::Timestamp(end)), &own))
                 }
                 ticks if is_dated => Ok(show(Value::Timestamp(micros(ticks, unit)?), &own)),
@@ -58,14 +69,14 @@ pub(super) fn texts(array: &dyn Array, ty: &Type, are_uuids: bool) -> Result<Vec
             })
         }
         (Binary | LargeBinary | BinaryView | FixedSizeBinary(_), Type::Bytea) => formatted("\\x"),
-        (FixedSizeBinary(16), _) if are_uuids || *ty == Type::Uuid => each(&|row| {
+        (FixedSizeBinary(16), _) if marks.has_uuids || *ty == Type::Uuid => each(&|row| {
             Ok(show(Value::Uuid(array.as_fixed_size_binary().value(row).try_into()?), &Type::Uuid))
         }),
         // Some writers do not mark their strings.
         (Binary, _) => each(&|row| Ok(str::from_utf8(array.as_binary::<i32>().value(row))?.into())),
         (LargeBinary | BinaryView | FixedSizeBinary(_), _) => cast_to(&Binary),
         (List(_), Type::Array(item)) => each(&|row| {
-            let items = texts(&array.as_list::<i32>().value(row), item, are_uuids)?;
+            let items = texts(&array.as_list::<i32>().value(row), item, marks)?;
             Ok(show(Value::Array(items), &Type::Array(Type::Text.into())))
         }),
         (List(_), _) => {
