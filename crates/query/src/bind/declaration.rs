@@ -23,15 +23,14 @@ pub struct Declaration {
 }
 
 impl Namespace<'_> {
-    /// One for each output.
-    pub fn declarations(self, query: &ast::Query) -> Result<Vec<Declaration>> {
-        // The marks may keep a valid query from binding.
-        declarations(self, query, true).or_else(|_| declarations(self, query, false))
+    /// One for each output, or none if the marks keep the query from binding.
+    pub fn declarations(self, query: &ast::Query) -> Vec<Declaration> {
+        declarations(self, query).unwrap_or_default()
     }
 }
 
-fn declarations(namespace: Namespace, query: &ast::Query, marks_casts: bool) -> Result<Vec<Declaration>> {
-    let mut binder = Binder { marks_casts, ..Binder::new(namespace) };
+fn declarations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Declaration>> {
+    let mut binder = Binder { marks_casts: true, ..Binder::new(namespace) };
     binder.foresee_whole_rows(query);
     let (_, root) = binder.settled_query(query)?;
     let mut columns = BTreeMap::new();
@@ -55,7 +54,8 @@ impl Binder<'_> {
         let domain = to.name.user_type(self.catalog).and_then(|own| Some((own.oid, own.domain()?)));
         let digits = domain.map_or(lg_bind::time_precision(to), |(_, own)| own.value.time_precision);
         let parts = [domain.map(|(oid, _)| i64::from(oid)), digits.map(i64::from)];
-        if parts == [None; 2] {
+        // A cast that changes no value still ends its operand's declaration.
+        if parts == [None; 2] && result.is_stable() {
             return result;
         }
         let [domain, digits] = parts.map(|part| Expr::constant(part, Type::Int8));

@@ -112,7 +112,7 @@ pub(super) async fn first_backup(session: &mut Session, note: Option<&str>) -> R
     if session.transaction.read_only && note.is_none() {
         return first_backup_note(session).await.map(Value::from);
     }
-    session.check_writable("leasegrid_first_backup()")?;
+    session.check_not_read_only("leasegrid_first_backup()")?;
     session.node.store.initialize().await?;
     let (key, row) = first_backup_row(note.unwrap_or_default());
     let mut apart = session.node.gateway.session(&session.role);
@@ -130,7 +130,7 @@ pub(super) async fn first_backup(session: &mut Session, note: Option<&str>) -> R
 /// Ids up to now may be another cluster's, whose records of commits are not here.
 pub(super) async fn forget_aborts(session: &mut Session) -> Result<()> {
     check_may_back_up(session)?;
-    session.check_writable("leasegrid_forget_aborts()")?;
+    session.check_not_read_only("leasegrid_forget_aborts()")?;
     session.node.store.initialize().await?;
     let mut apart = session.node.gateway.session(&session.role);
     let spans = vec![Span::Key(store::restore_row(0).0)];

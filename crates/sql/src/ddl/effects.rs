@@ -1,7 +1,7 @@
 //! Rules that go by what a statement has really changed, so that no form of it can pass them by.
 
 use lg_catalog::{Change, Entry, FullName, Privilege, Space};
-use lg_syntax::ast::Define;
+use lg_syntax::ast::{self, Define};
 use lg_types::{Error, Result};
 
 use super::Editor;
@@ -22,10 +22,12 @@ impl Editor<'_> {
         } else if self.before.is_superuser(&self.session.role) {
             return Ok(());
         }
+        // PostgreSQL lets this rename a key's index.
+        let renames_key = matches!(statement, Define::AlterTable { changes, .. } if matches!(changes[..], [ast::TableChange::RenameConstraint { .. }]));
         for Change { old, new, .. } in self.before.edits(&self.catalog) {
             let Some(new) = new else { continue };
             let replaces_view = matches!(statement, Define::CreateView(view) if view.name.name == new.name());
-            if replaces_view || self.takes_new_name(new) {
+            if replaces_view || !renames_key && self.takes_new_name(new) {
                 self.check_may_create(new.place().1)?;
             }
             if let Some((old, now)) = old.and_then(Entry::access).zip(new.access())

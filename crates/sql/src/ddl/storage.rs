@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{FullName, Index, Table};
+use lg_catalog::{Catalog, Column, FullName, Index, Table};
 use lg_txn::Reading;
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId};
 use lg_value::{Expr, Layout};
@@ -177,7 +177,8 @@ impl Editor<'_> {
         Ok(Rows { scan, layout: table.layout() })
     }
 
-    fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
+    /// The columns at `computed` get new values.
+    fn writing(&mut self, table: &Table, computed: &[(usize, Expr)]) -> Result<(Writing, Arguments)> {
         // A copy changes no row.
         let mut copy = Table { require_lease: false, foreign_keys: Vec::new(), ..table.clone() };
         // A cascade may copy the rows before it has come to these.
@@ -186,9 +187,24 @@ impl Editor<'_> {
         for column in copy.columns.iter_mut().filter(|column| !self.can_generate(table, column)) {
             column.generated = None;
         }
+        // As in PostgreSQL, a stored value meets its domain only once. An outer join's NULL never has.
+        for (at, column) in copy.columns.iter_mut().enumerate() {
+            if computed.iter().all(|(own, _)| *own != at) && self.had_same_domain(table, at) {
+                column.domain = None;
+            }
+        }
         let copy = Arc::new(copy);
         let writing = Writing::of(Vocabulary::beside(&self.catalog), &copy)?;
         Ok((writing, Arguments::new(Vec::new(), self.session.context())))
+    }
+
+    /// Whether this statement has left the column its domain, and that its rules.
+    fn had_same_domain(&self, table: &Table, position: usize) -> bool {
+        let old = self.before.entry(table.oid).and_then(|own| own.table()?.columns.get(position));
+        let rules = |catalog: &Catalog, column: &Column| {
+            Vec::from_iter(catalog.domains(column.domain).map(|(_, own)| own.clone()))
+        };
+        old.is_some_and(|old| rules(&self.before, old) == rules(&self.catalog, &table.columns[position]))
     }
 
     /// Copies the rows of `old` to new storage for `table`. `computed` gives columns' values over the old row.
@@ -201,7 +217,7 @@ impl Editor<'_> {
         // The expression may call for a sequence that this statement made.
         self.publish();
         self.replace_storage_to_fill(old, table).await?;
-        let (mut rows, (mut writing, arguments)) = (self.rows(old).await?, self.writing(table)?);
+        let (mut rows, (mut writing, arguments)) = (self.rows(old).await?, self.writing(table, computed)?);
         // A value that is stored already is only converted.
         writing.generated.retain(|(position, _)| *position >= old.columns.len());
         let is_dropped = |at: &usize| table.columns[*at].hidden && !table.key.contains(at);
@@ -231,7 +247,7 @@ impl Editor<'_> {
 
     /// Gives the table's last index its entries.
     pub(super) async fn fill_index(&mut self, table: &Table) -> Result<()> {
-        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
+        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table, &[])?);
         while let Some(page) = rows.next().await? {
             let edits: Vec<_> = page.into_iter().map(|(_, row)| Edit { old: None, new: Some(row) }).collect();
             self.executor().write_index(&writing, table.indexes.len() - 1, &edits, &arguments).await?;
@@ -241,7 +257,7 @@ impl Editor<'_> {
 
     /// Checks every row against the table's `NOT NULL` and `CHECK` constraints.
     pub(super) async fn validate(&mut self, table: &Table) -> Result<()> {
-        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
+        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table, &[])?);
         while let Some(page) = rows.next().await? {
             page.iter().try_for_each(|(_, row)| self.executor().check(&writing, row, &arguments))?;
         }

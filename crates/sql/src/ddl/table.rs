@@ -138,7 +138,7 @@ impl Editor<'_> {
             .iter_mut()
             .zip(namespace.collations(query))
             .for_each(|(column, own)| column.collation = own);
-        for (column, own) in table.columns.iter_mut().zip(namespace.declarations(query)?) {
+        for (column, own) in table.columns.iter_mut().zip(namespace.declarations(query)) {
             (column.domain, column.time_precision) = (own.domain, own.time_precision);
         }
         Ok(table.columns)
@@ -174,10 +174,15 @@ impl Editor<'_> {
                 .named(&model)
                 .filter(|own| own.sequence().is_none())
                 .ok_or_else(|| ast::RelationKind::Table.mismatch(&model))?;
-            if let ast::Define::CreateTable(copy) = parse(&format!(
+            if let ast::Define::CreateTable(mut copy) = parse(&format!(
                 "CREATE TABLE t ({})",
                 lg_reflect::like::elements(catalog, &self.model_table(model)?, like).join(", ")
             ))? {
+                for ty in copy.columns.iter_mut().map(|own| &mut own.ty.name) {
+                    ty.qualifier.extend(
+                        ty.bare().is_some_and(lg_value::missing::is_type).then(|| "pg_catalog".into()),
+                    );
+                }
                 create.columns.splice(like.place..like.place, copy.columns);
                 create.constraints.extend(copy.constraints);
             }

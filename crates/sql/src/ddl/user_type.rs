@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lg_catalog::{Entry, FullName, Oid, UserType, Values, View};
+use lg_catalog::{DATABASE, DATABASE_ALIAS, Entry, FullName, Oid, UserType, Values, View};
 use lg_syntax::ast::{Name, ObjectKind, TypeChange};
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::missing;
@@ -45,6 +45,10 @@ impl Editor<'_> {
                 return Err(Error::unsupported("changing a temporary schema"));
             }
             (ObjectKind::Schema, _) => Entry::Schema(self.catalog.schema_named(&name.name)?.clone()),
+            (ObjectKind::Database, _) if name.name == DATABASE_ALIAS => {
+                return Err(error!(INSUFFICIENT_PRIVILEGE, "database \"{name}\" cannot be changed")
+                    .with_detail(format!("It is another name for \"{DATABASE}\".")));
+            }
             (ObjectKind::Database, _) => Entry::Database(self.catalog.database(&name.name)?.clone()),
             (ObjectKind::Extension, _) => match self.catalog.extension(&name.name) {
                 Some(own) => Entry::Extension(own.clone()),
