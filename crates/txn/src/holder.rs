@@ -47,6 +47,8 @@ pub(crate) struct Holding {
     pub waiting: Option<Waiting>,
     /// It can do without what it waits for, so a deadlock is best broken there.
     pub can_do_without: bool,
+    /// The same, for all its waits.
+    pub loses_deadlocks: bool,
     renewed: Instant,
     has_failed: bool,
     /// Its client may have been told how it has ended.
@@ -115,6 +117,7 @@ impl Holder {
             tablets: FewMap::default(),
             waiting: None,
             can_do_without: false,
+            loses_deadlocks: false,
             renewed: Instant::now(),
             has_failed: false,
             is_decided: false,

@@ -64,6 +64,8 @@ pub(crate) struct Transaction {
     pub holder: Option<Holder>,
     /// Until its holder takes it.
     pub gives_way: Option<GivesWay>,
+    /// See [`Session::lose_deadlocks`]. Its holder has a copy.
+    loses_deadlocks: bool,
     /// Its holder has [`Entries`](crate::stale_entries::Entries).
     pub shares_entries: bool,
     pub snapshot: Option<Snapshot>,
@@ -354,7 +356,13 @@ impl Session {
 
 impl Transaction {
     pub fn holder(&mut self, gateway: &Arc<Gateway>) -> &Holder {
-        let holder = self.holder.get_or_insert_with(|| Holder::new(gateway, TxnId(gateway.host.clock.now())));
+        let holder = self.holder.get_or_insert_with(|| {
+            let holder = Holder::new(gateway, TxnId(gateway.host.clock.now()));
+            if self.loses_deadlocks {
+                holder.with(|holding| holding.loses_deadlocks = true);
+            }
+            holder
+        });
         self.gives_way.take().into_iter().for_each(|tables| holder.give_way_in(tables));
         holder
     }

@@ -85,7 +85,9 @@ impl Connection {
         self.session.granted = Default::default();
         let length = writes.iter().map(|write| write.length).sum();
         let is_whole = self.session.transaction.is_idle() && self.socket.reader.sync_is_after(length);
-        match self.drive(&mut Batch { writes: &mut writes, is_whole }).await {
+        let outputs = self.drive(&mut Batch { writes: &mut writes, is_whole }).await;
+        self.session.txn.lose_deadlocks(false);
+        match outputs {
             Ok(Some(outputs)) => Some(self.answer_each(writes, outputs).await),
             Ok(None) => {
                 self.one_by_one = writes.len();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_types::{Error, Result, SqlState};
+use lg_types::{Error, Result, SqlState, Timestamp};
 
 use super::{Attempt, Executor};
 use crate::call::SequenceMark;
@@ -88,6 +88,8 @@ pub(super) struct Retries {
     count: usize,
     /// Its transaction has nothing else to lose.
     is_whole: bool,
+    /// It can give up the leases that were granted after this time.
+    leases_since: Option<Timestamp>,
     mark: Mark,
 }
 
@@ -95,7 +97,20 @@ impl Retries {
     pub fn begin(session: &mut Session, unit: Unit) -> Retries {
         session.start_transaction();
         let is_whole = unit != Unit::Rows && session.transaction.is_blank();
-        Retries { unit, count: 0, is_whole, mark: Mark::of(session, unit == Unit::Batch && !is_whole) }
+        let gives_up =
+            unit == Unit::Batch && session.txn.may_give_up() && session.transaction.draft.is_none();
+        if gives_up || unit == Unit::Batch && is_whole {
+            // It does not wait in its client's order, so a deadlock may be of its own making.
+            session.txn.lose_deadlocks(true);
+        }
+        let leases_since = gives_up.then(|| session.node.host.clock.now());
+        Retries {
+            unit,
+            count: 0,
+            is_whole,
+            leases_since,
+            mark: Mark::of(session, unit == Unit::Batch && !is_whole),
+        }
     }
 
     fn undo_for(&self, cause: Restart, session: &Session, attempt: &Attempt) -> Option<Undo> {
@@ -103,7 +118,7 @@ impl Retries {
         let (whole, own) = (self.is_whole.then_some(Undo::Transaction), (!wrote).then_some(Undo::Attempt));
         match (self.unit, cause) {
             _ if acted => None,
-            (Unit::Batch, Restart::Deadlock) => whole,
+            (Unit::Batch, Restart::Deadlock) if self.leases_since.is_none() => whole,
             (Unit::Batch, _) => whole.or(Some(Undo::Attempt)),
             (Unit::Script, Restart::LostLease | Restart::RowChanged) => whole,
             (Unit::Script, _) | (_, Restart::Refused) => None,
@@ -138,6 +153,9 @@ impl Retries {
         let Attempt { alone, is_first, catalog, meanings, reached, wrote, .. } = std::mem::take(attempt);
         match (cause, &catalog) {
             (Restart::LostLease, _) if undo == Undo::Transaction => session.txn.note_second_try(),
+            (Restart::Deadlock, _) if let Some(time) = self.leases_since => {
+                watch.over(session.txn.give_up_since(time)).await?
+            }
             (Restart::TableLocked, _) => session.sequences.draw_afresh(),
             (Restart::StalePlan, planned) => {
                 planned

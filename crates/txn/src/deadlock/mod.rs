@@ -66,7 +66,7 @@ impl Gateway {
                 waiting.extend(tablets.map(|tablet| Waiter {
                     txn,
                     keys: (tablet.table, tablet.range.clone()),
-                    can_do_without: holding.can_do_without,
+                    can_do_without: holding.can_do_without || holding.loses_deadlocks,
                 }));
             });
         }

@@ -11,7 +11,13 @@ use crate::route::{Leg, Route};
 use crate::{Isolation, Session, Table};
 
 impl Session {
-    fn may_give_up(&self) -> bool {
+    /// From now on, or no longer, its wait is the one that fails in a deadlock. That suits work which can be undone unseen.
+    pub fn lose_deadlocks(&mut self, loses: bool) {
+        self.txn.loses_deadlocks = loses;
+        self.txn.holder.iter().for_each(|holder| holder.with(|holding| holding.loses_deadlocks = loses));
+    }
+
+    pub fn may_give_up(&self) -> bool {
         self.txn.isolation != Isolation::Serializable
             && !self.txn.has_loaded
             && self.gateway.host.active_version() >= GiveUp::SINCE
