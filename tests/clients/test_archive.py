@@ -205,7 +205,9 @@ def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive
         other.execute(f"CREATE TABLE t (n int {'CHECK (n > 0) ' * 400})")
         assert "was not followed" in archive.refuses("restore", cluster=own_cluster)
         archive("restore", ANY_TOKENS, cluster=own_cluster)
-        other.execute("DROP TABLE t")
+        # A cluster that has tables keeps the rights on its `public`.
+        assert other.execute("SELECT has_schema_privilege('clerk', 'public', 'CREATE')").fetchone() == (False,)
+        other.execute("DROP TABLE t; GRANT CREATE ON SCHEMA public TO clerk")
         assert contents(other) == before
         insert = "INSERT INTO parcels (hub, weight) VALUES (%s, %s) RETURNING id, ticket, mood::text"
         # A sequence may skip values when its owner changes, but not because it is restored.

@@ -157,7 +157,10 @@ impl CopyIn<'_> {
             let mut txn = self.workers.cluster.gateway.session("");
             txn.load_runs(loading, runs.clone());
             let Err(error) = txn.commit().await else { return Ok(()) };
+            let (map, table) = (self.workers.cluster.control.map(), loading.sorter.load.table);
             match error.state {
+                // It has been swept up since its guard was lost, so only a new start helps.
+                SqlState::SERIALIZATION_FAILURE if !map.tables.contains_key(&table) => return Err(error),
                 SqlState::SERIALIZATION_FAILURE if tries < COMMITS => tries += 1,
                 // No tablet may adopt the same segment twice, so the next try writes new ones.
                 SqlState::SERIALIZATION_FAILURE | SqlState::OUTCOME_UNKNOWN => {

@@ -2,10 +2,10 @@
 //!
 //! Objects keep their numbers where those are free. One that many share, such as a role or a type, gives way to its namesake.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{
-    Access, Catalog, DATABASE, DATABASE_OID, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, SCHEMA,
+    Access, Catalog, DATABASE, DATABASE_OID, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, Role, SCHEMA,
     Sequence, Space, Table, UserType, Values,
 };
 use lg_types::{Error, Result, error};
@@ -38,9 +38,11 @@ pub struct Graft {
 impl Graft {
     /// A single table comes to belong to `role`.
     pub fn plan(saved: &Catalog, present: &Catalog, restore: &Restore, role: &str) -> Result<Graft> {
-        // Every cluster has the first database and its schema, so those are only its own once it has changed them.
-        // But the backup's own cluster may have changed them back since.
-        let may_replace = restore.only.is_none() && (!restore.is_in_place || present.version < saved.version);
+        // Every cluster has the first database and its schema, so those are only its own once it has changed them
+        // or has tables. But the backup's own cluster may have changed them back since.
+        let may_replace = restore.only.is_none()
+            && present.lasting().tables().next().is_none()
+            && (!restore.is_in_place || present.version < saved.version);
         let (initial, mut present) = (Catalog::initial(), present.clone());
         let is_untouched =
             |own: &Entry| may_replace && initial.entry(own.oid()).is_some_and(|first| first.is_like(own));
@@ -125,13 +127,20 @@ impl OneTable {
         let mut table = self
             .find(saved)
             .ok_or_else(|| error!(UNDEFINED_TABLE, "there was no table \"{name}\" at that moment"))?;
+        if table.access.owner.starts_with(Role::UNFINISHED) {
+            return Err(error!(
+                NOT_IN_PREREQUISITE_STATE,
+                "a restore of \"{name}\" had not finished at that moment"
+            ));
+        }
         if !(1..=MAX_NAME_BYTES).contains(&new_name.len()) {
             return Err(error!(NAME_TOO_LONG, "a name must have 1 to {MAX_NAME_BYTES} bytes"));
         }
         // Other tables' rows are not of the same moment.
         (table.foreign_keys, table.disabled_keys, table.materialized) = Default::default();
         table.name.local.clone_from(new_name);
-        let renamed = |part: &str, oid: Oid| name_of_part(part, oid, name, new_name);
+        let mut taken = BTreeSet::new();
+        let mut renamed = |part: &str, oid: Oid| name_of_part(part, oid, name, new_name, &mut taken);
         table.primary_key.iter_mut().for_each(|key| key.name = renamed(&key.name, key.oid));
         table.indexes.iter_mut().for_each(|index| index.name = renamed(&index.name, index.oid));
         let sequences = saved.dependents(table.oid).filter(|entry| entry.sequence().is_some());
@@ -165,13 +174,19 @@ impl OneTable {
 }
 
 /// `orders_pkey` becomes `copy_pkey`, and `by_day` becomes `copy_by_day`.
-fn name_of_part(part: &str, oid: Oid, old_table: &str, new_table: &str) -> String {
-    let name = match part.strip_prefix(old_table) {
+fn name_of_part(
+    part: &str,
+    oid: Oid,
+    old_table: &str,
+    new_table: &str,
+    taken: &mut BTreeSet<String>,
+) -> String {
+    let name: String = match part.strip_prefix(old_table) {
         _ if old_table == new_table => part.into(),
         Some(rest) => format!("{new_table}{rest}"),
         None => format!("{new_table}_{part}"),
     };
-    if name.len() <= MAX_NAME_BYTES {
+    if name.len() <= MAX_NAME_BYTES && taken.insert(name.clone()) {
         return name;
     }
     let suffix = format!("_{oid}");

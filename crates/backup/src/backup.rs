@@ -6,10 +6,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use indicatif::ProgressBar;
+use lg_catalog::Role;
 use lg_client::{Client, Url};
 use lg_copy::Direction;
 use lg_reflect::TableColumns;
@@ -101,6 +102,13 @@ async fn write_snapshot(
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
     let Snapshot { script, sequence_values, sequence_restarts } =
         Snapshot::open(&mut client, &mut witness).await?;
+    let unfinished = script.after_rows.iter().find_map(|statement| {
+        let (table, owner) = statement.strip_prefix("ALTER TABLE ")?.rsplit_once(" OWNER TO ")?;
+        owner.starts_with(Role::UNFINISHED).then_some(table)
+    });
+    if let Some(table) = unfinished {
+        bail!("the restore of {table} has not finished: wait for it, or drop what it has made");
+    }
     let mut reader = Reader::new(source, client).await?;
     let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
     tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));

@@ -15,7 +15,7 @@ enum Shared {
     FirstSchema,
 }
 
-/// A statement about something [`Shared`], and the role that gains by it.
+/// A statement about something [`Shared`], and the role that gains by it if no other loses.
 fn concern(statement: &str) -> Option<(Shared, Option<String>)> {
     let object = |kind, name: &str| match (kind, name) {
         (ObjectKind::Database, DATABASE) => Some(Shared::FirstDatabase),
@@ -36,8 +36,8 @@ fn concern(statement: &str) -> Option<(Shared, Option<String>)> {
         }
         Command::Define(define) => match *define {
             Define::ConfigureDatabase { name, .. } => Some((object(ObjectKind::Database, &name)?, None)),
-            Define::AlterType { kind, name, change: TypeChange::SetOwner(owner) } => {
-                Some((object(kind, &name.name)?, owner))
+            Define::AlterType { kind, name, change: TypeChange::SetOwner(_) } => {
+                Some((object(kind, &name.name)?, None))
             }
             _ => None,
         },
@@ -61,18 +61,22 @@ impl<'a> Rights<'a> {
         new_roles.retain(|name| !old_roles.contains(name));
         let holding = BTreeSet::from_iter(&present.after_rows);
         let changed = BTreeSet::from_iter(holding.iter().filter_map(|own| Some(concern(own)?.0)));
-        // Every cluster has the administrator, the first database and its schema, so those are only its own once it has changed them.
+        // Every cluster has the administrator, the first database and its schema, so those are only its own once it
+        // has changed them or has tables.
         let is_unclaimed = |shared: &Shared| match shared {
-            Shared::Group(name) => new_roles.contains(name),
+            Shared::Group(_) => false,
             Shared::Role(name) if name != ADMIN => false,
-            first => !changed.contains(first),
+            first => present.tables.is_empty() && !changed.contains(first),
         };
         let mut rights = Rights::default();
         for statement in &saved.after_rows {
             let list = match concern(statement) {
                 None => &mut rights.after_rows,
+                Some((shared, _)) if !is_in_place && is_unclaimed(&shared) => &mut rights.after_rows,
                 Some((_, Some(role))) if new_roles.contains(&role) => &mut rights.with_roles,
-                Some((shared, _)) if !is_in_place && is_unclaimed(&shared) => &mut rights.with_roles,
+                Some((Shared::Group(name), _)) if !is_in_place && new_roles.contains(&name) => {
+                    &mut rights.with_roles
+                }
                 Some(_) if holding.contains(statement) => continue,
                 Some(_) => &mut rights.left_out,
             };

@@ -203,9 +203,18 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
 
     /// Takes the lease under which definitions change, one transaction at a time. Its key has no row.
     pub async fn lock_definitions(&self, txn: &mut lg_txn::Session, wait: lg_txn::Wait) -> Result<()> {
+        self.lock_header(txn, "definitions", wait).await
+    }
+
+    /// The same for taking rights away.
+    pub async fn lock_rights(&self, txn: &mut lg_txn::Session, wait: lg_txn::Wait) -> Result<()> {
+        self.lock_header(txn, "rights", wait).await
+    }
+
+    async fn lock_header(&self, txn: &mut lg_txn::Session, name: &str, wait: lg_txn::Wait) -> Result<()> {
         self.initialize().await?;
         let locking = Locking { wait, ..Locking::without_rows(Mode::Exclusive) };
-        txn.lock(TABLE, vec![Span::Key(header("definitions", 0).0)], locking).await.map(drop)
+        txn.lock(TABLE, vec![Span::Key(header(name, 0).0)], locking).await.map(drop)
     }
 
     /// Takes the lease that every commit of the catalog needs, and returns the catalog as it then is.

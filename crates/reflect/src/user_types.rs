@@ -143,9 +143,15 @@ pub fn available_extensions(catalog: &Catalog) -> Rows {
 }
 
 impl Script {
-    /// In the order in which they were made, so that each type follows its base.
+    /// In the order in which they were made, but each after its base, which a restore may have numbered anew.
     pub(crate) fn types(&mut self, catalog: &Catalog) {
-        for own in catalog.entries().filter_map(Entry::user_type) {
+        let base = |oid: &_| catalog.entry(*oid)?.user_type()?.domain()?.value.user_types().last();
+        let mut types = Vec::from_iter(catalog.entries().filter_map(Entry::user_type));
+        types.sort_by_cached_key(|own| {
+            let chain = std::iter::successors(Some(own.oid), base);
+            (chain.clone().max(), chain.count())
+        });
+        for own in types {
             let name = own.sql(catalog);
             self.list(catalog, "TYPE", &own.name);
             self.before_rows.push(match &own.values {

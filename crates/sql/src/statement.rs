@@ -475,6 +475,10 @@ impl Session {
             .privileges
             .iter()
             .try_for_each(|(name, needed)| catalog.check_privilege(&self.role, name, *needed))?;
+        bound
+            .type_schemas
+            .iter()
+            .try_for_each(|&own| catalog.check_schema(&self.role, own, Privilege::Usage))?;
         bound.relations.iter().try_for_each(|relation| {
             catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
             check_readable(catalog, &self.role, relation)

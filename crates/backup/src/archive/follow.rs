@@ -20,8 +20,10 @@ use crate::state_of;
 pub(super) const CALL: &str = "SELECT leasegrid_copy_changes($1)";
 const ROUNDS_BETWEEN_LOOKS: u64 = 20;
 const BACKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A backup may turn out to be undone while its chain goes on.
+const CHECK_BACKUP_EVERY: Duration = Duration::from_secs(600);
 
-/// Goes on through any failure, until the cluster is told to [`stop`].
+/// Goes on through any failure, until the cluster is told to [`stop`] or refuses its password.
 pub async fn follow(
     url: &Url,
     location: &Location,
@@ -64,8 +66,11 @@ pub async fn follow(
             };
             match outcome {
                 Ok(round) => {
+                    // The command may outlive every node that it began with.
+                    let _next_time = timeout(Round::PERIOD / 2, source.refresh()).await;
                     if count % ROUNDS_BETWEEN_LOOKS == 0 {
-                        let _next_time = timeout(Round::PERIOD, look_around(&mut source, backups)).await;
+                        let noting = super::tokens::note_first_backup(&mut source, backups);
+                        let _next_time = timeout(Round::PERIOD, noting).await;
                     }
                     let now = (round.began, source.clone());
                     chain.send_if_modified(|chain| std::mem::replace(chain, now).0 != round.began);
@@ -73,6 +78,9 @@ pub async fn follow(
                 }
                 Err(cause) if state_of(&cause) == Some(SqlState::NOT_IN_PREREQUISITE_STATE) => {
                     return Err(cause);
+                }
+                Err(cause) if state_of(&cause) == Some(SqlState::INVALID_PASSWORD) => {
+                    return Err(cause.context("archiving has ended: start it again with the new password"));
                 }
                 Err(cause) => {
                     eprintln!("Trying again: {cause:#}");
@@ -85,12 +93,6 @@ pub async fn follow(
         ended = following => ended,
         ended = backing_up => ended,
     }
-}
-
-/// For what seldom changes. The command may outlive every node that it began with.
-async fn look_around(source: &mut Source, backups: &Backups) -> Result<()> {
-    source.refresh().await?;
-    super::tokens::note_first_backup(source, backups).await
 }
 
 async fn start(
@@ -129,9 +131,13 @@ async fn back_up_each_chain(
     let ensure_backup = async |(began, mut source): (Timestamp, Source)| {
         let (backups, location) = (Backups::open(&job.way.location).await?, &job.way.location);
         let newest = async { backups.read(backups.newest()?).await };
-        let spans = backups.rounds().await?.spans().await?;
-        let began = spans.last().map_or(began, |last| began.max(last.after));
-        if !newest.await.is_ok_and(|newest| newest.contents.at >= began) {
+        let rounds = backups.rounds().await?;
+        let began = rounds.spans().await?.last().map_or(began, |last| began.max(last.after));
+        let has_base = match newest.await.map(|newest| newest.contents.at) {
+            Ok(at) => at >= began && !rounds.have_undone(at).await.unwrap_or(false),
+            Err(_) => false,
+        };
+        if !has_base {
             say(format!("Saved {}.", backup_through(&mut source, location, job.mib_a_second).await?))?;
         }
         anyhow::Ok(())
@@ -139,7 +145,7 @@ async fn back_up_each_chain(
     loop {
         let chain = chains.borrow_and_update().clone();
         match ensure_backup(chain).await {
-            Ok(()) => chains.changed().await?,
+            Ok(()) => timeout(CHECK_BACKUP_EVERY, chains.changed()).await.unwrap_or(Ok(()))?,
             Err(cause) => {
                 eprintln!("The changes still need a backup: {cause:#}");
                 sleep(BACKUP_AGAIN_AFTER).await;

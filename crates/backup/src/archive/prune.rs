@@ -13,18 +13,27 @@ use super::backup::LANDMARKS;
 use super::manifest::{Backups, PRUNED, path_of};
 use super::verify::Needed;
 
-/// Keeps the newest, and `older` more. Returns how many backups and bytes it has deleted.
+/// Keeps the newest and `older` more, and all since the last that was not undone. Returns how many backups and bytes it has deleted.
 pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
     let backups @ Backups { archive, numbers, .. } = &Backups::open(location).await?;
     let newest = backups.newest()?;
-    let (old, kept) = numbers.split_at((numbers.len() - 1).saturating_sub(older));
+    let (rounds, mut first_kept) = (backups.rounds().await?, (numbers.len() - 1).saturating_sub(older));
+    for (nth, &number) in numbers.iter().enumerate().rev() {
+        if let Ok(manifest) = backups.read(number).await
+            && let Ok(false) = rounds.have_undone(manifest.contents.at).await
+        {
+            first_kept = first_kept.min(nth);
+            break;
+        }
+    }
+    let (old, kept) = numbers.split_at(first_kept);
     let mut needed = Needed::by(backups, kept).await;
     if !old.is_empty() {
         needed.read_all(backups).await?;
     }
     let Needed { mut files, since, flaws } = needed;
     let (mut unneeded, mut bytes) = (Vec::new(), 0);
-    let first_round = backups.rounds().await?.start_for(since.unwrap_or_default());
+    let first_round = rounds.start_for(since.unwrap_or_default());
     for top in [ROUNDS, CHANGES, DATA, LANDMARKS] {
         let mut found = archive.list(top);
         while let Some((path, size)) = found.try_next().await? {

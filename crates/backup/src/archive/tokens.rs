@@ -92,7 +92,9 @@ pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens)
         false => tokens::ADVICE.into(),
     };
     let highest = match tokens {
-        Tokens::Restart => return Ok(()),
+        Tokens::Restart if reached.plus(TOKEN_LEAD).is_near_the_end() => return Ok(()),
+        // The stored row ids came from the old clock, and this one must not draw them again.
+        Tokens::Restart => return tokens::raise_clock(&mut source.connect().await?, reached).await.map(drop),
         Tokens::RiseAbove(highest) => Timestamp(highest),
         Tokens::Rise | Tokens::RiseByDates => {
             check_bound(source, backups, reached).await.map(|()| reached).with_context(unproven)?

@@ -22,7 +22,8 @@ use crate::http::Site;
 const ASK_AGAIN: Duration = Duration::from_millis(300);
 /// `accept-loss` fails once no tablet has finished for this long, and can then be run again.
 const PATIENCE: Duration = Duration::from_secs(300);
-const SWEEP_PATIENCE: Duration = Duration::from_secs(10);
+/// Longer than nodes wait before they drop the temporary tables of one that is away.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(25);
 const CATALOG_PATIENCE: Duration = Duration::from_secs(30);
 const OWNER_PATIENCE: Duration = Duration::from_secs(20);
 const MAX_LINES_AT_RISK: usize = 20;
@@ -215,7 +216,10 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
 
 async fn sweep(site: &Site, sessions: &BTreeSet<u32>, unnamed: &BTreeSet<TableId>) -> anyhow::Result<()> {
     for pid in sessions {
-        site.connect().await?.run(&format!("SELECT pg_terminate_backend({pid})")).await?;
+        // Its node may be among the lost.
+        if let Err(error) = site.connect().await?.run(&format!("SELECT pg_terminate_backend({pid})")).await {
+            tracing::warn!(%error, "session {pid} could not be ended");
+        }
     }
     site.inventory.drop_unnamed(unnamed).await?;
     let mut maps = site.node.plane.watch();

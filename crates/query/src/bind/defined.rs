@@ -50,6 +50,9 @@ impl Binder<'_> {
     pub(super) fn within_domain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
         let Some(own) = to.name.user_type(self.catalog) else { return Ok(value) };
         self.system.note_definition();
+        if to.name.bare().is_none() && !self.in_view && !self.is_in_definition() {
+            self.type_schemas.push(own.name.schema);
+        }
         let value = self.typer.round_time(value, own.domain().and_then(|own| own.value.time_precision))?;
         let tests = self.domain_tests(Some(own.oid), &value)?;
         if tests.is_empty() {

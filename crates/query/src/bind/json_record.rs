@@ -2,7 +2,7 @@
 
 use lg_syntax::ast;
 use lg_types::{Error, Result};
-use lg_value::{Coercion, Expr, Type, Value};
+use lg_value::{Coercion, Comparison, Expr, Kind, Type, Value};
 
 use super::sets::json_function;
 use super::{Binder, refuse};
@@ -36,17 +36,31 @@ impl Binder<'_> {
             .call("json_column", vec![object.copy()?, Expr::constant(name.as_str(), Type::Text)])?;
         let value = match &ty {
             Type::Json | Type::Jsonb => member,
-            Type::Array(item) if matches!(**item, Type::Json | Type::Jsonb) => {
-                self.typer.call("json_items", vec![member])?
-            }
-            Type::Array(_) => self.typer.call("json_item_texts", vec![member])?,
-            _ => self
-                .typer
-                .call("#>>", vec![member, Expr::constant(Value::Array(Vec::new()), Type::Text.array())])?,
+            Type::Array(item) => self.json_items(member, item)?,
+            _ => self.json_text(member)?,
         };
         // Only a cast would cut a string short.
         let value = self.typer.coerce(value, &ty.base(), Coercion::Explicit)?;
         let value = self.typer.coerce(value, &ty, Coercion::Assignment)?;
         self.typer.round_time(value, lg_bind::time_precision(written))
+    }
+
+    fn json_text(&mut self, member: Expr) -> Result<Expr> {
+        self.typer.call("#>>", vec![member, Expr::constant(Value::Array(Vec::new()), Type::Text.array())])
+    }
+
+    /// As `text[]`, from an array or from a string that spells one of SQL's.
+    fn json_items(&mut self, member: Expr, item: &Type) -> Result<Expr> {
+        let (texts, text) = (Type::Text.array(), |text: &str| Expr::constant(text, Type::Text));
+        let listed = if matches!(item, Type::Json | Type::Jsonb) {
+            Expr { ty: texts.clone(), ..self.typer.call("json_items", vec![member.copy()?])? }
+        } else {
+            self.typer.call("json_item_texts", vec![member.copy()?])?
+        };
+        let kind = self.typer.call(&format!("{}_typeof", member.ty), vec![member.copy()?])?;
+        let is_string = self.typer.compare(Comparison::Eq, kind, text("string"))?;
+        let spelt = self.json_text(member)?;
+        let spelt = self.typer.coerce(spelt, &texts, Coercion::Explicit)?;
+        Ok(Expr::new(Kind::Case, texts, vec![is_string, spelt, listed]))
     }
 }

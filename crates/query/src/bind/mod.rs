@@ -34,7 +34,7 @@ mod window;
 use std::sync::Arc;
 
 use lg_bind::{Argument, Scope};
-use lg_catalog::{Catalog, FullName, Privilege, Table};
+use lg_catalog::{Catalog, FullName, Oid, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, HashMap, Result, error};
 use lg_value::typing::Typer;
@@ -72,6 +72,7 @@ struct Binder<'a> {
     leasing: Vec<usize>,
     firsts: Vec<(usize, Yields)>,
     relations: Vec<FullName>,
+    type_schemas: Vec<Oid>,
     /// Each with its schema.
     system_tables: Vec<String>,
     privileges: Vec<(FullName, Privilege)>,
@@ -166,6 +167,8 @@ impl Clause {
 struct Field {
     table: Option<String>,
     name: String,
+    /// Its name in a table or view, which a whole row has in spite of aliases.
+    declared: Option<String>,
     expr: Expr,
     reach: Reach,
 }
@@ -192,6 +195,7 @@ impl<'a> Binder<'a> {
             leasing: Vec::new(),
             firsts: Vec::new(),
             relations: Vec::new(),
+            type_schemas: Vec::new(),
             system_tables: Vec::new(),
             privileges: Vec::new(),
             effort: Effort::Full,
@@ -414,6 +418,10 @@ impl Scope for Binder<'_> {
             && let Some(mark) = collation::mark_name(expr)
         {
             return Ok(Some(mark));
+        }
+        if let Some(column) = self.field_by_alias(expr) {
+            self.note_use(&column);
+            return Ok(Some(column));
         }
         if let Some(bound) = self.subquery(expr)? {
             return Ok(Some(bound));

@@ -88,7 +88,13 @@ impl Binder<'_> {
             fields.extend(table.visible().map(|(position, column)| {
                 let expr = Expr::column(number * table.columns.len() + position, column.ty.clone());
                 let reach = if number == 0 { Reach::Plain } else { Reach::Qualified };
-                super::Field { table: Some(alias.to_string()), name: column.name.clone(), expr, reach }
+                super::Field {
+                    table: Some(alias.to_string()),
+                    name: column.name.clone(),
+                    declared: None,
+                    expr,
+                    reach,
+                }
             }));
         }
         self.seeing_only(fields, clause, work)
@@ -104,6 +110,10 @@ impl Binder<'_> {
             Some(table) => self.over_rows(table, &[&table.name], clause, work),
             None => self.seeing_only(Vec::new(), clause, work),
         }
+    }
+
+    pub(super) fn is_in_definition(&self) -> bool {
+        self.over_one_row.is_some_and(|clause| !clause.starts_with("ON CONFLICT"))
     }
 
     fn seeing_only<T>(

@@ -32,6 +32,8 @@ pub struct Bound {
     pub names: Names,
     /// The stored tables and views that it reads, apart from what those views read.
     pub relations: Vec<FullName>,
+    /// The schemas that it names before types.
+    pub type_schemas: Vec<lg_catalog::Oid>,
     /// What else its role must be allowed.
     pub privileges: Vec<(FullName, Privilege)>,
     /// As [`Typer::doubtful`].
@@ -102,7 +104,18 @@ impl Binder<'_> {
             self.system.note_failing_constant(error);
         }
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
-        let Binder { mut typer, names, tables, mut shared, firsts, writes, relations, privileges, .. } = self;
+        let Binder {
+            mut typer,
+            names,
+            tables,
+            mut shared,
+            firsts,
+            writes,
+            relations,
+            type_schemas,
+            privileges,
+            ..
+        } = self;
         let (doubtful, params) = (std::mem::take(&mut typer.doubtful), typer.finish());
         for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
             rooted.plan.each_expr(&mut |expr| {
@@ -126,6 +139,7 @@ impl Binder<'_> {
             tables,
             names,
             relations,
+            type_schemas,
             privileges,
             doubtful,
         })

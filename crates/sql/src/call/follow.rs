@@ -6,6 +6,7 @@ use std::time::Duration;
 use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round};
 use lg_catalog::{Entry, TEMPORARY_OIDS};
 use lg_rows::{Position, RowChange, changes_are_gone};
+use lg_txn::Wait;
 use lg_types::{Error, Key, KeyRange, Result, TableId, Timestamp, error};
 use lg_value::{Row, Value, key};
 
@@ -14,6 +15,8 @@ use crate::ddl::retention;
 use crate::driver::Executor;
 use crate::server::Node;
 use crate::store::{self, Archiving, Section};
+
+const CATALOG_PATIENCE: Wait = Wait::For(Duration::from_secs(15));
 
 impl Executor<'_> {
     pub(super) async fn follow(&mut self, request: &str) -> Result<Value> {
@@ -46,7 +49,7 @@ impl Executor<'_> {
                     _ => Ok(None),
                 };
                 Archiving::update(&node.gateway, turn_off).await?;
-                retention::apply(node, |_| true).await.map(|()| None)?
+                retention::apply(node, CATALOG_PATIENCE, |_| true).await.map(|()| None)?
             }
         };
         serde_json::to_string(&round).map(Value::Text).map_err(Error::internal)
@@ -105,7 +108,7 @@ async fn start(
         Ok(Some(Archiving { retention, ..state }))
     };
     Archiving::update(&node.gateway, turn_on).await?;
-    retention::apply(node, |_| true).await?;
+    retention::apply(node, CATALOG_PATIENCE, |_| true).await?;
     if let Some(last) = last {
         return Ok(last);
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lg_catalog::{
-    Catalog, FIRST_OID, FullName, Oid, Privilege, Relation, Search, Sequence, no_such_relation,
+    Catalog, Entry, FIRST_OID, FullName, Oid, Privilege, Relation, Search, Sequence, no_such_relation,
 };
 use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
@@ -200,13 +200,31 @@ impl Name<'_> {
     }
 }
 
+const TO_DRAW: [Privilege; 2] = [Privilege::Usage, Privilege::Update];
+
 fn check_any_of(catalog: &Catalog, role: &str, sequence: &Sequence, privileges: &[Privilege]) -> Result<()> {
     let may = |relation: &FullName, privilege| catalog.check_privilege(role, relation, privilege).is_ok();
     // Whoever may insert into a table may take values for its serial columns.
     let inserts = |(oid, _)| catalog.name_of(oid).is_some_and(|table| may(&table, Privilege::Insert));
     let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&sequence.name, privilege))
         || privileges[0] == Privilege::Usage && sequence.owned_by.is_some_and(inserts);
-    if allowed_otherwise { Ok(()) } else { catalog.check_privilege(role, &sequence.name, privileges[0]) }
+    // A definition draws from it without the right to its schema, which only a written name needs.
+    let draws = |user: &Entry| match (user.table(), user.view()) {
+        (Some(table), _) => may(&table.name, Privilege::Insert) || may(&table.name, Privilege::Update),
+        (_, Some(view)) => may(&view.name, Privilege::Select),
+        _ => user.user_type().is_some(),
+    };
+    let by_definition = || {
+        privileges == TO_DRAW
+            && privileges.iter().any(|&own| catalog.check_relation(role, &sequence.name, own).is_ok())
+            && catalog.dependents(sequence.oid).any(draws)
+    };
+    if allowed_otherwise {
+        return Ok(());
+    }
+    catalog
+        .check_privilege(role, &sequence.name, privileges[0])
+        .or_else(|denied| by_definition().then_some(()).ok_or(denied))
 }
 
 async fn find(session: &mut Session, name: Name<'_>, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
@@ -224,7 +242,7 @@ async fn find(session: &mut Session, name: Name<'_>, privileges: &[Privilege]) -
 pub(super) async fn next_value(session: &mut Session, name: Name<'_>, rows_left: usize) -> Result<i64> {
     session.check_writable("nextval()")?;
     loop {
-        let sequence = find(session, name, &[Privilege::Usage, Privilege::Update]).await?;
+        let sequence = find(session, name, &TO_DRAW).await?;
         name.text.clone_into(&mut session.sequences.last_called.0);
         session.sequences.last_called.1 = sequence.oid;
         if let Some(kept) = session.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {

@@ -69,6 +69,8 @@ impl Connection {
         options: &[CopyOption],
     ) -> Result<Output> {
         self.session.transaction.check_not_failed()?;
+        // What earlier statements have leased, such as the catalog, must not wait for a stalled source for good.
+        let client = if self.session.txn.holds_leases() { Client::Sends } else { Client::SendsAtLeisure };
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         executor!(self).begin_write("COPY FROM").await?;
@@ -86,7 +88,11 @@ impl Connection {
         }
         self.socket.is_copying_in = true;
         let received = self
-            .receive_rows(&mut reader, Received { insert, columns, arguments, rows: Vec::new(), loads: None })
+            .receive_rows(
+                client,
+                &mut reader,
+                Received { insert, columns, arguments, rows: Vec::new(), loads: None },
+            )
             .await;
         self.socket.is_copying_in = false;
         received.map_err(|error| match self.attempt.failed_row {
@@ -102,11 +108,16 @@ impl Connection {
         self.session.copy_from(table, columns)
     }
 
-    async fn receive_rows(&mut self, reader: &mut lg_copy::Reader, mut given: Received) -> Result<Output> {
+    async fn receive_rows(
+        &mut self,
+        client: Client,
+        reader: &mut lg_copy::Reader,
+        mut given: Received,
+    ) -> Result<Output> {
         let (mut given_bytes, mut count, mut data) = (0, 0, bytes::Bytes::new());
         loop {
             if data.is_empty() {
-                match self.next_copy_data().await? {
+                match self.next_copy_data(client).await? {
                     Some(frame) => data = frame.body,
                     None => break,
                 }
@@ -146,10 +157,10 @@ impl Connection {
         if new_columns == *columns { Ok(new) } else { Err(changed_definition()) }
     }
 
-    async fn next_copy_data(&mut self) -> Result<Option<Frame>> {
+    async fn next_copy_data(&mut self, client: Client) -> Result<Option<Frame>> {
         loop {
             let Some(frame) = self.socket.reader.frame()? else {
-                self.wait_until(Client::Sends, true).await?;
+                self.wait_until(client, true).await?;
                 continue;
             };
             match frame.parse()? {

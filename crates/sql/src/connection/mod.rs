@@ -67,6 +67,8 @@ pub struct Connection {
 enum Client {
     /// For it to send a whole frame.
     Sends,
+    /// The same, in a `COPY` whose source may pause for as long as it likes.
+    SendsAtLeisure,
     /// For it to take all replies.
     Reads,
 }
@@ -250,7 +252,7 @@ impl Connection {
             let cancelled = if running { watch!(self).poll_cancelled(context) } else { Poll::Pending };
             let done = match (cancelled, client) {
                 (Poll::Ready(cause), _) => Poll::Ready(Err(cause)),
-                (_, Client::Sends) => {
+                (_, Client::Sends | Client::SendsAtLeisure) => {
                     // It has been woken, so the list arrives while the request is read.
                     if limited.is_some() {
                         self.session.statements.prefetch();
@@ -267,7 +269,8 @@ impl Connection {
             let (_, limited) = *limited.get_or_insert_with(|| {
                 // A statement is not idle, but a client that stops reading must not keep its transaction.
                 let may_idle = match client {
-                    Client::Sends => !running,
+                    Client::Sends => true,
+                    Client::SendsAtLeisure => false,
                     Client::Reads => !self.session.transaction.is_idle(),
                 };
                 let limit = self.session.idle_limit().filter(|_| may_idle);

@@ -92,6 +92,9 @@ impl Editor<'_> {
     }
 
     pub(super) fn column_type(&self, written: &ast::TypeName) -> Result<Type> {
+        if let Some(own) = written.name.user_type(&self.catalog).filter(|_| written.name.bare().is_none()) {
+            self.catalog.check_schema(&self.session.role, own.name.schema, lg_catalog::Privilege::Usage)?;
+        }
         let shaped = |ty: Type| if written.array { ty.array() } else { ty };
         Ok(match written.name.builtin() {
             // Only `CREATE TABLE AS` makes such a column, and a restore must make it again.

@@ -341,8 +341,8 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
         Arc::make_mut(&mut draft.current).version += 1;
     }
     let unused = unused_storage(session, draft).await;
-    retention::before_commit(&session.node, draft).await?;
     feed::mark_new_shapes(session, draft)?;
+    retention::before_commit(&session.node, draft, session.transaction.first_feed_storage).await?;
     if !matches!(session.is_restoring(), Ok(true)) {
         store::check_size(&draft.base, &draft.current)?;
     }
@@ -449,7 +449,12 @@ impl<'a> Editor<'a> {
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => Lease::Version,
             locked => locked.map(|()| Lease::Definitions)?,
         };
-        let base = store.lock_version(txn, wait).await?;
+        store.lock_rights(txn, wait).await?;
+        // Temporary tables and archives wait for the version, so only one that passes another holds that from here on.
+        let base = match lease {
+            Lease::Version => store.lock_version(txn, wait).await?,
+            _ => store.refresh().await?,
+        };
         self.start_draft(base, lease)
     }
 

@@ -15,6 +15,8 @@ use crate::server::Node;
 use crate::store::Archiving;
 
 const TOLD_AT_ONCE: usize = 32;
+/// A feed can read a copy's rows only once that has committed, which then sets their real time.
+const UNTIL_COMMIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 async fn for_archive(node: &Node) -> Result<Option<Duration>> {
     Ok(Archiving::read(&node.gateway).await?.map(|archiving| archiving.retention))
@@ -48,11 +50,16 @@ async fn tell(node: &Node, id: TableId, retention: Option<Duration>) -> Result<(
 }
 
 /// Tells some storage what it is now. Call it for all once archiving has begun or ended.
-pub async fn apply(node: &Node, is_wanted: impl Fn(&TableId) -> bool) -> Result<()> {
+pub async fn apply(node: &Node, wait: Wait, is_wanted: impl Fn(&TableId) -> bool) -> Result<()> {
     // Commits of the catalog choose under this lease too, so the latest choice is the right one.
     let mut txn = node.gateway.session(crate::ADMIN);
-    let (catalog, archive) =
-        (node.store.lock_version(&mut txn, Wait::Forever).await?, for_archive(node).await?);
+    let catalog = node.store.lock_version(&mut txn, wait).await.map_err(|cause| match cause.state {
+        SqlState::LOCK_NOT_AVAILABLE => {
+            error!(LOCK_NOT_AVAILABLE, "an open transaction holds the catalog: end it, and run this again")
+        }
+        _ => cause,
+    })?;
+    let archive = for_archive(node).await?;
     let all = catalog.entries().flat_map(|entry| retentions(&catalog, entry, archive));
     let wanted = all.chain([(TableId::CATALOG, archive)]).filter(|(id, _)| is_wanted(id));
     let calls = Vec::from_iter(wanted.map(|(id, retention)| tell(node, id, retention)));
@@ -65,7 +72,11 @@ impl Editor<'_> {
     pub(super) async fn keep_changes_from_start(&mut self, id: TableId, table: Option<&Table>) -> Result<()> {
         let node = &self.session.node;
         let archive = if self.is_private { None } else { for_archive(node).await? };
-        match table.and_then(|table| for_feeds(table, id)).max(archive) {
+        let feeds = table.and_then(|table| for_feeds(table, id)).and(Some(UNTIL_COMMIT));
+        if feeds.is_some() {
+            self.session.transaction.first_feed_storage.get_or_insert(node.host.clock.now());
+        }
+        match feeds.max(archive) {
             None => Ok(()),
             retention => node.gateway.keep_changes(id, retention, true).await,
         }
@@ -73,7 +84,12 @@ impl Editor<'_> {
 }
 
 /// Tells the tables that it changes, which also mends any whose log `accept-loss` has given up.
-pub(super) async fn before_commit(node: &Node, Draft { base, current, created, .. }: &Draft) -> Result<()> {
+pub(super) async fn before_commit(
+    node: &Node,
+    Draft { base, current, created, .. }: &Draft,
+    first_feed_storage: Option<Timestamp>,
+) -> Result<()> {
+    let mut untold = BTreeSet::from_iter(created.iter().copied().filter(|_| first_feed_storage.is_some()));
     let version = |entry: Option<&Entry>| Some(entry?.table()?.version);
     let changed = base.edits(current).filter(|edit| version(edit.old) != version(edit.new));
     for (old, entry) in Vec::from_iter(changed.filter_map(|edit| Some((edit.old, edit.new?)))) {
@@ -84,22 +100,41 @@ pub(super) async fn before_commit(node: &Node, Draft { base, current, created, .
             if archive.is_some() && created.contains(&id) {
                 check_kept_from_start(node, id).await?;
             }
-            if retention.is_some() {
-                tell(node, id, retention.max(before.get(&id).copied().flatten())).await?;
+            let (Some(retention), now) = (retention, node.host.clock.now()) else { continue };
+            let before = before.get(&id).copied().flatten();
+            if let Some(made) = first_feed_storage.filter(|_| untold.remove(&id)) {
+                // Rows that were saved ahead have aged since.
+                tell(node, id, Some(retention + now.since(made))).await?;
+            } else if Some(retention) > before
+                || !old.is_some_and(|old| is_recent_copy(old, id, now))
+                || read_start(node, id).await.is_err()
+            {
+                tell(node, id, before.max(Some(retention))).await?;
             }
         }
+    }
+    for id in untold {
+        tell(node, id, for_archive(node).await?.filter(|_| current.table_in(id).is_none())).await?;
     }
     Ok(())
 }
 
-async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
+/// Whether readers may still need the extra time that its storage got when the table moved there.
+fn is_recent_copy(entry: &Entry, id: TableId, now: Timestamp) -> bool {
+    entry.table().and_then(|table| table.feed.as_ref()).is_some_and(|feed| {
+        let previous = feed.past.iter().take_while(|(shape, _)| shape.storage != id).last();
+        previous.is_some_and(|(_, ended)| ended.plus(feed.retention) >= now)
+    })
+}
+
+async fn read_start(node: &Node, id: TableId) -> Result<()> {
     let start = Position::after(Timestamp::MIN);
-    match node
-        .gateway
-        .changes(&node.engine.storage, id, KeyRange::default(), start.clone())
-        .peek(start.at)
-        .await
-    {
+    let mut reader = node.gateway.changes(&node.engine.storage, id, KeyRange::default(), start.clone());
+    reader.peek(start.at).await.map(drop)
+}
+
+async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
+    match read_start(node, id).await {
         Err(gone) if gone.detail.as_deref() == Some(Cutoff::Start.detail()) => Err(error!(
             SERIALIZATION_FAILURE,
             "archiving began while this transaction was making a table or an index"
@@ -118,7 +153,7 @@ pub(super) fn after_commit(node: &Arc<Node>, Draft { base, current, .. }: &Draft
     if !reset.is_empty() {
         let node = node.clone();
         tokio::spawn(async move {
-            if let Err(error) = apply(&node, |id| reset.contains(id)).await {
+            if let Err(error) = apply(&node, Wait::Forever, |id| reset.contains(id)).await {
                 tracing::warn!(%error, "a table may go on keeping its changes");
             }
         });

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use lg_catalog::{Column, Shape, type_sql};
+use lg_catalog::{Column, Oid, Shape, type_sql};
 use lg_rows::RowChange;
 use lg_types::{Result, Timestamp};
 use lg_value::json::{from_value, quote};
@@ -24,11 +24,13 @@ pub struct Lines {
 }
 
 impl Envelope {
-    pub fn new(database: &str, shape: Shape) -> Envelope {
+    pub fn new(database: &str, oid: Oid, shape: Shape) -> Envelope {
         let (database, schema, table) = (quote(database), quote(&shape.schema), quote(&shape.name));
         Envelope {
             names: shape.columns.iter().map(|column| quote(&column.name)).collect(),
-            source: format!(r#""connector":"leasegrid","db":{database},"schema":{schema},"table":{table}"#),
+            source: format!(
+                r#""connector":"leasegrid","db":{database},"schema":{schema},"table":{table},"oid":{oid}"#
+            ),
             shape,
         }
     }

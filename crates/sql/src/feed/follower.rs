@@ -1,10 +1,11 @@
 //! One table's changes, from each of its shapes to the next. `ddl/feed.rs` marks where those begin.
 
 use lg_catalog::{Catalog, Oid, Table};
-use lg_rows::{Position, changes_are_gone};
+use lg_rows::{Position, RowChange, changes_are_gone};
 use lg_txn::ChangeReader;
 use lg_types::{Error, KeyRange, Result, Timestamp, error};
 
+use super::copied::Copied;
 use super::cursor::Place;
 use super::envelope::{Envelope, Lines};
 use crate::server::Node;
@@ -14,6 +15,8 @@ pub struct Follower {
     pub envelope: Envelope,
     /// As [`Place::moved_at`].
     moved_at: Timestamp,
+    /// Until all of those rows are sent.
+    copied: Option<Copied>,
     reader: ChangeReader,
 }
 
@@ -37,32 +40,48 @@ impl Follower {
         let table = followed(catalog, oid)?;
         let shape = table.shapes(catalog).find(|own| (own.since, own.storage) == (since, storage));
         let database = catalog.schema_numbered(table.name.schema).and_then(|own| catalog.entry(own.database));
-        let envelope = Envelope::new(database.map_or("", |own| own.name()), shape.ok_or_else(shape_is_gone)?);
+        let envelope =
+            Envelope::new(database.map_or("", |own| own.name()), oid, shape.ok_or_else(shape_is_gone)?);
+        let copied = Copied::resume(node, storage, moved_at, &position);
+        let position = if copied.is_some() { Position { at: moved_at, ..position } } else { position };
         let reader = node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), position);
-        Ok(Follower { oid, envelope, moved_at, reader })
+        Ok(Follower { oid, envelope, moved_at, copied, reader })
     }
 
     pub fn place(&self) -> Place {
-        let (shape, position) = (&self.envelope.shape, self.reader.position().clone());
+        let position = self.copied.as_ref().map_or_else(|| self.reader.position().clone(), Copied::position);
+        let shape = &self.envelope.shape;
         Place { oid: self.oid, since: shape.since, storage: shape.storage, moved_at: self.moved_at, position }
     }
 
     /// Nothing that it has yet to send is older.
     pub fn time(&self) -> Timestamp {
-        self.reader.position().at.max(self.moved_at)
+        if self.copied.is_some() { self.moved_at } else { self.reader.position().at.max(self.moved_at) }
     }
 
     /// Afterwards its time is past `until`, or that of its next change.
-    pub async fn look_ahead(&mut self, until: Timestamp) -> Result<()> {
+    pub async fn look_ahead(&mut self, node: &Node, until: Timestamp) -> Result<()> {
+        if let Some(copied) = self.copied.as_mut().filter(|_| until >= self.moved_at)
+            && copied.peek(node).await?.is_none()
+        {
+            self.copied = None;
+        }
         self.reader.peek(until).await.map(drop)
     }
 
     /// Sends that change.
     pub async fn advance(&mut self, node: &Node, lines: &mut Lines) -> Result<()> {
         let at = self.time();
-        match self.reader.pop() {
+        let next = match &mut self.copied {
+            Some(copied) => copied.pop(node, &mut self.reader).await?,
+            None => self.reader.pop(),
+        };
+        match next {
             Some(change) if change.position.key.is_empty() => {
                 Box::pin(self.enter_next_shape(node, at, lines)).await
+            }
+            Some(change) if self.copied.is_some() => {
+                lines.change(&self.envelope, &RowChange { had_row: Some(false), ..change }, at)
             }
             Some(change) => lines.change(&self.envelope, &change, at),
             None => Ok(()),

@@ -1,5 +1,6 @@
 //! A change feed (docs/feed.md): several tables' changes in the order of their commits, a page of JSON lines at a time.
 
+mod copied;
 mod cursor;
 mod envelope;
 mod follower;
@@ -104,7 +105,7 @@ impl Feed {
     }
 
     async fn look_ahead(&mut self, until: Timestamp) -> Result<()> {
-        try_join_all(self.tables.iter_mut().map(|table| table.look_ahead(until))).await.map(drop)
+        try_join_all(self.tables.iter_mut().map(|table| table.look_ahead(&self.node, until))).await.map(drop)
     }
 
     /// Until the round is over, or the page is full.
@@ -117,7 +118,7 @@ impl Feed {
         {
             *last_sent = next.time();
             next.advance(&self.node, lines).await?;
-            next.look_ahead(self.until).await?;
+            next.look_ahead(&self.node, self.until).await?;
         }
         Ok(())
     }

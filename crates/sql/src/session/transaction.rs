@@ -57,6 +57,8 @@ pub struct Transaction {
     only_reads: bool,
     /// New storage that the running statement is filling.
     pub fills: Vec<Fill>,
+    /// When it first made storage for a table that has a feed.
+    pub first_feed_storage: Option<lg_types::Timestamp>,
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
     /// the version that its rights are from.
     pub(super) pinned: Option<(Arc<Catalog>, u64)>,

@@ -10,7 +10,13 @@ pub const TABLE: Table = &[
     // The binder makes rows of these arrays. Those of `json_members` have a record of a key and a value.
     (
         "json_items(json) json[]; json_items(jsonb) jsonb[]; json_item_texts(json) text[]; json_item_texts(jsonb) text[]",
-        |c| each(c, '[', |_, item| if c.name == "json_items" { Ok(item.into()) } else { as_text(item) }),
+        |c| {
+            each(c, '[', |_, item| {
+                // As `text[]`, for a column of `json_to_record`, `null` is NULL.
+                let is_null = item == "null" && c.expr.ty.holds(&Type::Text);
+                if c.name == "json_items" && !is_null { Ok(item.into()) } else { as_text(item) }
+            })
+        },
     ),
     ("json_keys(json) text[]; json_keys(jsonb) text[]", |c| each(c, '{', |key, _| Ok(key.into()))),
     (

@@ -71,8 +71,13 @@ impl Editor<'_> {
             let then = store::number_in(rows.get(&key(saved)))?.unwrap_or(saved.first);
             let now = store::number_in(row.as_ref())?.unwrap_or(present.first);
             let is_behind = if saved.increment > 0 { now < then } else { now > then };
-            // A counter's row runs ahead of it by a varying amount, so the same one can seem to be behind.
-            if saved.counter != present.counter
+            let setting = store::setting_row(saved.counter, 0, false).0;
+            let (set_then, set_now) =
+                (rows.get(&setting), self.session.node.gateway.session("").get(store::TABLE, setting).await?);
+            let from = store::number_in(set_then)?.unwrap_or(saved.first);
+            // A counter's row runs ahead of it by up to what it has counted, so the same one can seem to be behind.
+            let was_set = set_then != set_now.as_ref() || now.abs_diff(from) < then.abs_diff(from) / 2;
+            if (saved.counter != present.counter || was_set)
                 && (is_behind || saved.increment.signum() != present.increment.signum())
             {
                 return Err(error!(
