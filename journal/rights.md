@@ -28,7 +28,8 @@ a `REVOKE` took 46 ms with all up, and 3.41 s with one killed. That wait has sin
 - If the catalog's tablet is away for more than 2 to 3 s, roles other than `leasegrid` wait, and fail after 10 s. The alternative is to serve
   by rights that may be gone. Statements that read no table are exempt, so that renewals go on.
 - The first statement on a node that has been idle pays one round trip.
-- It assumes that a node's monotonic clock counts a pause, and is not an eighth slower than the committer's.
+- It assumes that a node's monotonic clock or its calendar counts a pause, since trust ends by either, and that the first is not an eighth slower than the committer's.
+  A node on which both stood still cannot tell that it was paused, short of a round trip for each statement.
 
 ## A role is not its name
 

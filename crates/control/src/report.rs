@@ -44,7 +44,7 @@ impl Reporter {
         let condition = Arc::new(move || {
             let stores = condition();
             let is_disk_full = stores.is_disk_full || room.is_full() || saver.waits_for_room();
-            Condition { is_disk_full, ..stores }
+            Condition { is_disk_full, disk_trouble: stores.disk_trouble.or_else(|| room.trouble()), ..stores }
         });
         let (maps, latest, disk) = (self.feed.watch(), self.latest.subscribe(), condition.clone());
         net.serve(move |_, IsDiskFull, responder| responder.reply(&disk().is_disk_full));

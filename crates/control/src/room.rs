@@ -1,4 +1,4 @@
-//! Whether a voter's disk is full. In a quiet cluster its journal would not find out.
+//! Whether a disk is full, or nearly. In a quiet cluster its journals would not find out.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Room {
     is_full: AtomicBool,
+    is_nearly_full: AtomicBool,
 }
 
 impl Room {
@@ -26,10 +27,16 @@ impl Room {
         self.is_full.load(Relaxed)
     }
 
+    /// Why it takes no segments, in words for an operator.
+    pub fn trouble(&self) -> Option<String> {
+        self.is_nearly_full.load(Relaxed).then(|| "its disk is too full for new rows".into())
+    }
+
     /// Only a write sees a quota. Any other failure is left to the journals.
     pub async fn probe_forever(self: Arc<Self>, me: NodeId, disk: Arc<dyn Disk>, feed: Arc<Feed>) {
         loop {
             sleep(PROBE_EVERY).await;
+            self.is_nearly_full.store(disk.is_nearly_full().await.unwrap_or_default(), Relaxed);
             let mut written = Ok(());
             // One that lost its vote for it goes on, or it would seem to have room again.
             if self.is_full() || feed.map().voters.contains(&me) {

@@ -209,7 +209,9 @@ impl Witness {
                 pong.reign.into_iter().for_each(|reign| feed.learn(reign));
                 feed.time.hear_horizon(pong.horizon);
                 feed.notice(member.node, pong.version);
-                if let Some(reign) = feed.reign().filter(|_| pong.pace.is_far_behind(&feed.pace.read())) {
+                // This node's own disk may have hung too.
+                let seems_slow = pong.pace.has_stalled() || pong.pace.is_far_behind(&feed.pace.read());
+                if let Some(reign) = feed.reign().filter(|_| seems_slow) {
                     net.notify(reign.leader, Lane::Lease, &SeemsSlow(member.node));
                 }
             } else if let Err(NetError::Barred) = result {

@@ -138,6 +138,7 @@ ops! {
     0x415 FindLeases => Vec<(Token, Span)>,
     0x416 FindNamed => Vec<Option<(Token, RequestId)>>,
     0x417 AreLive => Vec<(Token, Span)>,
+    0x44e RenewAll => bool,
     0x41e Vouch => (),
     0x440 Count => Option<i64>,
     0x44c CountOnce => Option<i64>,
@@ -675,6 +676,14 @@ pub struct Renew {
 /// Answers as a [`Renew`] would, but starts no term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AreLive(pub Renew);
+
+/// A [`Renew`] that says only whether all were live. Terms run while a long answer travels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewAll(pub Renew);
+
+impl RenewAll {
+    pub const SINCE: lg_types::release::Version = 5;
+}
 
 /// Ends leases, durably, and lists those that were live with their whole spans.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
+use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Renew, RenewAll, Unlock, Wait};
 use lg_types::{
     Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Timestamp,
     Token, TxnId, error,
@@ -19,7 +19,7 @@ use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::deadline::{Deadline, Overdue};
-use crate::explicit::{Errand, PART};
+use crate::explicit::{Errand, PART, references};
 use crate::footprint::normalize;
 use crate::holder::{Holder, await_owners};
 use crate::leases::{Lease, State, lost};
@@ -512,8 +512,16 @@ impl<'a> Acquiring<'a> {
     }
 
     async fn renew(&self, leases: &[(Span, Token)]) -> Result<()> {
-        let live = self.session.ask_about(self.table.id, leases, Errand::Renew).await?;
-        if live.len() == leases.len() { Ok(()) } else { Err(ran_out()) }
+        let Session { gateway, role, .. } = self.session;
+        let are_live = if leases.len() > PART && gateway.host.active_version() >= RenewAll::SINCE {
+            // One request, so that a tablet starts all terms at once. It is too large for the renewals' lane.
+            let route = Route { max_items: usize::MAX, ..Route::reading(Table::system(self.table.id)) };
+            let renew = |leg: &Leg<_>| RenewAll(Renew { leases: references(leg), role: role.clone() });
+            gateway.each(route, leases, renew).await?.iter().all(|(_, are_live)| *are_live)
+        } else {
+            self.session.ask_about(self.table.id, leases, Errand::Renew).await?.len() == leases.len()
+        };
+        if are_live { Ok(()) } else { Err(ran_out()) }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, Member, NodeState};
+use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Event, Leader};
@@ -46,11 +46,12 @@ struct Record {
     relapses: u32,
 }
 
-/// Whether one more node may be set aside. The rest must carry its load.
-pub fn can_spare_one(map: &ClusterMap) -> bool {
+/// Whether one more node may be given this state. The rest must carry its load, but a hung disk carries none.
+pub fn can_spare_one(map: &ClusterMap, state: NodeState) -> bool {
     let count = |test: fn(NodeState) -> bool| map.nodes.values().filter(|node| test(node.state)).count();
     let live = count(NodeState::is_live);
     count(NodeState::is_set_aside) < (live / 10).max(2).min(live / 4)
+        || state == NodeState::Stalled && count(NodeState::can_save) > MIN_NODES
 }
 
 impl Slowness {
@@ -64,7 +65,8 @@ impl Slowness {
             !witnesses.is_empty()
         });
         let is_suspect = |node| {
-            self.suspicions.get(&node).is_some_and(|witnesses| witnesses.len() > 1) && can_spare_one(map)
+            self.suspicions.get(&node).is_some_and(|witnesses| witnesses.len() > 1)
+                && can_spare_one(map, NodeState::Stalled)
         };
         let nodes = map.nodes.values();
         let due = nodes

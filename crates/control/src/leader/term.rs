@@ -448,7 +448,7 @@ impl Term {
     fn set_pace(&mut self, member @ Member { node, .. }: Member, state: NodeState, pace: Pace) {
         let map = self.planner.map();
         let may_change =
-            map.state(node).is_set_aside() || map.state(node) == NodeState::Up && can_spare_one(map);
+            map.state(node).is_set_aside() || map.state(node) == NodeState::Up && can_spare_one(map, state);
         if map.is_live(member) && may_change {
             tracing::warn!("node {node} is now {}: {pace}", state.as_str());
             self.planner.set_state(node, state);

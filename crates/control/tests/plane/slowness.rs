@@ -95,3 +95,15 @@ async fn a_removal_waits_while_one_of_the_other_six_has_stalled() {
     let map = cluster.map();
     assert!(map.takes_shards(&map.nodes[&NodeId(7)]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_disk_is_set_aside_however_many_others_are() {
+    let cluster = Cluster::start(9).await;
+    cluster.create_tables(100..118).await;
+    for node in [9, 8, 7] {
+        cluster.disks[&node].set_stalled(true);
+        sleep(ms(15_000)).await;
+    }
+    assert_eq!(set_aside(&cluster.map()), [7, 8, 9]);
+    assert!(cluster.map().tablets().all(|tablet| tablet.owner.node.0 < 7));
+}

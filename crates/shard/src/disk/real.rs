@@ -258,7 +258,9 @@ fn write_in_place(dir: &Path) -> io::Result<()> {
 
 fn free_and_reserve(dir: &Path) -> io::Result<(u64, u64)> {
     let disk = rustix::fs::statvfs(dir)?;
-    Ok((disk.f_bavail * disk.f_frsize, RESERVE.min(disk.f_blocks * disk.f_frsize / 10)))
+    // A file system that makes inodes as it goes counts none.
+    let free = if disk.f_files > 0 && disk.f_favail == 0 { 0 } else { disk.f_bavail * disk.f_frsize };
+    Ok((free, RESERVE.min(disk.f_blocks * disk.f_frsize / 10)))
 }
 
 fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {

@@ -15,7 +15,7 @@ use crate::job::{After, Need, Progress, Serve, Step};
 use crate::ledger::{LEASE_BYTES, Lease, Outcome};
 use crate::protocol::{
     Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, ReleaseLocal,
-    Released, Renew, Revoke, Use, Used, Wait, role_name,
+    Released, Renew, RenewAll, Revoke, Use, Used, Wait, role_name,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -338,6 +338,16 @@ impl Serve for Renew {
         }
         let after = if live.len() == self.leases.len() { After::Confirmed } else { After::Settled };
         Ok((live, after))
+    }
+}
+
+impl Serve for RenewAll {
+    type Answer = bool;
+    const RENEWS: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(bool, After)> {
+        let (live, after) = self.0.step(tablet, progress)?;
+        Ok((live.len() == self.0.leases.len(), after))
     }
 }
 

@@ -159,3 +159,12 @@ async fn a_move_or_a_split_between_parts_leaves_the_later_tokens_good() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_batch_has_its_whole_term_left_at_its_reply() {
+    let (c, ttl) = (Cluster::start().await, SECOND * 4 / 5);
+    c.finalize();
+    c.gateway.session("test").acquire(SYSTEM, keys(20_000), &Terms { ttl, ..terms() }).await.unwrap();
+    let left = leases(&c).await.iter().map(|lease| lease.expires_in.unwrap()).min().unwrap();
+    assert!(left + SECOND / 50 > ttl, "{left:?}");
+}

@@ -145,7 +145,11 @@ impl Cluster {
     }
 
     pub fn finalize(&self) {
-        self.hosts.lock().iter().for_each(|host| _ = host.activate(lg_types::release::NEWEST));
+        self.hosts
+            .lock()
+            .iter()
+            .chain([&self.host])
+            .for_each(|host| _ = host.activate(lg_types::release::NEWEST));
     }
 
     /// By the store that holds most.

@@ -94,6 +94,7 @@ async fn a_name_takes_nothing_from_the_terms_of_a_large_batch() {
     let mut left = Vec::new();
     for terms in [terms(), named()] {
         let (c, terms) = (Cluster::start().await, Terms { ttl: SECOND, ..terms });
+        c.finalize();
         c.gateway.session("test").acquire(SYSTEM, (0..20_000).map(at).collect(), &terms).await.unwrap();
         let listed = c.ask(TABLE, 0, ListLeases { limit: 100_000 }).await.unwrap();
         left.push(listed.iter().map(|lease| lease.expires_in.unwrap()).min().unwrap());
