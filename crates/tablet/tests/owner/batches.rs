@@ -151,9 +151,11 @@ async fn a_move_or_a_split_between_parts_leaves_the_later_tokens_good() {
         c.ask(TABLE, -1, Acquire { once: c.once(), spans: Vec::new(), ..parts[0].clone() }).await.unwrap();
         sleep(2 * SECOND).await;
         undergo(&c, change).await;
-        c.load(1..50, 0).await;
-        c.load(1..50, 1).await;
-        sleep(2 * SECOND).await;
+        for round in 0..20 {
+            c.ask(TABLE, 0, KeepAlive { txns: vec![parts[0].txn] }).await.unwrap();
+            c.load(1..50, round).await;
+            sleep(SECOND).await;
+        }
         for part in parts {
             c.ask(TABLE, -1, part).await.unwrap();
         }
