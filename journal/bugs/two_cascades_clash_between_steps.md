@@ -8,4 +8,4 @@
   them.
 - **Fix:** waves are only noted, and the outcome is written once. Checks of new children take their turns among the actions.
 - **Cost:** none.
-- **Test:** `tests/clients/test_cascades.py`.
+- **Test:** `tests/clients/test_cascades.py`, and `tests/faults/fixed/cascade_by_two_keys_meets_false_duplicate.py`.

@@ -23,7 +23,6 @@ UPDATE tp_t SET at = at + '0.0006 s', clock = clock + '0.016 s' RETURNING *
 INSERT INTO tp_plain VALUES (@) RETURNING *
 UPDATE tp_plain SET other = @ WHERE at = @::timestamptz(3) RETURNING *
 INSERT INTO tp_t VALUES ('2021-1-1'); INSERT INTO tp_child VALUES ('2021-1-1 0:0:0.2')
-UPDATE tp_t SET at = '2021-1-1 0:0:0.2' WHERE at = '2021-1-1'
 UPDATE tp_t SET at = '2021-1-1 0:0:1.2' WHERE at = '2021-1-1'
 UPDATE tp_t SET at = '2021-1-2' WHERE at = '2021-1-1'
 TABLE tp_child
@@ -50,6 +49,14 @@ def both(url, postgres_url):
         yield [db.execute(SCHEMA).connection for db in (ours, theirs)]
         for db in ours, theirs:
             db.execute("DROP TABLE tp_t, tp_plain, tp_child CASCADE; DROP DOMAIN tp_tenths")
+
+
+def test_a_cascade_that_rounds_to_the_old_key_is_refused(both):
+    """PostgreSQL accepts it, and leaves an orphan."""
+    both[0].execute("INSERT INTO tp_t VALUES ('2022-1-1'); INSERT INTO tp_child VALUES ('2022-1-1')")
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        both[0].execute("UPDATE tp_t SET at = '2022-1-1 0:0:0.2' WHERE at = '2022-1-1'")
+    both[0].execute("DELETE FROM tp_child WHERE at = '2022-1-1'; DELETE FROM tp_t WHERE at = '2022-1-1'")
 
 
 def test_statements_round_alike(both):

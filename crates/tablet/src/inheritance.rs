@@ -6,7 +6,7 @@ use std::time::Duration;
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_rows::Rows;
 use lg_types::release::Version;
-use lg_types::{Key, KeyRange, Mode, Span, Token, TxnId};
+use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
 use crate::ledger::Ledger;
 use crate::ops::GATEWAY_PATIENCE;
@@ -25,6 +25,8 @@ pub struct Inheritance {
     pub txns: Vec<TxnLeases>,
     pub loaders: Vec<TxnId>,
     pub batches: Vec<(TxnId, Token)>,
+    /// As [`Entry::TableUnlocked`], if the last owner could tell.
+    pub table_unlocked: Option<(Timestamp, bool)>,
     pub terms: Terms,
     pub snapshots: Snapshots,
     pub requests_per_second: f32,

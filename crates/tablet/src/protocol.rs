@@ -292,8 +292,8 @@ pub struct Locked {
     /// No change of a row's key has become visible in this tablet since then, and no row that it brings has taken
     /// the place of one that was deleted since.
     pub rekeyed: Timestamp,
-    /// When this owner last freed the leases of a transaction that [locked the table](Writes::locks_table). It is not logged,
-    /// so a new owner assumes the worst.
+    /// When this owner last freed the leases of a transaction that [locked the table](Writes::locks_table). Only a
+    /// handover logs it, so after a failure the new owner assumes the worst.
     pub table_unlocked: Timestamp,
     /// That time is more than such an assumption.
     pub has_seen_table_lock: bool,

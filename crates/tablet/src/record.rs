@@ -81,6 +81,8 @@ pub enum Entry<'a> {
     Loaders(Vec<TxnId>),
     /// Likewise those that hold the rest of a batch, each with a token that the floor must not pass.
     Batches(Vec<(TxnId, Token)>),
+    /// Likewise its [`table_unlocked`](crate::protocol::Locked::table_unlocked), and whether that is more than an assumption.
+    TableUnlocked(Timestamp, bool),
 }
 
 impl Entry<'_> {
@@ -159,6 +161,7 @@ pub struct Replayed {
     pub is_handed_over: bool,
     pub loaders: Vec<TxnId>,
     pub batches: Vec<(TxnId, Token)>,
+    pub table_unlocked: Option<(Timestamp, bool)>,
     pub terms: Terms,
     pub kept: Kept,
     pub snapshots: Vec<Carried>,
@@ -211,6 +214,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                 }
                 Entry::Loaders(loaders) => state.loaders = std::mem::take(loaders),
                 Entry::Batches(batches) => state.batches = std::mem::take(batches),
+                Entry::TableUnlocked(at, is_seen) => state.table_unlocked = Some((*at, *is_seen)),
                 Entry::Keep(at, term, manifest) => drop(state.kept.insert(*at, (*term, manifest.take()))),
                 Entry::Forget(at) => drop(state.kept.remove(at)),
                 _ => {}

@@ -137,12 +137,14 @@ impl Tablet {
         };
         let table_lockers = locks.holders().filter(may_lock_table).map(|(holder, ..)| holder).collect();
         let prepared_loads = from.ledger.prepared.values().filter(|open| !open.loads.is_empty());
+        let (table_unlocked, has_seen_table_lock) =
+            from.table_unlocked.unwrap_or_else(|| (host.clock.now(), false));
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             refills: Refills::default(),
-            table_unlocked: host.clock.now(),
-            has_seen_table_lock: false,
+            table_unlocked,
+            has_seen_table_lock,
             table_lockers,
             loaders: prepared_loads.map(|open| open.txn).chain(from.loaders).map(Holder::Txn).collect(),
             logged_rows: LoggedRows::inherited(&from.rows),
@@ -381,6 +383,7 @@ impl Tablet {
         if self.host.active_version() >= EXACT_LEASES {
             self.log(Entry::Loaders(self.loading_txns()));
             self.log(Entry::Batches(self.batches.clone()));
+            self.log(Entry::TableUnlocked(self.table_unlocked, self.has_seen_table_lock));
         }
     }
 

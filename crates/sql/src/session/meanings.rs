@@ -172,8 +172,10 @@ impl Session {
 
     /// As [`Session::fix_snapshot`], for a statement that has failed. A savepoint may yet revive its transaction.
     pub async fn fix_snapshot_after_failure(&mut self) -> Result<()> {
-        let transaction = &self.transaction;
-        if transaction.has_savepoints() && (transaction.has_run || transaction.has_query) {
+        let transaction = &mut self.transaction;
+        let has_query = std::mem::take(&mut transaction.has_query) || transaction.has_run;
+        // A block that had failed already has ignored the statement.
+        if has_query && transaction.has_savepoints() && transaction.check_not_failed().is_ok() {
             self.count_as_first().await?;
             self.fix_snapshot().await?;
         }

@@ -208,6 +208,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         txns: replayed.txns,
         loaders: replayed.loaders,
         batches: replayed.batches,
+        table_unlocked: replayed.table_unlocked,
         terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.kept, replayed.snapshots, open_rows),
         requests_per_second: 0.0,

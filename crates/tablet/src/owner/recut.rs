@@ -141,6 +141,7 @@ impl Tablet {
             txns: self.txn_leases().into_iter().map(part).filter(|txn| !txn.grants.is_empty()).collect(),
             loaders: self.loading_txns(),
             batches: self.batches.clone(),
+            table_unlocked: Some((self.table_unlocked, self.has_seen_table_lock)),
             snapshots: self.snapshots.part(&range),
             // A batch's tokens may be on their way for as long as the split takes.
             first_floor: Some(self.floor),
@@ -165,6 +166,7 @@ impl Inheritance {
             whole.requests_per_second += next.requests_per_second;
             rows.push(next.rows);
         }
-        Inheritance { rows: Rows::join(rows), ..whole }
+        // One of those transactions may have locked the table.
+        Inheritance { rows: Rows::join(rows), table_unlocked: None, ..whole }
     }
 }
