@@ -542,10 +542,13 @@ def test_a_round_that_fails_on_old_disks_does_not_join_two_histories(archive, ow
         db.execute("ALTER TABLE aside RENAME TO t")
     # The command has read the archive, and waits for the catalog. Then neither a round nor a backup can be completed.
     folders = [archive.place / "rounds", archive.place / "running"]
-    with connect(own_cluster) as db, connect(own_cluster) as watcher:
-        db.execute("BEGIN; CREATE ROLE clerk")
+    with connect(own_cluster) as db, connect(own_cluster) as watcher, connect(own_cluster) as passed:
+        passed.execute("BEGIN; CREATE ROLE clerk")
+        db.execute("BEGIN; REVOKE ALL ON t FROM PUBLIC")
+        passed.execute("ROLLBACK")
+        waits = "query ~ 'copy_change[s]' AND state = 'active' AND query_start < now() - interval '1 s'"
         with archive.followed(own_cluster) as command:
-            until(lambda: watcher.execute("SELECT FROM pg_stat_activity WHERE query ~ 'copy_change[s]'").rowcount)
+            until(lambda: watcher.execute(f"SELECT FROM pg_stat_activity WHERE {waits}").rowcount)
             for folder in folders:
                 folder.rename(tmp_path / folder.name)
                 folder.touch()
