@@ -124,7 +124,10 @@ async fn new_nodes_are_filled_once_balancing_resumes_and_maintenance_holds_a_reb
 async fn a_damaged_disk_and_an_empty_one_heal_and_two_more_nodes_may_go() {
     let (cluster, client) = loaded().await;
     settle(&cluster, ROWS);
-    let mut damaged = files_in(&cluster.node_dir(2).join("segments"));
+    // These few segments can all miss one node, but each is on at least two of these four.
+    let disks = [2, 6, 7, 8].map(|node| files_in(&cluster.node_dir(node).join("segments")));
+    let mut damaged =
+        disks.into_iter().max_by_key(|files| files.iter().map(|(_, len)| len).sum::<u64>()).unwrap();
     damaged.retain(|(path, len)| match std::fs::File::options().write(true).open(path) {
         // A compaction has just deleted it.
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => false,

@@ -253,9 +253,16 @@ async fn a_load_notices_that_another_has_taken_a_lease_that_it_lost() {
 async fn a_load_commits_under_a_lease_that_its_connection_took_afterwards() {
     for span in [at(5), between(3, 7)] {
         let c = Cluster::start().await;
-        let mut session = stage(&c, 0..10).await;
+        let (table, mut session) = (Table::new(TABLE, 1), c.gateway.session("test"));
+        let mut loading = session.begin_load(new_load(&c), table, None).await.unwrap();
+        let rows = (0..10).map(|id| (key(id), Some(row(id, 7)), RowNumber::NONE));
+        session.load(&mut loading, rows.collect()).await.unwrap();
         let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: true, name: None };
-        session.acquire(Table::new(TABLE, 1), vec![span], &terms).await.unwrap();
+        session.acquire(table, vec![span], &terms).await.unwrap();
+        session.finish_load(loading).await.unwrap();
+        // From here on the transaction holds its keys.
+        let late = session.acquire(table, vec![at(9)], &terms).await;
+        assert_eq!(state(late.map(drop)), SqlState::NOT_IN_PREREQUISITE_STATE);
         assert!(!waits(5 * SECOND, async { session.commit().await.unwrap() }).await);
         assert_eq!(c.get(TABLE, 5).await, Some(7));
     }
