@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_rows::Phase;
-use lg_tablet::protocol::{Gaps, LockGaps};
+use lg_tablet::protocol::{Gaps, GiveUp, LockGaps};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 
-use super::Staged;
+use super::{MAX_COMMITS, Staged};
 use crate::footprint::normalize;
 use crate::route::{Leg, Route};
 use crate::{Gateway, Locking, Session, Table};
@@ -20,7 +20,7 @@ const RANGES_AT_ONCE: usize = 64;
 impl Session {
     pub(super) async fn try_to_lease_loads(&mut self) -> Result<()> {
         let mut all = Vec::from_iter(self.txn.tables.values().flat_map(|own| &own.loads).cloned());
-        let leased = self.lease_all(&mut all).await;
+        let leased = self.lease_in_turn(&mut all).await;
         self.txn.tables.values_mut().for_each(|own| own.loads.clear());
         all.into_iter().for_each(|staged| self.txn.footprint(staged.table.id).loads.push(staged));
         self.txn.leased_loads_at = leased.is_ok().then_some(self.txn.leased_requests);
@@ -32,7 +32,32 @@ impl Session {
         })
     }
 
-    async fn lease_all(&mut self, all: &mut [Staged]) -> Result<()> {
+    /// Whoever it waits for behind a gate may need that gate to commit. It then steps back, and waits in front of it.
+    async fn lease_in_turn(&mut self, all: &mut [Staged]) -> Result<()> {
+        let gates =
+            Vec::from_iter(all.iter().flat_map(|own| &own.rivalry).map(|own| Span::Key(own.gate.clone())));
+        let can_step_back = !gates.is_empty() && self.gateway.host.active_version() >= GiveUp::SINCE;
+        if can_step_back {
+            for table in all.iter().map(|staged| staged.table.id).chain([TableId::CATALOG]) {
+                self.txn.footprint(table).replaced.get_or_insert_default();
+            }
+        }
+        let (began, mut tries) = (self.gateway.host.clock.now(), 1);
+        loop {
+            self.pass_gates(all, &gates).await?;
+            let steps_back = can_step_back && tries < MAX_COMMITS;
+            self.lose_deadlocks(steps_back || self.txn.has_only_loads);
+            let leased = self.lease_behind_gates(all).await;
+            self.lose_deadlocks(false);
+            if !(steps_back && leased.as_ref().is_err_and(|error| error.state == SqlState::DEADLOCK)) {
+                return leased;
+            }
+            self.give_up_in(|_| true, began).await?;
+            tries += 1;
+        }
+    }
+
+    async fn pass_gates(&mut self, all: &mut [Staged], gates: &[Span]) -> Result<()> {
         let gateway = self.gateway.clone();
         for staged in &mut *all {
             staged.notice.load.enter(Phase::Committing);
@@ -40,11 +65,15 @@ impl Session {
             self.lock_gaps(staged, false, Some(staged.loaded.replaces)).await?;
             staged.check(&gateway).await?;
         }
-        let gates =
-            Vec::from_iter(all.iter().flat_map(|own| &own.rivalry).map(|own| Span::Key(own.gate.clone())));
         if !gates.is_empty() {
-            self.lock(Table::system(TableId::CATALOG), gates, Locking::without_rows(Mode::Exclusive)).await?;
+            let locking = Locking::without_rows(Mode::Exclusive);
+            self.lock(Table::system(TableId::CATALOG), gates.to_vec(), locking).await?;
         }
+        Ok(())
+    }
+
+    async fn lease_behind_gates(&mut self, all: &mut [Staged]) -> Result<()> {
+        let gateway = self.gateway.clone();
         for staged in &mut *all {
             staged.check_and_mend(&gateway).await?;
         }

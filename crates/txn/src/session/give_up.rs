@@ -26,10 +26,18 @@ impl Session {
     /// Ends the leases that were granted after `time`, at which it made the savepoint that it has just rolled back to.
     /// Those on the catalog stay. If this fails, the transaction must not go on.
     pub async fn give_up_since(&mut self, time: Timestamp) -> Result<()> {
-        let Some(holder) = self.txn.holder.as_ref().filter(|_| self.may_give_up()) else { return Ok(()) };
+        if !self.may_give_up() {
+            return Ok(());
+        }
+        self.give_up_in(|table| table != TableId::CATALOG, time).await
+    }
+
+    /// The footprints of those `tables` must have kept what each grant after `time` replaced.
+    pub(crate) async fn give_up_in(&mut self, tables: fn(TableId) -> bool, time: Timestamp) -> Result<()> {
+        let Some(holder) = &self.txn.holder else { return Ok(()) };
         let granted = Token(time.0)..Token(self.gateway.host.clock.now().0);
         let mut tablets = holder.with(|holding| Vec::from_iter(holding.tablets.values().cloned()));
-        tablets.retain(|tablet| tablet.table != TableId::CATALOG);
+        tablets.retain(|tablet| tables(tablet.table));
         let has_news =
             |table| self.txn.tables.get(&table).is_some_and(|own| own.has_grant_since(granted.start));
         // A request that failed may have got some leases, of which there is no record.
