@@ -8,6 +8,7 @@ use lg_value::{Expr, Value};
 use smallvec::SmallVec;
 
 use super::sweep::sample_rows;
+use super::write::Changes;
 use super::{ALL, Arguments, Count, Edit, Execution, Held, Loads, Output, Values};
 use crate::driver::Executor;
 use crate::program::{Modify, Source, Writing};
@@ -90,7 +91,6 @@ impl Executor<'_> {
                     .for_each(|row| row.truncate(writing.stored.table.columns.len()));
                 edits.push(Edit { old: (!inserts).then_some((key, old)), new });
             }
-            // Rows may trade keys only within a batch, so it must not depend on how they were found.
             while edits.len() >= batch_rows() || is_last && !edits.is_empty() {
                 let count = edits.len().min(batch_rows());
                 let changes = self.changes(writing, &edits[..count], arguments)?;
@@ -129,6 +129,7 @@ impl Executor<'_> {
             self.session.txn.escalate(writing.stored.table.id, false);
             Box::pin(self.finish_loads(loads)).await?;
         }
+        Changes::free_in_time(&mut batches);
         for changes in batches {
             self.make_changes(writing, changes, arguments).await?;
             self.session.venue.pause().await;

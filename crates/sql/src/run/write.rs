@@ -2,7 +2,7 @@
 
 use lg_catalog::{Catalog, Index, Privilege, Table};
 use lg_txn::{Claims, Rivals};
-use lg_types::{Error, HashSet, Key, Result, SqlState, error};
+use lg_types::{Error, HashMap, HashSet, Key, Result, SqlState, error};
 use lg_value::{Context, Row, Type, Value};
 
 use super::{Arguments, Values, index};
@@ -36,6 +36,29 @@ impl Changes {
         let freed = self.moves.iter().flat_map(|moves| &moves.freed).map(|key| size_of::<Key>() + key.len());
         let filled = self.moves.iter().flat_map(|moves| &moves.filled).map(|(key, row, _)| bytes(key, row));
         self.in_place.iter().map(|(key, row)| bytes(key, row)).chain(freed).chain(filled).sum()
+    }
+
+    /// Has each key freed no later than it is filled, so that rows of different batches may trade places too.
+    pub fn free_in_time(batches: &mut [Changes]) {
+        if batches.len() < 2 {
+            return;
+        }
+        let mut fillers = HashMap::<(Option<usize>, Key), (usize, usize)>::default();
+        for number in 0..batches.len() {
+            let (earlier, rest) = batches.split_at_mut(number);
+            for (place, moves) in rest[0].moves.iter_mut().enumerate() {
+                for key in std::mem::take(&mut moves.freed) {
+                    match fillers.get(&(moves.index, key.clone())) {
+                        Some(&(batch, place)) => earlier[batch].moves[place].freed.push(key),
+                        None => moves.freed.push(key),
+                    }
+                }
+                for (key, ..) in &moves.filled {
+                    fillers.entry((moves.index, key.clone())).or_insert((number, place));
+                }
+            }
+        }
+        batches.iter_mut().for_each(|changes| changes.moves.retain(|moves| !moves.is_empty()));
     }
 }
 
