@@ -87,7 +87,7 @@ impl Segments {
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
-    /// on every store meanwhile. No shard passes through this node.
+    /// on every store meanwhile. A shard passes through this node only to shrink, since transfers use no reserve.
     pub async fn repair(
         &self,
         segment: &Segment,
@@ -97,6 +97,10 @@ impl Segments {
     ) -> Result<Segment> {
         let mut sources = BTreeMap::new();
         for &position in positions {
+            if aim == Aim::Shrink {
+                sources.insert(position, Source::Body(self.read_body(segment, position).await?));
+                continue;
+            }
             let has_file = self.has_file(segment, position).await;
             let backlogs = if has_file { BTreeMap::new() } else { self.backlogs(segment, position).await };
             sources.insert(position, Source::Stores { has_file, backlogs });

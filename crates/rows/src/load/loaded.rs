@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lg_segment::{Aim, Fingerprint, Found, Limit, Segment, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, NodeId, Result, Span, error, list};
+use lg_types::{Error, KeyRange, NodeId, Result, Span, SqlState, error, list};
 use serde::{Deserialize, Serialize};
 
 use super::{Load, LoadId, Stack, Task, persist};
@@ -105,7 +105,14 @@ impl Task for Mend {
         if positions.is_empty() {
             return Ok(self.segment);
         }
-        storage.segments.repair(&self.segment, &positions, Aim::Durable, &sent).await.map(Arc::new)
+        let repair = |aim| storage.segments.repair(&self.segment, &positions, aim, &sent);
+        let mended = match repair(Aim::Durable).await {
+            Err(error) if error.state == SqlState::DISK_FULL && self.segment.only_deletes() => {
+                repair(Aim::Shrink).await
+            }
+            mended => mended,
+        };
+        mended.map(Arc::new)
     }
 }
 
