@@ -1,5 +1,7 @@
 //! `leasegrid accept-loss`: shows what cannot be read, and gives it up when run again with that list's code.
 
+mod orphans;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -59,12 +61,14 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     tasks.iter().try_for_each(|task| say(format!("Note: {task}.")))?;
     crate::block_on(async {
         let mut client = Client::connect_to_cluster(&contact.sql_url()?).await?;
-        for (name, quoted) in tables_of(&mut client, &found.relations).await? {
+        let tables = tables_of(&mut client, &found.relations).await?;
+        for (name, quoted) in &tables {
             say(format!("Reopening table {name:?}, which waits for its leases and rebuilds its indexes."))?;
             let rebuilt = client.run(&format!("REINDEX TABLE {quoted}")).await;
             rebuilt.context("the table is not in use yet; run `accept-loss` again")?;
         }
-        Ok(())
+        let checked = orphans::invalidate_keys(&mut client, &tables.into_values().collect()).await;
+        checked.context("the tables are in use again, but their foreign keys are not checked")
     })?;
     let left = assess()?;
     if !left.is_empty() {
