@@ -6,5 +6,6 @@
 - **Fix:** it shows the rows of its snapshot. If a grant brings other values, the statement may have waited for their writer. It then starts again, and keeps its leases.
   A key that it has held since before its snapshot never causes that.
 - **Rejected:** the snapshot's row alone. A waiter behind `FOR UPDATE` would miss what that holder wrote.
-- **Cost:** a snapshot for several keys, and a second run beside writers. A cursor fails with `40001` instead.
+- **Cost:** a snapshot for several keys, and a second run beside writers. Cursors needed [a further fix](key_share_cursor_fails_for_plain_update.md).
+- **No bug:** `FOR KEY SHARE OF a FOR NO KEY UPDATE OF b` can show an old `a` with a new `b`. So did PostgreSQL 18, behind a writer of both.
 - **Test:** `tests/faults/fixed/key_share_sees_half_a_transaction.py`, and `key_shares.story`.

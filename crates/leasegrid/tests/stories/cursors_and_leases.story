@@ -86,14 +86,14 @@ b> UPDATE t SET n = 13 WHERE id = 12 RETURNING lease_release()
 a resumes
 ERROR 40001
 
-# A lost lease fails a FETCH until it is released, whether it is older or younger than the cursor.
+# A lost lease fails a FETCH of its row until it is released, whether it is older or younger than the cursor.
 a> SELECT lease_acquire('t', 2, ttl => '1 min') > 0
 t
 a> DECLARE c CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id; DECLARE d CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id
 a> DECLARE apart CURSOR WITH HOLD FOR SELECT id FROM t WHERE id > 5 ORDER BY id
 b> SELECT lease_revoke('t', 2)
 t
-a> FETCH c
+a> FETCH 2 FROM c
 ERROR 55L01
 a> FETCH apart; SELECT lease_release()
 6
@@ -103,6 +103,8 @@ a> FETCH d; SELECT lease_acquire('t', 3, ttl => '1 min') > 0
 t
 b> SELECT lease_revoke('t', 3)
 t
+a> FETCH d
+2
 a> FETCH d
 ERROR 55L01
 a> SELECT lease_release(), lease_release('t', 7, {pooled}); CLOSE ALL
@@ -126,3 +128,29 @@ a> ROLLBACK TO s; FETCH c
 ERROR 40001
 a> ROLLBACK; SELECT lease_release('t', 1, {one}), lease_release('t', 5, {several})
 t|t
+
+# The lost lease of a row that it has passed does not stop a walk, unless later results may show that row.
+a> CREATE TABLE jobs (kind text, id int, n int, PRIMARY KEY (kind, id)); INSERT INTO jobs SELECT 'x', g, g FROM generate_series(1, 3000) g
+a> DECLARE walk CURSOR WITH HOLD FOR SELECT id, kind FROM jobs ORDER BY n; FETCH walk
+1|x
+a> DECLARE keyless CURSOR WITH HOLD FOR SELECT n FROM jobs
+a> DECLARE twice CURSOR WITH HOLD FOR SELECT x.kind, x.id, y.n FROM jobs x JOIN jobs y ON y.id = x.id - 1 ORDER BY x.id
+a> SELECT lease_acquire('jobs', ('x', 1), ttl => '1 min') > 0, lease_acquire('jobs', ('x', 2999), ttl => '1 min') > 0
+t|t
+a> BEGIN; DECLARE lazy CURSOR FOR SELECT * FROM jobs WHERE kind = 'x' AND id > 1 ORDER BY id; SELECT lease_acquire('jobs', ('x', 2998), ttl => '1 min') > 0
+t
+b> SELECT lease_revoke('jobs', ('x', 2998))
+t
+a> MOVE ALL IN lazy
+ERROR 55L01
+a> ROLLBACK
+b> SELECT lease_revoke('jobs', ('x', 1))
+t
+a> FETCH walk
+2|x
+a> FETCH keyless
+ERROR 55L01
+a> FETCH twice
+ERROR 55L01
+a> MOVE ALL IN walk
+ERROR 55L01

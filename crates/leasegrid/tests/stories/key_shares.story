@@ -76,3 +76,35 @@ a> COMMIT
 ERROR 55L01
 a> SELECT lease_release()
 0
+
+# A cursor shows one moment, and no update of other columns fails it.
+a> UPDATE parents SET n = 0
+a> BEGIN; DECLARE c CURSOR FOR SELECT n FROM parents ORDER BY id FOR KEY SHARE; FETCH c
+0
+b> UPDATE parents SET n = id - 2
+a> FETCH ALL FROM c; COMMIT
+0
+0
+
+# A statement that has written starts again without its block, and writes once.
+a> CREATE TABLE orders (id int PRIMARY KEY, code int UNIQUE, n int)
+a> BEGIN; SELECT n FROM parents WHERE id = 2 FOR UPDATE; UPDATE parents SET n = 7 WHERE id = 2
+0
+b> BEGIN; INSERT INTO orders VALUES (1, 1, 0)
+b> WITH o AS (UPDATE orders SET n = n + 1, code = code + 10 WHERE id = 1) SELECT n FROM parents WHERE id = 2 FOR KEY SHARE
+WAITS
+a> COMMIT
+b resumes
+7
+b> COMMIT
+a> BEGIN; UPDATE parents SET n = 8 WHERE id = 2
+b> BEGIN; INSERT INTO orders VALUES (2, 2, 0)
+b> WITH o AS (INSERT INTO orders VALUES (3, 3, 0) RETURNING id) SELECT u FROM o, parents p, unnest(ARRAY[p.n]) u WHERE p.id = 2 FOR UPDATE OF p
+WAITS
+a> COMMIT
+b resumes
+8
+b> COMMIT; SELECT * FROM orders ORDER BY id
+1|11|1
+2|2|0
+3|3|0

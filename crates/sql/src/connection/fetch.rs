@@ -63,7 +63,7 @@ impl Connection {
         let (State::Running(output), Some(columns)) = (&mut cursor.state, cursor.columns.clone()) else {
             return Err(no_rows(name));
         };
-        self.check_basis(output).await?;
+        self.check_basis(output, 0).await?;
         // All that is left need not be read yet, since the cursor has no more use for it.
         let (more, basis) = (output.more.take_if(|_| count.is_none()), output.basis.clone());
         let rows = self.read_rows(output, count.map_or(ALL, |count| count as usize)).await?;
@@ -157,7 +157,7 @@ impl Connection {
     }
 
     async fn read_rows(&mut self, output: &mut Output, count: usize) -> Result<Vec<Values>> {
-        self.check_basis(output).await?;
+        self.check_basis(output, count).await?;
         let (mut rows, mut held) = (Vec::new(), Held::default());
         while rows.len() < count && output.may_have_rows() {
             match output.rows.pop_front() {

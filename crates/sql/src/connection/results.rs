@@ -297,7 +297,7 @@ impl Connection {
         limit: Option<u64>,
         mut encode: impl FnMut(&mut Vec<u8>, &[Value]),
     ) -> Result<u64> {
-        self.check_basis(output).await?;
+        self.check_basis(output, limit.map_or(ALL, |limit| limit as usize)).await?;
         let mut sent = 0;
         while Some(sent) != limit {
             let Some(row) = output.rows.pop_front() else {
@@ -318,9 +318,16 @@ impl Connection {
         Ok(sent)
     }
 
-    pub(super) async fn check_basis(&mut self, output: &mut Output) -> Result<()> {
+    pub(super) async fn check_basis(&mut self, output: &mut Output, wanted: usize) -> Result<()> {
         if output.basis.is_some() {
             watch!(self).over(Box::pin(executor!(self).check_basis(output))).await?;
+        }
+        self.check_next_rows(output, wanted).await
+    }
+
+    async fn check_next_rows(&mut self, output: &mut Output, wanted: usize) -> Result<()> {
+        if output.basis.is_some() {
+            watch!(self).over(Box::pin(executor!(self).check_next_rows(output, wanted))).await?;
         }
         Ok(())
     }
@@ -333,7 +340,7 @@ impl Connection {
             Some(rows) => output.rows = rows.into(),
             None => output.more = None,
         }
-        Ok(())
+        self.check_next_rows(output, wanted).await
     }
 
     async fn send_some(&mut self) -> Result<()> {

@@ -34,7 +34,7 @@ pub use lg_query::Columns;
 pub use merge::Merge;
 pub use point::Point;
 use release::Releasing;
-pub use shown::Shown;
+pub use shown::{ReturnedKeys, Shown};
 
 use crate::call;
 
@@ -63,6 +63,7 @@ pub struct Program {
     pub shown: Vec<Vec<Arc<Shown>>>,
     /// The tables that it reads and does not write.
     pub sources: Vec<lg_txn::Table>,
+    pub returned_keys: ReturnedKeys,
 }
 
 pub struct Stage {
@@ -199,10 +200,22 @@ pub struct Modify {
     pub merge: Option<Box<Merge>>,
 }
 
+impl Lock {
+    /// Whether its recheck cannot deal with every update of a row.
+    pub fn may_start_again(&self) -> bool {
+        let may_give_up = |step: &Recheck| {
+            matches!(step, Recheck::Keep(_) | Recheck::Ask(Ask { kind: JoinKind::Mark(_), .. }))
+        };
+        self.targets.iter().any(|target| !target.lock.mode.keeps_row())
+            || self.recheck.iter().any(may_give_up)
+    }
+}
+
 impl Program {
     /// It reads through none of `unreadable_indexes`.
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
+        let returned_keys = shown::returned_keys(&bound);
         let Bound { mut root, columns, params, mut shared, firsts, writes, tables, mut names, .. } = bound;
         let divide::Division { staged, writes_ahead, turns } =
             divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
@@ -226,7 +239,7 @@ impl Program {
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
         let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
         program.may_owe_leases &= writes.is_empty();
-        Ok(Program { sources, dry_run, writes_ahead, turns, ..program })
+        Ok(Program { sources, returned_keys, dry_run, writes_ahead, turns, ..program })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -253,6 +266,7 @@ impl Program {
             may_owe_leases,
             shown: Vec::new(),
             sources: Vec::new(),
+            returned_keys: Vec::new(),
         }
     }
 

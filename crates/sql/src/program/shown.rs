@@ -181,6 +181,28 @@ pub(super) fn read_before_grants(shown: &[Arc<Shown>], bodies: &[&Body]) -> Vec<
     bodies[..last.map_or(0, |last| last + 1)].iter().map(so_far).collect()
 }
 
+/// The tables of which each result shows just one row, with the places of that row's key in the result.
+pub type ReturnedKeys = Vec<(TableId, Vec<usize>)>;
+
+pub(super) fn returned_keys(bound: &Bound) -> ReturnedKeys {
+    let ops = Vec::from_iter(bound.shared.iter().chain([&bound.root]).flat_map(|rooted| rooted.plan.ops()));
+    if ops.iter().any(|op| matches!(op, Op::Window(_) | Op::Aggregate(_))) {
+        return Vec::new();
+    }
+    let scans = || ops.iter().filter_map(|op| if let Op::Scan(scan) = op { Some(scan) } else { None });
+    let keys = scans().filter_map(|scan| {
+        let table = &bound.tables[scan.table];
+        let place = |part: &usize| {
+            let (column, _) = scan.columns.iter().find(|(_, position)| position == part)?;
+            bound.root.columns.iter().position(|own| own.id == column.id)
+        };
+        let places: Vec<_> = table.key.iter().map(place).collect::<Option<_>>()?;
+        let is_read_once = scans().filter(|other| bound.tables[other.table].id == table.id).count() == 1;
+        is_read_once.then_some((table.id, places))
+    });
+    keys.collect()
+}
+
 fn scanned_by(pipeline: &Pipeline) -> Vec<TableId> {
     match &pipeline.source {
         Source::Lookup(lookup) => vec![lookup.stored.table.id],

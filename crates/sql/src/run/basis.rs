@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{Oid, Table};
 use lg_txn::{Extent, Isolation, Lease, Unsaved};
-use lg_types::{HashMap, KeyRange, RequestId, Result, Span, TableId, Timestamp, Token, error};
+use lg_types::{HashMap, Key, KeyRange, RequestId, Result, Span, TableId, Timestamp, Token, error};
 
 use super::{Arguments, Execution, Output};
 use crate::driver::Executor;
-use crate::program::{Body, Program};
+use crate::program::{Body, Program, ReturnedKeys};
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
 #[derive(Clone)]
@@ -24,8 +24,27 @@ pub struct Basis {
     compared: HashMap<Token, RequestId>,
     /// Leases on keys that have writes which it does not show.
     outdated_for: Vec<Token>,
-    /// The leases that it was read under, and later ones on keys that it shows. It fails once one of them is lost.
-    under: BTreeMap<TableId, BTreeSet<Token>>,
+    under: Under,
+}
+
+/// The leases that a portal was read under, and later ones on keys that it shows. It gives no row of one that is lost.
+#[derive(Clone, Default)]
+struct Under {
+    returned_keys: ReturnedKeys,
+    /// Those that bear only on the results with their key.
+    for_key: HashMap<(TableId, Key), BTreeSet<Token>>,
+    for_all: BTreeMap<TableId, BTreeSet<Token>>,
+}
+
+impl Under {
+    fn add(&mut self, lease: &Lease) {
+        match &lease.span {
+            Span::Key(key) if self.returned_keys.iter().any(|(table, _)| *table == lease.table) => {
+                self.for_key.entry((lease.table, key.clone())).or_default().insert(lease.token);
+            }
+            _ => _ = self.for_all.entry(lease.table).or_default().insert(lease.token),
+        }
+    }
 }
 
 impl Executor<'_> {
@@ -67,12 +86,14 @@ impl Executor<'_> {
             .sources
             .iter()
             .filter_map(|source| catalog.table_in(source.id).filter(|own| own.id == source.id));
-        let (txn, mut compared, mut under) =
-            (&self.session.txn, HashMap::default(), BTreeMap::<_, BTreeSet<_>>::new());
+        let (txn, mut compared) = (&self.session.txn, HashMap::default());
+        let mut under = Under { returned_keys: program.returned_keys.clone(), ..Under::default() };
         for Extent { table, keys, .. } in &shown {
             for lease in txn.leases.in_use_on(*table, &Span::Range(keys.clone())) {
                 compared.insert(lease.token, lease.user);
-                under.entry(*table).or_default().extend(txn.has_acted_under(lease).then_some(lease.token));
+                if txn.has_acted_under(lease) {
+                    under.add(lease);
+                }
             }
         }
         Ok(Box::new(Basis {
@@ -96,8 +117,8 @@ impl Executor<'_> {
             let mut new = Vec::new();
             for &token in tokens {
                 let lease = self.session.txn.leases.in_use(token);
-                if lease.is_some_and(|lease| basis.shows_keys_of(lease)) {
-                    basis.under.entry(table.id).or_default().insert(token);
+                if let Some(lease) = lease.filter(|lease| basis.shows_keys_of(lease)) {
+                    basis.under.add(lease);
                 }
                 match (basis.compared.remove(&token), lease) {
                     (Some(last), Some(lease)) if lease.sole_after <= last => {
@@ -130,10 +151,8 @@ impl Executor<'_> {
     /// Call before more of a portal's rows are taken, or its client is told that there are none.
     pub async fn check_basis(&mut self, output: &mut Output) -> Result<()> {
         let Some(basis) = &mut output.basis else { return Ok(()) };
-        for (&table, tokens) in &mut basis.under {
-            let leases = &self.session.txn.leases;
-            tokens.retain(|&token| leases.in_use(token).is_some() || leases.has_lost(token));
-            self.session.txn.check_live(table, tokens).await?;
+        for (&table, tokens) in &mut basis.under.for_all {
+            self.check_unreleased(table, tokens).await?;
         }
         basis.compare(&mut self.session.txn).await?;
         basis.outdated_for.iter().find(|&&token| self.session.txn.leases.keeps(token)).map_or(Ok(()), |token| {
@@ -142,6 +161,30 @@ impl Executor<'_> {
                 "could not serialize access: keys of the lease with token {token} were written after this cursor was opened"
             ))
         })
+    }
+
+    /// Call before the first `count` of the rows that a portal has at hand are taken.
+    pub async fn check_next_rows(&mut self, output: &mut Output, count: usize) -> Result<()> {
+        let Some(Basis { under, .. }) = output.basis.as_deref() else { return Ok(()) };
+        if under.for_key.is_empty() {
+            return Ok(());
+        }
+        for (table, places) in &under.returned_keys {
+            let mut tokens = BTreeSet::new();
+            for row in output.rows.iter().take(count) {
+                let key = lg_value::key::encode(places.iter().map(|&place| &row[place]));
+                tokens.extend(under.for_key.get(&(*table, key)).into_iter().flatten());
+            }
+            self.check_unreleased(*table, &mut tokens).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops those that have been released, and fails if another is lost.
+    async fn check_unreleased(&mut self, table: TableId, tokens: &mut BTreeSet<Token>) -> Result<()> {
+        let leases = &self.session.txn.leases;
+        tokens.retain(|&token| leases.in_use(token).is_some() || leases.has_lost(token));
+        self.session.txn.check_live(table, tokens).await
     }
 }
 

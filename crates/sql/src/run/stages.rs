@@ -8,7 +8,7 @@ use lg_query::plan::expr::only_row;
 use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::Isolation;
-use lg_types::{Error, Result, Timestamp};
+use lg_types::{Error, Result, SqlState, Timestamp};
 use lg_value::Value;
 
 use self::dry_run::{Places, leave_out};
@@ -16,7 +16,7 @@ use super::query::Seen;
 use super::{ALL, Arguments, Output, Values};
 use crate::call;
 use crate::driver::{Executor, Restart};
-use crate::program::{Body, Program, Shown, Stage, StageResult};
+use crate::program::{Body, Lock, Program, Shown, Stage, StageResult};
 
 /// One run of a program.
 #[derive(Clone)]
@@ -74,6 +74,7 @@ impl Executor<'_> {
         let locked = program.bodies().filter_map(|body| body.source().lock()).flat_map(|lock| &lock.targets);
         self.session.txn.impatient_in =
             locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
+        let unwritten = self.must_keep_way_back(program).then(|| self.session.txn.savepoint());
         let mut result = if program.stages.is_empty() && program.shown.is_empty() {
             self.run_body(&program.body, &execution).await
         } else {
@@ -82,6 +83,13 @@ impl Executor<'_> {
             self.session.txn.hide_writes(false);
             output.map_err(|error| self.conflict_if_reached(error))
         };
+        if let (Some(unwritten), Err(error)) = (unwritten, &result)
+            && error.state == SqlState::ROW_CHANGED
+            && !self.session.txn.has_loads()
+        {
+            self.session.txn.rollback_to(unwritten);
+            self.attempt.wrote = false;
+        }
         if result.is_ok() {
             result = self.meet_table_locks(&program.body).await.and(result);
         }
@@ -98,6 +106,17 @@ impl Executor<'_> {
             output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
         }
         result
+    }
+
+    /// Whether a mere update by another may start it again after it has written, and without its transaction.
+    fn must_keep_way_back(&self, program: &Program) -> bool {
+        let transaction = &self.session.transaction;
+        !self.attempt.alone
+            && !self.attempt.wrote
+            && program.bodies().filter_map(|body| body.source().lock()).any(Lock::may_start_again)
+            && program.writes_rows()
+            && transaction.isolation() == Isolation::ReadCommitted
+            && transaction.fills.is_empty()
     }
 
     /// It may have found no row to lease only because the holder of a `LOCK TABLE` has yet to commit.

@@ -126,7 +126,8 @@ impl Executor<'_> {
         // A query's cursor reads ahead, since until its first row a query can be tried again.
         let is_lazy =
             || (is_cursor && !is_query || pipeline.has_effects()) && acquiring_step(pipeline).is_none();
-        let wanted = wanted.filter(|_| is_lazy()).unwrap_or(ALL);
+        // Key shares are all taken now, while a row that has changed can still start the statement again.
+        let wanted = wanted.filter(|_| is_lazy() && !only_shares_keys(pipeline)).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
         let locks = pipeline.lock().is_some();

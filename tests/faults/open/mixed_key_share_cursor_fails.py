@@ -1,0 +1,31 @@
+"""A cursor that reads one table FOR KEY SHARE and another FOR UPDATE must not fail for an update of the first outside
+its key. CONTROL=1 leaves the update out."""
+
+import asyncio
+import os
+import sys
+
+from lib import cluster, connect, verdict
+from pg import PgError
+
+
+async def main(c):
+    reader, writer = await connect(c, 1), await connect(c, 2)
+    await writer.q("CREATE TABLE accounts (id int PRIMARY KEY, balance int)")
+    await writer.q("CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts)")
+    await writer.q("INSERT INTO accounts VALUES (1, 0), (2, 0), (3, 0)")
+    await writer.q("INSERT INTO entries SELECT id, id FROM accounts")
+    query = "SELECT * FROM accounts a JOIN entries e USING (id) ORDER BY id FOR KEY SHARE OF a FOR UPDATE OF e"
+    await reader.q(f"BEGIN; DECLARE c CURSOR FOR {query}")
+    rows = await reader.q("FETCH 1 FROM c")
+    if not os.environ.get("CONTROL"):
+        await writer.q("UPDATE accounts SET balance = 5 WHERE id = 3")
+    try:
+        got = [row[0] for row in rows + await reader.q("FETCH ALL FROM c")]
+    except PgError as error:
+        got = str(error)
+    return verdict(expected := ["1", "2", "3"], got, got == expected)
+
+
+with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    sys.exit(asyncio.run(main(c)))
