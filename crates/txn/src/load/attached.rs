@@ -29,10 +29,12 @@ impl Session {
         if reached.is_empty() { Ok(()) } else { self.write_under_leases(staged.table, &reached).await }
     }
 
-    /// Those keys count as held, though only its commit leases them.
+    /// Those keys count as held, though only its commit leases them. Under an explicit lease it takes none.
     pub(crate) async fn has_loaded_any(&self, table: TableId, spans: &[Span]) -> Result<bool> {
+        let is_leased = |span: &Span| self.leases.in_use_on(table, span).any(|lease| lease.span.covers(span));
         for staged in self.staged(table) {
-            if !staged.reached_by(normalize(spans.to_vec())).await?.is_empty() {
+            let unleased = spans.iter().filter(|span| !is_leased(span)).cloned().collect();
+            if !staged.reached_by(normalize(unleased)).await?.is_empty() {
                 return Ok(true);
             }
         }
