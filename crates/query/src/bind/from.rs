@@ -179,8 +179,8 @@ impl Binder<'_> {
             on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
             let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
             let expr = match kind {
-                // A chain of such joins must not nest.
-                JoinKind::Full => {
+                // A chain of such joins must not nest. Any merged column has only what both sides were declared with.
+                _ if *kind == JoinKind::Full || self.marks_casts => {
                     let options =
                         |side: Expr| if side.kind == Kind::Coalesce { side.args } else { vec![side] };
                     Expr::new(Kind::Coalesce, ty, pair.into_iter().flat_map(options).collect())

@@ -393,7 +393,10 @@ impl Scope for Binder<'_> {
     }
 
     fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
-        data_type(written, self.catalog)
+        match self.in_view || self.over_one_row.is_some() {
+            true => types::stored_type(written, self.catalog),
+            false => data_type(written, self.catalog),
+        }
     }
 
     fn constrain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {

@@ -16,6 +16,11 @@ pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     if written.name.bare().is_some_and(lg_value::missing::is_type) {
         check_not_before_system(catalog, Space::Types, &written.name.name)?;
     }
+    stored_type(written, catalog)
+}
+
+/// The same for a definition's text, which no path can change.
+pub(super) fn stored_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     if let Some(own) = written.name.user_type(catalog) {
         if !written.modifiers.is_empty() {
             return Err(error!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", own.name));
