@@ -128,10 +128,10 @@ impl Run {
     async fn check_deposed(&mut self, successor: u16) -> Result<(), Violation> {
         let successor = self.cluster.node(successor);
         let info = self.cluster.map.assign(1, successor);
-        let Ok(Ok(recovered)) = timeout(SECOND / 4, successor.logs.recover(&info, |_| ())).await else {
+        let Ok(recovered) = timeout(SECOND / 4, successor.logs.recover(&info, |_| ())).await else {
             return Ok(());
         };
-        sleep_until(recovered.contested_until.unwrap_or_else(Instant::now)).await;
+        sleep_until(recovered.unwrap().contested_until.unwrap_or_else(Instant::now)).await;
         self.count("deposed", 1);
         let (last, ticket) = (self.write(10), self.owned.log.confirm());
         let served = self.owned.until(|progress| progress.saved >= last || progress.confirmed >= ticket);

@@ -459,6 +459,8 @@ impl Session {
         self.venue.heavy().await;
         let system = Viewer::of(self);
         let mut bound = system.namespace().query(query)?;
+        // A refresh's query is a stored one.
+        bound.type_schemas.retain(|_| self.acting_as.is_none());
         // What an owner has revoked from itself counts when a view is read.
         bound.relations.retain(|relation| runs || !system.namespace().catalog.owns(&self.role, relation));
         self.check_privileges(&bound, system.namespace().catalog)?;

@@ -92,7 +92,8 @@ impl Editor<'_> {
     }
 
     pub(super) fn column_type(&self, written: &ast::TypeName) -> Result<Type> {
-        if let Some(own) = written.name.user_type(&self.catalog).filter(|_| written.name.bare().is_none()) {
+        let names_schema = written.name.bare().is_none() && written.name.span.end > 0;
+        if let Some(own) = written.name.user_type(&self.catalog).filter(|_| names_schema) {
             self.catalog.check_schema(&self.session.role, own.name.schema, lg_catalog::Privilege::Usage)?;
         }
         let shaped = |ty: Type| if written.array { ty.array() } else { ty };

@@ -179,6 +179,8 @@ impl Editor<'_> {
                 lg_reflect::like::elements(catalog, &self.model_table(model)?, like).join(", ")
             ))? {
                 for ty in copy.columns.iter_mut().map(|own| &mut own.ty.name) {
+                    // Nobody wrote it, so no right or path bears on it.
+                    ty.span = Default::default();
                     ty.qualifier.extend(
                         ty.bare().is_some_and(lg_value::missing::is_type).then(|| "pg_catalog".into()),
                     );
