@@ -43,6 +43,11 @@ impl Session {
         })
     }
 
+    /// Whether the transaction has leased `span` in `mode`, or in a stronger one.
+    pub fn holds(&self, table: TableId, span: &Span, mode: Mode) -> bool {
+        self.txn.tables.get(&table).is_some_and(|own| own.holds(span, mode))
+    }
+
     /// Whether the transaction has leased keys of `table`, or acted under an explicit lease there.
     pub fn relies_on_any_in(&self, table: TableId) -> bool {
         self.holds_any_in(table) || self.txn.tables.get(&table).is_some_and(|own| !own.explicit.is_empty())

@@ -291,3 +291,44 @@ WAITS
 b> COMMIT
 ERROR 40001
 a resumes
+
+# It comes first, though, if the change has read no rows yet. So does a write that the change waits for.
+a> CREATE TABLE items (id int PRIMARY KEY, n int); INSERT INTO items VALUES (1, 1), (2, 2); CREATE TABLE offers (n int)
+b> BEGIN; UPDATE items SET n = 0 WHERE id = 1; SELECT n FROM rate
+4
+c> BEGIN; UPDATE items SET n = 0 WHERE id = 2
+a> BEGIN; CREATE OR REPLACE VIEW rate AS SELECT 5 AS n
+a> ALTER TABLE items ADD note text
+WAITS
+b> COMMIT
+c> INSERT INTO offers SELECT n FROM above; INSERT INTO offers SELECT n FROM rate; COMMIT
+a resumes
+a> SELECT sum(n) FROM offers
+8
+a> COMMIT
+
+# Nobody passes a change that has looked for rows.
+b> BEGIN; UPDATE items SET n = 1 WHERE id = 1
+a> BEGIN; CREATE OR REPLACE VIEW rate AS SELECT 6 AS n; UPDATE offers SET n = 6
+a> ALTER TABLE items DROP note
+WAITS
+b> INSERT INTO offers SELECT n FROM rate
+ERROR 40001
+b> ROLLBACK
+a resumes
+a> COMMIT
+
+# A name that comes to stand for other values overtakes its readers: a table's or a column's.
+a> CREATE SCHEMA live; CREATE SCHEMA staged; CREATE TABLE live.sums (n int); INSERT INTO live.sums VALUES (1)
+a> CREATE TABLE live.tens (n int, hundreds int); INSERT INTO live.tens VALUES (10, 100)
+a> CREATE TABLE staged.sums (n int); INSERT INTO staged.sums VALUES (1000)
+b> BEGIN; SELECT n FROM live.sums
+1
+a> ALTER TABLE live.sums RENAME TO ones; ALTER TABLE live.tens RENAME TO sums
+b> UPDATE live.sums SET n = 2; COMMIT
+ERROR 40001
+b> BEGIN; SELECT n FROM live.sums
+10
+a> ALTER TABLE live.sums DROP n; ALTER TABLE live.sums RENAME hundreds TO n
+b> UPDATE live.sums SET n = 11; COMMIT
+ERROR 40001

@@ -65,8 +65,8 @@ impl Editor<'_> {
             .iter()
             .filter_map(|name| name.relation(&self.catalog).ok())
             .filter(|name| !self.catalog.is_temporary_schema(name.schema) && self.check_owner(name).is_ok());
-        let views = owned.filter_map(|name| Some(self.catalog.view(&name)?.oid)).collect();
-        self.session.lease_views(views, Mode::Exclusive, self.session.patience()).await
+        let views = Vec::from_iter(owned.filter_map(|name| Some(self.catalog.view(&name)?.oid)));
+        self.session.begin_change_to_views(&views).await
     }
 
     /// The same for all that the statement has in fact replaced, renamed or dropped, as by a cascade.
@@ -78,7 +78,11 @@ impl Editor<'_> {
             new.is_none_or(|new| (&new.name, new.version) != (&old.name, old.version)).then_some(edit.oid)
         });
         let views = Vec::from_iter(changed.filter(|_| !self.is_private));
-        self.session.lease_views(views, Mode::Exclusive, self.session.patience()).await
+        self.session.begin_change_to_views(&views).await?;
+        if let Some(draft) = &mut self.session.transaction.draft {
+            draft.views_to_close.extend(views);
+        }
+        Ok(())
     }
 }
 

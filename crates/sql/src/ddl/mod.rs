@@ -73,6 +73,8 @@ pub struct Draft {
     pub current: Arc<Catalog>,
     /// Storage that this transaction has made.
     pub created: Vec<TableId>,
+    /// Those that it has changed since it last read rows. See [`Session::close_views`].
+    pub views_to_close: Vec<Oid>,
     lease: Lease,
     /// For the storage that it makes without a lease.
     guard: Option<Box<ahead::Guard>>,
@@ -328,6 +330,7 @@ async fn unused_storage(
 
 /// Returns the [`unused_storage`].
 async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<TableId>> {
+    session.close_views(&draft.views_to_close).await?;
     let wait = session.patience();
     let (base, current) = (&draft.base, &draft.current);
     if !draft.holds_catalog() && !base.changes(current).all(|change| is_temporary(change, base, current)) {
@@ -473,6 +476,7 @@ impl<'a> Editor<'a> {
             base: base.clone(),
             current,
             created,
+            views_to_close: Vec::new(),
             lease,
             guard: None,
             follows_others,

@@ -154,6 +154,13 @@ impl Held {
 
 impl Executor<'_> {
     pub async fn run(&mut self, program: &Program, arguments: &Arguments) -> Result<Output> {
+        if let Some(draft) =
+            self.session.transaction.draft.as_ref().filter(|own| !own.views_to_close.is_empty())
+        {
+            let views = draft.views_to_close.clone();
+            Box::pin(self.session.close_views(&views)).await?;
+            self.session.transaction.draft.iter_mut().for_each(|draft| draft.views_to_close.clear());
+        }
         if let Some(meanings) = self.attempt.meanings.as_deref().filter(|own| own.has_views())
             && self.must_hold_views(program)
         {

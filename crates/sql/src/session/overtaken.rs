@@ -19,7 +19,7 @@ use crate::store::{self, Section};
 const MARKS: u64 = 4096;
 
 /// The tables that a transaction has read without a lease.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct FirstReads {
     /// As of the first.
     catalog: Option<Arc<Catalog>>,
@@ -30,6 +30,17 @@ pub struct FirstReads {
 /// It sorts after the commits, so no sweep takes it.
 fn mark(table: TableId) -> (Key, Row) {
     store::row(Section::Commits, &format!("locked {:03x}", table.0 % MARKS), Value::Null, Value::Null)
+}
+
+/// Whether the names by which `storage` was read in `old` lead to no other values in `new`.
+fn keeps_its_names(storage: TableId, old: &Catalog, new: &Catalog) -> bool {
+    old.table_in(storage).zip(new.table_in(storage)).is_some_and(|(was, is)| {
+        was.name == is.name
+            && old.schema_name(was.name.schema) == new.schema_name(is.name.schema)
+            && was
+                .visible()
+                .all(|(place, column)| is.position(&column.name).ok().is_none_or(|now| now == place))
+    })
 }
 
 impl Session {
@@ -86,12 +97,12 @@ impl Session {
         Ok(())
     }
 
-    /// Call before the commit. A lock under which no row has changed leaves its readers alone.
+    /// Call before the commit. A lock under which no row has changed, nor what a name stands for, leaves its readers alone.
     pub(super) async fn mark_locked_tables(&mut self) -> Result<()> {
         let (saved, own) = (self.node.store.known().catalog.clone(), self.catalog());
         let is_due = |&storage: &TableId| {
             saved.table_in(storage).is_some_and(|table| !saved.is_temporary_schema(table.name.schema))
-                && (self.has_written_rows() || own.table_in(storage).is_none())
+                && (self.has_written_rows() || !keeps_its_names(storage, &saved, &own))
         };
         let marks = Vec::from_iter(self.txn.barred_tables().filter(is_due).map(mark));
         if !marks.is_empty() {
