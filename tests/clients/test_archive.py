@@ -222,6 +222,17 @@ def test_all_comes_back_in_a_cluster_whose_numbers_are_taken(shared, db, archive
     assert "of another cluster" in archive.refuses("backup", cluster=own_cluster)
 
 
+def test_a_grant_on_public_comes_back_in_an_empty_cluster(shared, db, archive, own_cluster):
+    each(db, "CREATE TABLE t (n int); CREATE ROLE clerk")
+    may_create = "SELECT has_schema_privilege('clerk', 'public', 'CREATE')"
+    assert db.execute(may_create).fetchone() == (False,)
+    db.execute("GRANT CREATE ON SCHEMA public TO clerk")
+    archive("backup", cluster=shared)
+    archive("restore", ANY_TOKENS, cluster=own_cluster)
+    with connect(own_cluster) as other:
+        assert other.execute(may_create).fetchone() == (True,)
+
+
 def test_one_table_comes_back_beside_itself(shared, db, archive):
     each(db, SCHEMA.replace("40000", "400"))
     before = digest(db, "parcels")

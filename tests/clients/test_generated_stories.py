@@ -2,11 +2,14 @@
 
 import os
 import time
+from itertools import product
 
 import psycopg
+from generated import statements as say
+from generated.model import READ_COMMITTED, REPEATABLE_READ
 from generated.player import Stage
 from generated.search import FORK, Search, seeds
-from generated.stories import AdvisoryAuthor, Author, simpler
+from generated.stories import AdvisoryAuthor, Author, Rehearsal, Step, Story, simpler
 
 
 def play(cluster, seeds, flushes, author=Author):
@@ -24,6 +27,21 @@ def play(cluster, seeds, flushes, author=Author):
 def test_stories(own_cluster):
     play(own_cluster, seeds(500), flushes=False)
     play(own_cluster, seeds(60), flushes=False, author=AdvisoryAuthor)
+
+
+def test_lock_table_after_a_skipped_insert(own_cluster):
+    stage = Stage(own_cluster.urls, os.getpid(), False)
+    modes = "SHARE", "EXCLUSIVE", "ACCESS EXCLUSIVE"
+    for level, mode, waits in product((READ_COMMITTED, REPEATABLE_READ), modes, (True, False)):
+        steps = (
+            Step("a", (say.begin(level), say.insert("t", 1, 1, "skip"))),
+            Step("b", (say.begin(level), say.lock_table("t", mode, waits))),
+            Step("a", (say.end("COMMIT"),)),
+            Step("b", (say.end("ROLLBACK"),)),
+        )
+        story = Story("plain", True, {("t", 1): 10}, steps)
+        assert Rehearsal(story).story == story
+        assert not (mismatch := stage.check(story)), mismatch.report
 
 
 def move_tablets(cluster, is_over, emptied):

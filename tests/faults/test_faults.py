@@ -38,7 +38,8 @@ def scripts(folder, *marks):
 
 @pytest.mark.parametrize("script", scripts("fixed") + scripts("long") + scripts("open", OPEN))
 def test_fault(script):
-    if missing := set(re.findall(r"LEASEGRID_(?:OLD|V\d)", script.read_text())) - set(os.environ):
+    missing = set(re.findall(r'environ\["(LEASEGRID_(?:OLD|V\d+))"\]', script.read_text())) - set(os.environ)
+    if missing and script.parent.name == "open":
         pytest.skip(f"needs an earlier release's program in {', '.join(sorted(missing))}")
     assert (run_here if shared_with(script) else run_apart)(script) == 0
 

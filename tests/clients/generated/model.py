@@ -85,8 +85,8 @@ class Transaction:
     table_locks: dict = field(default_factory=dict)
     tables_read: set = field(default_factory=set)
     tables_queried: set = field(default_factory=set)
-    # Rows have changed under an ACCESS EXCLUSIVE lock on one of those since.
-    is_overtaken: bool = False
+    # The tables of each ACCESS EXCLUSIVE lock that covered one of those, and under which rows have changed since.
+    overtaken_on: set = field(default_factory=set)
     savepoints: list = field(default_factory=list)
     # The turn in which it read or wrote under each lease.
     relies_on: dict = field(default_factory=dict)
@@ -151,12 +151,12 @@ class Client:
         if any_lost(txn.relies_on):
             self.rollback()
             raise Fails("55L01")
-        if txn.is_overtaken and txn.writes:
+        if any(table in txn.overtaken_on for table, _ in txn.writes):
             self.tolerated["40001"] = "it read a table before a lock on that had ended"
         barred = {table for table, mode in txn.table_locks.items() if mode == "ACCESS EXCLUSIVE"}
         for other in self.others():
             if other.txn and txn.written_under and barred & other.txn.tables_queried:
-                other.txn.is_overtaken = True
+                other.txn.overtaken_on |= barred
         world.time += 1
         world.history += [
             Write(world.time, key, self, txn.written_under.get(key), n is None) for key, n in txn.writes.items()

@@ -240,7 +240,7 @@ def insert(table, id, n, on_conflict=""):
             raise Fails("23505")
         if old is not None and on_conflict == "skip":
             if not was_held and client.txn.level != SERIALIZABLE and client.txn.locks.pop(key, None):
-                client.txn.unsure.add((table, NO_ID))
+                client.txn.locks.setdefault((table, NO_ID), SHARED)
             return ["AFFECTS 0"]
         client.write(key, n + (old or 0))
         return ["AFFECTS 1"]

@@ -40,7 +40,13 @@ async def main():
             os.rename(c.dir(i) + ".image", c.dir(i))
         start(c)
         assert await ask(c, 1, "DROP TABLE IF EXISTS t") == []
-        assert cli("restore", "--trust-dates", f"{c.root}/backup", "--url", c.url(1))[0] == 0
+        restore = "restore", f"{c.root}/backup", "--url", c.url(1)
+        code, said = cli(*restore)
+        print(said)
+        if code:
+            assert "--trust-dates" in said, said
+            assert "42P01" in (left := await ask(c, 1, "SELECT * FROM t")), left
+            assert (said := cli(*restore, "--trust-dates"))[0] == 0, said
         got = await token(c)
         return verdict(f"a token above {last}", got, got > last)
 

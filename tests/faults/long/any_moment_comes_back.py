@@ -143,14 +143,23 @@ async def differ_from_feed(c, path):
     return wrong
 
 
+def values(place, pattern):
+    return [json.loads(own.read_text())["value"] for own in sorted(place.glob(pattern))]
+
+
+def flipped(sound):
+    return sound[:99] + bytes([sound[99] ^ 1]) + sound[100:]
+
+
+async def drop_tables(c):
+    tables = await ask(c, 1, "SELECT string_agg(tablename, ', ') FROM pg_tables WHERE schemaname = 'public'")
+    await ask(c, 1, f"DROP TABLE {tables[0][0]}")
+
+
 async def check_flaws(c, place):
     """In the largest file of the first backup, and in that of the changes which follow it."""
-
-    def values(pattern):
-        return [json.loads(own.read_text())["value"] for own in sorted(place.glob(pattern))]
-
-    first, second, *_ = (own["contents"]["at"] for own in values("backups/*"))
-    rounds = [own for own in values("rounds/*.json") if first < own["until"]["at"] < second]
+    first, second, *_ = (own["contents"]["at"] for own in values(place, "backups/*"))
+    rounds = [own for own in values(place, "rounds/*.json") if first < own["until"]["at"] < second]
     # A restore reads no changes of storage that `TRUNCATE` has replaced by then.
     live = [str(id) for ids in rounds[-1]["storage"].values() for id in ids]
     changes = [place / file["stored"]["path"] for own in rounds for id in live for file in own["files"].get(id, [])]
@@ -158,12 +167,38 @@ async def check_flaws(c, place):
     for files in place.glob("data/*1/*.rows"), changes:
         *_, other, file = sorted(files, key=os.path.getsize)
         sound = file.read_bytes()
-        for wrong in sound[:99] + bytes([sound[99] ^ 1]) + sound[100:], None, other.read_bytes():
+        for wrong in flipped(sound), None, other.read_bytes():
             file.unlink() if wrong is None else file.write_bytes(wrong)
             for code, said in await archive("verify", place), await archive(*restore):
                 assert code == 1 and file.name in said, said
             assert await ask(c, 1, "SELECT FROM pg_tables WHERE schemaname = 'public'") == []
         file.write_bytes(sound)
+
+
+async def check_flaw_in_replaced_storage(c, place, moments):
+    """In the largest file of changes that lies between a moment and its backup, and whose storage is gone by then."""
+    backups = [own["contents"]["at"] for own in values(place, "backups/*")]
+    all_rounds, files = values(place, "rounds/*.json"), {}
+    for at, digests in moments:
+        backup = max(own for own in backups if own <= int(at))
+        rounds = [own for own in all_rounds if backup < own["until"]["at"] <= int(at)]
+        for own in rounds:
+            for id in set(own["files"]) - {str(id) for ids in rounds[-1]["storage"].values() for id in ids}:
+                files |= {place / file["stored"]["path"]: (at, digests) for file in own["files"][id]}
+    assert files, "no storage was replaced"
+    at, digests = files[file := max(files, key=os.path.getsize)]
+    file.write_bytes(flipped(sound := file.read_bytes()))
+    code, said = await archive("verify", place)
+    assert code == 1 and file.name in said, said
+    code, said = await archive("restore", place, "--to-clock", at, "--url", c.url(1))
+    print(f"with a flaw in one of {len(files)} files of replaced storage:", said.strip())
+    if code:
+        assert code == 1 and file.name in said, said
+        assert await ask(c, 1, "SELECT FROM pg_tables WHERE schemaname = 'public'") == []
+    else:
+        assert (await snapshot(c, 1))[1] == digests
+        await drop_tables(c)
+    file.write_bytes(sound)
 
 
 async def main():
@@ -203,6 +238,7 @@ async def main():
         assert (said := await archive("verify", place))[0] == 0, said
         with cluster(FLAGS, 7, PORT + 100) as new:
             await check_flaws(new, Path(place))
+            await check_flaw_in_replaced_storage(new, Path(place), moments)
             for at, digests in moments:
                 restore = asyncio.create_task(archive("restore", place, "--to-clock", at, "--url", new.url(1)))
                 await asyncio.sleep(random.uniform(0.3, 2))
@@ -215,10 +251,7 @@ async def main():
                 wrong += [
                     (at, rows) for rows, *both in zip(TABLES, digests, restored, strict=True) if both[0] != both[1]
                 ]
-                tables = await ask(
-                    new, 1, "SELECT string_agg(tablename, ', ') FROM pg_tables WHERE schemaname = 'public'"
-                )
-                await ask(new, 1, f"DROP TABLE {tables[0][0]}")
+                await drop_tables(new)
         return verdict("no table differs", wrong, not wrong)
 
 

@@ -84,7 +84,7 @@ async def main():
     if kept:
         harness.BIN = NEW
         with cluster("--row-cache-mib 16 --threads 1", 6) as c:
-            got = new_command("restore", kept, "--url", c.url(1))
+            got = new_command("restore", "--trust-dates", kept, "--url", c.url(1))
             print(
                 "0.1.0 says:",
                 subprocess.run(

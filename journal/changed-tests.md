@@ -1,0 +1,37 @@
+# Review of changed tests
+
+Every test that existed at `f1bf0cf4` and had changed by `e0176b37`, read by someone who wrote none of the changes. Only the mended tests were run for this review.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `tests/faults/test_faults.py` | Skips any script whose text names an unset `LEASEGRID_OLD` or `LEASEGRID_V…` | Such scripts need an earlier release | Was weaker: it skipped a script whose variable is optional, and `long/` passed without the builds. **Mended:** it skips only in `open/`, and only for `environ["LEASEGRID_…"]` |
+| `fixed/tokens_fall_on_reverted_disks.py` | Restores with `--trust-dates` | A plain restore refuses if the cluster's clock is behind the backup's | Was weaker: the bug was in a plain restore. **Mended:** that comes first, and a refusal must name `--trust-dates` and leave no table `t`. In our run it did not refuse |
+| `test_archive.py`, all comes back | Expects a grant on `public` to be absent, and then makes it by hand | A cluster that has tables keeps its own rights on `public` | The new expectation is right, but no test showed that an archive brings such a grant back. **Mended** by `test_a_grant_on_public_comes_back_in_an_empty_cluster` |
+| `generated/model.py`, overtaken readers | Allows `40001` at the commit of any writer that read a table before an `ACCESS EXCLUSIVE` lock ended | Such a reader could undo the locker's update | Was weaker than `docs/sql.md`. **Mended:** the error is allowed only if it writes a table of that lock |
+| `generated/statements.py`, `DO NOTHING` | A skipped row's lease ends, and the table's empty key becomes unsure | That lease is now given up | Stricter for the row, but a later `LOCK TABLE` was left unjudged. **Mended:** the empty key is held in shared mode, so `EXCLUSIVE` and `ACCESS EXCLUSIVE` must wait. `SHARE`, which had to wait for the row, now passes. `test_lock_table_after_a_skipped_insert` tries all three. Seed 1387, whose story this did not change, found the open bug `skipped_row_stays_leased_after_table_lock` |
+| `log_alone/zones.rs`, deposed owner | Shares `check_deposed`, which waits out a contested takeover, and passes if recovery returns an error | Twins need the same check | The wait is the one that a successor makes. Passing on an error is **slightly weaker**: return early only on the timeout, and unwrap the result |
+| `long/any_moment_comes_back.py` | Damages the largest file of changes of live storage, not of any | It failed once, probably on storage that `TRUNCATE` had replaced | Was doubtful, as the cause was inferred. **Mended:** it also damages a file of replaced storage. `verify` must name it, and a restore past it must refuse or give the right rows. It gave the right rows |
+| `long/new_commands_on_old_cluster.py` | Nothing | Overlooked | Was out of date: its restore into a new cluster lacked `--trust-dates`. **Mended,** and the control, which reaches that restore, passes |
+| `crates/log/tests/old_disks.rs` | Recovery may stop if three or more stores are away or wiped, one of them away. Also runs a load's fences | It demanded the takeover that let a deposed owner answer | The test was wrong. Otherwise as strict: a loss never passes, two faults must be survived, and the exception is just the new rule |
+| `crates/log/tests/harness` | A takeover waits while it is contested. Can start twins | A successor does so | As strict |
+| `table_locks.story` | A transaction that saw a row before and after a lock gets `40001` at `COMMIT` | Its success was the bug | As strict. New cases show which commits must still succeed |
+| `cursors_and_leases.story` | Two new cases expect `55L01` at the lost lease's row, not before it | Other rows may be fetched | As strict. No earlier line changed |
+| `owner/loads.rs`, a lease taken afterwards | Acquires before `finish_load`, and requires `55000` after it | Loaded keys count as held, as after a small insert | As strict. That refusal was already documented, and the commit is still checked |
+| `owner/named.rs` | No longer expected to fail. Finalizes its cluster | The fix needs version 5 | Stricter, but it can pass without the fix. `a_slow_batch_has_its_whole_term_left_at_its_reply` guards that |
+| `cluster/storage.rs`, a damaged disk | Damages the fullest of nodes 2, 6, 7 and 8 | Node 2 sometimes had no segment | As strict. None of the four is wiped or killed later |
+| `test_archive.py`, a round that fails on old disks | Holds the catalog with `REVOKE`, and waits until `follow` is stuck | `CREATE ROLE` did not hold it, so the test raced | As strict |
+| `test_time_precision.py` | One `UPDATE` left the comparison, and must give `23503` | PostgreSQL leaves an orphan there | As strict |
+| `fixed/tokens_fall_where_restore_cannot_see.py` | Accepts a refusal, and takes the early backup from a stored file | Refusing is the fix, and CI has no old build | As strict. A refusal must name the cure and leave no table, and tokens must then rise |
+| Other restores in the fault, client, promise and clock tests | Add `--trust-dates` | It is the former default | As strict. The previous test covers the new default |
+| `fixed/follow_undoes_stop_after_gap.py` | Shorter than the script that found the bug | `follow` now ends at the first stop | Sound. It requires that end and its message |
+| `fixed/paused_copy_stops_all_definitions.py` | Sets a timeout of 5 s | Speed | As strict together with the original, `long/paused_copy_ends_by_default.py`, which checks the default outside CI |
+| `fixed/feed_does_not_say_which_table_was_renamed.py` | Replaces oids by the tables' first names | Fresh oids would always differ | As strict. Without this it could not fail |
+| `fixed/type_needs_no_usage_on_its_schema.py` | More cases. That of a default is a new script in `open/` | Fixed but for that | Stricter |
+| `generated/model.py`, cursors; `generated/statements.py`, `ROLLBACK TO` | One excuse is gone and one is narrower. Later leases must end | Bugs fixed | Stricter |
+| `generated/paths.py`, `scenario.py`, `test_sqlalchemy.py` | Skipped sequence values are no longer excused. Can send `COPY` | Bug fixed, and new topics | Stricter. Only a new topic leaves out the paths with several workers |
+| `test_differential_branch_locks.py`, `promises/check_members.py`, `long/concurrent_index_stops_writers.py`, `long/one_zone_of_three_stops_tablets.py` | Excuses removed, and full workloads restored | No longer needed | Stricter |
+| Simulator: `ordeal.rs`, `log_alone.rs`, the loss of a zone | No excuse for `40003`. Crowded logs must recover. A third of new writes have a load's fences, and a tenth of the seeds without zones run twins | Bugs fixed | Stricter checks. Those seeds no longer run their former faults |
+| Two planted bugs | Follow the code that they patch | It changed | As strict |
+| `json_record_keeps_null_item.py`, `whole_row_takes_column_aliases.py`, `whole_range_ignores_declined_acquire.py`, `replaced_store_lets_deposed_owner_answer.py`, `cluster/console.rs` | More assertions | Wider cover | Stricter |
+| Scripts moved unchanged from `open/` | No longer expected to fail | Bugs fixed | Stricter. Each of the ten in `long/` has a quicker test beside it |
+| All others | Only new cases and shared code | New fixes | As strict |
