@@ -9,7 +9,7 @@ Every test that existed at `f1bf0cf4` and had changed by `e0176b37`, read by som
 | `test_archive.py`, all comes back | Expects a grant on `public` to be absent, and then makes it by hand | A cluster that has tables keeps its own rights on `public` | The new expectation is right, but no test showed that an archive brings such a grant back. **Mended** by `test_a_grant_on_public_comes_back_in_an_empty_cluster` |
 | `generated/model.py`, overtaken readers | Allows `40001` at the commit of any writer that read a table before an `ACCESS EXCLUSIVE` lock ended | Such a reader could undo the locker's update | Was weaker than `docs/sql.md`. **Mended:** the error is allowed only if it writes a table of that lock |
 | `generated/statements.py`, `DO NOTHING` | A skipped row's lease ends, and the table's empty key becomes unsure | That lease is now given up | Stricter for the row, but a later `LOCK TABLE` was left unjudged. **Mended:** the empty key is held in shared mode, so `EXCLUSIVE` and `ACCESS EXCLUSIVE` must wait. `SHARE`, which had to wait for the row, now passes. `test_lock_table_after_a_skipped_insert` tries all three. Seed 1387, whose story this did not change, found the open bug `skipped_row_stays_leased_after_table_lock` |
-| `log_alone/zones.rs`, deposed owner | Shares `check_deposed`, which waits out a contested takeover, and passes if recovery returns an error | Twins need the same check | The wait is the one that a successor makes. Passing on an error is **slightly weaker**: return early only on the timeout, and unwrap the result |
+| `log_alone/zones.rs`, deposed owner | Shares `check_deposed`, which waits out a contested takeover, and passes if recovery returns an error | Twins need the same check | The wait is the one that a successor makes. Passing on an error was slightly weaker. **Mended:** it unwraps the result again |
 | `long/any_moment_comes_back.py` | Damages the largest file of changes of live storage, not of any | It failed once, probably on storage that `TRUNCATE` had replaced | Was doubtful, as the cause was inferred. **Mended:** it also damages a file of replaced storage. `verify` must name it, and a restore past it must refuse or give the right rows. It gave the right rows |
 | `long/new_commands_on_old_cluster.py` | Nothing | Overlooked | Was out of date: its restore into a new cluster lacked `--trust-dates`. **Mended,** and the control, which reaches that restore, passes |
 | `crates/log/tests/old_disks.rs` | Recovery may stop if three or more stores are away or wiped, one of them away. Also runs a load's fences | It demanded the takeover that let a deposed owner answer | The test was wrong. Otherwise as strict: a loss never passes, two faults must be survived, and the exception is just the new rule |
