@@ -1,5 +1,5 @@
 """An idle REPEATABLE READ transaction holds up a drain, since segments that only its snapshot needs are not moved. In
-the control the table still has those segments."""
+the control the transaction ends first."""
 
 import asyncio
 import glob
@@ -19,8 +19,9 @@ async def main(c):
     await reader.q("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t WHERE id = 1")
     await asyncio.sleep(4)
     fullest = max(c.members[1:], key=lambda i: sum(map(os.path.getsize, glob.glob(f"{c.dir(i)}/segments/*"))))
-    if not CONTROL:
-        assert await ask(c, 1, "UPDATE t SET body = 'new'") == []
+    assert await ask(c, 1, "UPDATE t SET body = 'new'") == []
+    if CONTROL:
+        await reader.q("COMMIT")
     status, _ = cli("drain", fullest, "--dir", c.dir(1), timeout=15)
     return verdict("the drain ends", c.status(1)["notes"] if status else "it ended", status == 0)
 
