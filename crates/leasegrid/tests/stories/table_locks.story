@@ -318,7 +318,7 @@ b> ROLLBACK
 a resumes
 a> COMMIT
 
-# A name that comes to stand for other values overtakes its readers: a table's or a column's.
+# A name that comes to stand for other values overtakes its readers: a table's, a column's or a schema's.
 a> CREATE SCHEMA live; CREATE SCHEMA staged; CREATE TABLE live.sums (n int); INSERT INTO live.sums VALUES (1)
 a> CREATE TABLE live.tens (n int, hundreds int); INSERT INTO live.tens VALUES (10, 100)
 a> CREATE TABLE staged.sums (n int); INSERT INTO staged.sums VALUES (1000)
@@ -331,4 +331,14 @@ b> BEGIN; SELECT n FROM live.sums
 10
 a> ALTER TABLE live.sums DROP n; ALTER TABLE live.sums RENAME hundreds TO n
 b> UPDATE live.sums SET n = 11; COMMIT
+ERROR 40001
+b> BEGIN; SELECT n FROM live.sums
+100
+a> ALTER SCHEMA live RENAME TO retired; ALTER SCHEMA staged RENAME TO live
+b> UPDATE live.sums SET n = 101; COMMIT
+ERROR 40001
+b> BEGIN; SELECT n FROM live.sums
+1000
+a> ALTER TABLE live.sums SET SCHEMA public; ALTER TABLE retired.sums SET SCHEMA live
+b> UPDATE live.sums SET n = 1001; COMMIT
 ERROR 40001

@@ -4,6 +4,7 @@
 //! reader. So its commit writes a mark for the table. A reader looks at the marks' times as it commits, but only if a
 //! table that it writes may have been locked or changed since its first read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_catalog::Catalog;
@@ -104,7 +105,14 @@ impl Session {
             saved.table_in(storage).is_some_and(|table| !saved.is_temporary_schema(table.name.schema))
                 && (self.has_written_rows() || !keeps_its_names(storage, &saved, &own))
         };
-        let marks = Vec::from_iter(self.txn.barred_tables().filter(is_due).map(mark));
+        let mut locked = BTreeSet::from_iter(self.txn.barred_tables());
+        // A table's move to another schema, or a new name for its schema, bars no readers.
+        if let Some(draft) = &self.transaction.draft {
+            let edited = draft.base.edits(&draft.current).filter_map(|edit| Some(edit.old?.table()?.id));
+            let is_kept = |&storage: &TableId| own.table_in(storage).is_some();
+            locked.extend(edited.filter(is_kept).filter(|&storage| !keeps_its_names(storage, &saved, &own)));
+        }
+        let marks = Vec::from_iter(locked.into_iter().filter(is_due).map(mark));
         if !marks.is_empty() {
             let keys = marks.iter().map(|(key, _)| Span::Key(key.clone())).collect();
             self.txn.lock(store::TABLE, keys, Locking::without_rows(Mode::Exclusive)).await?;
