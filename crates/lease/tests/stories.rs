@@ -469,3 +469,14 @@ fn a_write_to_a_key_that_another_holds_stops_the_node() {
     s.table.restore(txn(2), Grant { span: row(1), mode: Exclusive, token: Token(2) });
     s.table.check_sole_writer(txn(2), &row(1), Token(2));
 }
+
+#[test]
+fn giving_up_late_spares_a_claim_that_was_asked_for_again() {
+    for asks_again in [false, true] {
+        let mut story = Story::default();
+        assert!(story.lock(1, row(1), Exclusive));
+        assert!(story.lock(1, row(if asks_again { 1 } else { 2 }), Exclusive));
+        assert!(story.table.give_up_latest(txn(1), &(Token(1)..Token(2)), |_| true));
+        assert_eq!(story.lock(2, row(1), Exclusive), !asks_again);
+    }
+}

@@ -27,8 +27,8 @@ use crate::route::Leg;
 use crate::stale_entries::Entries;
 use crate::{Gateway, Table};
 
-/// How long a silent owner may hold up the end of a transaction.
-const ENDING_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a silent owner may hold up the end of a transaction, or of its part behind a savepoint.
+pub(crate) const ENDING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Each is listed by the thread that it began on.
 pub(crate) struct Holders(PerThread<HashMap<TxnId, Holding>>);

@@ -79,6 +79,8 @@ struct Holding {
     term: Term,
     label: Option<u64>,
     has_reserved: bool,
+    /// When a request was last served by a claim that an earlier one had got.
+    reused: Token,
     held: SmallVec<[usize; 2]>,
     waiting: SmallVec<[usize; 1]>,
 }
@@ -114,6 +116,7 @@ impl LockTable {
             term,
             label: None,
             has_reserved: false,
+            reused: Token(0),
             held: SmallVec::new(),
             waiting: SmallVec::new(),
         };
@@ -143,7 +146,9 @@ impl LockTable {
         let holding = self.live[&holder];
         if let Some(claim) = self.covering(holding, span, mode) {
             if !turn.reserves {
-                self.claims[claim].token.get_or_insert(token);
+                if *self.claims[claim].token.get_or_insert(token) < token {
+                    self.holdings[holding].reused = token;
+                }
                 self.take_up(claim);
             }
             return true;
@@ -250,6 +255,8 @@ impl LockTable {
 
     /// Frees a live holder's claims that have such a token, and whose spans are `named`. It looks back only as far as its
     /// first older claim. `false` if there are too many for one call.
+    ///
+    /// A call that comes late frees nothing, if a request after those tokens may count on one of the claims.
     pub fn give_up_latest(
         &mut self,
         holder: Holder,
@@ -258,6 +265,7 @@ impl LockTable {
     ) -> bool {
         let (holding, mut loose, mut kept, mut freed) = (self.live[&holder], Loose::new(), Vec::new(), 0);
         while freed < DRAIN_SLICE
+            && self.holdings[holding].reused < tokens.end
             && let Some(&id) = self.holdings[holding].held.last()
             && let Claim { ref span, token, .. } = self.claims[id]
             && token.is_none_or(|token| token >= tokens.start)

@@ -167,3 +167,23 @@ ERROR 55P03
 b> INSERT INTO jobs VALUES (34, 99)
 ERROR 55P03
 a> COMMIT
+
+# A view that was used only behind the savepoint may change.
+a> CREATE TABLE bills (n int); CREATE VIEW rate AS SELECT 1 AS n
+a> BEGIN; SAVEPOINT s; INSERT INTO bills SELECT n FROM rate; ROLLBACK TO s
+b> CREATE OR REPLACE VIEW rate AS SELECT 2 AS n
+a> INSERT INTO bills VALUES (3); COMMIT
+
+# What was used before it, or again after it, still counts.
+a> BEGIN; INSERT INTO bills SELECT n FROM rate; SAVEPOINT s; INSERT INTO bills SELECT n FROM rate; ROLLBACK TO s
+b> DROP VIEW rate
+ERROR 55P03
+a> ROLLBACK; BEGIN; SAVEPOINT s; INSERT INTO bills SELECT n FROM rate; ROLLBACK TO s; INSERT INTO bills SELECT n FROM rate
+b> DROP VIEW rate
+ERROR 55P03
+a> COMMIT; BEGIN; SELECT n FROM rate
+2
+a> SAVEPOINT s; INSERT INTO bills SELECT n FROM rate; ROLLBACK TO s
+b> CREATE OR REPLACE VIEW rate AS SELECT 3 AS n
+a> INSERT INTO bills VALUES (2); COMMIT
+ERROR 40001

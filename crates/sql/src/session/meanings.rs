@@ -34,7 +34,7 @@ impl Meaning {
 }
 
 /// What the names of views and indexed tables meant in one version of the catalog.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Meanings {
     version: u64,
     by_name: BTreeMap<FullName, Meaning>,

@@ -123,6 +123,11 @@ impl Portals {
         self.opened
     }
 
+    /// Whether one of this transaction is open.
+    pub fn has_recent(&self) -> bool {
+        self.named.values().chain(&self.unnamed).any(|portal| portal.number > self.before_transaction)
+    }
+
     pub fn close_since(&mut self, opened: u64) {
         self.named.retain(|_, portal| portal.number <= opened);
         self.unnamed.take_if(|portal| portal.number > opened);

@@ -90,6 +90,7 @@ struct Savepoint {
     lasting_settings: Arc<Settings>,
     read_only: bool,
     portals: u64,
+    meanings: Meanings,
 }
 
 impl Transaction {
@@ -332,7 +333,7 @@ impl Session {
             TransactionControl::RollbackTo(name) => {
                 self.venue.heavy_if_rows(self.transaction.rows_written).await;
                 self.rollback_to(name)?;
-                Box::pin(self.give_up_later_leases()).await?;
+                Box::pin(self.give_up_later_leases()).await;
                 return Box::pin(self.txn.settle_advisory_locks()).await.map(|()| Output::done("ROLLBACK"));
             }
             TransactionControl::Commit { chain } if self.transaction.block != Block::Failed => {
@@ -384,6 +385,7 @@ impl Session {
                 .clone(),
             read_only: transaction.read_only,
             portals: self.portals.opened(),
+            meanings: transaction.meanings.clone(),
         });
         Ok(())
     }
@@ -410,6 +412,10 @@ impl Session {
             (self.settings, *lasting) = (savepoint.settings.clone(), savepoint.lasting_settings.clone());
         }
         self.portals.close_since(savepoint.portals);
+        // These stand for locks that PostgreSQL ends here. But a portal that stays may have first run since.
+        if transaction.level != Isolation::Serializable && !self.portals.has_recent() {
+            transaction.meanings.clone_from(&savepoint.meanings);
+        }
         (transaction.block, transaction.read_only) = (Block::Open, savepoint.read_only);
         if let Some(draft) = &transaction.draft {
             self.sequences.forget_missing(&draft.current);
@@ -418,16 +424,10 @@ impl Session {
     }
 
     /// Those since its last savepoint. A change of definition relies on them even once it is undone.
-    async fn give_up_later_leases(&mut self) -> Result<()> {
-        let (Some(last), None) = (self.transaction.savepoints.last(), &self.transaction.draft) else {
-            return Ok(());
-        };
-        let given_up = self.txn.give_up_since(last.time).await;
-        if given_up.is_err() {
-            // It cannot tell which it has.
-            self.transaction.savepoints.clear();
+    async fn give_up_later_leases(&mut self) {
+        if let (Some(last), None) = (self.transaction.savepoints.last(), &self.transaction.draft) {
+            self.txn.give_up_undone(last.time).await;
         }
-        given_up
     }
 
     /// Ends the transaction, whatever the result.

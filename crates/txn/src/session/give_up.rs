@@ -2,11 +2,13 @@
 //!
 //! A SERIALIZABLE transaction keeps all, since they also stand for what it has read.
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use lg_tablet::protocol::GiveUp;
-use lg_types::{Key, Result, Span, TableId, Timestamp, Token};
+use lg_types::{Key, Mode, Result, Span, TableId, Timestamp, Token};
+use tokio::time::timeout;
 
 use crate::footprint::normalize;
+use crate::holder::ENDING_PATIENCE;
 use crate::route::{Leg, Route};
 use crate::{Isolation, Session, Table};
 
@@ -23,8 +25,18 @@ impl Session {
             && self.gateway.host.active_version() >= GiveUp::SINCE
     }
 
-    /// Ends the leases that were granted after `time`, at which it made the savepoint that it has just rolled back to.
-    /// Those on the catalog stay. If this fails, the transaction must not go on.
+    /// Call after it has rolled back to a savepoint that it made at `time`. It no longer counts on the later leases, so an
+    /// owner that does not answer may keep them until the transaction ends.
+    pub async fn give_up_undone(&mut self, time: Timestamp) {
+        let _ = timeout(ENDING_PATIENCE, self.give_up_since(time)).await;
+        // Those keep views as they are. Its exclusive keys there, such as that of its id, outlast a savepoint.
+        let in_catalog = self.txn.tables.get(&TableId::CATALOG).into_iter().flat_map(|own| own.keys.iter());
+        let shared =
+            in_catalog.filter(|(_, held)| held.mode == Mode::Shared).map(|(key, _)| key.clone()).collect();
+        let _ = timeout(ENDING_PATIENCE, self.give_up_unwritten(TableId::CATALOG, shared, time)).await;
+    }
+
+    /// Ends the leases that were granted after `time`, since which all its writes are undone. Those on the catalog stay.
     pub async fn give_up_since(&mut self, time: Timestamp) -> Result<()> {
         if !self.may_give_up() {
             return Ok(());
@@ -53,11 +65,10 @@ impl Session {
         let asks = tablets
             .iter()
             .map(|own| self.gateway.ask_each(Table::system(own.table), &own.range, |_| request.clone()));
-        try_join_all(Vec::from_iter(asks)).await.map(drop)
+        join_all(Vec::from_iter(asks)).await.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
-    /// Ends the leases on those of `keys` that it first leased after `time`, and has not written. If this fails,
-    /// the transaction may go on only after [`Session::give_up_since`].
+    /// Ends the leases on those of `keys` that it first leased after `time`, and has not written.
     pub async fn give_up_unwritten(
         &mut self,
         table: TableId,
