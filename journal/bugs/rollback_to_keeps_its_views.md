@@ -6,5 +6,4 @@
 - **Fix:** its later shared leases there end, and the list goes back to the savepoint. The client has seen an undone query's rows, but PostgreSQL ends that query's
   locks too, so no program can count on them. A SERIALIZABLE transaction keeps all.
 - **Cost:** a round after an undone write from a view. The list stays while an earlier cursor is open, since it may have first run behind the savepoint.
-- **Open:** an undone query of a table still counts against a later `LOCK TABLE`: `tests/faults/open/rollback_to_keeps_its_reads.py`.
 - **Test:** `tests/faults/fixed/rollback_to_keeps_its_views.py`, and `savepoints.story`.

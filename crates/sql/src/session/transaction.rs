@@ -91,6 +91,7 @@ struct Savepoint {
     read_only: bool,
     portals: u64,
     meanings: Meanings,
+    first_reads: FirstReads,
 }
 
 impl Transaction {
@@ -386,6 +387,7 @@ impl Session {
             read_only: transaction.read_only,
             portals: self.portals.opened(),
             meanings: transaction.meanings.clone(),
+            first_reads: transaction.first_reads.clone(),
         });
         Ok(())
     }
@@ -415,6 +417,7 @@ impl Session {
         // These stand for locks that PostgreSQL ends here. But a portal that stays may have first run since.
         if transaction.level != Isolation::Serializable && !self.portals.has_recent() {
             transaction.meanings.clone_from(&savepoint.meanings);
+            transaction.first_reads.clone_from(&savepoint.first_reads);
         }
         (transaction.block, transaction.read_only) = (Block::Open, savepoint.read_only);
         if let Some(draft) = &transaction.draft {
