@@ -98,9 +98,9 @@ impl Fields {
         let (field, column) = (&self.field[..], self.columns.get(self.column).filter(|_| !self.is_header));
         let value = if let [b'"', inner @ .., b'"'] = field.trim_ascii() { inner } else { field };
         let is_blank_line = ends_line && self.column == 0 && field.is_empty();
-        // The items of an array have doubled quotes here, and no date needs any.
-        let bare =
-            value.contains(&b'"').then(|| Vec::from_iter(value.iter().copied().filter(|&byte| byte != b'"')));
+        // The items of an array have doubled quotes here.
+        let bare = (self.state == State::Closed && value.contains(&b'"'))
+            .then(|| Vec::from_iter(value.split(|&byte| byte == b'"').step_by(2)).join(&b'"'));
         column
             .into_iter()
             .try_for_each(|column| self.dates.note(bare.as_deref().unwrap_or(value), &column.ty))?;

@@ -11,7 +11,7 @@ use lg_value::{Expr, Kind, Type};
 use super::types::column_sources;
 use super::{Binder, Namespace};
 use crate::plan::expr::{self, ONLY_ROW};
-use crate::plan::{Id, Op};
+use crate::plan::{Id, Ids, Op, Plan};
 
 /// Stands for a cast, with its result and both parts of its declaration.
 const CAST: usize = ONLY_ROW - 2;
@@ -42,6 +42,11 @@ fn declarations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Declarat
             (column.id, Declaration { domain, time_precision })
         }));
     }
+    // Every insert tests its domain, so such a column could not take the query's rows again.
+    let forbids_null = |domain| namespace.catalog.domains(domain).any(|(_, own)| own.value.not_null);
+    for id in binder.shared.iter().chain([&root]).flat_map(|rooted| padded(&rooted.plan)) {
+        columns.entry(id).and_modify(|own| own.domain = own.domain.filter(|_| !forbids_null(own.domain)));
+    }
     for (id, sources) in column_sources(&root.plan, &binder.shared) {
         let declaration = common(&sources, &columns);
         columns.entry(id).or_insert(declaration);
@@ -61,6 +66,24 @@ impl Binder<'_> {
         let [domain, digits] = parts.map(|part| Expr::constant(part, Type::Int8));
         Expr::new(Kind::External(CAST), result.ty.clone(), vec![result, domain, digits])
     }
+}
+
+/// A call that ends its argument's declaration, though it may be bound as that very argument.
+pub(super) fn leaves_no_mark(written: &ast::Expr) -> bool {
+    let ast::Expr::Call(call) = written else { return false };
+    call.name.builtin().is_some_and(|name| name == "any_value" || Type::from_name(name).is_some())
+}
+
+/// The columns that an outer join may fill with NULLs.
+fn padded(plan: &Plan) -> impl Iterator<Item = Id> {
+    plan.nodes().into_iter().flat_map(|node| match &node.op {
+        Op::Join(join) => (0..2)
+            .filter(|side| join.kind.keeps()[1 - side])
+            .flat_map(|side| node.inputs[side].ids())
+            .collect(),
+        Op::Apply { inner, .. } => inner.ids(),
+        _ => Ids::default(),
+    })
 }
 
 /// What all of them have.

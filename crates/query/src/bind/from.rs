@@ -187,7 +187,7 @@ impl Binder<'_> {
                 }
                 _ => pair.remove(usize::from(*kind == JoinKind::Right)),
             };
-            merged.push(Field { table: None, name, declared: None, expr, reach: Reach::Plain });
+            merged.push(Field { table: None, name, expr, reach: Reach::Plain });
         }
         Ok((merged, on))
     }
@@ -219,11 +219,7 @@ impl Binder<'_> {
             ast::Source::Function { call, ordinality, columns } => {
                 self.function_item(call, columns, *ordinality, alias)?
             }
-            ast::Source::Join(join) => {
-                let mut item = self.joined(join)?;
-                item.fields.iter_mut().filter(|_| alias.is_some()).for_each(|field| field.declared = None);
-                item
-            }
+            ast::Source::Join(join) => self.joined(join)?,
         };
         match alias {
             Some(alias) => item.aliased(alias),
@@ -250,11 +246,11 @@ impl Binder<'_> {
 
     fn relation(&mut self, written: &ast::Name) -> Result<Item> {
         let (schema, item) =
-            (written.qualifier.last().map(String::as_str), |found| Item::declared(&written.name, found));
+            (written.qualifier.last().map(String::as_str), |found| Item::new(Some(&written.name), found));
         if schema.is_none()
             && let Some(cte) = self.cte_named(&written.name)?
         {
-            return Ok(Item::new(Some(&written.name), cte));
+            return Ok(item(cte));
         }
         let catalog = self.catalog;
         let name = match written.relation(catalog) {
@@ -344,7 +340,6 @@ impl Binder<'_> {
             fields.push(Field {
                 table: Some(alias.into()),
                 name: stored.name.clone(),
-                declared: Some(stored.name.clone()),
                 expr: column.expr(),
                 reach,
             });
@@ -493,17 +488,10 @@ impl Item {
         let field = |(name, column): (String, &Column)| Field {
             table: table.map(String::from),
             name,
-            declared: None,
             expr: column.expr(),
             reach: Reach::Plain,
         };
         Item { fields: headings.into_iter().zip(&rooted.columns).map(field).collect(), plan: rooted.plan }
-    }
-
-    fn declared(table: &str, found: (Vec<String>, Rooted)) -> Item {
-        let mut item = Item::new(Some(table), found);
-        item.fields.iter_mut().for_each(|field| field.declared = Some(field.name.clone()));
-        item
     }
 
     fn aliased(mut self, alias: &ast::Alias) -> Result<Item> {

@@ -71,7 +71,6 @@ impl Binder<'_> {
             commands.push(expr::null(Type::Text));
             let ast::Name { mut qualifier, name, .. } = ast::Name::merge_action();
             let command = Field {
-                declared: None,
                 table: qualifier.pop(),
                 name,
                 expr: Expr::new(Kind::Switch, Type::Text, commands),

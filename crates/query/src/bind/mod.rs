@@ -167,8 +167,6 @@ impl Clause {
 struct Field {
     table: Option<String>,
     name: String,
-    /// Its name in a table or view, which a whole row has in spite of aliases.
-    declared: Option<String>,
     expr: Expr,
     reach: Reach,
 }
@@ -422,10 +420,10 @@ impl Scope for Binder<'_> {
         {
             return Ok(Some(mark));
         }
-        if let Some(column) = self.field_by_alias(expr) {
-            self.note_use(&column);
-            return Ok(Some(column));
-        }
+        refuse([(
+            self.marks_casts && declaration::leaves_no_mark(expr),
+            "following a declaration through this call",
+        )])?;
         if let Some(bound) = self.subquery(expr)? {
             return Ok(Some(bound));
         }

@@ -88,13 +88,7 @@ impl Binder<'_> {
             fields.extend(table.visible().map(|(position, column)| {
                 let expr = Expr::column(number * table.columns.len() + position, column.ty.clone());
                 let reach = if number == 0 { Reach::Plain } else { Reach::Qualified };
-                super::Field {
-                    table: Some(alias.to_string()),
-                    name: column.name.clone(),
-                    declared: None,
-                    expr,
-                    reach,
-                }
+                super::Field { table: Some(alias.to_string()), name: column.name.clone(), expr, reach }
             }));
         }
         self.seeing_only(fields, clause, work)

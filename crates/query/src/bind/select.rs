@@ -287,7 +287,6 @@ impl Binder<'_> {
         let (headings, rooted) = self.settle(relation)?;
         let Relation { plan, outputs } = Relation::new(headings, rooted);
         let field = |(name, expr): &(String, Expr)| Field {
-            declared: None,
             table: None,
             name: name.clone(),
             expr: expr.clone(),

@@ -62,7 +62,6 @@ impl Binder<'_> {
             fields.push(Field {
                 table: Some(table),
                 name: WITNESS.into(),
-                declared: None,
                 expr: column.expr(),
                 reach: Reach::Named,
             });
@@ -71,27 +70,15 @@ impl Binder<'_> {
         computed
     }
 
-    /// `(x).p` finds a column by its alias too, which the whole row does not have.
-    pub(super) fn field_by_alias(&self, written: &ast::Expr) -> Option<Expr> {
-        let ast::Expr::Field(row, name) = written else { return None };
-        let ast::Expr::Column(row) = &**row else { return None };
-        let table = if row.name == "*" { row.qualifier.last()? } else { row.bare()? };
-        let is_column = self.levels.iter().flat_map(|level| &level.fields).any(|own| own.name == row.name);
-        let fields = self.table_fields(table).ok().filter(|_| !is_column)?;
-        let field = fields.iter().find(|field| field.name == *name)?;
-        (field.declared.as_ref()? != name).then(|| self.as_seen_here(field))
-    }
-
     /// It is never a bare list, since `ROW(..)` has other rules for NULL in comparisons.
     pub(super) fn whole_row_of(&self, table: &str) -> Result<Expr> {
         refuse([(self.is_in_definition(), "a whole row in a definition")])?;
         let mut fields = self.table_fields(table)?;
         let witness = fields.iter().find(|field| field.name == WITNESS).map(|field| field.expr.clone());
         fields.retain(|field| field.reach != Reach::Named);
-        let ty =
-            Type::Record(Fields::named(fields.iter().map(|field| {
-                (field.declared.as_ref().unwrap_or(&field.name).clone(), field.expr.ty.clone())
-            })));
+        let ty = Type::Record(Fields::named(
+            fields.iter().map(|field| (field.name.clone(), field.expr.ty.clone())),
+        ));
         let row = Expr::new(Kind::List, ty, fields.iter().map(|field| self.as_seen_here(field)).collect());
         Ok(expr::only_if(witness.unwrap_or(Expr::constant(true, Type::Bool)), row))
     }
