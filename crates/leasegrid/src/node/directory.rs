@@ -38,7 +38,7 @@ impl Identity {
         read_versioned(&path, FORMAT)
     }
 
-    /// The file changes only with the node's settings, so that the program which ran last can still come back.
+    /// It keeps its first fingerprint, so that the program which ran last can still come back.
     fn save(mut self, dir: &Path) -> Result<()> {
         let old = match Identity::read(dir) {
             // Nothing rests on this file, so damage to it must not keep the node down.
@@ -54,7 +54,7 @@ impl Identity {
                 self.id
             );
             self.cluster.clone_from(&old.cluster);
-            if self == (Identity { checksum: None, ..old }) {
+            if self.clone().sealed() == old {
                 return Ok(());
             }
         }
@@ -140,13 +140,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_start_with_the_same_settings_leaves_an_older_programs_file_alone() {
+    fn a_start_adds_only_a_checksum_to_an_older_programs_file() {
         let (dir, (http_addr, secrets)) = (tempfile::tempdir().unwrap(), Default::default());
         let old =
             Identity { format: FORMAT, id: 3, cluster: "old".into(), http_addr, secrets, checksum: None };
         fs::write(dir.path().join(FILE), toml::to_string(&old).unwrap()).unwrap();
         Identity { cluster: "new".into(), ..old.clone() }.save(dir.path()).unwrap();
-        assert!(Identity::read(dir.path()).unwrap() == Some(old));
+        assert!(Identity::read(dir.path()).unwrap() == Some(old.sealed()));
     }
 
     #[test]
