@@ -14,7 +14,8 @@ CREATE TABLE copy AS SELECT n::price a, 'x'::unit b, at::time(2) c, net + 1 d, c
   (SELECT u FROM t) g FROM t ¦ {SHOWN}
 CREATE TABLE copy AS SELECT net, at FROM t UNION ALL SELECT n, at FROM t ¦ {SHOWN}
 CREATE TABLE copy AS WITH w AS MATERIALIZED (TABLE t) SELECT net, max(at) FROM w GROUP BY net ¦ {SHOWN}
-CREATE TABLE copy AS SELECT b.net FROM t a LEFT JOIN t b ON false ¦ INSERT INTO copy TABLE copy ¦ TABLE copy ¦ DROP TABLE copy
+CREATE TABLE copy AS SELECT b.net FROM t a LEFT JOIN t b ON false
+INSERT INTO copy TABLE copy ¦ TABLE copy ¦ DROP TABLE copy
 CREATE TABLE copy AS SELECT u FROM t JOIN (VALUES ('x'::text)) o (u) USING (u) ¦ {SHOWN}
 
 from a view
