@@ -1,0 +1,7 @@
+# A `FOR KEY SHARE` scan never ends beside a writer of new rows (open)
+
+- **Found by** a model that tested the fix in [key_share_sees_half_a_transaction](key_share_sees_half_a_transaction.md), which brought it in.
+- **Shows:** no answer in 20 s over 30,000 referenced rows, while a client inserts rows and soon updates them.
+- **Cause:** a changed row starts the statement again, and each new snapshot has new rows that change before their leases.
+- **A fix** shows the snapshot's row, unless it waited for that key or a column that is referred to has changed.
+- **Test:** `tests/faults/open/key_share_scan_never_ends_beside_writers.py`.
