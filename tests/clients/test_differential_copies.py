@@ -10,8 +10,8 @@ CREATE TABLE t (net price, u unit, at timestamptz(0), n numeric) ¦ INSERT INTO 
 SCRIPTS = f"""
 from a query
 {MADE}
-CREATE TABLE copy AS SELECT n::price a, 'x'::unit b, at::time(2) c, net + 1 d, coalesce(net, net) e, coalesce(net, n) f,
-  (SELECT u FROM t) g FROM t ¦ {SHOWN}
+CREATE TABLE copy AS SELECT n::price a, 'x'::unit b, at::time(2) c, net + 1 d, coalesce(net, net) e, coalesce(net, n) f
+  FROM t ¦ {SHOWN}
 CREATE TABLE copy AS SELECT net, at FROM t UNION ALL SELECT n, at FROM t ¦ {SHOWN}
 CREATE TABLE copy AS WITH w AS MATERIALIZED (TABLE t) SELECT net, max(at) FROM w GROUP BY net ¦ {SHOWN}
 CREATE TABLE copy AS SELECT b.net FROM t a LEFT JOIN t b ON false

@@ -11,7 +11,7 @@ use lg_value::{Expr, Kind, Type};
 use super::types::column_sources;
 use super::{Binder, Namespace};
 use crate::plan::expr::{self, ONLY_ROW};
-use crate::plan::{Id, Ids, Op, Plan};
+use crate::plan::{Id, Op};
 
 /// Stands for a cast, with its result and both parts of its declaration.
 const CAST: usize = ONLY_ROW - 2;
@@ -42,16 +42,14 @@ fn declarations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Declarat
             (column.id, Declaration { domain, time_precision })
         }));
     }
-    // Every insert tests its domain, so such a column could not take the query's rows again.
-    let forbids_null = |domain| namespace.catalog.domains(domain).any(|(_, own)| own.value.not_null);
-    for id in binder.shared.iter().chain([&root]).flat_map(|rooted| padded(&rooted.plan)) {
-        columns.entry(id).and_modify(|own| own.domain = own.domain.filter(|_| !forbids_null(own.domain)));
-    }
     for (id, sources) in column_sources(&root.plan, &binder.shared) {
         let declaration = common(&sources, &columns);
         columns.entry(id).or_insert(declaration);
     }
-    Ok(root.columns.iter().map(|column| derive(&column.expr(), &columns)).collect())
+    // Every insert tests its domain, so a table with one could not take a padding query's rows again.
+    let is_padded = binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()).any(pads);
+    let outputs = root.columns.iter().map(|column| derive(&column.expr(), &columns));
+    Ok(outputs.map(|own| Declaration { domain: own.domain.filter(|_| !is_padded), ..own }).collect())
 }
 
 impl Binder<'_> {
@@ -74,16 +72,13 @@ pub(super) fn leaves_no_mark(written: &ast::Expr) -> bool {
     call.name.builtin().is_some_and(|name| name == "any_value" || Type::from_name(name).is_some())
 }
 
-/// The columns that an outer join may fill with NULLs.
-fn padded(plan: &Plan) -> impl Iterator<Item = Id> {
-    plan.nodes().into_iter().flat_map(|node| match &node.op {
-        Op::Join(join) => (0..2)
-            .filter(|side| join.kind.keeps()[1 - side])
-            .flat_map(|side| node.inputs[side].ids())
-            .collect(),
-        Op::Apply { inner, .. } => inner.ids(),
-        _ => Ids::default(),
-    })
+/// Whether it may give NULLs that no domain has seen.
+fn pads(op: &Op) -> bool {
+    match op {
+        Op::Join(join) => join.kind.shows()[1] && join.kind.keeps() != [false; 2],
+        Op::Apply { kind, .. } => kind.shows()[1],
+        _ => false,
+    }
 }
 
 /// What all of them have.

@@ -85,8 +85,15 @@ impl Session {
         let keys = tables.iter().map(|&(table, _)| vec![Span::Key(mark(table).0)]).collect();
         let mut scans = apart.scans(store::TABLE, keys, Reading::default()).await?;
         let marks = apart.next_pages(store::TABLE, &mut scans, 1).await?;
+        // A name that one commit frees and another takes leaves no mark.
+        let (now, then) = (self.catalog(), catalog.as_ref().filter(|_| self.transaction.draft.is_none()));
+        let has_other_names = |table| {
+            then.is_some_and(|then| {
+                then.table_in(table).and(now.table_in(table)).is_some() && !keeps_its_names(table, then, &now)
+            })
+        };
         for ((&(table, since), scan), mark) in tables.iter().zip(scans).zip(marks) {
-            if !mark.is_empty() && scan.newest > since {
+            if !mark.is_empty() && scan.newest > since || has_other_names(table) {
                 let table = catalog.as_ref().and_then(|catalog| catalog.table_in(table));
                 let name = table.map_or("a table".into(), |table| format!("\"{}\"", table.name));
                 return Err(error!(
