@@ -206,8 +206,7 @@ impl Lock {
         let may_give_up = |step: &Recheck| {
             matches!(step, Recheck::Keep(_) | Recheck::Ask(Ask { kind: JoinKind::Mark(_), .. }))
         };
-        self.targets.iter().any(|target| !target.lock.mode.keeps_row())
-            || self.recheck.iter().any(may_give_up)
+        self.recheck.iter().any(may_give_up)
     }
 }
 
