@@ -41,8 +41,6 @@ pub(crate) struct Footprint {
     pub oldest: Mutex<HashMap<KeyRange, Hold>>,
     /// The latest saved write of the keys that it has leased, as far as it has read them.
     pub newest: Timestamp,
-    /// When each wait of a `FOR KEY SHARE` for a key ended.
-    pub waited: HashMap<Key, Timestamp>,
     pub owed: Option<Box<Owed>>,
     /// What each grant has replaced. Kept only once there is a savepoint.
     pub replaced: Option<Vec<(Token, Replaced)>>,

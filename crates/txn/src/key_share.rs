@@ -1,12 +1,9 @@
 //! Keeps rows from being deleted or given other keys, without holding up their other writers.
 
-use std::time::Duration;
-
 use lg_tablet::protocol::Wait;
-use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp, normalize};
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
 use lg_value::Row;
 
-use crate::deadline::went_unanswered;
 use crate::{Locking, Session, Table};
 
 fn everything() -> Span {
@@ -46,37 +43,11 @@ impl Session {
         Ok(rows)
     }
 
-    /// [`Session::lock`] for single keys. It halves a request that is refused, to learn which keys it must wait for.
-    pub async fn lock_noting_waits(
-        &mut self,
-        table: Table,
-        keys: Vec<Span>,
-        locking: Locking,
-    ) -> Result<Vec<(Key, Row)>> {
-        let (keys, at_once) = (normalize(keys), Locking { wait: Wait::For(Duration::ZERO), ..locking });
-        let (mut parts, mut rows) = (vec![&keys[..]], Vec::new());
-        while let Some(part) = parts.pop() {
-            match self.lock_spans(table, part.to_vec(), at_once).await {
-                Ok(locked) => rows.extend(locked.rows),
-                Err(error) if error.state != SqlState::LOCK_NOT_AVAILABLE => return Err(error),
-                Err(error) if part.len() > 1 && !went_unanswered(&error) => {
-                    let (low, high) = part.split_at(part.len() / 2);
-                    parts.extend([high, low]);
-                }
-                Err(_) => {
-                    rows.extend(self.lock_spans(table, part.to_vec(), locking).await?.rows);
-                    if let [key] = part {
-                        let now = self.gateway.host.clock.now();
-                        self.txn.footprint(table.id).waited.insert(key.start().clone(), now);
-                    }
-                }
-            }
-        }
-        Ok(rows)
-    }
-
-    pub fn has_waited_since(&self, table: TableId, key: &Key, time: Timestamp) -> bool {
-        self.txn.tables.get(&table).and_then(|own| own.waited.get(key)).is_some_and(|&at| at > time)
+    /// Whether a lease of the transaction's own has kept `key` from before `time` on.
+    pub fn has_shared_since(&self, table: TableId, key: &Key, time: Timestamp) -> bool {
+        let oldest =
+            self.txn.tables.get(&table).and_then(|own| own.oldest_in(&Span::Key(key.clone()).to_range()));
+        oldest.is_some_and(|hold| hold.token.0 <= time.0)
     }
 
     /// Until the transaction ends, nobody else deletes a row of `table` or changes its keys.

@@ -17,24 +17,23 @@ b resumes
 c resumes
 d resumes
 
-# It shows the latest of a row that it has waited for, and the others as of its snapshot.
+# Its rows are of one moment, though a writer changes one that it has passed. They show what it has waited for.
 a> BEGIN; SELECT n FROM parents WHERE id = 3 FOR UPDATE
 0
 b> SELECT (SELECT n FROM parents WHERE id = 1 FOR KEY SHARE), (SELECT n FROM parents WHERE id = 3 FOR KEY SHARE)
 WAITS
 c> SELECT x.n, y.n FROM parents x, parents y WHERE x.id = 1 AND y.id = 3 FOR KEY SHARE
 WAITS
-d> SELECT id FROM parents WHERE n = 0 ORDER BY id FOR KEY SHARE
+d> SELECT id FROM parents WHERE n = 0 FOR KEY SHARE
 WAITS
 e> SELECT n FROM parents WHERE code = 3 FOR KEY SHARE
 WAITS
 a> UPDATE parents SET n = id - 2; COMMIT
 b resumes
-0|1
+-1|1
 c resumes
-0|1
+-1|1
 d resumes
-1
 2
 e resumes
 1
@@ -109,11 +108,3 @@ b> COMMIT; SELECT * FROM orders ORDER BY id
 1|11|1
 2|2|0
 3|3|0
-
-# A cursor leases no row ahead, and passes over one whose referenced key no longer qualifies.
-a> CREATE TABLE coded (code int REFERENCES parents (code))
-a> BEGIN; DECLARE c CURSOR FOR SELECT id FROM parents WHERE code < 9 ORDER BY id FOR KEY SHARE; FETCH c
-1
-b> UPDATE parents SET code = 30 WHERE id = 3
-a> FETCH ALL FROM c; COMMIT
-2

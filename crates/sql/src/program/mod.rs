@@ -206,7 +206,8 @@ impl Lock {
         let may_give_up = |step: &Recheck| {
             matches!(step, Recheck::Keep(_) | Recheck::Ask(Ask { kind: JoinKind::Mark(_), .. }))
         };
-        self.recheck.iter().any(may_give_up)
+        self.targets.iter().any(|target| !target.lock.mode.keeps_row())
+            || self.recheck.iter().any(may_give_up)
     }
 }
 

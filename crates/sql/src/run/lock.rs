@@ -74,10 +74,7 @@ impl Executor<'_> {
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, None)).collect();
         for target in &lock.targets {
             rows = self.lock_target(target, rows, execution).await?;
-            if lock.is_volatile
-                && self.locking(target.lock).mode.keeps_row()
-                && self.session.txn.has_leased_newer(target.stored.table.id, read_by)
-            {
+            if lock.is_volatile && self.session.txn.has_leased_newer(target.stored.table.id, read_by) {
                 Box::pin(self.mark_rewritten(target, &mut rows, read_by)).await?;
             }
         }
@@ -192,16 +189,12 @@ impl Executor<'_> {
                 return Err(row_may_have_moved());
             }
             let Some(mut latest) = latest else { continue };
-            let differs = |at: &usize| watched.contains(at) && row[start + at] != latest[*at];
-            // A key share shows the snapshot's row, unless its writer was one that key shares conflict with.
-            let met_conflict = || {
-                self.session.txn.has_waited_since(stored.table.id, &key, execution.began)
-                    || (self.session.catalog().references_to(stored.table.oid))
-                        .any(|(_, own)| own.parent_columns.iter().any(differs))
-            };
-            if self.locking(*lock).mode.keeps_row() || changed && met_conflict() {
+            if lock.mode.keeps_row() {
                 found = found.or_else(|| changed.then(|| row.clone()));
                 row[*start..][..latest.len()].swap_with_slice(&mut latest);
+            } else if changed && !self.session.txn.has_shared_since(stored.table.id, &key, execution.began) {
+                // A key share shows the snapshot's row, which must have the work of whoever it waited for.
+                return Err(row_has_changed());
             }
             kept.push((row, found));
         }
@@ -280,13 +273,7 @@ impl Executor<'_> {
         locking: Locking,
     ) -> Result<Vec<(Key, Row)>> {
         let spans: Vec<_> = keys.cloned().map(Span::Key).collect();
-        if spans.is_empty() {
-            Ok(Vec::new())
-        } else if locking.mode == Mode::KeyShare && locking.wait.queues() {
-            Box::pin(self.session.txn.lock_noting_waits(table, spans, locking)).await
-        } else {
-            self.lease(table, spans, locking).await
-        }
+        if spans.is_empty() { Ok(Vec::new()) } else { self.lease(table, spans, locking).await }
     }
 
     pub async fn lease(

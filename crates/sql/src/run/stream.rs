@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::vec;
 
 use lg_catalog::Catalog;
-use lg_types::{Error, HashSet, Key, Result, Timestamp, error, shrunk};
+use lg_types::{Error, HashSet, Key, Result, SqlState, Timestamp, error, shrunk};
 use lg_value::{Expr, Value};
 
 use super::claim::Claim;
@@ -126,7 +126,8 @@ impl Executor<'_> {
         // A query's cursor reads ahead, since until its first row a query can be tried again.
         let is_lazy =
             || (is_cursor && !is_query || pipeline.has_effects()) && acquiring_step(pipeline).is_none();
-        let wanted = wanted.filter(|_| is_lazy()).unwrap_or(ALL);
+        // Key shares are all taken now, while a row that has changed can still start the statement again.
+        let wanted = wanted.filter(|_| is_lazy() && !only_shares_keys(pipeline)).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
         let locks = pipeline.lock().is_some();
@@ -320,14 +321,22 @@ impl Executor<'_> {
         wanted: usize,
         suffices: impl Fn(usize) -> bool,
     ) -> Result<Vec<Values>> {
-        let (mut rows, mut held) = (Vec::new(), Held::default());
-        while rows.len() < wanted
-            && !suffices(rows.len())
-            && let Some(batch) = self.advance(pipeline, execution, progress, less(wanted, rows.len())).await?
-        {
-            held.keep(batch, &mut rows)?;
+        let (mut rows, mut held, mut restart) = (Vec::new(), Held::default(), None);
+        let wants_all = wanted == ALL && progress.windows.is_empty();
+        while rows.len() < wanted && !suffices(rows.len()) {
+            match self.advance(pipeline, execution, progress, less(wanted, rows.len())).await {
+                Ok(Some(batch)) => held.keep(batch, &mut rows)?,
+                Ok(None) => break,
+                // With all its keys it starts again once, and not for each batch.
+                Err(error)
+                    if error.state == SqlState::ROW_CHANGED && wants_all && only_shares_keys(pipeline) =>
+                {
+                    restart = Some(error)
+                }
+                Err(error) => return Err(error),
+            }
         }
-        Ok(rows)
+        restart.map_or(Ok(rows), Err)
     }
 
     pub(super) async fn advance(
@@ -498,6 +507,11 @@ impl Executor<'_> {
 /// the client fetches at a time.
 fn acquiring_step(pipeline: &Pipeline) -> Option<usize> {
     pipeline.steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)))
+}
+
+fn only_shares_keys(pipeline: &Pipeline) -> bool {
+    pipeline.lock().is_some_and(|lock| lock.targets.iter().all(|target| !target.lock.mode.keeps_row()))
+        && pipeline.exprs().into_iter().all(|expr| crate::call::effect(expr) == lg_query::Effect::None)
 }
 
 /// `currval` in one list must see the value that an earlier list drew for its own row.

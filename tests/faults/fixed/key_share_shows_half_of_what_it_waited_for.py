@@ -1,0 +1,28 @@
+"""A transfer locks two accounts FOR UPDATE, and a FOR KEY SHARE of both waits for it. It must show the whole transfer,
+as PostgreSQL does. With CONTROL=1 the reader takes FOR SHARE."""
+
+import asyncio
+import os
+import sys
+
+from lib import cluster, connect, verdict
+
+LOCK = "FOR SHARE" if os.environ.get("CONTROL") else "FOR KEY SHARE"
+
+
+async def main(c):
+    reader, writer = await connect(c, 1), await connect(c, 2)
+    await writer.q("CREATE TABLE accounts (id int PRIMARY KEY, balance int)")
+    await writer.q("CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts)")
+    await writer.q("INSERT INTO accounts VALUES (1, 100), (2, 100)")
+    await writer.q("BEGIN; SELECT * FROM accounts WHERE id IN (1, 2) FOR UPDATE")
+    await writer.q("UPDATE accounts SET balance = 70 WHERE id = 1; UPDATE accounts SET balance = 130 WHERE id = 2")
+    read = asyncio.create_task(reader.q(f"SELECT balance FROM accounts ORDER BY id {LOCK}"))
+    await asyncio.sleep(1)
+    await writer.q("COMMIT")
+    got = [row[0] for row in await read]
+    return verdict(expected := ["70", "130"], got, got == expected)
+
+
+with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    sys.exit(asyncio.run(main(c)))
