@@ -64,10 +64,25 @@ spec:
           nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: { app: leasegrid }
+      # A Secret would put every node's key on every machine, so each gets its own on its volume.
+      initContainers:
+        - name: secrets
+          image: &image leasegrid:0.5.0
+          workingDir: /var/lib/leasegrid
+          command: [sh, -c, "until [ -d secrets ]; do sleep 1; done; chmod -R go= secrets"]
+          securityContext: &restricted
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts: &mounts
+            - { name: data, mountPath: /var/lib/leasegrid }
       containers:
         - name: node
-          image: leasegrid:0.5.0
+          image: *image
+          workingDir: /var/lib/leasegrid
           env:
+            - name: LEASEGRID_SECRETS
+              value: /var/lib/leasegrid/secrets
             - name: POD
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: NAMESPACE
@@ -99,16 +114,8 @@ spec:
           resources:
             requests: { cpu: 2, memory: 4Gi }
             limits: { memory: 4Gi }
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: { drop: [ALL] }
-          volumeMounts:
-            - { name: data, mountPath: /var/lib/leasegrid }
-            - { name: secrets, mountPath: /etc/leasegrid/secrets, readOnly: true }
-      volumes:
-        - name: secrets
-          secret: { secretName: leasegrid, defaultMode: 0440 }
+          securityContext: *restricted
+          volumeMounts: *mounts
   volumeClaimTemplates:
     - metadata:
         name: data

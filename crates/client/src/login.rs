@@ -7,7 +7,7 @@ use postgres_protocol::authentication::sasl::{
 };
 use postgres_protocol::message::backend::{AuthenticationSaslBody, Message};
 use postgres_protocol::message::frontend;
-use tokio_postgres::config::{ChannelBinding as Wish, Config};
+use tokio_postgres::config::{ChannelBinding as Wish, Config, SslMode};
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
 use crate::{Client, broken, server_error};
@@ -32,7 +32,7 @@ impl Client {
         frontend::startup_message(settings, &mut self.output).map_err(broken)?;
         let mut step = self.next_step().await?;
         if let Message::AuthenticationSasl(offer) = &step {
-            self.scram(config, offer, certificate).await?;
+            self.scram(config, offer, certificate, needs_proof).await?;
             step = self.next_step().await?;
         } else if needs_proof || config.get_channel_binding() == Wish::Require {
             return Err(unproved("it did not ask for SCRAM"));
@@ -48,16 +48,22 @@ impl Client {
         config: &Config,
         offer: &AuthenticationSaslBody,
         certificate: Option<&[u8]>,
+        needs_proof: bool,
     ) -> Result<()> {
         let wish = config.get_channel_binding();
+        // Whoever sits in between could relay a proof that is not bound to the connection.
+        let must_bind = wish == Wish::Require
+            || needs_proof && wish != Wish::Disable && config.get_ssl_mode() != SslMode::Disable;
         let binds = offer.mechanisms().any(|name| Ok(name == SCRAM_SHA_256_PLUS)).map_err(broken)?;
-        let (mechanism, binding) = match certificate.filter(|_| wish != Wish::Disable) {
-            Some(der) if binds => {
-                let binding =
-                    Binding::of(der).ok_or_else(|| unproved("no login can be bound to its certificate"))?;
+        let (mechanism, binding) = match certificate.filter(|_| wish != Wish::Disable).map(Binding::of) {
+            Some(binding) if binds || must_bind && !binding.is_standard => {
                 (SCRAM_SHA_256_PLUS, ChannelBinding::tls_server_end_point(binding.hash))
             }
-            _ if wish == Wish::Require => return Err(unproved("it offers no channel binding")),
+            _ if must_bind => {
+                return Err(unproved(
+                    "it offers no channel binding. Through a proxy that you trust, give channel_binding=disable",
+                ));
+            }
             // By this, a server learns if its offer was struck out on the way.
             Some(_) => (SCRAM_SHA_256, ChannelBinding::unrequested()),
             None => (SCRAM_SHA_256, ChannelBinding::unsupported()),

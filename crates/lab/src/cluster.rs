@@ -62,6 +62,8 @@ impl Cluster {
                 Command::new(std::env::current_exe()?).args(["init", "--dir"]).arg(dir.join("secrets")),
                 "",
             )?;
+            // Its machines are really one, though their addresses are not of loopback.
+            std::fs::write(dir.join("secrets/cluster.pem"), lg_mux::Credentials::generate_pem())?;
         }
         let mut cluster = Cluster::open(network)?;
         cluster.nodes = cluster.nodes.max(nodes);

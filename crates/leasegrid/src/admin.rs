@@ -163,10 +163,16 @@ pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &Drai
 
 pub fn remove(RemoveArgs { target: NodeTarget { id, at }, no_wait }: &RemoveArgs) -> Result<()> {
     let contact = || Contact::find(&at.dir, Some(*id));
-    contact()?.act(*id, "remove").with_context(|| format!("node {id} is not removed"))?;
+    let first = contact()?;
+    first.act(*id, "remove").with_context(|| format!("node {id} is not removed"))?;
     say(format!(
         "Node {id} is being removed. Keep its disk until that is done, which goes on without this command."
     ))?;
+    if first.secrets.credentials()?.holder() == lg_mux::Holder::Anyone {
+        say(
+            "All nodes share one key, so its machine could pass for another until you replace all the secrets.",
+        )?;
+    }
     if *no_wait {
         return Ok(());
     }

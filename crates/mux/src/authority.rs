@@ -9,6 +9,17 @@ use x509_cert::der::Decode;
 pub const NODE_NAME: &str = "node.leasegrid.invalid";
 /// The common name of a node's own certificate is this and its id.
 const HOLDER: &str = "Leasegrid node ";
+const ONE_MACHINE: &str = "Leasegrid on one machine";
+
+/// Who may use a key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Holder {
+    Node(NodeId),
+    /// Any node, but only over loopback. Nothing could take a shared key back from a machine that has left.
+    OneMachine,
+    /// Any node anywhere, as after a plain `init` of 0.4.0 or earlier.
+    Anyone,
+}
 
 /// A cluster's own certificate authority. No node needs its key.
 pub struct Authority {
@@ -33,13 +44,14 @@ impl Authority {
         self.key.serialize_pem()
     }
 
-    /// The text of a secret PEM file: the authority's certificate, then a new certificate and key. Without a
-    /// `holder`, any node may use it.
-    pub fn issue(&self, holder: Option<NodeId>) -> Result<String, Error> {
+    /// The text of a secret PEM file: the authority's certificate, then a new certificate and key.
+    pub fn issue(&self, holder: Holder) -> Result<String, Error> {
         let (key, mut node) =
             (KeyPair::generate_for(&PKCS_ED25519)?, CertificateParams::new([NODE_NAME.into()])?);
-        if let Some(id) = holder {
-            node.distinguished_name.push(DnType::CommonName, format!("{HOLDER}{id}"));
+        match holder {
+            Holder::Node(id) => node.distinguished_name.push(DnType::CommonName, format!("{HOLDER}{id}")),
+            Holder::OneMachine => node.distinguished_name.push(DnType::CommonName, ONE_MACHINE),
+            Holder::Anyone => {}
         }
         let certificate = node.signed_by(&key, &Issuer::new(parameters(), &self.key))?;
         Ok(format!("{}{}{}", self.certificate_pem, certificate.pem(), key.serialize_pem()))
@@ -53,8 +65,11 @@ fn parameters() -> CertificateParams {
     authority
 }
 
-/// The `holder` that a certificate was issued to.
-pub(crate) fn holder(der: &[u8]) -> crate::tls::Result<Option<NodeId>> {
+pub(crate) fn holder(der: &[u8]) -> crate::tls::Result<Holder> {
     let subject = Certificate::from_der(der)?.tbs_certificate().subject().to_string();
-    Ok(subject.split_once(HOLDER).map(|(_, id)| id.parse().map(NodeId)).transpose()?)
+    Ok(match subject.split_once(HOLDER) {
+        Some((_, id)) => Holder::Node(NodeId(id.parse()?)),
+        None if subject.contains(ONE_MACHINE) => Holder::OneMachine,
+        None => Holder::Anyone,
+    })
 }

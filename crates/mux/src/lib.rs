@@ -57,7 +57,7 @@ mod tls;
 mod wire;
 mod writer;
 
-pub use authority::{Authority, NODE_NAME};
+pub use authority::{Authority, Holder, NODE_NAME};
 pub use call::{Arrived, Call, Reply, Responder, Room};
 pub use error::NetError;
 #[cfg(feature = "fuzz")]

@@ -114,6 +114,7 @@ impl Wire for Tcp {
         let (place, displaced) = oneshot::channel();
         self.handshakes.push_back(place);
         Poll::Ready(Box::pin(async move {
+            let peer = stream.peer_addr()?;
             let (stream, nearby, waited) = prepare(stream, quick)?;
             let acceptor = TlsAcceptor::from(credentials.server.clone());
             let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
@@ -121,7 +122,7 @@ impl Wire for Tcp {
                 stream = aside(secure) => stream??,
                 _ = displaced => return Err(io::Error::other("too many handshakes are under way")),
             };
-            let proof = Some(credentials.proof(stream.get_ref().1)?);
+            let proof = Some(credentials.proof_from(peer, stream.get_ref().1)?);
             Ok(Socket { stream: Box::new(stream), proof, nearby, via: None, waited })
         }))
     }
@@ -129,13 +130,14 @@ impl Wire for Tcp {
 
 fn secure(stream: TcpStream, quick: bool, credentials: Credentials) -> Connecting {
     Box::pin(async move {
+        let peer = stream.peer_addr()?;
         let (stream, nearby, waited) = prepare(stream, quick)?;
         let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
         let connector = TlsConnector::from(credentials.client.clone());
         let secure =
             async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
         let stream = aside(secure).await?.map_err(explain)?;
-        let proof = Some(credentials.proof(stream.get_ref().1)?);
+        let proof = Some(credentials.proof_from(peer, stream.get_ref().1)?);
         Ok(Socket { stream: Box::new(stream), proof, nearby, via: None, waited })
     })
 }

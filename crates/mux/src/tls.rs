@@ -3,6 +3,7 @@
 //! A certificate from a trusted [`Authority`] proves membership. If it names a node, it proves that id too.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lg_types::NodeId;
@@ -15,7 +16,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
-use crate::authority::{self, Authority};
+use crate::authority::{self, Authority, Holder};
 
 pub(crate) type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
@@ -35,14 +36,15 @@ pub struct Credentials {
 #[derive(Clone)]
 pub(crate) struct Proof {
     authority: Arc<TrustAnchor<'static>>,
-    /// `None` for a key that nodes share.
-    holder: Option<NodeId>,
+    holder: Holder,
 }
 
 impl Credentials {
-    /// A key for all nodes to share, from a new authority that can issue no other.
+    /// For tests and the lab: a key for all nodes to share, from a new authority that can issue no other.
     pub fn generate_pem() -> String {
-        Authority::generate().and_then(|authority| authority.issue(None)).expect("the parameters are valid")
+        Authority::generate()
+            .and_then(|authority| authority.issue(Holder::Anyone))
+            .expect("the parameters are valid")
     }
 
     /// Reads what [`Authority::issue`] wrote.
@@ -62,8 +64,7 @@ impl Credentials {
         store.roots.pop().ok_or_else(|| io::Error::other("expected an authority's certificate as PEM"))
     }
 
-    /// The only node that may use them. `None` if any may.
-    pub fn holder(&self) -> Option<NodeId> {
+    pub fn holder(&self) -> Holder {
         self.own.holder
     }
 
@@ -86,8 +87,18 @@ impl Credentials {
         self.admit(&self.proof(tls)?, id)
     }
 
+    pub(crate) fn proof_from(&self, peer: SocketAddr, tls: &CommonState) -> io::Result<Proof> {
+        let proof = self.proof(tls)?;
+        if proof.holder == Holder::OneMachine && !peer.ip().to_canonical().is_loopback() {
+            return Err(io::Error::other(
+                "its key is only for a cluster on one machine: make the secrets with `leasegrid init --ids`",
+            ));
+        }
+        Ok(proof)
+    }
+
     /// The handshake must be over. It has shown that some trusted authority signed, but does not say which.
-    pub(crate) fn proof(&self, tls: &CommonState) -> io::Result<Proof> {
+    fn proof(&self, tls: &CommonState) -> io::Result<Proof> {
         let shown = tls.peer_certificates().and_then(<[_]>::first).ok_or(io::ErrorKind::PermissionDenied)?;
         let other = self.other_authorities.iter().find(|other| has_signed(other, shown));
         let authority = other.map_or_else(|| self.own.authority.clone(), |other| other.clone().into());
@@ -100,7 +111,7 @@ impl Credentials {
             proof.authority == self.own.authority || self.other_authorities.contains(&proof.authority);
         match proof.holder {
             _ if !is_trusted => Err(io::Error::other("its authority is no longer trusted")),
-            Some(holder) if holder != id => Err(io::Error::new(
+            Holder::Node(holder) if holder != id => Err(io::Error::new(
                 io::ErrorKind::ConnectionRefused,
                 format!("it has the key of node {holder}"),
             )),

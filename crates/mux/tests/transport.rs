@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_mux::{
-    Authority, Call, Credentials, Lane, MemoryNetwork, Net, NetError, Open, PeerChange, Receiver, Sender,
+    Authority, Call, Credentials, Holder, Lane, MemoryNetwork, Net, NetError, Open, PeerChange, Receiver,
+    Sender,
 };
 use lg_types::NodeId;
 use lg_types::release::{Misfit, Versions};
@@ -146,9 +147,10 @@ async fn tcp_refuses_another_cluster_and_the_wrong_node() {
 }
 
 fn issued(authority: &Authority, holder: NodeId, others: &[&Authority]) -> Credentials {
-    let anchor = |other: &&Authority| Credentials::authority_in(&other.issue(None).unwrap()).unwrap();
+    let anchor =
+        |other: &&Authority| Credentials::authority_in(&other.issue(Holder::Anyone).unwrap()).unwrap();
     let others = Vec::from_iter(others.iter().map(anchor));
-    Credentials::trusting(&authority.issue(Some(holder)).unwrap(), &others).unwrap()
+    Credentials::trusting(&authority.issue(Holder::Node(holder)).unwrap(), &others).unwrap()
 }
 
 #[tokio::test]

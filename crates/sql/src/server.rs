@@ -79,6 +79,8 @@ pub struct Node {
     max_sockets: usize,
     last_run: LastRun,
     access: ArcSwap<Access>,
+    /// Held to replace `access`, and to add a session that rests on it.
+    entry: Mutex<()>,
     /// By order of arrival. Dropping a sender ends that login.
     logins: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
@@ -94,7 +96,7 @@ pub struct Server {
 pub fn start(config: Config) -> Server {
     let Config { host, net, control, gateway, engine, disk, listener, home, access } = config;
     let store = Store::start(gateway.clone(), crate::resolve::upgrade);
-    let (hints, sessions, logins) = Default::default();
+    let (hints, sessions, logins, entry) = Default::default();
     let spare = Spare::start(gateway.clone(), control.clone(), net.clone(), disk);
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
@@ -115,6 +117,7 @@ pub fn start(config: Config) -> Server {
         max_sockets,
         last_run: LastRun::just_ended(),
         access: ArcSwap::from_pointee(access),
+        entry,
         logins,
     });
     let own = node.clone();
@@ -139,9 +142,14 @@ impl Server {
         self.node.usage.clone()
     }
 
-    /// For new logins. Sessions go on.
+    /// Sessions go on, but for those that logged in with a password which this replaces.
     pub fn set_access(&self, access: Access) {
-        self.node.access.store(access.into());
+        let new = Arc::new(access);
+        let _no_logins = self.node.entry.lock();
+        if self.node.access.swap(new.clone()).admin_password != new.admin_password {
+            let sessions = self.node.sessions.all().into_iter();
+            sessions.filter(|own| &*own.role == ADMIN).for_each(|own| own.interrupt(true));
+        }
     }
 
     pub fn connections(&self) -> usize {
@@ -286,12 +294,8 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         node.confirm_catalog().await.map_err(not_now)?;
     }
     // The password may have changed meanwhile, or the copy have been old.
-    let role = find_role().filter(|role| match name {
-        ADMIN => node.access.load().admin_password == access.admin_password,
-        _ => role.verifier.as_ref() == Some(&verifier),
-    });
-    let role =
-        role.ok_or_else(|| error!(INVALID_PASSWORD, "password authentication failed for user \"{name}\""))?;
+    let role = find_role().filter(|role| name == ADMIN || role.verifier.as_ref() == Some(&verifier));
+    let role = role.ok_or_else(|| lg_wire::wrong_password(name))?;
     if !role.login {
         return Err(error!(INVALID_AUTHORIZATION, "role \"{name}\" is not permitted to log in"));
     }
@@ -308,7 +312,13 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     if memory.held > memory.budget && !role.superuser {
         return Err(error!(OUT_OF_MEMORY, "this node's clients have used up its memory: connect to another"));
     }
-    let activity = node.sessions.add(node.host.node, &role, database, limit, address, venue.clone())?;
+    let activity = {
+        let _entry = node.entry.lock();
+        if name == ADMIN && node.access.load().admin_password != access.admin_password {
+            return Err(lg_wire::wrong_password(name));
+        }
+        node.sessions.add(node.host.node, &role, database, limit, address, venue.clone())?
+    };
     let mut session = Session::new(node.clone(), venue, activity, settings);
     session.came_by_alias = named("database") == Some(DATABASE_ALIAS);
     Ok(session)

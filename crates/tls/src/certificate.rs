@@ -60,16 +60,15 @@ pub fn public_key(der: &[u8]) -> Result<SubjectPublicKeyInfoDer<'static>> {
 /// What ties a login to a certificate: `tls-server-end-point` of RFC 5929.
 pub struct Binding {
     pub hash: Vec<u8>,
-    pub is_rsa_pss: bool,
+    /// Not if the signature names no hash, as with Ed25519, or a rare one. SHA-256 then takes its place, which only
+    /// the program's own commands know.
+    pub is_standard: bool,
 }
 
 impl Binding {
-    /// `None` if the signature names no hash, as with Ed25519, or a rare one.
-    pub fn of(der: &[u8]) -> Option<Binding> {
-        let certificate = Certificate::from_der(der).ok()?;
-        let signature = certificate.signature_algorithm();
-        let hash = digest(hash_of(signature)?, der).as_ref().into();
-        Some(Binding { hash, is_rsa_pss: signature.oid.to_string() == RSA_PSS })
+    pub fn of(der: &[u8]) -> Binding {
+        let named = Certificate::from_der(der).ok().and_then(|own| hash_of(own.signature_algorithm()));
+        Binding { hash: digest(named.unwrap_or(&SHA256), der).as_ref().into(), is_standard: named.is_some() }
     }
 }
 

@@ -14,7 +14,7 @@ mod writer;
 pub use login::{Greeting, Login, Tls, greet};
 pub use message::{Bind, Formats, Message, Target};
 pub use reader::{Execution, Frame, MAX_MESSAGE_BYTES, Reader, Step};
-pub use scram::{decoy_verifier, verifier};
+pub use scram::{decoy_verifier, verifier, wrong_password};
 pub use socket::Socket;
 pub use writer::{Field, Severity, Status, Writer, data_row, framed};
 

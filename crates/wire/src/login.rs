@@ -5,7 +5,6 @@ use std::sync::Arc;
 use lg_tls::Stream;
 use lg_tls::certificate::Binding;
 use lg_types::{Error, Result, error};
-use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,7 +27,7 @@ pub struct Tls {
     config: Arc<rustls::ServerConfig>,
     /// Binds a login to that certificate, which defeats a man in the middle even if the client does not
     /// verify it.
-    scram: ScramServerAuth,
+    binding: Arc<Binding>,
 }
 
 impl Tls {
@@ -39,12 +38,7 @@ impl Tls {
         }
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         let own = CertificateDer::from_pem_slice(chain.as_bytes()).map_err(unusable)?;
-        let mut scram = ScramServerAuth::new();
-        // pgwire takes SHA-256 for all of RSA-PSS. Where that is wrong, a bound login would fail like a wrong password.
-        if Binding::of(&own).is_some_and(|binding| !binding.is_rsa_pss || binding.hash.len() == 32) {
-            scram.configure_certificate(chain.as_bytes()).map_err(unusable)?;
-        }
-        Ok(Tls { config: config.into(), scram })
+        Ok(Tls { config: config.into(), binding: Binding::of(&own).into() })
     }
 }
 
@@ -65,7 +59,7 @@ pub struct Login {
     pub encrypted: bool,
     /// `user`, `database`, `options` and settings, or what is wrong with the client's first packet.
     pub parameters: Result<Vec<(String, String)>>,
-    scram: ScramServerAuth,
+    binding: Option<Arc<Binding>>,
 }
 
 /// Reads a client's first packets, and starts TLS if it asks.
@@ -88,9 +82,8 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
     socket.reader.max_bytes = MAX_LOGIN_BYTES;
     let mut writer = Writer::default();
     let parameters = packet.and_then(|packet| parameters(&packet, &mut writer));
-    let mut scram = tls.scram.clone();
-    scram.set_channel_binding_supported(encrypted);
-    Ok(Greeting::Login(Login { socket, writer, encrypted, parameters, scram }))
+    let binding = encrypted.then(|| tls.binding.clone());
+    Ok(Greeting::Login(Login { socket, writer, encrypted, parameters, binding }))
 }
 
 enum Opening {
@@ -174,7 +167,9 @@ impl Login {
     pub async fn authenticate(&mut self, role: &str, verifier: &str) -> Result<()> {
         let secret =
             scram::secret(verifier).ok_or_else(|| Error::internal("a stored password is damaged"))?;
-        let offer = if self.scram.supports_channel_binding() {
+        let binding = self.binding.clone();
+        // libpq would take up the offer, and fail for want of a hash.
+        let offer = if binding.as_ref().is_some_and(|binding| binding.is_standard) {
             "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"
         } else {
             "SCRAM-SHA-256\0\0"
@@ -185,12 +180,9 @@ impl Login {
         if mechanism != if first.starts_with(b"p=") { "SCRAM-SHA-256-PLUS" } else { "SCRAM-SHA-256" } {
             return Err(violation("the client chose an invalid SASL mechanism"));
         }
-        let (challenge, waiting) =
-            self.scram.on_client_first_message_with_secret(first, secret).map_err(violation)?;
-        let proof = self.exchange(11, &challenge).await?;
-        let signature = waiting
-            .on_client_final_message(&proof)
-            .map_err(|_| error!(INVALID_PASSWORD, "password authentication failed for user \"{role}\""))?;
+        let challenge = secret.challenge(first, binding.as_deref(), &scram::nonce()?)?;
+        let answer = self.exchange(11, &challenge.text).await?;
+        let signature = challenge.sign_if_met(&answer).ok_or_else(|| scram::wrong_password(role))?;
         self.writer.authentication(12, signature.as_bytes());
         self.writer.authentication(0, b"");
         self.socket.reader.max_bytes = MAX_MESSAGE_BYTES;

@@ -13,8 +13,8 @@ from lib import cluster, verdict
 KINDS = {
     "SHA-384": ("rsa:2048", curve(384), "-extfile names -sha384", "require"),
     "RSA-PSS, SHA-256": ("rsa:2048", curve(256), f"-extfile names {PSS}", "require"),
-    "RSA-PSS, SHA-384": ("rsa:2048", "rsa:2048", f"-extfile names -sha384 {PSS}", "prefer"),
-    "RSA-PSS, SHA-512": ("rsa:2048", curve(256), f"-extfile names -sha512 {PSS}", "prefer"),
+    "RSA-PSS, SHA-384": ("rsa:2048", "rsa:2048", f"-extfile names -sha384 {PSS}", "require"),
+    "RSA-PSS, SHA-512": ("rsa:2048", curve(256), f"-extfile names -sha512 {PSS}", "require"),
     "SHA-224": (curve(256), curve(256), "-extfile names -sha224", "prefer"),
     "P-521": (curve(521), curve(521), "-extfile names -sha512", "require"),
     "RSA-6144": ("rsa:2048", "rsa:6144", "-extfile names", "require"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::http::StatusCode;
-use lg_mux::NODE_NAME;
+use lg_mux::{Holder, NODE_NAME};
 use lg_types::list;
 use lg_types::release::Release;
 
@@ -41,7 +41,7 @@ pub fn request_as_admin(
         }
         _ => anyhow!(error).context(silent(address)),
     })?;
-    if let Some(id) = credentials.holder() {
+    if let Holder::Node(id) = credentials.holder() {
         credentials
             .check_holder(&tls, id)
             .with_context(|| format!("what listens at {address} is not node {id}"))?;

@@ -19,6 +19,7 @@ use lg_types::cluster::{Control, Member, NodeState};
 use lg_types::{TableId, release};
 use tokio::net::TcpListener;
 
+pub use self::console::Logouts;
 pub use self::listener::Tls;
 use crate::secrets::Checked;
 use crate::status::Status;
@@ -30,6 +31,7 @@ pub struct Site {
     pub inventory: lg_sql::Inventory,
     pub usage: Arc<lg_sql::Usage>,
     pub dir: std::path::PathBuf,
+    pub logouts: Logouts,
 }
 
 impl Site {

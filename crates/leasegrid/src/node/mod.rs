@@ -89,6 +89,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         listen("SQL", &addresses.sql_addr, config.listen, &names),
         listen("HTTP", &addresses.http_addr, config.listen, &names),
     )?;
+    secrets.check_usable_at(&addresses.peer_addr, &names).await?;
 
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, host.release.name, host.boot);
     let net = Net::listen_with(
@@ -126,6 +127,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         inventory: sql.inventory(),
         usage: sql.usage(),
         dir: config.dir.clone(),
+        logouts: http::Logouts::load(&config.dir, &node.host),
     };
     http::serve(http_listener, site);
 
@@ -134,13 +136,13 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
             return reason;
         }
         tracing::info!("joined; SQL at {}, console at http://{}", addresses.sql_addr, addresses.http_addr);
-        tokio::spawn(addresses::keep(node.clone(), names, config.dir.clone()));
+        tokio::spawn(addresses::keep(node.clone(), names.clone(), config.dir.clone()));
         node.failed().await
     };
     let stop = async {
         tokio::select! {
             _ = terminate.recv() => {}
-            never = reload::on_each(hang_ups, config.secrets, &node, &sql, &secrets) => match never {},
+            never = reload::on_each(hang_ups, config.secrets, &addresses.peer_addr, &names, &node, &sql, &secrets) => match never {},
         }
         if plane.map().version > 0 {
             tracing::info!("asked to stop; handing tablets over");

@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use lg_mux::Names;
 use lg_node::Node;
 use tokio::signal::unix::Signal;
 
@@ -12,6 +14,8 @@ use crate::secrets::{Checked, Secrets};
 pub async fn on_each(
     mut hang_ups: Signal,
     dir: PathBuf,
+    peer_addr: &str,
+    names: &Arc<Names>,
     node: &Node,
     sql: &lg_sql::Server,
     in_use: &ArcSwap<Checked>,
@@ -19,7 +23,11 @@ pub async fn on_each(
     loop {
         hang_ups.recv().await;
         let (from, id) = (dir.clone(), node.host.node);
-        match node.host.blocking(move || Secrets::load(&from)?.check_for(id)).await {
+        let load = async {
+            let new = node.host.blocking(move || Secrets::load(&from)?.check_for(id)).await?;
+            new.check_usable_at(peer_addr, names).await.map(|()| new)
+        };
+        match load.await {
             Ok(new) => {
                 node.net.set_credentials(new.credentials.clone());
                 sql.set_access(lg_sql::Access::new(new.sql.clone(), new.text.password.clone()));

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use lg_mux::{Authority, Credentials};
+use lg_mux::{Authority, Holder};
 use lg_types::{NodeId, say};
 use rcgen::{CertificateParams, DnType, KeyPair};
 
@@ -25,7 +25,7 @@ pub struct InitArgs {
     /// The names and addresses by which SQL clients will reach the nodes, for the TLS certificate
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     hosts: Vec<String>,
-    /// The nodes, such as 1-8,12. Each gets a key of its own. Without this, all nodes share one
+    /// The nodes, such as 1-8,12. Each gets a key of its own. Without this, all must be on one machine
     #[arg(long, value_delimiter = ',', value_parser = parse_ids, value_name = "ID,...")]
     ids: Vec<Ids>,
 }
@@ -51,8 +51,8 @@ pub fn init(InitArgs { dir, hosts, ids }: InitArgs) -> Result<()> {
     if ids.is_empty() {
         Secrets::create(&dir, hosts)?;
         return Ok(say(format!(
-            "Wrote the cluster's secrets to {}. Copy them to each machine, and keep them private.\n\
-             All nodes will share one key. With --ids, each gets its own.",
+            "Wrote the secrets of a cluster on one machine to {}. Keep them private.\n\
+             Nodes on several machines need a key each: for those, give --ids.",
             dir.display()
         ))?);
     }
@@ -78,17 +78,17 @@ pub fn issue(IssueArgs { dir, ids }: IssueArgs) -> Result<()> {
         for name in [PASSWORD, CERTIFICATE, KEY] {
             write_private(&own.join(name), &(read(&dir, name)? + "\n"))?;
         }
-        write_private(&own.join(CLUSTER), &authority.issue(Some(id))?)?;
+        write_private(&own.join(CLUSTER), &authority.issue(Holder::Node(id))?)?;
         say(format!("Wrote {}", own.display()))?;
     }
     Ok(say(format!("Copy each to its own node's machine only. Keep {} off them all.", path.display()))?)
 }
 
 impl Secrets {
-    /// With one key for all nodes.
+    /// With one key for all nodes, which must be on one machine.
     pub fn create(dir: &Path, hosts: Vec<String>) -> Result<()> {
         create_for_clients(dir, hosts)?;
-        write_private(&dir.join(CLUSTER), &Credentials::generate_pem())
+        write_private(&dir.join(CLUSTER), &Authority::generate()?.issue(Holder::OneMachine)?)
     }
 }
 

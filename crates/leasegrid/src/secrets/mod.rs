@@ -7,9 +7,11 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lg_mux::Credentials;
+use lg_mux::{Credentials, Holder, Names};
 use lg_types::NodeId;
 use ring::hmac;
 use ring::rand::{SystemRandom, generate};
@@ -45,6 +47,22 @@ pub struct Checked {
     pub http: http::Tls,
 }
 
+impl Checked {
+    /// Fails if the nodes that reach this one at `peer_addr` would refuse its key.
+    pub async fn check_usable_at(&self, peer_addr: &str, names: &Arc<Names>) -> Result<()> {
+        if self.credentials.holder() == Holder::OneMachine {
+            let addresses = names.resolve(peer_addr, Duration::ZERO).await?;
+            ensure!(
+                addresses.iter().any(|address| address.ip().to_canonical().is_loopback()),
+                "{}: it is for a cluster on one machine, and {peer_addr} is not a loopback address. \
+                 Make the secrets with `leasegrid init --ids`, which gives each node its own key",
+                self.text.unusable(CLUSTER)
+            );
+        }
+        Ok(())
+    }
+}
+
 impl Secrets {
     pub fn load(dir: &Path) -> Result<Secrets> {
         let (cluster_pem, mut trusted_pems) = (read(dir, CLUSTER)?, BTreeMap::new());
@@ -66,12 +84,9 @@ impl Secrets {
 
     pub fn check_for(self, node: NodeId) -> Result<Checked> {
         let credentials = self.credentials()?;
-        let holder = credentials.holder().unwrap_or(node);
-        ensure!(
-            holder == node,
-            "{}: it is for node {holder}, and this is node {node}",
-            self.unusable(CLUSTER)
-        );
+        if let Holder::Node(id) = credentials.holder() {
+            ensure!(id == node, "{}: it is for node {id}, and this is node {node}", self.unusable(CLUSTER));
+        }
         // Commands send it in an HTTP header.
         ensure!(
             !self.password.contains(['\r', '\n', '\0']),
@@ -115,12 +130,10 @@ impl Secrets {
         )
     }
 
-    /// Signs the console's tickets. It changes with the password, and the node's key keeps a weak one from being guessed.
-    pub fn ticket_key(&self) -> hmac::Key {
-        hmac::Key::new(
-            hmac::HMAC_SHA256,
-            format!("console\n{}\n{}", self.password, self.cluster_pem).as_bytes(),
-        )
+    /// Signs a console's tickets. It changes with the password, and the node's key keeps a weak one from being guessed.
+    pub fn ticket_key(&self, node: NodeId) -> hmac::Key {
+        let secret = format!("console {node}\n{}\n{}", self.password, self.cluster_pem);
+        hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes())
     }
 
     /// Compares digests, so that the time taken says nothing about the password.

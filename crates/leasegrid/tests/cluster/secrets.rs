@@ -153,8 +153,9 @@ fn step(number: usize) -> &'static str {
 async fn all_secrets_are_replaced_twice_under_the_main_job_and_a_removed_nodes_key_is_barred() {
     let cluster = Cluster::start();
     let (mut machines, dir) = (Machine::all(&cluster), |name: &str| -> PathBuf { cluster.dir().join(name) });
-    let session = cluster.connect(1).await;
-    session.batch_execute("CREATE ROLE app LOGIN SUPERUSER PASSWORD 'own'").await.unwrap();
+    let admin = cluster.connect(1).await;
+    admin.batch_execute("CREATE ROLE app LOGIN SUPERUSER PASSWORD 'own'").await.unwrap();
+    let mut session = Client::connect(&machines[0].url("app", "own")).await.unwrap();
     let job = manual::small_job(machines.iter().map(|machine| machine.url("app", "own")).collect()).await;
     let mut trials = Vec::new();
     // From the key that all share to one each, and from those to others.
@@ -176,7 +177,8 @@ async fn all_secrets_are_replaced_twice_under_the_main_job_and_a_removed_nodes_k
         println!("{} joins, {} failed; {}", trial.joins, trial.joins_failed, trial.updates)
     });
     report.verdict().unwrap();
-    session.batch_execute("SELECT 1").await.unwrap();
+    session.run("SELECT 1").await.unwrap();
+    admin.batch_execute("SELECT 1").await.unwrap_err();
     drop(job);
 
     // A node that has missed it all stays out, until it is issued a new key.

@@ -13,10 +13,15 @@ export const keepTicket = (ticket) => sessionStorage.setItem("ticket", ticket);
 
 const loggedOut = new AbortController();
 
-export function logOut() {
+function forgetTicket() {
   loggedOut.abort();
   sessionStorage.removeItem("ticket");
   location.reload();
+}
+
+export async function logOut() {
+  await ask("logout").catch((error) => hasTicket() && alert(`This tab is logged out, but a copy of it may not be: ${error.message}`));
+  forgetTicket();
 }
 
 export async function ask(path, credential = sessionStorage.getItem("ticket")) {
@@ -26,7 +31,7 @@ export async function ask(path, credential = sessionStorage.getItem("ticket")) {
   const response = await fetch(`api/${path}`, { headers, signal, cache: "no-store" }).catch(() => {
     throw new Silence("the node does not answer");
   });
-  if (response.status === 401 && hasTicket()) logOut();
+  if (response.status === 401 && hasTicket()) forgetTicket();
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

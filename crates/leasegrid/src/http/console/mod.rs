@@ -2,6 +2,7 @@
 
 mod activity;
 mod jobs;
+mod logouts;
 mod ticket;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use lg_types::cluster::{Control, NodeState};
 use serde_json::{Value, json};
 
 use self::activity::Listing;
+pub use self::logouts::Logouts;
 pub use self::ticket::Viewer;
 use super::{Refusal, Shared, Site, metrics};
 
@@ -35,6 +37,7 @@ pub fn routes() -> Router<Arc<Site>> {
         .route("/plots.js", file(SCRIPT, include_str!("plots.js")))
         .route("/console.css", file("text/css", include_str!("console.css")))
         .route("/api/login", get(ticket::issue))
+        .route("/api/logout", get(ticket::log_out))
         .route("/api/readings", get(readings))
         .route("/api/contended", get(contended))
         .route("/api/queries", get(queries))
