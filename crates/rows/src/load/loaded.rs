@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lg_segment::{Aim, Fingerprint, Found, Limit, Segment, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, NodeId, Result, Span, SqlState, error, list};
+use lg_types::{Error, Key, KeyRange, NodeId, Result, Span, SqlState, error, list};
 use serde::{Deserialize, Serialize};
 
 use super::{Load, LoadId, Stack, Task, persist};
@@ -37,6 +37,11 @@ impl Loaded {
     pub fn within(&self, range: &KeyRange) -> Option<Loaded> {
         let segments = self.run.segments_in(range);
         (!segments.is_empty()).then(|| Loaded { run: Run(segments.to_vec()), ..*self })
+    }
+
+    /// Those of its keys that are known without reading it.
+    pub fn known_keys(&self) -> impl Iterator<Item = &Key> {
+        self.run.0.iter().flat_map(|segment| segment.files.iter()).flat_map(|file| [&file.first, &file.last])
     }
 
     pub fn deletes_any(&self) -> bool {

@@ -9,8 +9,9 @@ use lg_log::Fence;
 use lg_types::{Error, Key, Mode, Span, Timestamp, TxnId, invariant};
 use lg_value::{Row, Write};
 
+use super::permit::Writing;
 use super::read::ready;
-use super::{Want, no_layout, not_exclusive};
+use super::{Want, no_layout};
 use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Batch, Outcome};
 use crate::protocol::{Applied, Apply, Once};
@@ -18,8 +19,9 @@ use crate::record::Entry;
 use crate::saving::Effect;
 use crate::tablet::{SLICE, SLICE_BYTES, Tablet};
 
-#[derive(Default)]
 pub struct Ride {
+    leader: Holder,
+    fence: Fence,
     row: Option<Row>,
     changed: bool,
     versions: Vec<(Timestamp, Option<Row>)>,
@@ -38,7 +40,8 @@ impl Apply {
             .ok_or_else(|| Error::internal("an expression panicked; see the log of its row's owner"))??;
         let affected = outcome.write != Write::Nothing;
         if affected {
-            tablet.check_writable(self.under.is_some(), matches!(outcome.write, Write::Put(_)))?;
+            let writing = Writing { adds: matches!(outcome.write, Write::Put(_)), sets_layout: false };
+            tablet.permit(ride.leader, std::slice::from_ref(&ride.fence), writing)?;
             let row = if let Write::Put(row) = outcome.write { Some(row) } else { None };
             ride.versions.extend(tablet.rows.keeps_changes().then(|| (at, row.clone())));
             (ride.row, ride.changed) = (row, true);
@@ -59,17 +62,19 @@ impl Ride {
 }
 
 impl Tablet {
-    fn write_ride(&mut self, holder: Holder, key: &Key, at: Timestamp, ride: Ride) {
+    fn write_ride(&mut self, key: &Key, at: Timestamp, ride: Ride) {
+        self.fence(ride.fence);
         let write = |at, row| Entry::Write(Batch { at, rows: vec![(key.clone(), row)], layout: None });
         if ride.versions.len() <= 1 {
-            return self.write(holder, write(at, ride.row));
+            return self.write(ride.leader, write(at, ride.row));
         }
         ride.versions.iter().for_each(|(at, row)| drop(self.log(write(*at, row.clone()))));
         let versions = ride.versions.into_iter().map(|(at, row)| (key.clone(), at, row));
-        self.saving.then(Effect::Versions(holder, versions.collect()));
+        self.saving.then(Effect::Versions(ride.leader, versions.collect()));
     }
 
-    fn take_riders(&mut self, leader: Holder, key: &Key, ride: Ride) -> Ride {
+    fn take_riders(&mut self, key: &Key, ride: Ride) -> Ride {
+        let leader = ride.leader;
         self.ride = Some(ride);
         for _ in 0..SLICE {
             let next = self.locks.next_behind(leader, key);
@@ -112,19 +117,17 @@ impl Serve for Apply {
                 ));
             }
         }
-        let (_, token) = tablet.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
+        let fence = tablet.fence_of(holder, &self.key)?;
         tablet.await_room(progress)?;
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
-        let mut ride = Ride { row, ..Ride::default() };
+        let mut ride = Ride { leader: holder, fence, row, changed: false, versions: Vec::new() };
         let applied = self.compute(tablet, &mut ride, at)?;
         tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });
         if self.under.is_none() {
-            ride = tablet.take_riders(holder, &self.key, ride);
+            ride = tablet.take_riders(&self.key, ride);
         }
         if ride.changed {
-            tablet.locks.check_sole_writer(holder, &span, token);
-            tablet.fence(Fence { span, token });
-            tablet.write_ride(holder, &self.key, at, ride);
+            tablet.write_ride(&self.key, at, ride);
             // The riders are answered only once the row is visible.
             tablet.saving.hoist();
             if let Some(hold) = self.under.as_ref().filter(|_| self.change.plan.releases) {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use lg_lease::{ClaimView, Grant, Holder, Term};
 use lg_log::Fence;
-use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, SqlState, Timestamp, Token, TxnId, error};
+use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, SqlState, Timestamp, Token, TxnId};
 
+use super::permit::{Writing, being_dropped};
 use super::{Want, check_count, lost_txn_lease, not_exclusive};
 use crate::job::{After, Need, Progress, Serve, Step, Stop};
 use crate::ledger::{Batch, MANY_COMMITTED, Outcome, Prepared};
@@ -95,7 +96,15 @@ impl Tablet {
             }
             progress.encoded.push(&Entry::Rows(slice.into()));
         }
-        self.fence_rows(holder, slice, &mut progress.fences)?;
+        if !slice.is_empty() {
+            let (earlier, adds) = (progress.fences.len(), slice.iter().any(|(_, row)| row.is_some()));
+            self.fence_rows(holder, slice, &mut progress.fences)?;
+            self.permit(
+                holder,
+                &progress.fences[earlier..],
+                Writing { adds, sets_layout: writes.layout.is_some() },
+            )?;
+        }
         progress.cursor += slice.len();
         if !last_slice {
             return Err(Need::Turn.into());
@@ -103,10 +112,6 @@ impl Tablet {
         if writes.layout.is_some() {
             let whole = Span::Range(self.range.clone());
             self.locks.claim_on(holder, &whole, Mode::Exclusive).ok_or_else(not_exclusive)?;
-        } else if !writes.rows.is_empty() {
-            let explicit = |fence: &Fence| self.ledger.leases.contains_key(&fence.token);
-            let adds = writes.rows.iter().any(|(_, row)| row.is_some());
-            self.check_writable(progress.fences.iter().all(explicit), adds)?;
         }
         if !writes.loads.is_empty() {
             if !prepared {
@@ -192,9 +197,7 @@ impl Tablet {
             let (claim, token) =
                 self.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
             let run = rest.iter().take_while(|(key, _)| claim.contains(key)).count();
-            let span = span_of(&rest[..run]);
-            self.locks.check_sole_writer(holder, &span, token);
-            fences.push(Fence { span, token });
+            fences.push(Fence { span: span_of(&rest[..run]), token });
             rest = &rest[run..];
         }
         Ok(())
@@ -325,8 +328,9 @@ impl Serve for Prepare {
     const COMMITS: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vote, After)> {
+        // Even one that writes nothing here, since others would take its vote for a refusal.
         if tablet.ledger.retired {
-            return Err(error!(SERIALIZATION_FAILURE, "the table is being dropped").into());
+            return Err(being_dropped().into());
         }
         let (txn, batch) = (self.txn, tablet.admit(self.txn, &mut self.writes, true, progress)?);
         // A row under a fence is written, or inside a range that is kept.

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use lg_lease::{Holder, Term};
-use lg_log::Fence;
 use lg_types::{Key, Mode, Span, Timestamp, TxnId, error};
 use lg_value::{Row, Value};
 use tokio::time::Instant;
 
+use super::permit::Writing;
 use super::read::ready;
 use super::{Want, no_layout};
 use crate::job::{self, After, Job, Progress, Serve, Step};
@@ -65,6 +65,16 @@ impl Count {
         Some(next)
     }
 
+    fn write(&self, tablet: &mut Tablet, values: &[Value], at: Timestamp) -> Step<()> {
+        let holder = Holder::Txn(self.txn);
+        let fence = tablet.fence_of(holder, &self.key)?;
+        tablet.permit(holder, std::slice::from_ref(&fence), Writing { adds: true, sets_layout: false })?;
+        tablet.fence(fence);
+        let rows = vec![(self.key.clone(), Some(Row::encode(values)))];
+        tablet.write(holder, Entry::Write(Batch { at, rows, layout: None }));
+        Ok(())
+    }
+
     /// Writes its row, ahead of the sum if it is busy.
     fn save(
         &self,
@@ -79,12 +89,8 @@ impl Count {
         let ahead = self.unit.checked_mul(streak.units_ahead());
         let saved = ahead.and_then(|ahead| now.checked_add(ahead)).unwrap_or(now);
         values[self.column] = Value::Int(saved);
-        let (holder, span) = (Holder::Txn(self.txn), Span::Key(self.key.clone()));
-        let (_, token) = tablet.locks.claim_on(holder, &span, Mode::Exclusive).expect("it has taken the key");
-        tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });
-        tablet.fence(Fence { span, token });
-        let rows = vec![(self.key.clone(), Some(Row::encode(&values)))];
-        tablet.write(holder, Entry::Write(Batch { at, rows, layout: None }));
+        self.write(tablet, &values, at)?;
+        tablet.locks.set_term(Holder::Txn(self.txn), Term::Pinned { at, prepared: false });
         let used = tablet.uptime.instant();
         let counter = Counter {
             request: self.clone(),
@@ -139,7 +145,6 @@ impl Serve for Count {
             return Ok((stored, After::Confirmed));
         };
         tablet.await_room(progress)?;
-        tablet.check_writable(false, true)?;
         Ok((Some(self.save(tablet, values, from, streak, at)?), After::Saved))
     }
 
@@ -195,9 +200,9 @@ impl Tablet {
             } else if let Ok(at) = self.issue() {
                 // Its last write is still being saved, and there is no time to wait for that.
                 values[request.column] = Value::Int(now);
-                let rows = vec![(request.key.clone(), Some(Row::encode(&values)))];
-                self.write(holder, Entry::Write(Batch { at, rows, layout: None }));
-                self.counters.remove(&request.key);
+                if request.write(self, &values, at).is_ok() {
+                    self.counters.remove(&request.key);
+                }
             }
         }
     }

@@ -9,6 +9,7 @@ use lg_log::Fence;
 use lg_rows::Loaded;
 use lg_types::{KeyRange, Mode, Span, Timestamp, Token, error};
 
+use super::permit::Writing;
 use super::{Want, disks_full};
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{Expect, Gaps, LockGaps, StopExpecting, Writes};
@@ -152,12 +153,17 @@ impl Tablet {
             let own = grants
                 .filter_map(|Grant { span, token, .. }| Some(Fence { span: span.clip(&range)?, token }));
             let own = Vec::from_iter(own);
-            if writes.layout.is_none() && !own.is_empty() {
-                self.check_writable(
-                    own.iter().any(|fence| is_explicit(fence.token)),
-                    !loaded.only_deletes(),
-                )?;
+            let known = loaded.known_keys().filter(|key| self.range.contains(key));
+            let mut needed: Vec<_> = known.map(|key| self.fence_of(holder, key)).collect::<Step<_>>()?;
+            if needed.is_empty() {
+                // Its segment spans the tablet. Any of these leases may have all its keys here.
+                needed.extend(own.iter().max_by_key(|fence| is_explicit(fence.token)).cloned());
             }
+            self.permit(
+                holder,
+                &needed,
+                Writing { adds: !loaded.only_deletes(), sets_layout: writes.layout.is_some() },
+            )?;
             fences.extend(own);
         }
         Ok(fences)

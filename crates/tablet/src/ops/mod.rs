@@ -10,6 +10,7 @@ mod inspect;
 mod load;
 mod lock;
 mod named;
+mod permit;
 mod read;
 mod skip;
 mod table_lock;
@@ -181,19 +182,6 @@ impl Tablet {
             Err(Need::Change.into())
         } else {
             Err(error!(INSUFFICIENT_RESOURCES, "writes are arriving faster than stores can save them").into())
-        }
-    }
-
-    /// Whether rows may be written under a lease of this kind. `adds` says that not all are deleted.
-    fn check_writable(&self, explicit: bool, adds: bool) -> Step<()> {
-        match &self.ledger.layout {
-            _ if adds && self.cannot_flush => Err(disks_full().into()),
-            None => Err(no_layout().into()),
-            Some(layout) if layout.require_lease && !explicit => {
-                Err(error!(NOT_IN_PREREQUISITE_STATE, "this table takes writes only under an explicit lease")
-                    .into())
-            }
-            Some(_) => Ok(()),
         }
     }
 
