@@ -223,7 +223,7 @@ impl Rows {
     /// For a write that is about to be put. `None` if only a segment can tell, which stays so until that write is flushed.
     pub(crate) fn has_row(&self, key: &Key) -> Option<bool> {
         let cached = self.storage.rows.lock().get(self.lineage, key);
-        if let Some(cached) = cached.filter(|cached| !self.may_be_outdated(cached.newest, &cached.row)) {
+        if let Some(cached) = cached.filter(|cached| !self.may_be_outdated(key, cached.newest, &cached.row)) {
             return Some(cached.row.is_some());
         }
         let (state, hash) = (self.current(), lg_segment::Filter::hash(key));

@@ -10,7 +10,7 @@ use lg_segment::{
     Aim, Batch, Builder, Destinations, Encoded, Entry, Filter, Fingerprint, Layer, Segment, SegmentId,
 };
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
+use lg_types::{Error, KeyRange, NodeId, Result, Span, TableId, Timestamp};
 use lg_value::Layout;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +23,7 @@ use crate::memtable::{self, Memtable};
 use crate::redundancy::{Audit, Findings, Repair};
 use crate::rows::State;
 use crate::spread::Spreading;
-use crate::{Rows, Storage};
+use crate::{Rows, Stamps, Storage};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -84,7 +84,7 @@ pub(crate) struct Flushed {
     runs: Vec<Run>,
     changes: Vec<Piece>,
     unflushed: u64,
-    newest: Timestamp,
+    stamps: Stamps,
 }
 
 /// What a [`Job`] did.
@@ -256,14 +256,15 @@ impl Rows {
         let runs = Arc::make_mut(&mut next.manifest.runs);
         self.redundancy.wrote(change_stores.into_iter(), &map);
         match change {
-            Change::Flushed(Flushed { runs: added, changes, unflushed, newest }) => {
+            Change::Flushed(Flushed { runs: added, changes, unflushed, stamps }) => {
                 let segments = added.iter().flat_map(|run| &run.0);
                 self.redundancy.wrote(segments.flat_map(|segment| segment.stores), &map);
                 runs.extend(added);
                 if let Some(history) = next.manifest.history_mut() {
                     history.add(changes);
                 }
-                (next.unflushed, next.manifest.newest) = (unflushed, next.manifest.newest.max(newest));
+                next.unflushed = unflushed;
+                self.stamp(&mut next.manifest, &stamps);
             }
             Change::Frozen(_) => return false,
             // Flushes only add runs at the end, so the positions still hold.
@@ -339,7 +340,8 @@ impl Flush {
         out: &mut Output<'_>,
     ) -> Result<Flushed> {
         let versions = memtable::visible_after(&self.memtables, range, after, self.until);
-        let newest = versions.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
+        let stamps = Stamps::of(versions.iter().map(|(key, at, _)| (Span::Key(key.clone()).to_range(), *at)))
+            .blurred();
         // In the first run, a deletion has nothing to hide.
         let is_first = self.runs.is_empty() && after.is_none();
         let entries = versions.into_iter().map(|(key, _, row)| (key, row));
@@ -349,7 +351,7 @@ impl Flush {
             runs: vec![out.finish().await?],
             changes: Vec::new(),
             unflushed: self.unflushed,
-            newest,
+            stamps,
         })
     }
 }
@@ -373,7 +375,7 @@ async fn write_frozen(
     for ((flush, base), (mut flushed, filters)) in all.iter().zip(written) {
         if let Some((_, base)) = base.map(|base| &frozen[base]) {
             flushed.runs.splice(..0, base.runs.iter().cloned());
-            flushed.newest = flushed.newest.max(base.newest);
+            flushed.stamps = flushed.stamps.with(&base.stamps);
         }
         out.filters.extend(filters);
         frozen.push((flush.until, flushed));

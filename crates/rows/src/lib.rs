@@ -28,6 +28,7 @@ mod rows;
 mod scales;
 mod scan;
 mod spread;
+mod stamps;
 mod storage;
 mod tally;
 
@@ -47,4 +48,5 @@ pub use memtable::Written;
 pub use read::{Page, Read, Version};
 pub use rows::Rows;
 pub use scan::{ScanOptions, ScanPart, packed as packed_parts, scatter};
+pub use stamps::Stamps;
 pub use storage::{Config, Storage};

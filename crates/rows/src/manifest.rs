@@ -7,7 +7,7 @@ use lg_segment::{File, Fingerprint, Segment, ShardRef};
 use lg_types::{Key, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::History;
+use crate::{History, Stamps};
 
 /// What a checkpoint records: the segments that hold every flushed write.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct Manifest {
     /// If the tablet keeps its changes. A log has it in an entry of its own.
     #[serde(skip)]
     pub history: Option<Arc<History>>,
+    /// Likewise. Without them, any key may have been written at `newest`.
+    #[serde(skip)]
+    pub stamps: Option<Arc<Stamps>>,
 }
 
 /// Segments in key order that do not overlap. After a split, the outer ones may reach past the tablet.
@@ -73,6 +76,20 @@ impl Manifest {
         }
     }
 
+    /// At or above the last write of `key` that it holds, or has dropped.
+    pub(crate) fn written_at(&self, key: &Key) -> Timestamp {
+        self.stamps.as_ref().map_or(self.newest, |stamps| stamps.at(key))
+    }
+
+    pub(crate) fn newest_in(&self, range: &KeyRange) -> Timestamp {
+        self.stamps.as_ref().map_or(self.newest, |stamps| stamps.newest_in(range))
+    }
+
+    /// `range` is its tablet's.
+    pub(crate) fn stamps_in(&self, range: &KeyRange) -> Arc<Stamps> {
+        self.stamps.clone().unwrap_or_else(|| Stamps::of([(range.clone(), self.newest)]).into())
+    }
+
     /// What its shards take on disk, parity included.
     pub fn stored_bytes(&self) -> u64 {
         self.segments().map(|segment| segment.stored_bytes()).sum()
@@ -86,7 +103,8 @@ impl Manifest {
         let clip = |run: &Run| Run(run.segments_in(range).to_vec());
         let runs = self.runs.iter().map(clip).filter(|run| !run.0.is_empty()).collect();
         let history = self.history.as_ref().map(|history| Arc::new(history.clip(range)));
-        Manifest { runs: Arc::new(runs), history, ..*self }
+        let stamps = self.stamps.as_ref().map(|stamps| Arc::new(stamps.clip(range)));
+        Manifest { runs: Arc::new(runs), history, stamps, ..*self }
     }
 }
 

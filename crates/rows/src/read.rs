@@ -135,24 +135,25 @@ impl View<'_> {
     fn get(&self, key: &Key) -> Option<Version> {
         let Rows { storage, lineage, memtables, .. } = self.rows;
         let is_current = |cached: &Version| {
-            cached.newest <= self.at && !self.rows.may_be_outdated(cached.newest, &cached.row)
+            cached.newest <= self.at && !self.rows.may_be_outdated(key, cached.newest, &cached.row)
         };
         if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(is_current) {
             return Some(cached);
         }
         let (mut newest, hash) = (None, Filter::hash(key));
+        let stored_at = || self.rows.current().manifest.written_at(key);
         for generation in memtables.iter().rev().filter(|generation| generation.memtable.may_have(hash)) {
             if let Some(versions) = generation.memtable.keys.read().get(key) {
                 let newest = newest.get_or_insert(versions.latest().0);
                 match versions.at(self.at) {
-                    Some(version) if self.may_be_reloaded(generation, version) => {
-                        *newest = self.rows.adopted_at.max(*newest);
+                    Some(version) if self.may_be_reloaded(key, generation, version) => {
+                        *newest = self.rows.adopted_at.min(stored_at()).max(*newest);
                         break;
                     }
                     Some((at, row)) => {
                         // A load that the snapshot lacks has left no version here to tell of it.
-                        if self.at < self.rows.adopted_at && self.rows.may_be_outdated(*at, row) {
-                            *newest = self.rows.adopted_at.max(*newest);
+                        if self.at < self.rows.adopted_at && self.rows.may_be_outdated(key, *at, row) {
+                            *newest = self.rows.adopted_at.min(stored_at()).max(*newest);
                         }
                         return Some(Version { row: row.clone(), newest: *newest });
                     }
@@ -160,7 +161,10 @@ impl View<'_> {
                 }
             }
         }
-        let version = |row| Version { row, newest: newest.unwrap_or_else(|| self.rows.newest_forgotten()) };
+        let version = |row| Version {
+            row,
+            newest: newest.unwrap_or_else(|| self.rows.newest_forgotten().min(stored_at())),
+        };
         let row = match self.fetched.and_then(|fetched| fetched.get(key)) {
             Some(row) => row,
             None => match self.stored(key, hash)? {
@@ -178,8 +182,13 @@ impl View<'_> {
     }
 
     /// Whether a load may have followed this version. Segments then know better.
-    fn may_be_reloaded(&self, generation: &Generation, (at, row): &(Timestamp, Option<Row>)) -> bool {
-        self.rows.may_be_outdated(*at, row) && generation.number < self.state.unflushed
+    fn may_be_reloaded(
+        &self,
+        key: &Key,
+        generation: &Generation,
+        (at, row): &(Timestamp, Option<Row>),
+    ) -> bool {
+        self.rows.may_be_outdated(key, *at, row) && generation.number < self.state.unflushed
     }
 
     /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.
@@ -233,7 +242,8 @@ impl View<'_> {
                     (range, &cached[..], None)
                 }
             };
-        filling.page.newest = filling.page.newest.max(self.rows.newest_forgotten());
+        let stored_at = self.rows.current().manifest.newest_in(&known);
+        filling.page.newest = filling.page.newest.max(self.rows.newest_forgotten().min(stored_at));
         self.merge(&known, stored, filling);
         filling.page.rest = filling.page.rest.take().or(rest);
         true
@@ -258,7 +268,7 @@ impl View<'_> {
             for (layer, generation) in layers.iter_mut().zip(&self.rows.memtables) {
                 let Some((_, versions)) = layer.next_if(|(own, _)| *own == key) else { continue };
                 if let Some(version) = versions.at(self.at) {
-                    row = if self.may_be_reloaded(generation, version) { flushed } else { &version.1 };
+                    row = if self.may_be_reloaded(key, generation, version) { flushed } else { &version.1 };
                 }
                 newest = versions.latest().0;
             }

@@ -1,6 +1,5 @@
 //! Cutting a tablet's rows apart and joining neighbours' together, with all their history and no I/O.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use lg_types::{KeyRange, Timestamp};
@@ -8,7 +7,7 @@ use tokio::time::Instant;
 
 use crate::manifest::Run;
 use crate::rows::{Generation, State};
-use crate::{History, Manifest, Rows};
+use crate::{History, Manifest, Rows, Stamps};
 
 impl Rows {
     /// The rows of `range`, which share this tablet's memtables and segments, old versions too. Their log
@@ -63,14 +62,7 @@ impl Rows {
         if parts.len() == 1 {
             return parts.remove(0);
         }
-        // The whole changes state whenever a part did, so that every snapshot finds one that it can read.
-        let ends = parts.iter().flat_map(|part| &part.states).map(|state| state.replaced_at);
-        let ends: BTreeSet<Timestamp> = ends.collect();
-        let until = |part: &Rows, end| part.states.iter().position(|state| state.replaced_at >= end);
-        let timeline: Vec<Vec<&State>> = (ends.iter())
-            .map(|&end| parts.iter().filter_map(|part| Some(&part.states[until(part, end)?])).collect())
-            .collect();
-
+        let (timeline, ends) = timeline(&parts);
         let (first, last) = (&parts[0], &parts[parts.len() - 1]);
         let range = KeyRange { start: first.range.start.clone(), end: last.range.end.clone() };
         let mut whole = Rows::open(first.storage.clone(), first.table, range, Manifest::default());
@@ -80,6 +72,7 @@ impl Rows {
             replaced_at,
         };
         whole.states = (0..).zip(timeline.iter().zip(&ends)).map(state).collect();
+        whole.states[timeline.len() - 1].manifest.stamps = joined_stamps(&parts).map(Arc::new);
         let is_readable = |states: &Vec<&State>| {
             states.iter().zip(&parts).all(|(state, part)| state.unflushed >= part.kept_from)
         };
@@ -109,6 +102,34 @@ impl Rows {
     }
 }
 
+/// Each state of the whole, as its parts' states, and when it was replaced.
+///
+/// They change in the order of their writes' times, so that a snapshot finds in each part the state that it found before.
+/// An earlier one might lack a load, which is in no memtable.
+fn timeline(parts: &[Rows]) -> (Vec<Vec<&State>>, Vec<Timestamp>) {
+    let later = parts
+        .iter()
+        .enumerate()
+        .flat_map(|(nth, part)| part.states.iter().skip(1).map(move |state| (nth, state)));
+    let mut changes = Vec::from_iter(later);
+    changes.sort_by_key(|(_, state)| state.manifest.newest);
+    let (mut states, mut end) = (Vec::from_iter(parts.iter().map(|part| &part.states[0])), Timestamp::MIN);
+    let (mut timeline, mut ends) = (vec![states.clone()], Vec::new());
+    for (nth, next) in changes {
+        end = end.max(std::mem::replace(&mut states[nth], next).replaced_at);
+        ends.push(end);
+        timeline.push(states.clone());
+    }
+    ends.push(Timestamp::MAX);
+    (timeline, ends)
+}
+
+fn joined_stamps(parts: &[Rows]) -> Option<Stamps> {
+    let each = parts.iter().map(|part| part.current().manifest.stamps_in(&part.range));
+    let has_any = parts.iter().any(|part| part.current().manifest.stamps.is_some());
+    has_any.then(|| each.fold(Stamps::default(), |all, own| all.with(&own)))
+}
+
 /// Neighbours share no key, so each one's nth run can continue the last one's.
 fn side_by_side(states: &[&State], revision: u64, now: Timestamp) -> Manifest {
     let mut runs = Vec::<Run>::new();
@@ -118,5 +139,11 @@ fn side_by_side(states: &[&State], revision: u64, now: Timestamp) -> Manifest {
     }
     let newest = states.iter().map(|state| state.manifest.newest).max().unwrap_or_default();
     let histories = Vec::from_iter(states.iter().map(|state| state.manifest.history.as_deref()));
-    Manifest { revision, newest, runs: Arc::new(runs), history: History::join(&histories, now).map(Arc::new) }
+    Manifest {
+        revision,
+        newest,
+        runs: Arc::new(runs),
+        history: History::join(&histories, now).map(Arc::new),
+        stamps: None,
+    }
 }

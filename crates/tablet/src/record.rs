@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
-use lg_rows::{History, LoadId, Loaded, Manifest};
+use lg_rows::{History, LoadId, Loaded, Manifest, Stamps};
 use lg_types::release::{self, REHEARSAL, Release, formats};
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
@@ -83,6 +83,8 @@ pub enum Entry<'a> {
     Batches(Vec<(TxnId, Token)>),
     /// Likewise its [`table_unlocked`](crate::protocol::Locked::table_unlocked), and whether that is more than an assumption.
     TableUnlocked(Timestamp, bool),
+    /// Part of the manifest before it.
+    Stamps(Arc<Stamps>),
 }
 
 impl Entry<'_> {
@@ -127,10 +129,12 @@ impl Record {
             self.0.push(VERSION);
         }
         postcard::to_io(entry, &mut self.0).expect("an entry can be written to memory");
-        if let Entry::Checkpoint { manifest, .. } | Entry::Segments { manifest, .. } = entry
-            && let Some(history) = &manifest.history
-        {
-            self.push(&Entry::History(history.clone()));
+        if let Entry::Checkpoint { manifest, .. } | Entry::Segments { manifest, .. } = entry {
+            let (history, stamps) = (manifest.history.clone(), manifest.stamps.clone());
+            [history.map(Entry::History), stamps.map(Entry::Stamps)]
+                .iter()
+                .flatten()
+                .for_each(|part| self.push(part));
         }
     }
 
@@ -208,6 +212,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                     rows.retain(|(logged, _)| logged > flushed);
                 }
                 Entry::History(history) => state.manifest.history = Some(history.clone()),
+                Entry::Stamps(stamps) => state.manifest.stamps = Some(stamps.clone()),
                 Entry::Handover { txns, terms, snapshots, .. } => {
                     (state.is_handed_over, state.terms) = (true, std::mem::take(terms));
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))

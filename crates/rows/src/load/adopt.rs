@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_types::{Result, Timestamp};
+use lg_types::{Key, Result, Timestamp};
 use lg_value::Row;
 
 use super::Loaded;
 use super::loaded::{store_has_gone, takes_shards};
-use crate::Rows;
+use crate::{Rows, Stamps};
 
 /// Loads that run side by side tend to end within this time of each other.
 const COMPANY: Duration = Duration::from_secs(30);
@@ -22,8 +22,9 @@ impl Rows {
     }
 
     /// Whether a load may have put another row, or a deletion, over a version of this time.
-    pub(crate) fn may_be_outdated(&self, at: Timestamp, row: &Option<Row>) -> bool {
-        at < if row.is_none() { self.adopted_at } else { self.overwritten_at }
+    pub(crate) fn may_be_outdated(&self, key: &Key, at: Timestamp, row: &Option<Row>) -> bool {
+        let loaded_at = if row.is_none() { self.adopted_at } else { self.overwritten_at };
+        at < loaded_at && at < self.current().manifest.written_at(key)
     }
 
     /// Fails if it may not adopt `loaded`. A writer that was taken for dead has kept no store from being removed, and
@@ -48,8 +49,9 @@ impl Rows {
         if let Some(history) = next.manifest.history_mut() {
             history.add_load(self.range.clone(), loaded.run.clone(), at, loaded.replaces);
         }
+        let files = loaded.run.0.iter().flat_map(|segment| segment.files.iter());
+        self.stamp(&mut next.manifest, &Stamps::of(files.map(|file| (file.range(), at))));
         Arc::make_mut(&mut next.manifest.runs).push(loaded.run);
-        next.manifest.newest = next.manifest.newest.max(at);
         self.advance(next);
         (self.adopted_at, self.heads, self.quiet_since) = (self.adopted_at.max(at), Default::default(), None);
     }

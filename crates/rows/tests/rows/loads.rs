@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lg_rows::{Config, Load, LoadKind, RowNumber, Sorted, Sorter, Target, Unsorted};
+use lg_rows::{Config, Load, LoadKind, RowNumber, Rows, Sorted, Sorter, Target, Unsorted};
 use lg_types::release::NEWEST;
-use lg_types::{Error, NodeId, SqlState, TabletId};
+use lg_types::{Error, KeyRange, NodeId, SqlState, TabletId};
 use lg_value::{Row, Value};
 
 use crate::cluster::{Cluster, SECOND, TABLE, Table, key};
@@ -93,4 +93,21 @@ async fn a_snapshot_hears_that_a_later_load_has_its_key() {
     adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), 0..10).await]);
     let version = cluster.get(&key(5), Some(snapshot)).await.unwrap();
     assert!(version.row.is_none() && version.newest > snapshot);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_keeps_a_load_that_was_adopted_after_a_neighbour_had_flushed_later_rows() {
+    let (cluster, load) = start().await;
+    cluster.split_last(50);
+    let run = write(&load, &load.target().unwrap(), 0..10).await;
+    let (committed, snapshot) = (cluster.now(), cluster.now());
+    cluster.load([60].into_iter(), &mut Table::new()).await;
+    for loaded in load.pile_up(run.iter().flat_map(|run| run.segments()).cloned()) {
+        cluster.with(&key(0), |rows| rows.adopt(&loaded, committed));
+    }
+    let parts = cluster.tablets.lock().iter_mut().map(|(range, rows)| rows.part(range.clone())).collect();
+    *cluster.tablets.lock() = vec![(KeyRange::default(), Rows::join(parts))];
+    assert!(cluster.get(&key(5), Some(snapshot)).await.unwrap().row.is_some());
+    let plan = cluster.plan(&KeyRange::default(), snapshot).unwrap();
+    assert!(cluster.run(plan, &cluster.options()).await.unwrap().iter().eq(rows(0..10).values()));
 }

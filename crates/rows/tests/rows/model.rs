@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use lg_rows::{ColumnBounds, Config, Edit, Limit, Read, Rows, ScanPart};
+use lg_types::release::NEWEST;
 use lg_types::{Key, KeyRange, Span, SqlState, Timestamp};
 use lg_value::{Column, Row, Type, Value};
 
@@ -30,6 +31,9 @@ async fn rows_agree_with_a_model_under_random_operations() {
     for seed in 0..seeds {
         println!("seed {seed}");
         let cluster = Cluster::start(seed, Config::tiny()).await;
+        if seed % 3 > 0 {
+            cluster.nodes.values().for_each(|(host, _)| _ = host.activate(NEWEST));
+        }
         let (history, snapshots, edits, plans) = Default::default();
         let mut run = Run { cluster, rng: Rng::with_seed(seed), history, snapshots, edits, plans, merges };
         for _ in 0..1500 {

@@ -49,7 +49,7 @@ pub async fn prepare_for(c: &Cluster, ids: impl Iterator<Item = i64>) -> Prepare
     Prepare { once: c.once(), txn, writes, participants: vec![(TABLE, KeyRange::default())] }
 }
 
-async fn delete(c: &Cluster, id: i64) {
+pub async fn delete(c: &Cluster, id: i64) {
     let mut session = c.gateway.session("test");
     session.lock(Table::system(TABLE), vec![at(id)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
     session.write(TABLE, key(id), None).unwrap();
