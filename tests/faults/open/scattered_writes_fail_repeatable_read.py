@@ -16,9 +16,9 @@ OWNER = "SELECT owner FROM leasegrid.tablets WHERE table_name = 't' AND start_ke
 async def main():
     with cluster() as c:
         a, b = await connect(c, 1), await connect(c, 2)
-        await a.q("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (5001, 1)")
+        await a.q("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 90000)")
         await a.q("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
-        await b.q("INSERT INTO t SELECT i, i FROM generate_series(10, 180000, 2) i")
+        await b.q("UPDATE t SET n = 1 WHERE id % 2 = 0")
         if not CONTROL:
             owner = await b.q(OWNER)
             assert (said := cli("drain", owner[0][0], "--no-wait", "--dir", c.dir(1)))[0] == 0, said
