@@ -8,3 +8,4 @@
 - **Cost:** the cursor keeps its rows in memory, and holds up deletes and `FOR UPDATE` of rows that it has yet to give.
 - **What is left:** a cursor that also takes a stronger lock, or makes a call with an effect, still goes row by row, and [gets `40001`](mixed_key_share_cursor_fails.md).
 - **Test:** `tests/faults/fixed/key_share_cursor_fails_for_plain_update.py`, and `key_shares.story`.
+- **Later** this fix gave way to [another design](../key-shares.md).

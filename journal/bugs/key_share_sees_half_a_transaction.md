@@ -9,3 +9,4 @@
 - **Cost:** a snapshot for several keys, and a second run beside writers. Cursors needed [a further fix](key_share_cursor_fails_for_plain_update.md).
 - **No bug:** `FOR KEY SHARE OF a FOR NO KEY UPDATE OF b` can show an old `a` with a new `b`. So did PostgreSQL 18, behind a writer of both.
 - **Test:** `tests/faults/fixed/key_share_sees_half_a_transaction.py`, and `key_shares.story`.
+- **Later** this fix gave way to [another design](../key-shares.md).

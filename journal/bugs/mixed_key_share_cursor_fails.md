@@ -1,6 +1,8 @@
-# A cursor with `FOR KEY SHARE` and a stronger lock fails for an update of other columns (open)
+# A cursor with `FOR KEY SHARE` and a stronger lock fails for an update of other columns
 
-- **Shows:** a needless `40001`. No row is wrong.
+- **Found by** a model that read the fix below.
+- **Showed:** a needless `40001`. No row is wrong.
 - **Cause:** that of [key_share_cursor_fails_for_plain_update](key_share_cursor_fails_for_plain_update.md). This cursor must not lock ahead of its fetches.
-- **A fix** needs grants that tell whether a row's writer had shut out key shares.
-- **Test:** `tests/faults/open/mixed_key_share_cursor_fails.py`.
+- **Fix:** owners [say which kind of writer changed a row](../key-shares.md), so it neither starts again nor leases ahead.
+- **Cost:** see there.
+- **Test:** `tests/faults/fixed/mixed_key_share_cursor_fails.py`.

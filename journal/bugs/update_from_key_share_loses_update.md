@@ -6,3 +6,4 @@
 - **Fix:** that commit is undone.
 - **Cost:** `key_share_scan_never_ends_beside_writers` and two faults of cursors are open again.
 - **Test:** `tests/faults/fixed/update_from_key_share_loses_update.py`.
+- **Later** this fix gave way to [another design](../key-shares.md).

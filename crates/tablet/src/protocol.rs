@@ -156,6 +156,7 @@ ops! {
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
     0x48a GiveUp => (),
+    0x4b0 KeyWrites => Vec<Option<bool>>,
     0x439 Obstacles => Vec<Obstacle>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
@@ -297,6 +298,18 @@ pub struct Locked {
     pub table_unlocked: Timestamp,
     /// That time is more than such an assumption.
     pub has_seen_table_lock: bool,
+}
+
+/// For each key, whether it was written after the snapshot `since` under a lease that conflicts with [`Mode::KeyShare`].
+/// `None` if the owner cannot tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyWrites {
+    pub keys: Vec<Key>,
+    pub since: Timestamp,
+}
+
+impl KeyWrites {
+    pub const SINCE: lg_types::release::Version = 5;
 }
 
 /// Keeps a place in line for a [`Lock`] of this span that is still at an earlier tablet. [`Unlock`] gives it up.

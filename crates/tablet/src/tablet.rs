@@ -21,6 +21,7 @@ use crate::ledger::{Batch, Ledger, Prepared};
 use crate::load::Load;
 use crate::ops::{Counter, Ride};
 use crate::protocol::TRANSACTION_TERM;
+use crate::recent_keys::RecentKeys;
 use crate::record::{EXACT_LEASES, Entry, Terms, TxnLeases};
 use crate::refills::Refills;
 use crate::saving::{Effect, Saving};
@@ -96,6 +97,8 @@ pub struct Tablet {
     /// The undecided or unsaved writers that may change a row's key.
     pub rekeying: Vec<Holder>,
     pub refills: Refills,
+    /// See [`KeyWrites`](crate::protocol::KeyWrites). They are not logged.
+    pub key_writes: RecentKeys,
     /// See [`Locked::table_unlocked`](crate::protocol::Locked::table_unlocked).
     pub table_unlocked: Timestamp,
     /// Until then, `table_unlocked` is only the time that it opened.
@@ -143,6 +146,7 @@ impl Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             refills: Refills::default(),
+            key_writes: RecentKeys::after(host.clock.now()),
             table_unlocked,
             has_seen_table_lock,
             table_lockers,
@@ -432,7 +436,9 @@ impl Tablet {
         if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
             (self.table_unlocked, self.has_seen_table_lock) = (self.host.clock.now(), true);
         }
-        self.loaders.retain(|other| *other != holder);
+        if self.loaders.extract_if(.., |other| *other == holder).count() > 0 {
+            self.note_if_key_load(holder);
+        }
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);
         self.wake_granted(by_save);
@@ -486,6 +492,7 @@ impl Tablet {
     pub fn put(&mut self, at: Timestamp, rows: impl Iterator<Item = (Key, Option<Row>)>) {
         self.last_written = self.uptime.instant();
         for (key, row) in rows {
+            self.note_if_key_write(&key, at);
             self.logged_rows.add(row.is_none());
             self.rows.put(key, at, row);
         }

@@ -1,9 +1,10 @@
 //! Keeps rows from being deleted or given other keys, without holding up their other writers.
 
-use lg_tablet::protocol::Wait;
-use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
+use lg_tablet::protocol::{KeyWrites, Wait};
+use lg_types::{HashMap, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, normalize};
 use lg_value::Row;
 
+use crate::route::{Leg, Route};
 use crate::{Locking, Session, Table};
 
 fn everything() -> Span {
@@ -43,8 +44,31 @@ impl Session {
         Ok(rows)
     }
 
+    /// The answers of [`KeyWrites`] for `keys`, which it has leased.
+    pub async fn key_writes(
+        &self,
+        table: TableId,
+        keys: Vec<Key>,
+        since: Timestamp,
+    ) -> Result<HashMap<Key, Option<bool>>> {
+        let (kept, others): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|key| self.has_shared_since(table, key, since));
+        let mut answers = HashMap::from_iter(kept.into_iter().map(|key| (key, Some(false))));
+        if self.gateway.host.active_version() < KeyWrites::SINCE {
+            answers.extend(others.into_iter().map(|key| (key, None)));
+            return Ok(answers);
+        }
+        let spans = normalize(others.into_iter().map(Span::Key).collect());
+        let keys_of = |leg: &Leg<Span>| Vec::from_iter(leg.items.iter().map(Span::start).cloned());
+        let request = |leg: &Leg<Span>| KeyWrites { keys: keys_of(leg), since };
+        for (leg, own) in self.gateway.each(Route::reading(Table::system(table)), &spans, request).await? {
+            answers.extend(keys_of(&leg).into_iter().zip(own));
+        }
+        Ok(answers)
+    }
+
     /// Whether a lease of the transaction's own has kept `key` from before `time` on.
-    pub fn has_shared_since(&self, table: TableId, key: &Key, time: Timestamp) -> bool {
+    fn has_shared_since(&self, table: TableId, key: &Key, time: Timestamp) -> bool {
         let oldest =
             self.txn.tables.get(&table).and_then(|own| own.oldest_in(&Span::Key(key.clone()).to_range()));
         oldest.is_some_and(|hold| hold.token.0 <= time.0)

@@ -17,23 +17,24 @@ b resumes
 c resumes
 d resumes
 
-# Its rows are of one moment, though a writer changes one that it has passed. They show what it has waited for.
+# It shows the latest of a row that it has waited for, and the others as of its snapshot.
 a> BEGIN; SELECT n FROM parents WHERE id = 3 FOR UPDATE
 0
 b> SELECT (SELECT n FROM parents WHERE id = 1 FOR KEY SHARE), (SELECT n FROM parents WHERE id = 3 FOR KEY SHARE)
 WAITS
 c> SELECT x.n, y.n FROM parents x, parents y WHERE x.id = 1 AND y.id = 3 FOR KEY SHARE
 WAITS
-d> SELECT id FROM parents WHERE n = 0 FOR KEY SHARE
+d> SELECT id FROM parents WHERE n = 0 ORDER BY id FOR KEY SHARE
 WAITS
 e> SELECT n FROM parents WHERE code = 3 FOR KEY SHARE
 WAITS
 a> UPDATE parents SET n = id - 2; COMMIT
 b resumes
--1|1
+0|1
 c resumes
--1|1
+0|1
 d resumes
+1
 2
 e resumes
 1
@@ -108,3 +109,37 @@ b> COMMIT; SELECT * FROM orders ORDER BY id
 1|11|1
 2|2|0
 3|3|0
+
+# A cursor leases no row ahead, and passes over one whose referenced key no longer qualifies.
+a> CREATE TABLE coded (code int REFERENCES parents (code))
+a> BEGIN; DECLARE c CURSOR FOR SELECT id FROM parents WHERE code < 9 ORDER BY id FOR KEY SHARE; FETCH c
+1
+b> UPDATE parents SET code = 30 WHERE id = 3
+a> FETCH ALL FROM c; COMMIT
+2
+
+# Each row is the latest if its writer had it FOR UPDATE or changed a unique key, though nobody waited. Others are the snapshot's.
+a> CREATE TABLE items (id int PRIMARY KEY, n int, code int UNIQUE); CREATE TABLE lines (item int REFERENCES items)
+a> INSERT INTO items SELECT g, 0, g FROM generate_series(1, 7) g
+b> SELECT n FROM items WHERE id = 2 FOR UPDATE; UPDATE items SET n = 1 WHERE id = 2
+0
+a> BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM items WHERE n < 9 ORDER BY id FOR KEY SHARE; FETCH c
+1|0
+b> UPDATE items SET n = 9 WHERE id = 2
+b> SELECT count(*) FROM (SELECT FROM items WHERE id IN (3, 4, 7) FOR UPDATE) s; UPDATE items SET n = id + 5 WHERE id IN (3, 4)
+3
+b> UPDATE items SET n = 5, code = 50 WHERE id = 5
+b> BEGIN; SAVEPOINT s; SELECT n FROM items WHERE id = 6 FOR UPDATE; ROLLBACK TO s; UPDATE items SET n = 6 WHERE id IN (6, 7); COMMIT
+0
+a> FETCH ALL FROM c
+2|1
+3|8
+5|5
+6|0
+7|0
+
+# It keeps a unique key that nothing refers to.
+b> UPDATE items SET code = 10 WHERE id = 1
+WAITS
+a> COMMIT
+b resumes

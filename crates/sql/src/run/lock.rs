@@ -24,7 +24,7 @@ fn row_may_have_moved() -> Error {
 }
 
 /// Only a new snapshot can agree with the row.
-fn row_has_changed() -> Error {
+pub(super) fn row_has_changed() -> Error {
     error!(ROW_CHANGED, "could not serialize access due to concurrent update")
 }
 
@@ -72,9 +72,13 @@ impl Executor<'_> {
             Box::pin(self.lease_in_order(&lock.targets, &rows)).await?;
         }
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, None)).collect();
+        let snapshot = seen.or(execution.seen.as_ref()).map_or(execution.began, |seen| seen.snapshot.at());
         for target in &lock.targets {
-            rows = self.lock_target(target, rows, execution).await?;
-            if lock.is_volatile && self.session.txn.has_leased_newer(target.stored.table.id, read_by) {
+            rows = self.lock_target(target, rows, execution, snapshot).await?;
+            if lock.is_volatile
+                && target.lock.mode.keeps_row()
+                && self.session.txn.has_leased_newer(target.stored.table.id, read_by)
+            {
                 Box::pin(self.mark_rewritten(target, &mut rows, read_by)).await?;
             }
         }
@@ -103,9 +107,8 @@ impl Executor<'_> {
         {
             return Err(super::modify::written_twice("MERGE"));
         }
-        let leased = self
-            .lock_target(&merge.target, matched.into_iter().map(|row| (row, None)).collect(), execution)
-            .await?;
+        let matched = matched.into_iter().map(|row| (row, None)).collect();
+        let leased = self.lock_target(&merge.target, matched, execution, execution.began).await?;
         if leased.len() < count || leased.iter().any(|(_, found)| found.is_some()) {
             return Err(row_has_changed());
         }
@@ -166,6 +169,7 @@ impl Executor<'_> {
         Target { stored, lock, start, watched }: &Target,
         rows: Vec<LeasedRow>,
         execution: &Execution,
+        snapshot: Timestamp,
     ) -> Result<Vec<LeasedRow>> {
         let keys: Vec<_> = rows.iter().map(|(row, _)| stored.layout.key_of(&row[*start..])).collect();
         let leased = self.lease_keys(stored.storage(), keys.iter(), self.locking(*lock)).await?;
@@ -177,7 +181,8 @@ impl Executor<'_> {
         if keys_moved && self.session.txn.has_leased_newer(stored.table.id, execution.began) {
             return Err(row_may_have_moved());
         }
-        let mut kept = Vec::with_capacity(rows.len());
+        let (mut kept, mut shared) = (Vec::with_capacity(rows.len()), Vec::new());
+        let keeps_rows = self.locking(*lock).mode.keeps_row();
         for ((mut row, mut found), key) in rows.into_iter().zip(keys) {
             if self.session.txn.has_hidden_write(stored.table.id, &key) {
                 continue;
@@ -189,14 +194,23 @@ impl Executor<'_> {
                 return Err(row_may_have_moved());
             }
             let Some(mut latest) = latest else { continue };
-            if lock.mode.keeps_row() {
+            if keeps_rows {
                 found = found.or_else(|| changed.then(|| row.clone()));
                 row[*start..][..latest.len()].swap_with_slice(&mut latest);
-            } else if changed && !self.session.txn.has_shared_since(stored.table.id, &key, execution.began) {
-                // A key share shows the snapshot's row, which must have the work of whoever it waited for.
-                return Err(row_has_changed());
+            } else if changed {
+                shared.push((kept.len(), key, latest));
             }
             kept.push((row, found));
+        }
+        if !shared.is_empty() {
+            let changed = shared.iter().map(|(_, key, _)| key.clone()).collect();
+            let followed =
+                Box::pin(self.keys_to_follow(stored.table.id, changed, snapshot, execution)).await?;
+            for (place, _, mut latest) in shared.into_iter().filter(|(_, key, _)| followed.contains(key)) {
+                let (row, found) = &mut kept[place];
+                found.get_or_insert_with(|| row.clone());
+                row[*start..][..latest.len()].swap_with_slice(&mut latest);
+            }
         }
         Ok(kept)
     }

@@ -11,6 +11,7 @@ mod head;
 mod hints;
 pub mod index;
 mod insert;
+mod key_share;
 mod load;
 mod lock;
 mod lookup;

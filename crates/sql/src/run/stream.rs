@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::vec;
 
 use lg_catalog::Catalog;
-use lg_types::{Error, HashSet, Key, Result, SqlState, Timestamp, error, shrunk};
+use lg_types::{Error, HashSet, Key, Result, Timestamp, error, shrunk};
 use lg_value::{Expr, Value};
 
 use super::claim::Claim;
@@ -126,8 +126,7 @@ impl Executor<'_> {
         // A query's cursor reads ahead, since until its first row a query can be tried again.
         let is_lazy =
             || (is_cursor && !is_query || pipeline.has_effects()) && acquiring_step(pipeline).is_none();
-        // Key shares are all taken now, while a row that has changed can still start the statement again.
-        let wanted = wanted.filter(|_| is_lazy() && !only_shares_keys(pipeline)).unwrap_or(ALL);
+        let wanted = wanted.filter(|_| is_lazy()).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
         let locks = pipeline.lock().is_some();
@@ -199,7 +198,7 @@ impl Executor<'_> {
             origin: Origin::Values(0),
             windows: Vec::new(),
             leased: false,
-            is_unread: execution.seen.is_none(),
+            is_unread: true,
             seen: None,
             read_by: None,
             earlier_writes: None,
@@ -211,14 +210,20 @@ impl Executor<'_> {
                 progress.windows.push((place, self.window(offset, count, execution)?));
             }
         }
+        let demand = progress.demand(0..pipeline.steps.len(), wanted);
+        // A grant would bring rows that were inserted after the snapshot of the statement's other bodies.
+        let outright = (pipeline.locked_lookup())
+            .filter(|&(lookup, lock)| execution.seen.is_none() && self.leases_outright(lookup, lock, demand));
+        let mut with_view = None;
+        if execution.seen.is_none() && outright.is_none() && self.shares_keys_at_snapshot(pipeline) {
+            progress.seen = Some(Box::pin(self.view_for(&[pipeline], execution)).await?);
+            with_view = Some(Box::new(Execution { seen: progress.seen.clone(), ..execution.clone() }));
+        }
+        let execution = with_view.as_deref().unwrap_or(execution);
+        progress.is_unread = execution.seen.is_none();
         match &pipeline.source {
             Source::Values(_) => {}
             Source::Lookup(lookup) => {
-                let demand = progress.demand(0..pipeline.steps.len(), wanted);
-                // A grant would bring rows that were inserted after the snapshot of the statement's other bodies.
-                let outright = (pipeline.locked_lookup()).filter(|&(_, lock)| {
-                    execution.seen.is_none() && self.leases_outright(lookup, lock, demand)
-                });
                 // Past a step that drops rows, a limit no longer tells how many to read.
                 let drops = |step: &Step| matches!(step, Step::Filter(_) | Step::Lock(_));
                 let certain = pipeline.steps.iter().position(drops).unwrap_or(pipeline.steps.len());
@@ -241,7 +246,6 @@ impl Executor<'_> {
             }
             Source::Query(part)
                 if part.head.is_some()
-                    && let demand = progress.demand(0..pipeline.steps.len(), wanted)
                     && let Some((head, seen)) = Box::pin(self.open_head(part, demand, execution)).await? =>
             {
                 (progress.origin, progress.seen) = (Origin::Head(head, Default::default()), Some(seen))
@@ -321,22 +325,14 @@ impl Executor<'_> {
         wanted: usize,
         suffices: impl Fn(usize) -> bool,
     ) -> Result<Vec<Values>> {
-        let (mut rows, mut held, mut restart) = (Vec::new(), Held::default(), None);
-        let wants_all = wanted == ALL && progress.windows.is_empty();
-        while rows.len() < wanted && !suffices(rows.len()) {
-            match self.advance(pipeline, execution, progress, less(wanted, rows.len())).await {
-                Ok(Some(batch)) => held.keep(batch, &mut rows)?,
-                Ok(None) => break,
-                // With all its keys it starts again once, and not for each batch.
-                Err(error)
-                    if error.state == SqlState::ROW_CHANGED && wants_all && only_shares_keys(pipeline) =>
-                {
-                    restart = Some(error)
-                }
-                Err(error) => return Err(error),
-            }
+        let (mut rows, mut held) = (Vec::new(), Held::default());
+        while rows.len() < wanted
+            && !suffices(rows.len())
+            && let Some(batch) = self.advance(pipeline, execution, progress, less(wanted, rows.len())).await?
+        {
+            held.keep(batch, &mut rows)?;
         }
-        restart.map_or(Ok(rows), Err)
+        Ok(rows)
     }
 
     pub(super) async fn advance(
@@ -507,11 +503,6 @@ impl Executor<'_> {
 /// the client fetches at a time.
 fn acquiring_step(pipeline: &Pipeline) -> Option<usize> {
     pipeline.steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)))
-}
-
-fn only_shares_keys(pipeline: &Pipeline) -> bool {
-    pipeline.lock().is_some_and(|lock| lock.targets.iter().all(|target| !target.lock.mode.keeps_row()))
-        && pipeline.exprs().into_iter().all(|expr| crate::call::effect(expr) == lg_query::Effect::None)
 }
 
 /// `currval` in one list must see the value that an earlier list drew for its own row.
