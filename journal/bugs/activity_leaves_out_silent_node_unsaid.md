@@ -6,4 +6,4 @@
 - **Fix:** each missing node brings a warning, as in the views of locks. An error would make them useless in an outage. `DROP DATABASE`
   fails with `58000` while a node is silent and not yet down.
 - **Cost:** none.
-- **Test:** `tests/faults/fixed/activity_leaves_out_silent_node_unsaid.py`.
+- **Test:** `tests/faults/fixed/activity_leaves_out_silent_node_unsaid.py` and `drop_database_overlooks_silent_node.py`.

@@ -30,6 +30,17 @@ ann> SAVEPOINT s ¦ ann> ALTER DEFAULT PRIVILEGES GRANT DELETE ON TABLES TO bob 
 ann> ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT INSERT ON TABLES TO bob ¦ GRANT CREATE ON SCHEMA public TO ann
 ann> CREATE TABLE t (n int) ¦ bob> INSERT INTO t VALUES (1) ¦ bob> DELETE FROM t ¦ bob> TABLE t
 
+a written name needs its schema, and a stored one does not
+CREATE SCHEMA s ¦ CREATE DOMAIN s.d AS int ¦ CREATE TABLE s.t () ¦ CREATE SEQUENCE s.q ¦ GRANT ALL ON s.q TO ann
+GRANT CREATE ON SCHEMA public TO ann ¦ ALTER DOMAIN s.d OWNER TO ann ¦ ann> ALTER DOMAIN s.d SET NOT NULL
+ann> CREATE TABLE a (n int CHECK (n::s.d > 0)) ¦ ann> CREATE TABLE b (n int DEFAULT nextval('s.q'))
+ann> PREPARE p (s.d) AS SELECT $1 ¦ ann> SELECT 's.t'::regclass ¦ ann> SELECT pg_table_size('s.t')
+ann> SELECT to_regtype('s.d') ¦ CREATE SCHEMA empty ¦ ann> GRANT SELECT ON ALL TABLES IN SCHEMA empty TO bob
+CREATE TABLE t (n int DEFAULT nextval('s.q') CHECK (n::s.d > 0), m int) ¦ ALTER TABLE t OWNER TO ann
+CREATE VIEW v AS SELECT 's.t'::regclass::text, 1::s.d::int AS n ¦ GRANT SELECT ON v TO ann ¦ ann> TABLE v
+ann> INSERT INTO t DEFAULT VALUES ¦ ann> ALTER TABLE t ALTER m TYPE bigint ¦ ann> TABLE t ¦ ann> SELECT nextval('s.q')
+CREATE SEQUENCE q ¦ ALTER SEQUENCE q OWNED BY t.m
+
 a refresh runs as the owner
 GRANT CREATE ON SCHEMA public TO ann ¦ CREATE TABLE hidden () ¦ CREATE TABLE n AS SELECT 1 AS n ¦ GRANT ALL ON n TO ann
 ann> CREATE MATERIALIZED VIEW m AS SELECT current_user::text, has_table_privilege('public.hidden', 'SELECT'), 1 / n

@@ -25,7 +25,7 @@ use crate::{copy_options, infinity, progress_bar, state_of, stored_columns, tabl
 const SETTINGS: &str = "SET leasegrid.restoring = on; SET statement_timeout = 0";
 
 pub async fn connect(url: &Url) -> Result<Client> {
-    let mut client = Client::connect_to_cluster(url).await?;
+    let mut client = Client::connect_to_cluster(&url.for_whole_cluster()).await?;
     client.run(SETTINGS).await?;
     Ok(client)
 }

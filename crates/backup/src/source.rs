@@ -30,7 +30,7 @@ pub struct Source {
 impl Source {
     /// For a command on the whole cluster.
     pub async fn find(url: &Url) -> Result<Source> {
-        let mut client = Client::connect_to_cluster(url).await?;
+        let mut client = Client::connect_to_cluster(&url.for_whole_cluster()).await?;
         client.patience = Some(FIRST_PATIENCE);
         // This fails at once for a role that may not take a backup.
         let (cluster, mut urls) = (cluster_id(&mut client).await?, vec![url.clone()]);
@@ -156,6 +156,7 @@ impl Source {
     }
 
     async fn connect_to(&self, url: &Url) -> Result<Client> {
+        let url = if self.spans_databases { &url.for_whole_cluster() } else { url };
         let mut client = Client::connect_to_cluster(url).await?;
         client.patience = Some(self.patience);
         // A node's own address may lead elsewhere from this machine.

@@ -211,6 +211,10 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
         self.lock_header(txn, "rights", wait).await
     }
 
+    pub async fn unlock_definitions(&self, txn: &mut lg_txn::Session) -> Result<()> {
+        txn.give_up_unwritten(TABLE.id, vec![header("definitions", 0).0], Default::default()).await
+    }
+
     async fn lock_header(&self, txn: &mut lg_txn::Session, name: &str, wait: lg_txn::Wait) -> Result<()> {
         self.initialize().await?;
         let locking = Locking { wait, ..Locking::without_rows(Mode::Exclusive) };

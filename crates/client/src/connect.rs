@@ -58,6 +58,13 @@ impl FromStr for Url {
 }
 
 impl Url {
+    /// The same login, but free of what its database's owner has set with `ALTER DATABASE`.
+    pub fn for_whole_cluster(&self) -> Url {
+        let mut url = self.clone();
+        Arc::make_mut(&mut url.config).application_name(lg_types::CLUSTER_COMMAND);
+        url
+    }
+
     /// The same login at another `host:port`.
     pub fn at(&self, address: &str) -> Option<Url> {
         let (host, port) = address.rsplit_once(':')?;

@@ -27,6 +27,7 @@ impl Client {
             ("user", config.get_user()),
             ("database", config.get_dbname()),
             ("options", config.get_options()),
+            ("application_name", config.get_application_name()),
         ];
         let settings = settings.into_iter().filter_map(|(name, value)| Some((name, value?)));
         frontend::startup_message(settings, &mut self.output).map_err(broken)?;

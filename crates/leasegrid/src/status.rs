@@ -119,7 +119,7 @@ impl Status {
 
     async fn over_sql(url: lg_client::Url) -> Result<Status> {
         let (mut client, mut status) =
-            (lg_client::Client::connect_to_cluster(&url).await?, Status::default());
+            (lg_client::Client::connect_to_cluster(&url.for_whole_cluster()).await?, Status::default());
         for row in client.run("SELECT kind, message FROM leasegrid.health").await?.rows {
             let list = if row.text(0) == Some("note") { &mut status.notes } else { &mut status.problems };
             list.push(row.get(1)?);

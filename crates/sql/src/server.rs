@@ -303,7 +303,10 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         open_database(node, named("database").filter(|own| !own.is_empty()).unwrap_or(DATABASE), name)
             .await?;
     let mut settings = Settings::default();
-    [&database.settings, &role.settings].into_iter().try_for_each(|presets| settings.set_all(presets))?;
+    if !role.superuser || named("application_name") != Some(lg_types::CLUSTER_COMMAND) {
+        settings.set_all(&database.settings)?;
+    }
+    settings.set_all(&role.settings)?;
     let settings = startup_settings(settings, &parameters, role.superuser)?;
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));

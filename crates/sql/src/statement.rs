@@ -447,6 +447,7 @@ impl Session {
             }
             bound => bound?,
         };
+        crate::resolve::check_names_in_literals(namespace.catalog, data)?;
         self.check_privileges(&bound, namespace.catalog).map(|()| bound)
     }
 

@@ -25,12 +25,20 @@ impl Session {
     pub fn give_way_in(&mut self, tables: impl Fn(TableId) -> bool + Send + Sync + 'static) {
         self.txn.gives_way = Some(Arc::new(tables));
     }
+
+    /// Whether an owner has said, since the last call, that someone waits for the transaction. Each does so every 2 s.
+    pub fn take_was_awaited(&self) -> bool {
+        self.txn.holder.as_ref().is_some_and(|holder| holder.with(|own| std::mem::take(&mut own.was_awaited)))
+    }
 }
 
 impl Gateway {
     /// Someone waits for `txn` in `table`.
     pub(crate) fn note_held_up(self: &Arc<Self>, txn: TxnId, table: TableId) {
-        let unwarned = |holding: &mut Holding| holding.gives_way.clone().filter(|_| !holding.is_in_the_way);
+        let unwarned = |holding: &mut Holding| {
+            holding.was_awaited = true;
+            holding.gives_way.clone().filter(|_| !holding.is_in_the_way)
+        };
         if !self.holders.find(txn, unwarned).flatten().is_some_and(|gives_way| gives_way(table)) {
             return;
         }

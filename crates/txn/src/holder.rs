@@ -59,6 +59,8 @@ pub(crate) struct Holding {
     /// It is about to give way.
     pub is_in_the_way: bool,
     pub has_given_way: bool,
+    /// Someone has waited for it since [`crate::Session::take_was_awaited`].
+    pub was_awaited: bool,
     pub entries: Option<Box<Entries>>,
 }
 
@@ -125,6 +127,7 @@ impl Holder {
             gives_way: None,
             is_in_the_way: false,
             has_given_way: false,
+            was_awaited: false,
             entries: None,
         };
         let thread = Thread::current();

@@ -30,3 +30,6 @@ pub use shrink::shrunk;
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// See [`HashMap`].
 pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// A superuser's session with this `application_name` takes no settings from `ALTER DATABASE`.
+pub const CLUSTER_COMMAND: &str = "leasegrid command";

@@ -11,14 +11,14 @@ from cluster import BIN
 from lib import cluster, verdict
 
 if not os.environ.get("IN_OWN_NETWORK"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], dict(os.environ, IN_OWN_NETWORK="1"))
+    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], dict(os.environ, IN_OWN_NETWORK="1"))
 CONTROL, OUTSIDE = os.environ.get("CONTROL") == "1", "10.1.0.1"
 subprocess.run(f"ip link set lo up && ip address add {OUTSIDE} dev lo", shell=True, check=True)
 
 
 def join(c, node, own, theirs):
     flags = f"--id {node} --machine m{node} --dir {c.dir(node)} --secrets {c.secrets} --local-nodes 8 --listen 0.0.0.0"
-    flags += f" --peers 7={theirs}:{c.port + c.step + 7}" if node > 7 else f" --peers 1={theirs}:{c.port + c.step + 1}"
+    flags += f" --peers 1={theirs}:{c.port + c.step + 1}"
     for step, port in enumerate(["sql", "peer", "http"]):
         flags += f" --{port}-addr {own}:{c.port + step * c.step + node}"
     c.spawn(node, [BIN, "node", *flags.split(), *c.flags])
@@ -34,10 +34,8 @@ def fate(c, node):
 
 with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     other = "127.0.0.1" if CONTROL else OUTSIDE
-    join(c, 7, "127.0.0.1", "127.0.0.1")
-    assert fate(c, 7) == "joined"
-    join(c, 8, other, "127.0.0.1")
-    join(c, 9, "127.0.0.1", other)
-    got, expected = [fate(c, 8), fate(c, 9)], ["joined" if CONTROL else "refused"] * 2
-    c.kill(7, 8, 9)
+    join(c, 7, other, "127.0.0.1")
+    join(c, 8, "127.0.0.1", other)
+    got, expected = [fate(c, 7), fate(c, 8)], ["joined" if CONTROL else "refused"] * 2
+    c.kill(7, 8)
 sys.exit(verdict(expected, got, got == expected))

@@ -37,8 +37,8 @@ pub struct Site {
 impl Site {
     /// As the administrator, to this node.
     pub async fn connect(&self) -> lg_types::Result<lg_client::Client> {
-        let url = self.secrets.load().text.url(&self.sql_addr).parse()?;
-        lg_client::Client::connect(&url).await
+        let url: lg_client::Url = self.secrets.load().text.url(&self.sql_addr).parse()?;
+        lg_client::Client::connect(&url.for_whole_cluster()).await
     }
 }
 

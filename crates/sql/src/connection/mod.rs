@@ -37,6 +37,9 @@ use crate::syntax::Command;
 use crate::usage::Totals;
 use crate::watch::{Deadline, Watch};
 
+/// How often a `COPY` that has paused past its idle limit asks whether it holds anyone up.
+const LOOK_FOR_WAITERS: Duration = Duration::from_secs(1);
+
 pub struct Connection {
     socket: Socket,
     writer: Writer,
@@ -67,7 +70,7 @@ pub struct Connection {
 enum Client {
     /// For it to send a whole frame.
     Sends,
-    /// The same, in a `COPY` whose source may pause for as long as it likes.
+    /// The same, in a `COPY` whose source may pause for as long as nobody waits for it.
     SendsAtLeisure,
     /// For it to take all replies.
     Reads,
@@ -270,7 +273,10 @@ impl Connection {
                 // A statement is not idle, but a client that stops reading must not keep its transaction.
                 let may_idle = match client {
                     Client::Sends => true,
-                    Client::SendsAtLeisure => false,
+                    Client::SendsAtLeisure => {
+                        self.session.txn.take_was_awaited();
+                        true
+                    }
                     Client::Reads => !self.session.transaction.is_idle(),
                 };
                 let limit = self.session.idle_limit().filter(|_| may_idle);
@@ -278,7 +284,13 @@ impl Connection {
             });
             match self.activity.poll_interrupted(context, false) {
                 Poll::Pending if limited => {
-                    self.idle.as_mut().poll(context).map(|()| Err(self.session.idled_out()))
+                    while self.idle.as_mut().poll(context).is_ready() {
+                        if !matches!(client, Client::SendsAtLeisure) || self.session.txn.take_was_awaited() {
+                            return Poll::Ready(Err(self.session.idled_out()));
+                        }
+                        self.idle.as_mut().reset(Instant::now() + LOOK_FOR_WAITERS);
+                    }
+                    Poll::Pending
                 }
                 interrupted => interrupted.map(Err),
             }

@@ -1,8 +1,9 @@
 //! Lets a statement fill new storage before it leases the catalog, so that other changes need not wait for that.
 
+use lg_catalog::Oid;
 use lg_syntax::ast::{Define, Name};
 use lg_txn::{Locking, Wait};
-use lg_types::{KeyRange, Mode, Result, Span};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
 use lg_value::{Value, key};
 
 use super::Editor;
@@ -54,7 +55,35 @@ pub(super) async fn await_loads(session: &mut Session, statement: &Define) -> Re
     Ok(())
 }
 
+fn gate_of_role(role: Oid) -> Vec<Span> {
+    named(Section::Gates, &format!("role {role:08x}"))
+}
+
+/// Call before a commit of temporary objects. It needs no lease on definitions, and would fail the drop of their owner.
+pub(super) async fn hold_own_role(session: &mut Session) -> Result<()> {
+    let locking = Locking { wait: Wait::For(Default::default()), ..Locking::without_rows(Mode::Shared) };
+    match session.txn.lock(store::TABLE, gate_of_role(session.activity.role_oid), locking).await {
+        Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && !lg_txn::went_unanswered(&taken) => Err(
+            error!(SERIALIZATION_FAILURE, "could not serialize access: this session's role is being dropped"),
+        ),
+        // The commit waits for the same owner.
+        Err(error) if lg_txn::went_unanswered(&error) => Ok(()),
+        held => held.map(drop),
+    }
+}
+
 impl Editor<'_> {
+    /// See [`hold_own_role`].
+    pub(super) async fn lease_dropped_roles(&mut self) -> Result<()> {
+        let dropped = self.before.edits(&self.catalog).filter(|edit| edit.new.is_none());
+        let gates = Vec::from_iter(dropped.flat_map(|edit| gate_of_role(edit.oid)));
+        if !gates.is_empty() {
+            let locking = Locking { wait: self.session.patience(), ..Locking::without_rows(Mode::Exclusive) };
+            self.session.txn.lock(store::TABLE, gates, locking).await?;
+        }
+        Ok(())
+    }
+
     /// A change must wait for its views' writers, and should not have the catalog in hand meanwhile.
     pub(super) async fn lease_named_views(&mut self, statement: &Define) -> Result<()> {
         let names = match statement {
@@ -66,11 +95,11 @@ impl Editor<'_> {
             .filter_map(|name| name.relation(&self.catalog).ok())
             .filter(|name| !self.catalog.is_temporary_schema(name.schema) && self.check_owner(name).is_ok());
         let views = Vec::from_iter(owned.filter_map(|name| Some(self.catalog.view(&name)?.oid)));
-        self.session.begin_change_to_views(&views).await
+        self.await_writers_of(&views).await
     }
 
-    /// The same for all that the statement has in fact replaced, renamed or dropped, as by a cascade.
-    pub(super) async fn lease_changed_views(&mut self) -> Result<()> {
+    /// Publishes, and does the same for all that the statement has in fact replaced, renamed or dropped, as by a cascade.
+    pub(super) async fn publish_and_lease_views(&mut self) -> Result<()> {
         let before = self.session.catalog();
         let changed = before.edits(&self.catalog).filter_map(|edit| {
             let old = edit.old?.view().filter(|old| !before.is_temporary_schema(old.name.schema))?;
@@ -78,7 +107,8 @@ impl Editor<'_> {
             new.is_none_or(|new| (&new.name, new.version) != (&old.name, old.version)).then_some(edit.oid)
         });
         let views = Vec::from_iter(changed.filter(|_| !self.is_private));
-        self.session.begin_change_to_views(&views).await?;
+        self.publish();
+        self.await_writers_of(&views).await?;
         if let Some(draft) = &mut self.session.transaction.draft {
             draft.views_to_close.extend(views);
         }

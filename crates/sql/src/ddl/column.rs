@@ -92,10 +92,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn column_type(&self, written: &ast::TypeName) -> Result<Type> {
-        let names_schema = written.name.bare().is_none() && written.name.span.end > 0;
-        if let Some(own) = written.name.user_type(&self.catalog).filter(|_| names_schema) {
-            self.catalog.check_schema(&self.session.role, own.name.schema, lg_catalog::Privilege::Usage)?;
-        }
+        crate::resolve::check_type_name(&self.catalog, written)?;
         let shaped = |ty: Type| if written.array { ty.array() } else { ty };
         Ok(match written.name.builtin() {
             // Only `CREATE TABLE AS` makes such a column, and a restore must make it again.

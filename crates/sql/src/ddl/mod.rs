@@ -9,6 +9,7 @@
 
 mod ahead;
 mod alter;
+mod aside;
 mod build;
 mod column;
 mod comment;
@@ -43,7 +44,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_catalog::{
-    Access, Catalog, Class, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, Privilege, Role,
+    Access, Catalog, Change, Class, Entry, FIRST_OID, FullName, MAX_NAME_BYTES, Oid, Privilege, Role,
     no_such_relation,
 };
 use lg_syntax::ast::{self, Define, ObjectKind, RelationKind};
@@ -197,8 +198,7 @@ impl Executor<'_> {
         }
         let output = editor.apply(statement).await?;
         editor.check_effects(statement)?;
-        editor.lease_changed_views().await?;
-        editor.publish();
+        editor.publish_and_lease_views().await?;
         Ok(output)
     }
 
@@ -227,7 +227,8 @@ impl Executor<'_> {
             }
             Admin::AlterRole { name, options } => editor.alter_role(name, options).map(|()| "ALTER ROLE")?,
             Admin::DropRoles { names, if_exists } => {
-                editor.drop_roles(names, *if_exists).map(|()| "DROP ROLE")?
+                editor.drop_roles(names, *if_exists)?;
+                editor.lease_dropped_roles().await.map(|()| "DROP ROLE")?
             }
             Admin::Grant(grant) => editor.grant(grant).map(|()| match grant.on {
                 ast::GrantOn::Future { .. } => "ALTER DEFAULT PRIVILEGES",
@@ -337,6 +338,10 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
         session.node.store.lock_definitions(&mut session.txn, wait).await?;
     }
     draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
+    let is_new_temporary = |own: Change| own.old.is_none() && is_temporary(own, &draft.base, &draft.current);
+    if *session.role != *crate::ADMIN && draft.base.edits(&draft.current).any(is_new_temporary) {
+        ahead::hold_own_role(session).await?;
+    }
     if let Some(guard) = draft.guard.take() {
         guard.hand_over(draft.base.version).await?;
     }

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Change, Entry};
+use lg_catalog::{Catalog, Change, Entry, FullName, Space};
 use lg_types::{Error, Result, error};
 
 use super::Draft;
@@ -42,6 +42,25 @@ fn builds_on_change(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
     })
 }
 
+/// Whether an entry got a name on the way from `base` to `one` that `other` has given away, or has no schema for.
+fn lacks_place(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
+    base.changes(one).filter_map(|change| change.new).filter(|new| !one.is_temporary(new)).any(|new| {
+        let (space, within) = new.place();
+        let has = |catalog: &Catalog, name: &str| match space {
+            Space::Relations | Space::Types => {
+                let name = FullName::new(within, name);
+                catalog.has_relation(&name) || catalog.user_type(&name).is_some()
+            }
+            Space::Extensions => catalog.entries().any(|own| own.place().0 == space && own.name() == name),
+            Space::Schemas => catalog.schema(within, name).is_some(),
+            Space::Databases => catalog.database(name).is_ok(),
+            Space::Roles => catalog.role(name).is_some(),
+        };
+        base.entry(within).is_some() && other.entry(within).is_none()
+            || new.names().any(|(_, name)| has(other, name) && !has(base, name))
+    })
+}
+
 fn names_role(catalog: &Catalog, role: &str) -> bool {
     catalog.relation_naming(role).is_some() || catalog.roles().any(|member| member.member_of.contains(role))
 }
@@ -60,9 +79,25 @@ impl Draft {
                 return Err(concurrent_change());
             }
             return Err(error!(SERIALIZATION_FAILURE, "the transaction lost its lease on the catalog"));
-        } else if builds_on_change(base, latest, &self.current)
-            || builds_on_change(base, &self.current, latest)
-        {
+        }
+        self.carry_over(latest)
+    }
+
+    /// Goes back to a savepoint, but not behind the changes of others that it has taken in since.
+    pub fn restore(&mut self, base: Arc<Catalog>, current: Arc<Catalog>) {
+        let latest = std::mem::replace(&mut self.base, base);
+        self.current = current;
+        if latest.version > self.base.version {
+            // If they clash, its next statement says so.
+            let _ = self.carry_over(&latest);
+        }
+    }
+
+    /// Fails if its own changes clash with those that `latest` has.
+    pub(super) fn carry_over(&mut self, latest: &Arc<Catalog>) -> Result<()> {
+        let base = &self.base;
+        let clashes = |one, other| builds_on_change(base, one, other) || lacks_place(base, one, other);
+        if clashes(latest, &self.current) || clashes(&self.current, latest) {
             return Err(concurrent_change());
         }
         let mut own = Catalog::clone(latest);

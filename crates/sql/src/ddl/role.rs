@@ -187,8 +187,11 @@ impl Editor<'_> {
                 (Class::Tables, Entry::Table(_) | Entry::View(_)) | (Class::Sequences, Entry::Sequence(_))
             )
         };
-        let contents =
-            self.schemas_named(schemas)?.into_iter().flat_map(|schema| self.catalog.contents(schema));
+        let schemas = self.schemas_named(schemas)?;
+        schemas
+            .iter()
+            .try_for_each(|&own| self.catalog.check_schema(&self.session.role, own, Privilege::Usage))?;
+        let contents = schemas.into_iter().flat_map(|schema| self.catalog.contents(schema));
         Ok(contents.filter(fits).map(Entry::full_name).collect())
     }
 

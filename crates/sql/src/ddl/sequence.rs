@@ -124,6 +124,11 @@ impl Editor<'_> {
                     self.check_owner(&table.name)?;
                     if table.name.schema != sequence.name.schema {
                         return Err(in_another_schema());
+                    } else if table.access.owner != sequence.access.owner && !self.session.is_restoring()? {
+                        return Err(error!(
+                            NOT_IN_PREREQUISITE_STATE,
+                            "a sequence must have the same owner as its table"
+                        ));
                     }
                     sequence.owned_by = Some((table.oid, table.position(column)?));
                 }

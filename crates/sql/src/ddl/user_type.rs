@@ -57,7 +57,14 @@ impl Editor<'_> {
             (ObjectKind::Domain, Some(own)) if own.domain().is_none() => {
                 return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain"));
             }
-            (_, Some(own)) => own.clone().into(),
+            (_, Some(own)) => {
+                self.catalog.check_schema(
+                    &self.session.role,
+                    own.name.schema,
+                    lg_catalog::Privilege::Usage,
+                )?;
+                own.clone().into()
+            }
             _ if name.builtin().is_some_and(missing::is_type) => {
                 return Err(Error::unsupported(format_args!("changing the built-in type {name}")));
             }

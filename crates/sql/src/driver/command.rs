@@ -80,6 +80,7 @@ impl Executor<'_> {
             Command::Show(name) => return self.session.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
                 let catalog = self.session.searched_catalog();
+                types.iter().try_for_each(|ty| crate::resolve::check_type_name(&catalog, ty))?;
                 let bases = types.iter().map(|ty| Ok(lg_query::data_type(ty, &catalog)?.unlimited()));
                 let statement = self.session.prepare(text, &bases.collect::<Result<Vec<_>>>()?).await?;
                 self.session.keep_statement(name, statement)?;

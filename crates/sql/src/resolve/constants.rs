@@ -11,7 +11,7 @@ use super::{Edits, Origin, Resolver, text};
 use crate::syntax::relation_in_text;
 
 /// In PostgreSQL, their first argument is a `regclass`.
-const TAKE_A_RELATION: [&str; 8] = [
+pub(super) const TAKE_A_RELATION: [&str; 8] = [
     "nextval",
     "currval",
     "setval",
@@ -79,6 +79,10 @@ impl Resolver<'_> {
         add_casts: bool,
         edits: &mut Edits,
     ) -> Result<()> {
+        if !self.is_stored() {
+            super::usage::check_casts(self.catalog, tree)?;
+            super::check_names_in_literals(self.catalog, tree)?;
+        }
         self.fix_defined_names(tree, edits);
         let mut types: BTreeMap<usize, Vec<Type>> = BTreeMap::new();
         typed.iter().for_each(|(start, ty)| types.entry(*start).or_default().push(ty.base()));

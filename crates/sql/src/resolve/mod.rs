@@ -7,6 +7,7 @@ mod as_before;
 mod constants;
 mod defined;
 mod upgrade;
+mod usage;
 mod view;
 
 use lg_catalog::{Catalog, Column, Definition, Part, Table};
@@ -17,6 +18,7 @@ use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind, Type};
 
 pub use upgrade::upgrade;
+pub use usage::{check_names_in_literals, check_type_name};
 
 use crate::syntax::refuse;
 use crate::system::Vocabulary;

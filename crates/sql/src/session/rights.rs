@@ -99,7 +99,8 @@ impl Node {
 
     /// Call just before `txn` commits `new` in place of `old`.
     pub async fn end_all_trust(&self, txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<()> {
-        if only_adds(old, new) {
+        // Even a new name counts: a snapshot that has this commit's rows must not go with a catalog that lacks it.
+        if old.changes(new).all(|change| crate::ddl::is_temporary(change, old, new)) {
             return Ok(());
         }
         let (watchers, now) = (store::bar_trust(txn).await?, Instant::now());

@@ -85,6 +85,7 @@ struct Savepoint {
     deferred: crate::run::Deferred,
     /// Its base, and what it was then.
     draft: Option<(Arc<Catalog>, Arc<Catalog>)>,
+    views_to_close: Vec<lg_catalog::Oid>,
     new_password: Option<Arc<Role>>,
     settings: Arc<Settings>,
     lasting_settings: Arc<Settings>,
@@ -377,6 +378,7 @@ impl Session {
             writes: self.txn.savepoint(),
             deferred: transaction.deferred.clone(),
             draft: transaction.draft.as_ref().map(|draft| (draft.base.clone(), draft.current.clone())),
+            views_to_close: transaction.draft.iter().flat_map(|draft| draft.views_to_close.clone()).collect(),
             new_password: transaction.new_password.clone(),
             settings: self.settings.clone(),
             lasting_settings: transaction
@@ -407,8 +409,10 @@ impl Session {
         transaction.deferred.clone_from(&savepoint.deferred);
         transaction.new_password.clone_from(&savepoint.new_password);
         if let Some(draft) = &mut transaction.draft {
-            (draft.base, draft.current) =
+            let (base, current) =
                 savepoint.draft.clone().unwrap_or_else(|| (draft.base.clone(), draft.base.clone()));
+            draft.restore(base, current);
+            draft.views_to_close.clone_from(&savepoint.views_to_close);
         }
         if let Some((_, lasting)) = &mut transaction.settings {
             (self.settings, *lasting) = (savepoint.settings.clone(), savepoint.lasting_settings.clone());

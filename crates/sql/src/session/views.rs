@@ -80,6 +80,10 @@ impl Session {
         self.lease_gates(views, &[Gate::Outer], Mode::Exclusive, self.patience()).await
     }
 
+    pub fn is_changing_all(&self, views: &[Oid]) -> bool {
+        views.iter().all(|&view| self.txn.holds(store::TABLE.id, &Gate::Outer.of(view), Mode::Exclusive))
+    }
+
     /// Call before a transaction that has changed `views` reads rows or commits. It waits for those that have passed it.
     pub async fn close_views(&mut self, views: &[Oid]) -> Result<()> {
         self.lease_gates(views, &[Gate::Inner], Mode::Exclusive, self.patience()).await

@@ -32,8 +32,14 @@ type Named = Option<Vec<String>>;
 
 fn privileges(names: &Named, possible: &[Privilege]) -> Result<Vec<Privilege>> {
     let Some(names) = names else { return Ok(possible.into()) };
+    // A table's other privileges are held only together, as from `ALL`. Dumps before version 17 lack the last.
+    let others = ["references", "trigger", "maintain"];
+    let has_others =
+        possible == OF_RELATIONS && others[..2].iter().all(|other| names.iter().any(|name| name == other));
     let is_called = |own: &Privilege, name: &str| {
-        format!("{own:?}").to_lowercase() == name || (*own, name) == (Temporary, "temp")
+        format!("{own:?}").to_lowercase() == name
+            || (*own, name) == (Temporary, "temp")
+            || *own == Usage && has_others && others.contains(&name)
     };
     match names.iter().find(|name| !possible.iter().any(|own| is_called(own, name))) {
         Some(name) => unsupported(format_args!("the privilege {} here", name.to_uppercase())),
