@@ -42,3 +42,11 @@ before has a bare name, and matches by that.
 
 Reading the code found one more: a REPEATABLE READ transaction keeps its catalog, and so kept its rights for as long as it liked. It now
 keeps only the tables and views, and takes roles, privileges and sequences from the latest.
+
+## Suspicions that did not hold
+
+- A view that filters by `current_user` might show a hidden value in an error under joins, grouping or locks. 31 such statements ran over five kinds of view, with and without
+  the fast paths, and none showed it.
+- `lease_use` still returns true for a role's own lease after `REVOKE`. But reads and writes under it fail with `42501`, and it does not prolong the lease, even in an open
+  transaction: a waiting writer got the row after 2.9 s of a term of 3.
+- An archive restore might grant on `public` again. The generated test of definitions revokes there, and compares every right after both kinds of restore.
