@@ -1,13 +1,8 @@
-# index_shows_rows_that_were_given_up
+# An index showed rows that `accept-loss` had given up
 
-**Found by** a model that listed the promises of the manual.
-
-**Showed.** While a lease held up the `REINDEX` of `accept-loss`, a query that read only an index showed a row that had been given up.
-
-**Cause.** Only a tablet's owner knows that it has given up rows. The tablets of its indexes go on serving.
-
-**Fix.** None yet. The map or the indexes' tablets would have to learn of the loss first.
-
-**Cost.** None.
-
-**Test.** `tests/faults/open/index_shows_rows_that_were_given_up.py`.
+- **Found by** a model that read the code and the manual.
+- **Showed:** while `REINDEX` waited for a lease, a query that read only an index returned a lost row.
+- **Cause:** only the tablets that lost rows refused statements.
+- **Fix:** all indexes of such a table get the same mark first, and so do tablets with a commit that will be rolled back. A second run finds those marks, so an interruption no longer skips their `REINDEX`.
+- **Cost:** until `REINDEX`, writes that touch those indexes fail too, also in transactions that are open. Nodes of 0.4.0 do not take the mark, so it waits for `finalize`.
+- **Test:** `tests/faults/fixed/index_shows_rows_that_were_given_up.py`.

@@ -88,7 +88,13 @@ impl Graft {
             }
             new.push(entry);
         }
-        if !restore.is_in_place && (restore.only.is_some() || numbers.iter().any(|(old, new)| old != new)) {
+        let have_moved = numbers.iter().any(|(old, new)| old != new);
+        let mean_others = match (&restore.only, restore.is_in_place) {
+            (None, false) => have_moved,
+            (None, true) => new.iter().any(|entry| numbers.contains_key(&entry.oid())),
+            (Some(_), is_in_place) => !is_in_place || present.version < saved.version,
+        };
+        if mean_others {
             own.iter().filter_map(Entry::table).try_for_each(|table| check_holds_no_numbers(table))?;
         }
 
@@ -131,6 +137,13 @@ impl OneTable {
             return Err(error!(
                 NOT_IN_PREREQUISITE_STATE,
                 "a restore of \"{name}\" had not finished at that moment"
+            ));
+        }
+        // It would come back as a table, which can always be read.
+        if table.materialized.as_ref().is_some_and(|view| !view.is_populated) {
+            return Err(error!(
+                NOT_IN_PREREQUISITE_STATE,
+                "materialized view \"{name}\" had not been populated at that moment"
             ));
         }
         if !(1..=MAX_NAME_BYTES).contains(&new_name.len()) {

@@ -8,6 +8,7 @@ mod backup;
 mod feed;
 mod import;
 mod infinity;
+mod interim;
 mod load;
 mod manifest;
 mod reader;
@@ -16,6 +17,7 @@ mod restore;
 mod rights;
 mod snapshot;
 mod source;
+mod standby;
 mod tokens;
 
 use anyhow::Result;

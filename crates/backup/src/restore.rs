@@ -1,32 +1,33 @@
 //! From files to a cluster.
 //!
 //! One transaction makes the tables, many load them, and a last one gives them their owners. Until then they belong
-//! to a role whose name marks them as [`Role::UNFINISHED`], so that clients cannot use them even if the command is killed.
+//! to a role whose name marks them as [`lg_catalog::Role::UNFINISHED`], so that clients cannot use them even if the command is killed.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
-use lg_catalog::Role;
 use lg_client::{Client, Url};
 use lg_reflect::Script;
 use lg_syntax::ast::{Command, Define, DomainChange, Name, RelationKind, TableChange, TypeChange};
+use lg_types::Timestamp;
 use lg_value::quote_identifier;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::interim::Interim;
 use crate::load::{self, connect};
 use crate::manifest::Manifest;
 use crate::rights::Rights;
 use crate::source::Source;
-use crate::tokens::{self, Tokens};
-use crate::{Summary, cluster_id, definitions};
+use crate::tokens::{self, ADVICE, OR_TRUST_DATES, Tokens};
+use crate::{Summary, cluster_id, definitions, standby};
 
 /// Checks the backup in `dir`, and loads it into a cluster that has none of its relations.
 /// Roles that the cluster already has stay as they are.
 pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let manifest = Arc::new(Manifest::load(dir)?);
     let mut source = Source::find(url).await?;
-    let (mut client, ending) = source.while_it_answers(prepare(url, &manifest, tokens)).await?;
+    let (mut client, interim, ending) = source.while_it_answers(prepare(url, dir, &manifest, tokens)).await?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut interruption = async || {
         tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
@@ -35,7 +36,7 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let committed = source.while_it_answers(async { Ok(client.run("COMMIT").await?) }).await;
     committed.context("the restore failed: if it has left empty tables, drop them before trying again")?;
     let filled = tokio::select! {
-        filled = source.while_it_answers(fill(client, &source, dir, &manifest, &ending)) => filled,
+        filled = source.while_it_answers(fill(client, &source, dir, &manifest, &interim, &ending)) => filled,
         cause = interruption() => Err(cause),
     };
     let whole = manifest.summary();
@@ -44,23 +45,23 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
         Err(cause) => cause,
     };
     let dropped = tokio::select! {
-        dropped = drop_relations(&mut source, &manifest) => dropped,
+        dropped = drop_relations(&mut source, &manifest, &interim) => dropped,
         again = interruption() => Err(again),
     };
     Err(cause.context(match dropped {
         Ok(()) => "the restore failed, and its tables were dropped again",
-        Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again",
+        Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again, if they still fail with 55000",
     }))
-}
-
-/// Another try with the same backup takes it over.
-fn interim_owner(manifest: &Manifest) -> String {
-    format!("{}{}", Role::UNFINISHED, manifest.moment.time())
 }
 
 /// Moves the clock, and creates the roles and relations in a transaction that is still open.
 /// Also returns the statements that must follow the rows.
-async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<(Client, Vec<String>)> {
+async fn prepare(
+    url: &Url,
+    dir: &Path,
+    manifest: &Manifest,
+    tokens: Tokens,
+) -> Result<(Client, Interim, Vec<String>)> {
     let (script, mut client) = (&manifest.script, connect(url).await?);
     client.run(Script::SETTINGS).await?;
     let present = definitions(&mut client).await?;
@@ -70,15 +71,26 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<(Clie
         bail!("the cluster already has \"{name}\": drop it, or restore into a new cluster");
     }
     let in_place = manifest.cluster == Some(cluster_id(&mut client).await?);
-    // Also in the backup's own cluster, which may be on old disks, or have been stood in for by another.
-    tokens::leap(&mut client, manifest.moment, manifest.first, tokens, in_place).await?;
+    if tokens == Tokens::Rise {
+        let proof = standby::rule_out(&mut client, dir, manifest.moment, in_place).await;
+        proof.with_context(|| {
+            format!("a backup cannot know of later tokens, so {ADVICE}. {OR_TRUST_DATES}")
+        })?;
+    }
+    // Also in the backup's own cluster, since a standby may have been restored from a copy.
+    tokens::leap(&mut client, manifest.moment, manifest.first, tokens).await?;
+    if !in_place {
+        standby::note(dir);
+    }
     if !in_place || !manifest.moment.is_remembered(&mut client).await {
         client.run("SELECT leasegrid_forget_aborts()").await?;
     }
+    let now = tokens::raise_clock(&mut client, Timestamp::MIN).await?;
     if manifest.version < 3 {
         client.run("SET leasegrid.restoring = older").await?;
     }
-    let (owner, rights) = (interim_owner(manifest), Rights::new(script, &present, in_place));
+    let (stem, rights) = (Interim::stem(manifest), Rights::new(script, &present, in_place));
+    let owner = format!("{stem}_{:x}", now.since(Timestamp::MIN).as_micros());
     let interim = (owner.clone(), format!("CREATE ROLE {owner}"));
     let new_roles = script
         .roles
@@ -90,13 +102,17 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<(Clie
         Vec::from_iter(script.after_rows.iter().filter_map(|statement| with_owner(statement, &owner)));
     let statements =
         new_roles.map(|(_, create)| create).chain(&creations).chain(rights.with_roles).chain(&marks);
-    begin_with(&mut client, statements).await?;
+    client.run("BEGIN").await?;
+    run_each(&mut client, statements).await?;
+    for (earlier, _) in present.roles.iter().filter(|(name, _)| name.starts_with(&stem)) {
+        client.run(&format!("DROP ROLE {}", quote_identifier(earlier))).await?;
+    }
     set_sequences(&mut client, manifest).await?;
     for statement in rights.left_out {
         eprintln!("The cluster's own roles and rights stay as they are, so this was not run: {statement}");
     }
     ending.extend(rights.after_rows.into_iter().cloned());
-    Ok((client, ending))
+    Ok((client, Interim { role: owner, tables: marks.len() }, ending))
 }
 
 /// The script's first part, and the rules taken out of it. A cast in an index or a generated column would test rows
@@ -153,23 +169,23 @@ async fn set_sequences(client: &mut Client, manifest: &Manifest) -> Result<()> {
 }
 
 /// Through another node, if the one in use is what failed.
-async fn drop_relations(source: &mut Source, manifest: &Manifest) -> Result<()> {
+async fn drop_relations(source: &mut Source, manifest: &Manifest, interim: &Interim) -> Result<()> {
     let mut drops = manifest.script.drops();
-    drops.push(format!("DROP ROLE IF EXISTS {}", interim_owner(manifest)));
+    drops.push(format!("DROP ROLE {}", interim.role));
     let mut client = source.connect().await?;
     client.patience = None;
     // Only so can a database be dropped in a transaction.
     client.run("SET leasegrid.restoring = on").await?;
     source
         .while_it_answers(async {
-            begin_with(&mut client, &drops).await?;
+            interim.begin(&mut client).await?;
+            run_each(&mut client, &drops).await?;
             Ok(client.run("COMMIT").await.map(drop)?)
         })
         .await
 }
 
-async fn begin_with(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
-    client.run("BEGIN").await?;
+async fn run_each(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
     for statement in statements {
         let shown = statement.split(" PASSWORD ").next().unwrap_or_default();
         client.run(statement).await.with_context(|| format!("cannot run {shown}"))?;
@@ -183,10 +199,12 @@ async fn fill(
     source: &Source,
     dir: &Path,
     manifest: &Arc<Manifest>,
+    interim: &Interim,
     ending: &[String],
 ) -> Result<u64> {
     let left_out = load::all_rows(&mut client, source, dir, manifest).await?;
-    begin_with(&mut client, ending.iter().chain([&format!("DROP ROLE {}", interim_owner(manifest))])).await?;
+    interim.begin(&mut client).await?;
+    run_each(&mut client, ending.iter().chain([&format!("DROP ROLE {}", interim.role)])).await?;
     let made = definitions(&mut client).await?.before_rows;
     for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
         eprintln!("This definition could not be read, and fails until you replace it: {statement}");

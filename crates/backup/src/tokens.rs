@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use lg_client::Client;
 use lg_types::{Timestamp, YEAR};
 use lg_value::quote_literal;
@@ -21,6 +21,8 @@ const SECOND: Duration = Duration::from_secs(1);
 
 pub(crate) const ADVICE: &str = "new tokens might be below some that were handed out. Ask the systems that they fence \
      for the highest that they have seen, and give it with --highest-token. Give 0 if tokens fence nothing outside the cluster";
+
+pub(crate) const OR_TRUST_DATES: &str = "Or add --trust-dates, if the dates are right and no cluster's clock has made a long leap since the backup";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Tokens {
@@ -45,6 +47,8 @@ pub(crate) struct Moment {
     /// The same, by the date of the node.
     #[serde(default)]
     taken_on_node: u64,
+    #[serde(default)]
+    era: Option<i64>,
 }
 
 impl Moment {
@@ -52,11 +56,21 @@ impl Moment {
         // A transaction's id is a reading of the clock too. A cluster that cannot commit still needs its backup.
         let reading = match client.run("SET statement_timeout = '5s'; SELECT txid_current()").await {
             Ok(id) => id,
-            Err(_) => client.run("SELECT leasegrid_clock(0)").await?,
+            Err(_) => client.run("SELECT leasegrid_clock(1)").await?,
         };
         let clock = reading.only_row()?.get(0)?;
         let [taken, taken_on_node] = dates(client).await?;
-        Ok(Moment { clock, taken, taken_on_node })
+        Ok(Moment { clock, taken, taken_on_node, era: era(client).await })
+    }
+
+    /// A cluster that has been down may be on old disks, or another may have stood in for it. One that has not has
+    /// been issuing tokens all along, and a restore leaves those in order.
+    pub async fn check_is_unbroken_since(self, client: &mut Client) -> Result<()> {
+        ensure!(
+            self.era.is_some() && self.era == era(client).await,
+            "the cluster may have been down since the backup, while another stood in for it"
+        );
+        Ok(())
     }
 
     /// Whether the cluster has no false record of what came before this. NULL says that it has forgotten all that.
@@ -114,8 +128,13 @@ impl Moment {
 impl From<lg_archive::Mark> for Moment {
     fn from(mark: lg_archive::Mark) -> Moment {
         let taken = Duration::from_micros(mark.date.max(0) as u64).as_secs();
-        Moment { clock: mark.at.0 as i64, taken, taken_on_node: taken }
+        Moment { clock: mark.at.0 as i64, taken, taken_on_node: taken, era: None }
     }
+}
+
+/// A node of 0.4.0 cannot say.
+async fn era(client: &mut Client) -> Option<i64> {
+    client.run("SELECT leasegrid_era()").await.ok()?.only_row().ok()?.get(0).ok()
 }
 
 fn believed(date: u64) -> Option<Timestamp> {
@@ -128,13 +147,8 @@ pub(crate) async fn leap(
     own: Moment,
     first: Option<Moment>,
     tokens: Tokens,
-    is_in_place: bool,
 ) -> Result<()> {
     let highest = match tokens {
-        Tokens::Rise if !is_in_place || raise_clock(client, Timestamp::MIN).await? < own.time() => bail!(
-            "a backup cannot know of later tokens, so {ADVICE}. Or add --trust-dates, if the dates are right \
-             and the old cluster's clock has made no long leap since the backup"
-        ),
         Tokens::Rise | Tokens::RiseByDates => None,
         Tokens::RiseAbove(highest) => Some(Timestamp(highest)),
         Tokens::Restart => return Ok(()),
@@ -171,6 +185,8 @@ pub(crate) async fn forget_first(client: &mut Client) -> Result<()> {
 
 /// Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
 pub(crate) async fn raise_clock(client: &mut Client, floor: Timestamp) -> Result<Timestamp> {
+    // With 0 it would wait for every tablet.
+    let floor = floor.max(Timestamp(1));
     let raise = format!("SET leasegrid.restoring = on; SELECT leasegrid_clock({floor})");
     Ok(Timestamp(client.run(&raise).await?.only_row()?.get(0)?))
 }
@@ -243,7 +259,12 @@ mod tests {
     /// Of a backup that was taken `later` than the first, on a cluster that ran throughout.
     fn moment(later: Duration) -> Moment {
         let taken = TAKEN + later.as_secs();
-        Moment { clock: Timestamp::MIN.plus(30 * YEAR + later).0 as i64, taken, taken_on_node: taken }
+        Moment {
+            clock: Timestamp::MIN.plus(30 * YEAR + later).0 as i64,
+            taken,
+            taken_on_node: taken,
+            era: None,
+        }
     }
 
     fn lead_by_dates([taken, taken_on_node]: [u64; 2], today: [u64; 2]) -> Duration {
@@ -302,7 +323,7 @@ mod tests {
 
     #[test]
     fn a_backup_without_dates_is_as_old_as_its_clock() {
-        let own = Moment { clock: believed(TAKEN).unwrap().0 as i64, taken: 0, taken_on_node: 0 };
+        let own = Moment { clock: believed(TAKEN).unwrap().0 as i64, taken: 0, taken_on_node: 0, era: None };
         assert_eq!(floor(own, None, [TAKEN + DAY.as_secs(); 2], None).unwrap().since(own.time()), lead(DAY));
     }
 

@@ -2,22 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lg_catalog::ADMIN;
 use lg_txn::{Gateway, Locking};
-use lg_types::{Error, Key, Mode, Result, Span, Timestamp, Token, error};
+use lg_types::cluster::ArchiveNote;
+use lg_types::{Error, Key, Mode, Result, Span, Timestamp};
 use lg_value::{Row, Value};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::rows::{self, DEFINITION, Section, TABLE};
 
 /// No token is further than this ahead of what is archived. So a restore can pass them all, without any date.
 pub const TOKEN_LEAD: Duration = Duration::from_secs(30 * DAY.as_secs());
-const DAY: Duration = Duration::from_secs(24 * 3600);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// `status` tells of an archive that is further behind than this.
 const USUAL_LAG: Duration = Duration::from_secs(10);
@@ -40,7 +39,7 @@ pub struct Archiving {
     pub noted: BTreeSet<Timestamp>,
 }
 
-fn key() -> Key {
+pub fn key() -> Key {
     rows::key_of(Section::Commits, NAME)
 }
 
@@ -48,6 +47,12 @@ fn decode(row: Option<&Row>) -> Result<Option<Archiving>> {
     match row.map(|row| row.get(DEFINITION)).transpose()?.flatten() {
         Some(Value::Bytes(bytes)) => postcard::from_bytes(&bytes).map(Some).map_err(Error::internal),
         _ => Ok(None),
+    }
+}
+
+impl From<ArchiveNote> for Archiving {
+    fn from(ArchiveNote { id, retention, archived, .. }: ArchiveNote) -> Archiving {
+        Archiving { archive: id, retention, archived, noted: BTreeSet::new() }
     }
 }
 
@@ -65,10 +70,13 @@ impl Archiving {
         let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::Forever);
         let found = txn.lock(TABLE, vec![Span::Key(key())], locking).await?.rows;
         let new = change(decode(found.first().map(|(_, row)| row))?)?;
-        let bytes = new.as_ref().map(postcard::to_allocvec).transpose().map_err(Error::internal)?;
-        let row = bytes.map(|bytes| rows::row(Section::Commits, NAME, Value::Bytes(bytes), Value::Null).1);
-        txn.write(TABLE.id, key(), row)?;
+        txn.write(TABLE.id, key(), new.as_ref().map(Archiving::row).transpose()?)?;
         txn.commit().await
+    }
+
+    pub(crate) fn row(&self) -> Result<Row> {
+        let bytes = postcard::to_allocvec(self).map_err(Error::internal)?;
+        Ok(rows::row(Section::Commits, NAME, Value::Bytes(bytes), Value::Null).1)
     }
 
     pub fn noting(mut self, at: Timestamp) -> Archiving {
@@ -95,42 +103,5 @@ impl Archiving {
     pub async fn note(gateway: &Arc<Gateway>) -> Option<String> {
         let lag = Archiving::lag(gateway).await.filter(|lag| *lag > USUAL_LAG)?;
         Some(format!("the archive lags {} s behind: is `leasegrid archive follow` running?", lag.as_secs()))
-    }
-}
-
-/// The highest token that this node may show without reading the row again.
-pub struct TokenLimit {
-    gateway: Arc<Gateway>,
-    limit: AtomicU64,
-}
-
-impl TokenLimit {
-    pub fn start(gateway: Arc<Gateway>) -> Arc<TokenLimit> {
-        let limit = Arc::new(TokenLimit { gateway, limit: AtomicU64::new(0) });
-        let own = limit.clone();
-        // So that the first acquire need not wait for the catalog.
-        tokio::spawn(async move {
-            while own.renew().await.is_err() {
-                sleep(PATIENCE).await;
-            }
-        });
-        limit
-    }
-
-    pub async fn check(&self, tokens: &[Token]) -> Result<()> {
-        let are_within = || tokens.iter().all(|token| token.0 <= self.limit.load(Relaxed));
-        if are_within() || Box::pin(self.renew()).await.map(|()| are_within())? {
-            return Ok(());
-        }
-        Err(error!(LIMIT_EXCEEDED, "the archive is so far behind that a restore could not pass new tokens")
-            .with_detail("Run `leasegrid archive follow`, or `leasegrid archive stop`."))
-    }
-
-    async fn renew(&self) -> Result<()> {
-        // An archive that begins later does not begin as early as this.
-        let yesterday = self.gateway.host.clock.now().minus(DAY);
-        let archived = Archiving::read(&self.gateway).await?.map_or(yesterday, |own| own.archived);
-        self.limit.fetch_max(archived.plus(TOKEN_LEAD).0, Relaxed);
-        Ok(())
     }
 }

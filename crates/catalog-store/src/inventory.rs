@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{ADMIN, Catalog, Sequence};
+use lg_catalog::{ADMIN, Access, Catalog, Entry, Role, Sequence};
 use lg_txn::{Locking, Reading, Table, Wait};
 use lg_types::cluster::{Control, ControlUnavailable};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::Row;
 
+use crate::archiving::{self, Archiving};
 use crate::changes::{is_forfeited, is_note};
-use crate::format::{encode, format_of};
+use crate::format::{encode, entry_key, entry_row, format_of};
 use crate::intents::{Missed, described_by};
 use crate::rows::{self, Definitions, Section, version_of};
 use crate::{Spare, Store};
@@ -28,6 +29,8 @@ pub struct Storage {
     pub id: TableId,
     pub name: String,
     pub is_index: bool,
+    /// Its own id, or that of the table whose index it is.
+    pub table: TableId,
     /// The process id of the session whose temporary table it is.
     pub session: Option<u32>,
 }
@@ -81,6 +84,19 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         Ok(rows)
     }
 
+    /// The entries that have come from the spare copy, though they were changed after it was made.
+    async fn outdated<'a>(&self, catalog: &'a Catalog) -> Result<Vec<&'a Entry>> {
+        let copied = version_of(&self.spare.latest().await?.unwrap_or_default())?;
+        let mut keys = BTreeSet::new();
+        for (key, ..) in self.spare.intents.since(copied).await?.keys.iter().filter_map(described_by) {
+            if catalog.version == copied || self.may_be_lost(&key).await? {
+                keys.insert(key);
+            }
+        }
+        let stored = catalog.entries().filter(|entry| entry.role().is_none_or(|role| role.name != ADMIN));
+        Ok(stored.filter(|entry| keys.contains(&entry_key(entry.oid()))).collect())
+    }
+
     /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
     pub async fn restore_catalog(&self) -> Result<Vec<String>> {
         let (mut txn, mut tasks) = (self.store.gateway.session(ADMIN), Vec::new());
@@ -98,6 +114,17 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         let left = Definitions::from_iter(left.all().await?);
         let mut rows = self.definitions(&left).await?;
         let catalog = self.store.decode(rows.clone()).await?;
+        for entry in self.outdated(&catalog).await? {
+            let (closed, what) = without_rights(entry);
+            if entry_row(&closed)? != entry_row(entry)? {
+                rows.extend([entry_row(&closed)?]);
+                tasks.push(format!(
+                    "{} {:?} has lost {what}, since some may have been revoked",
+                    entry.kind(),
+                    entry.name()
+                ));
+            }
+        }
         for sequence in catalog.sequences() {
             let spent = spent_counter(sequence);
             if left.contains_key(&spent[0].0) || !self.may_be_lost(&spent[0].0).await? {
@@ -129,6 +156,13 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         rows::differences(&left, rows)
             .into_iter()
             .try_for_each(|(key, row)| txn.write(rows::TABLE.id, key, row))?;
+        // The archive goes on counting on its bound.
+        if let Some(note) = self.control.map().timeline.archive.clone()
+            && self.may_be_lost(&archiving::key()).await?
+        {
+            txn.write(rows::TABLE.id, archiving::key(), Some(Archiving::from(note).row()?))?;
+            tasks.push("the archive needs a new backup, which `archive follow` takes".into());
+        }
         txn.set_layout(rows::TABLE.id, rows::layout());
         txn.commit().await?;
         Ok(tasks)
@@ -167,6 +201,21 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
     }
 }
 
+/// With words for what it lacks.
+fn without_rights(entry: &Entry) -> (Entry, &'static str) {
+    match entry.role() {
+        Some(role) => {
+            let (superuser, creates_databases, verifier, member_of) = Default::default();
+            let role = Role { superuser, creates_databases, verifier, member_of, ..Role::clone(role) };
+            (role.into(), "its password, powers and memberships")
+        }
+        None => {
+            let owner = entry.access().map_or(ADMIN, |access| &access.owner);
+            (entry.with_access(Access::owned_by(owner)), "its grants")
+        }
+    }
+}
+
 /// The rows of a counter that has given out its last value. From any other place it might give one again.
 fn spent_counter(sequence: &Sequence) -> [(Key, Row); 2] {
     let last = if sequence.increment > 0 { sequence.max } else { sequence.min };
@@ -181,12 +230,19 @@ fn storage(catalog: &Catalog) -> Vec<Storage> {
     let mut all = Vec::new();
     for table in catalog.tables() {
         let session = catalog.schema_numbered(table.name.schema).and_then(|own| Some(own.session?.0));
-        all.push(Storage { id: table.id, name: catalog.label(&table.name), is_index: false, session });
+        all.push(Storage {
+            id: table.id,
+            name: catalog.label(&table.name),
+            is_index: false,
+            table: table.id,
+            session,
+        });
         let indexes = table.indexes.iter();
         all.extend(indexes.map(|index| Storage {
             id: index.id,
             name: catalog.label(&table.name.sibling(&index.name)),
             is_index: true,
+            table: table.id,
             session,
         }));
     }

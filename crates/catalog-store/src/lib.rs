@@ -13,9 +13,10 @@ mod older;
 mod rows;
 mod spare;
 mod store;
+mod token_limit;
 mod trust;
 
-pub use archiving::{Archiving, TOKEN_LEAD, TokenLimit};
+pub use archiving::{Archiving, TOKEN_LEAD};
 pub use changes::{check_size, read_version, save};
 pub use inventory::{Inventory, SpareCopy, Storage};
 pub use older::Upgrade;
@@ -25,4 +26,5 @@ pub use rows::{
 };
 pub use spare::Spare;
 pub use store::{Known, Store, bar_trust};
+pub use token_limit::TokenLimit;
 pub use trust::TRUST;

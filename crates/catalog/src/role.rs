@@ -74,6 +74,16 @@ impl Access {
         Access { owner: owner.into(), grants: BTreeMap::new() }
     }
 
+    pub fn check_is_restored(&self, relation: &FullName) -> Result<()> {
+        if self.owner.starts_with(Role::UNFINISHED) {
+            return Err(error!(NOT_IN_PREREQUISITE_STATE, "the restore of \"{relation}\" has not finished")
+                .with_detail(
+                    "If `leasegrid restore` no longer runs, drop what it has made and run it again.",
+                ));
+        }
+        Ok(())
+    }
+
     pub fn grants(&self) -> impl Iterator<Item = (&str, &BTreeSet<Privilege>)> {
         self.grants.iter().map(|(grantee, held)| (&**grantee, held)).filter(|(grantee, _)| *grantee != WAIVED)
     }
@@ -215,11 +225,8 @@ impl Catalog {
     pub fn check_relation(&self, role: &str, relation: &FullName, privilege: Privilege) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
         // Only backups and restores span all databases.
-        if access.owner.starts_with(Role::UNFINISHED) && self.search.database.is_some() {
-            return Err(error!(NOT_IN_PREREQUISITE_STATE, "the restore of \"{relation}\" has not finished")
-                .with_detail(
-                    "If `leasegrid restore` no longer runs, drop what it has made and run it again.",
-                ));
+        if self.search.database.is_some() {
+            access.check_is_restored(relation)?;
         }
         match self.allows(role, access, privilege) {
             true => Ok(()),

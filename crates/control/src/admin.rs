@@ -10,10 +10,10 @@ use std::time::Duration;
 use lg_mux::Lane;
 use lg_shard::coding::PARITY;
 use lg_types::cluster::{
-    ClusterMap, Control, ControlUnavailable, LogRef, Loss, LossKind, NodePlan, NodeState, TabletInfo,
-    TabletReport, Wish,
+    ClusterMap, Command, Control, ControlUnavailable, LogRef, Loss, LossKind, NodePlan, NodeState,
+    TabletInfo, TabletReport, Wish,
 };
-use lg_types::{NodeId, list};
+use lg_types::{NodeId, Timestamp, list};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::plane::ASK_TIMEOUT;
@@ -188,17 +188,26 @@ impl Plane {
         self.administer(Request::WriteOff(nodes)).await
     }
 
+    /// Where the time of a tablet that has lost its log, and so its own ceiling, must go on from. The map's ceiling
+    /// bounds the tokens that clients have seen, and the slack is for all else.
+    pub async fn pass_lost_tokens(&self) -> Result<Timestamp, AdminError> {
+        let latest = self.survey(Recency::SinceAsked).await?.latest.ok_or(AdminError::Unavailable)?;
+        self.refresh().await?;
+        let ceiling = self.map().timeline.ceiling;
+        let above = latest.plus(CLOCK_SLACK).max(ceiling.unwrap_or_default());
+        if ceiling.is_some() {
+            self.propose(Command::Skip(latest..above)).await?;
+        }
+        Ok(above)
+    }
+
     /// Asks the owners to give up these, each only if it still has exactly that loss and awaits no node.
-    pub async fn forfeit(&self, losses: &[Loss]) -> Result<(), AdminError> {
-        // A lost log takes its ceiling with it. Whoever was handed one of its tokens has a clock above that token.
-        let above =
-            self.survey(Recency::SinceAsked).await?.latest.ok_or(AdminError::Unavailable)?.plus(CLOCK_SLACK);
+    pub fn forfeit(&self, losses: &[Loss], above: Timestamp) {
         for tablet in self.map().tablets() {
             if let Some(loss) = losses.iter().find(|loss| loss.tablet == tablet.id) {
                 self.wish(tablet.owner.node, Wish::Forfeit(loss.clone(), above));
             }
         }
-        Ok(())
     }
 
     pub(crate) async fn administer(&self, request: Request) -> Result<(), AdminError> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use lg_types::cluster::{ClusterMap, Era, NodeInfo, Placement, PlacementEdit, TabletInfo};
+use lg_types::cluster::{ClusterMap, Era, NodeInfo, Placement, PlacementEdit, TabletInfo, Timeline};
 use lg_types::release::{Release, Version};
 use lg_types::{ClusterId, Epoch, Key, NodeId, TableId, TabletId};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,7 @@ pub enum Edit {
     Activate(Version),
     Zone(NodeId, Option<String>),
     Placement(PlacementEdit),
+    Timeline(Arc<Timeline>),
 }
 
 /// What [`Edit::Map`] held before version 4.
@@ -63,6 +64,8 @@ struct MapOfVersion3 {
     zones: OrdMap<NodeId, String>,
     #[serde(skip)]
     placement: Placement,
+    #[serde(skip)]
+    timeline: Arc<Timeline>,
 }
 
 /// Brings a whole map that was encoded in an earlier `version` up to date.
@@ -167,6 +170,7 @@ impl Edit {
             Edit::Zone(node, Some(zone)) => drop(map.zones.insert(*node, zone.clone())),
             Edit::Zone(node, None) => drop(map.zones.remove(node)),
             Edit::Placement(edit) => map.placement.apply(edit),
+            Edit::Timeline(timeline) => map.timeline = timeline.clone(),
         }
     }
 }
@@ -184,6 +188,18 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_map_has_a_timeline_only_from_its_version_on() {
+        let mut timeline = Timeline::default();
+        timeline.keep_ceiling_above(lg_types::Timestamp::MIN);
+        let old =
+            ClusterMap { active: Timeline::SINCE - 1, timeline: timeline.into(), ..ClusterMap::default() };
+        assert_eq!(encode(&old)[..], [0, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0]);
+        let read = |map: &ClusterMap| postcard::from_bytes::<(ClusterMap, u8)>(&encode(&(map, 7u8))).unwrap();
+        let new = ClusterMap { active: Timeline::SINCE, ..old.clone() };
+        assert_eq!((read(&old).1, read(&new).1, read(&new).0.timeline), (7, 7, new.timeline));
+    }
 
     #[test]
     fn a_whole_map_in_a_delta_of_version_3_is_read_and_written_as_it_was() {

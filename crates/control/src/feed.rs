@@ -279,6 +279,7 @@ impl Feed {
             }
         }
         *self.seen.lock() = Mark::of(&map);
+        self.host.set_timeline(map.timeline.clone());
         self.map.send_replace(Arc::new(map));
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lg_types::cluster::{
-    ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, PlacementEdit, TabletInfo,
+    ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, PlacementEdit, TabletInfo, Timeline,
 };
 use lg_types::release::{Release, Version};
 use lg_types::{BootId, Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
@@ -105,6 +105,13 @@ impl Planner {
                 let owner = wanted.map(|node| node.member()).or_else(|| self.successor(&tablet));
                 self.assign(owner.unwrap_or(tablet.owner), tablet);
             }
+            Command::Skip(leap) => {
+                let skipped = self.change_timeline(|timeline| timeline.skip(leap));
+                for (node, until) in self.map.placement.maintenance.clone() {
+                    self.place(PlacementEdit::Maintenance(node, Some(until.plus(skipped))));
+                }
+            }
+            Command::Archive(note) => self.change_timeline(|timeline| timeline.archive = note),
             Command::Recut { old, cuts, new, .. } => drop(self.recut(&old, &cuts, new)),
         }
     }
@@ -212,6 +219,15 @@ impl Planner {
         if version > self.map.active {
             self.edit(Edit::Activate(version));
         }
+    }
+
+    pub fn change_timeline<T>(&mut self, change: impl FnOnce(&mut Timeline) -> T) -> T {
+        let mut timeline = Timeline::clone(&self.map.timeline);
+        let outcome = change(&mut timeline);
+        if self.map.active >= Timeline::SINCE && timeline != *self.map.timeline {
+            self.edit(Edit::Timeline(Arc::new(timeline)));
+        }
+        outcome
     }
 
     pub fn place(&mut self, edit: PlacementEdit) {

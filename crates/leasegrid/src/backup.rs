@@ -32,9 +32,6 @@ pub struct RestoreArgs {
     backup: BackupArgs,
     #[command(flatten)]
     tokens: TokenArgs,
-    /// Have new tokens pass those issued after the backup by its age. See docs/backup.md for when that is safe
-    #[arg(long, conflicts_with_all = ["restart_tokens", "highest_token"])]
-    trust_dates: bool,
 }
 
 #[derive(clap::Args)]
@@ -45,6 +42,9 @@ pub struct TokenArgs {
     /// The highest token that was handed out, also after the backup. New ones pass it, whatever the dates say
     #[arg(long, value_name = "TOKEN", conflicts_with = "restart_tokens")]
     highest_token: Option<u64>,
+    /// Have new tokens pass those issued after the backup by its age. See docs/backup.md for when that is safe
+    #[arg(long, conflicts_with_all = ["restart_tokens", "highest_token"])]
+    trust_dates: bool,
 }
 
 impl BackupArgs {
@@ -61,6 +61,8 @@ impl TokenArgs {
     pub fn choice(&self) -> Tokens {
         if self.restart_tokens {
             Tokens::Restart
+        } else if self.trust_dates {
+            Tokens::RiseByDates
         } else {
             self.highest_token.map_or(Tokens::Rise, Tokens::RiseAbove)
         }
@@ -90,10 +92,9 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn restore(RestoreArgs { backup, tokens, trust_dates }: RestoreArgs) -> Result<()> {
+pub async fn restore(RestoreArgs { backup, tokens }: RestoreArgs) -> Result<()> {
     let dir = backup.directory()?;
-    let tokens = if trust_dates { Tokens::RiseByDates } else { tokens.choice() };
-    let summary = lg_backup::restore(&backup.target.url().await?, dir, tokens).await?;
+    let summary = lg_backup::restore(&backup.target.url().await?, dir, tokens.choice()).await?;
     say(format!("Restored {summary}."))?;
     ensure!(
         summary.left_out == 0,

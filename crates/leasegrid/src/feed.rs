@@ -36,7 +36,7 @@ pub struct FeedArgs {
     /// Go on from the cursor in this file, if it exists, and save each one there once its lines are on disk, or read from the pipe
     #[arg(long, value_name = "FILE", conflicts_with = "cursor")]
     cursor_file: Option<PathBuf>,
-    /// Stop once the feed has caught up
+    /// Stop once the feed has all that was committed before it began
     #[arg(long)]
     once: bool,
 }
@@ -46,6 +46,8 @@ pub struct FeedArgs {
 struct Mark {
     cursor: String,
     caught_up: bool,
+    resolved: Option<String>,
+    latest: Option<String>,
 }
 
 pub async fn feed(mut args: FeedArgs) -> Result<()> {
@@ -86,10 +88,11 @@ async fn follow(
         Some(source) => source,
         None => source.insert(Source::of_any_role(url).await?),
     };
-    let mut client = source.connect().await?;
+    let (mut client, mut goal) = (source.connect().await?, None);
     loop {
         let page = source.while_it_answers(next_page(&mut client, args)).await?;
-        let Mark { cursor, caught_up } = serde_json::from_str(page.rsplit('\n').next().unwrap_or_default())?;
+        let Mark { cursor, caught_up, resolved, latest } =
+            serde_json::from_str(page.rsplit('\n').next().unwrap_or_default())?;
         writeln!(std::io::stdout(), "{page}").context("cannot print the feed")?;
         if let Some(path) = &args.cursor_file {
             await_delivery().await.context("cannot print the feed")?;
@@ -98,7 +101,10 @@ async fn follow(
         // The tables may be renamed from now on.
         (args.tables, args.cursor, *last_page) = (Vec::new(), Some(cursor), Instant::now());
         source.note_progress();
-        if args.once && caught_up {
+        // Writers that fill a page in each round would keep it from ever catching up.
+        let [resolved, latest] = [resolved, latest].map(|time| time?.parse::<u64>().ok());
+        goal = goal.or(latest);
+        if args.once && (caught_up || goal.is_some() && resolved >= goal) {
             return Ok(());
         }
     }

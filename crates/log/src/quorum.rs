@@ -7,8 +7,8 @@
 //! One whole copy is enough to keep a record. With fewer than four it is kept only if the stores that lack it may have
 //! forgotten it, and even then is *doubtful*: its few holders may have missed the fence for which the others refused it.
 //!
-//! More than two of the restarted stores may have old disks. That is past the promise, so no store that is down is awaited
-//! for it. One that is up is, since it may be the only one that knows.
+//! More than two of the restarted stores may have old disks. That is past the promise, so a store that is down is awaited
+//! only if they are known to be copies. One that is up always is, since it may be the only one that knows.
 //!
 //! A store that has lost its disk seals nothing, since the run that the log names may live on elsewhere. So it counts only
 //! once there is nobody left to wait for. `backing` covers that case, and a store that runs on a copy of its disk.
@@ -78,8 +78,14 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)], trios: Trios) -> Result<As
                 | Witness::Sealed(Holding { standing: Standing::Lost, .. })
         )
     });
-    let restarted =
-        nodes(|witness| matches!(witness, Witness::Sealed(Holding { standing: Standing::Restarted, .. })));
+    let copied =
+        nodes(|witness| matches!(witness, Witness::Sealed(Holding { standing: Standing::Copied, .. })));
+    if !silent.is_empty() && !copied.is_empty() && silent.len() + lost.len() + copied.len() >= SHARDS {
+        return Err(Delay::Awaiting(silent));
+    }
+    let restarted = nodes(|witness| {
+        matches!(witness, Witness::Sealed(Holding { standing: Standing::Restarted | Standing::Copied, .. }))
+    });
     let unsure = Unsure {
         tolerated: silent.len() + lost.len() + restarted.len().min(TOLERATED.saturating_sub(lost.len())),
         at_worst: silent.len() + lost.len() + restarted.len(),
@@ -169,7 +175,7 @@ mod tests {
     use super::*;
 
     /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `e` expected, `x` removed,
-    /// or its standing (`i`, `r`, `l`), followed by the position of record 2 that it holds, if any.
+    /// or its standing (`i`, `r`, `c`, `l`), followed by the position of record 2 that it holds, if any.
     fn recover(stores: &str) -> Result<usize, Delay> {
         recover_with(0, stores)
     }
@@ -194,6 +200,7 @@ mod tests {
                 "e" => Witness::Expected,
                 "x" => Witness::Removed,
                 "i" => sealed(Standing::Intact),
+                "c" => sealed(Standing::Copied),
                 "r" => sealed(Standing::Restarted),
                 _ => sealed(Standing::Lost),
             };
@@ -235,6 +242,15 @@ mod tests {
         assert_eq!(recover("r0 r1 r2 r r r r r"), Ok(1));
         assert_eq!(recover("r0 r1 r2 r r ? r r"), Err(Delay::Awaiting(nodes([5]))));
         assert_eq!(recover("r0 r1 r2 r r x r r"), Ok(1));
+    }
+
+    #[test]
+    fn copies_cannot_speak_for_silent_stores_if_together_they_are_six() {
+        assert_eq!(recover("c c c c r r ? ?"), Err(Delay::Awaiting(nodes([6, 7]))));
+        assert_eq!(recover("c c c c l r r ?"), Err(Delay::Awaiting(nodes([7]))));
+        for stores in ["c c c r r r ? ?", "c c c c c c c c", "c c c c r r x x"] {
+            assert_eq!(recover(stores), Ok(1));
+        }
     }
 
     #[test]

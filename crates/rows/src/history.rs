@@ -178,8 +178,8 @@ impl Rows {
 
     /// Whether its history has ended, and all of it has expired.
     pub fn has_spent_history(&self) -> bool {
-        let expiry = self.history().and_then(|history| Some(history.ended?.plus(history.retention)));
-        expiry.is_some_and(|expiry| expiry < self.storage.host.clock.now())
+        self.history()
+            .is_some_and(|own| own.ended.is_some_and(|end| self.storage.host.age(end) > own.retention))
     }
 
     /// Keeps changes for so long, or not at all. A new history starts after `since`, and no later write may have been put.

@@ -10,6 +10,7 @@
 //! - `store` joins them to the network and the [`Disk`].
 
 pub mod coding;
+mod copied;
 pub mod disk;
 mod fence;
 mod journal;

@@ -216,6 +216,12 @@ pub enum Standing {
     Restarted,
     /// Nothing: the disk was wiped or damaged.
     Lost,
+    /// As [`Standing::Restarted`], but its files are known to have been copied since.
+    Copied,
+}
+
+impl Standing {
+    pub const COPIED_SINCE: lg_types::release::Version = 5;
 }
 
 impl Call for Appends {

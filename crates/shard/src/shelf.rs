@@ -48,6 +48,8 @@ pub(crate) struct Shelf {
     boots: Vec<BootId>,
     /// Runs that it no longer answers for. They still show whose disk this is.
     disowned: Vec<BootId>,
+    /// Runs whose writes it has only as a copy.
+    pub copied: Vec<BootId>,
     boots_frame: u64,
     has_pruned_boots: bool,
     tablets: HashMap<TabletId, Tablet>,
@@ -80,6 +82,7 @@ impl Shelf {
             boot,
             boots: Vec::new(),
             disowned: Vec::new(),
+            copied: Vec::new(),
             boots_frame: 0,
             has_pruned_boots: false,
             tablets: HashMap::default(),
@@ -175,6 +178,7 @@ impl Shelf {
     pub fn seal(&mut self, seal: &Seal, map: &ClusterMap) -> Option<Page> {
         let (boot, standing) = match self.boots.iter().position(|&boot| boot == seal.boot) {
             Some(0) => (self.boot, Standing::Intact),
+            Some(_) if self.copied.contains(&seal.boot) => (self.boot, Standing::Copied),
             Some(_) => (self.boot, Standing::Restarted),
             None => (self.boot, Standing::Lost),
         };

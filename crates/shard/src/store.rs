@@ -22,10 +22,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::Disk;
+use crate::copied::copied_runs;
 use crate::disk::BLOCK;
 use crate::journal::{Frame, Queue};
 use crate::open::OpenLogs;
-use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, Vet, unpack};
+use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Standing, Unable, Verdict, Vet, unpack};
 use crate::ring::{Ring, Spares};
 use crate::scrub::{SCRUB_REST, Scrubber};
 use crate::shelf::Shelf;
@@ -155,6 +156,8 @@ impl Store {
             shared.acknowledge(frame.number, frame.oldest);
             first = None;
         }
+        let copied = copied_runs(&*scrubber.disk, self.boots().split_off(1)).await;
+        shared.state.lock().shelf.copied = copied;
 
         let store = shared.clone();
         net.serve::<Appends>(move |_, request, responder| store.receive(request, responder));
@@ -164,12 +167,17 @@ impl Store {
         net.serve::<Seal>(move |_, seal, responder| {
             let (store, host) = (store.clone(), host.clone());
             tokio::spawn(async move {
-                let page = {
+                let mut page = {
                     let shelf = &mut store.state().await.shelf;
                     // Should the log be lost with its ceiling, tokens go on above all clocks.
                     let _ = host.clock.hear(Timestamp(shelf.highest_token(seal.log.tablet).0));
                     shelf.seal(&seal, &store.map.borrow())
                 };
+                if let Some(page) = page.as_mut().filter(|page| page.standing == Standing::Copied)
+                    && host.active_version() < Standing::COPIED_SINCE
+                {
+                    page.standing = Standing::Restarted;
+                }
                 responder.reply(&page);
             });
         });

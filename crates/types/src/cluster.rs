@@ -2,8 +2,10 @@
 //!
 //! Every node caches the map, and a cached map may be stale: safety never rests on it.
 
+mod encoding;
 mod log_ref;
 mod placement;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +18,7 @@ pub use self::log_ref::{LARGEST_GROUP, LogRef, TRIO, Trios, ZONE_SHARDS};
 pub use self::placement::{
     Company, Holdings, Level, Levels, Offer, Permit, Placement, PlacementEdit, Sets, Sites,
 };
+pub use self::timeline::{ArchiveNote, Timeline};
 use crate::release::{Release, Version};
 use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp, Unchecked};
 
@@ -23,6 +26,7 @@ use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, 
 pub const MIN_NODES: usize = 6;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterMap {
     pub version: u64,
     pub nodes: OrdMap<NodeId, Arc<NodeInfo>>,
@@ -45,6 +49,9 @@ pub struct ClusterMap {
     /// The failure domain above the machine, of each node that names one. It changes only with the node's entry.
     pub zones: OrdMap<NodeId, String>,
     pub placement: Placement,
+    /// `encoding` writes it.
+    #[serde(skip)]
+    pub timeline: Arc<Timeline>,
 }
 
 /// The versions of the map from one cold start to the next.
@@ -160,6 +167,9 @@ pub enum Command {
         cuts: Vec<Key>,
         new: Vec<Heir>,
     },
+    /// Notes a long leap before any clock makes it. Like the next, it needs [`Timeline::SINCE`].
+    Skip(std::ops::Range<Timestamp>),
+    Archive(Option<ArchiveNote>),
 }
 
 /// What control would like an owner to do with its tablets. The owner may decline.
@@ -171,6 +181,7 @@ pub enum Wish {
     /// Not to split these for load, which will have moved on before that could help.
     Keep(Vec<TabletId>),
     /// To give up this loss, if it is still just that, and to issue no more tokens at or below this time.
+    /// With [`LossKind::Forfeited`], only to refuse statements as if it had.
     Forfeit(Loss, Timestamp),
 }
 

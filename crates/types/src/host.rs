@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+use crate::cluster::Timeline;
 use crate::release::{Release, Version, Versions};
-use crate::{BootId, Clock, Meters, NodeId, WallClock};
+use crate::{BootId, Clock, Meters, NodeId, Timestamp, WallClock};
 
 pub struct Host {
     pub node: NodeId,
@@ -24,6 +25,7 @@ pub struct Host {
     pub release: Release,
     /// Zero until a disk or a map has named one.
     active: AtomicU8,
+    timeline: Mutex<Arc<Timeline>>,
     rng: Mutex<fastrand::Rng>,
     simulated: bool,
 }
@@ -51,6 +53,7 @@ impl Host {
             meters: Meters::default(),
             release: Release::own(),
             active: AtomicU8::new(0),
+            timeline: Mutex::default(),
             rng: Mutex::new(rng),
             simulated,
         })
@@ -73,6 +76,27 @@ impl Host {
     /// For control, once this version is committed. Returns whether that is news.
     pub fn activate(&self, version: Version) -> bool {
         self.active.fetch_max(version, Relaxed) < version
+    }
+
+    /// That of the latest map.
+    pub fn timeline(&self) -> Arc<Timeline> {
+        self.timeline.lock().clone()
+    }
+
+    pub fn set_timeline(&self, timeline: Arc<Timeline>) {
+        *self.timeline.lock() = timeline;
+    }
+
+    /// How long the cluster has run since `then`, whatever leaps its clock has made.
+    pub fn age(&self, then: Timestamp) -> Duration {
+        let now = self.clock.now();
+        self.timeline().between(then, now)
+    }
+
+    /// The time that has this [`Host::age`].
+    pub fn ago(&self, age: Duration) -> Timestamp {
+        let now = self.clock.now();
+        self.timeline().before(now, age)
     }
 
     pub fn random(&self) -> u64 {

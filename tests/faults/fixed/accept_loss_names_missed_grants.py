@@ -1,5 +1,6 @@
 """Grants, a password and a view change while no spare copy of the catalog can be written, and three lost disks then take the
-catalog. `accept-loss` undoes those changes, so it must name each before it asks, and nothing that the copies have."""
+catalog. `accept-loss` undoes those changes, so it must name each before it asks, and nothing that the copies have.
+No right that was revoked may come back."""
 
 import asyncio
 import os
@@ -11,11 +12,13 @@ from lib import ask, cluster, verdict
 from loss import accept_loss
 
 SETUP = """CREATE TABLE t (k int PRIMARY KEY); CREATE SEQUENCE s; CREATE ROLE reader; CREATE ROLE bob LOGIN PASSWORD 'old';
-    CREATE ROLE spared; GRANT SELECT ON t TO reader"""
+    CREATE TABLE u (); CREATE ROLE carol; CREATE ROLE spared; GRANT SELECT ON u TO spared; GRANT spared TO carol;
+    GRANT SELECT ON t TO reader"""
 CHANGES = {
     'table "t": the latest changes to its definition or its grants': "REVOKE SELECT ON t FROM reader",
     'sequence "s"': "GRANT USAGE ON SEQUENCE s TO reader",
     'role "bob"': "ALTER ROLE bob PASSWORD 'new'",
+    'role "carol"': "REVOKE spared FROM carol",
     'view "v"': "CREATE VIEW v AS SELECT 1",
 }
 
@@ -46,9 +49,13 @@ async def main():
         via = min(set(c.members) - set(lost))
         print(said := accept_loss(c, via))
         asked, _, _ = said.partition("Given up")
-        undone = await ask(c, via, "SELECT has_table_privilege('reader', 't', 'SELECT')")
+        undone = await ask(
+            c,
+            via,
+            "SELECT has_table_privilege('reader', 't', 'SELECT'), has_table_privilege('carol', 'u', 'SELECT'), has_table_privilege('spared', 'u', 'SELECT')",
+        )
         got = undone, [name for name in [*CHANGES, '"spared"', '"reader"'] if name in asked]
-        expected = [["t"]], list(CHANGES)
+        expected = [["f", "f", "t"]], list(CHANGES)
         return verdict(expected, got, got == expected)
 
 

@@ -1,7 +1,8 @@
 """A cluster's tokens get over 30 days ahead of its archive, which is not told. A restore of it must still pass them.
 
 First, `stop --archive-is-gone` is followed by 60 days, for which a leap and later dates stand. Second, a standby is
-restored from a portable backup of a cluster whose first one is a year old.
+restored from a portable backup of a cluster whose first one is a year old. That restore must ask first, as must one
+of an archive that was not gone after all.
 """
 
 import asyncio
@@ -42,9 +43,18 @@ async def stopped_unseen(c, root):
     # As after an earlier restore. Otherwise a new cluster's time, which begins at its date, would pass the tokens.
     await number(c, f"SELECT leasegrid_clock(leasegrid_clock(0) + {30 * DAY * SECOND})")
     await follow_for_two_rounds(c, root)
+    os.rename(f"{root}/archive", f"{root}/away")
     command(c, "archive", "stop", "--archive-is-gone")
+    os.rename(f"{root}/away", f"{root}/archive")
     await number(c, f"SELECT leasegrid_clock(leasegrid_clock(0) + {60 * DAY * SECOND})")
     os.environ.update(LD_PRELOAD=FAKETIME, FAKETIME="+60d", FAKETIME_DONT_FAKE_MONOTONIC="1")
+    return await number(c, "SELECT lease_acquire('t', 1)")
+
+
+async def stopped_within_reach(c, root):
+    await follow_for_two_rounds(c, root)
+    command(c, "archive", "stop", "--archive-is-gone")
+    await number(c, f"SELECT leasegrid_clock(leasegrid_clock(0) + {60 * DAY * SECOND})")
     return await number(c, "SELECT lease_acquire('t', 1)")
 
 
@@ -66,13 +76,18 @@ async def tokens_fall(case):
             assert await ask(old, 1, "CREATE TABLE t (id int PRIMARY KEY)") == []
             highest = await case(old, root)
         with cluster(FLAGS, 6) as new:
-            command(new, "archive", "restore", f"{root}/archive")
+            restore = "archive", "restore", f"{root}/archive"
+            needed = {stood_in_for: ["--trust-dates"], stopped_within_reach: ["--highest-token", highest]}.get(case, [])
+            if needed:
+                code, said = cli(*restore, "--url", new.url(1))
+                assert code and needed[0] in said, said
+            command(new, *restore, *needed)
             return await number(new, "SELECT lease_acquire('t', 1)") <= highest
 
 
 async def main():
     assert FAKETIME, "install libfaketime"
-    fallen = [case.__name__ for case in (stopped_unseen, stood_in_for) if await tokens_fall(case)]
+    fallen = [case.__name__ for case in (stopped_unseen, stopped_within_reach, stood_in_for) if await tokens_fall(case)]
     return verdict("tokens fall in no case", fallen, not fallen)
 
 

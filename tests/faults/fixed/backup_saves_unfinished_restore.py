@@ -19,6 +19,7 @@ async def main() -> int:
     with cluster(FLAGS, 6) as c:
         url, archive = f"--url={c.url(1)}", f"{c.root}/archive"
         assert await ask(c, 1, "CREATE TABLE t AS SELECT md5(g::text) FROM generate_series(1, 300000) g") == []
+        assert await ask(c, 1, "ALTER TABLE t ADD PRIMARY KEY (md5)") == []
         assert cli("backup", url, f"{c.root}/first")[0] == 0
         assert await ask(c, 1, "DROP TABLE t") == []
         with subprocess.Popen([BIN, "restore", url, f"{c.root}/first"]) as restore:
@@ -26,7 +27,8 @@ async def main() -> int:
                 await asyncio.sleep(0.005)
             if not CONTROL:
                 restore.kill()
-        print("the table:", await ask(c, 1, "SELECT count(*) FROM t"))
+        leased, read = await ask(c, 1, "SELECT lease_acquire('t', 'key')"), await ask(c, 1, "SELECT count(*) FROM t")
+        assert "has not finished" in leased or "has not finished" not in read, (leased, read)
         status, said = cli("backup", url, f"{c.root}/second")
         cli("archive", "backup", url, archive)
         print(cli("archive", "restore", url, archive, "--table", "t", "--as", "u"))

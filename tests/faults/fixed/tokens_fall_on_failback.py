@@ -29,7 +29,9 @@ async def main():
             last = await token(b)
         await asyncio.sleep(3)
         assert await ask(a, 1, "DROP TABLE t", 30) == []
-        assert cli("restore", f"{a.root}/backup", "--url", a.url(1))[0] == 0
+        restore = "restore", f"{a.root}/backup", "--url", a.url(1)
+        assert CONTROL or "restored into another cluster" in cli(*restore)[1]
+        assert cli(*restore, *[] if CONTROL else ["--trust-dates"])[0] == 0
         got = await token(a)
         return verdict(f"a token above {last}", got, got > last)
 

@@ -18,12 +18,12 @@ use crate::source::Source;
 use crate::state_of;
 
 pub(super) const CALL: &str = "SELECT leasegrid_copy_changes($1)";
-const ROUNDS_BETWEEN_LOOKS: u64 = 20;
+const GONE_AFTER: Duration = Duration::from_secs(10);
 const BACKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A backup may turn out to be undone while its chain goes on.
 const CHECK_BACKUP_EVERY: Duration = Duration::from_secs(600);
 
-/// Goes on through any failure, until the cluster is told to [`stop`] or refuses its password.
+/// Goes on through any failure, until the cluster is told to [`stop`] or refuses its password or its release.
 pub async fn follow(
     url: &Url,
     location: &Location,
@@ -35,14 +35,17 @@ pub async fn follow(
     let backups @ Backups { archive, .. } = &open_for(&source, location).await?;
     let landmark = leave_landmark(archive, "followers").await?;
     let job = super::job("archiving".into(), archive, landmark, mib_a_second);
-    let mut last =
-        start(&mut source, location, retention, backups.rounds().await?.last_if_sound().await?).await?;
+    let last = match backups.rounds().await?.last_if_sound().await? {
+        Some(last) if super::tokens::is_stopped(backups, &last).await? => None,
+        last => last,
+    };
+    let mut last = start(&mut source, location, retention, last).await?;
     say(format!("Archiving all changes since {}.", last.until))?;
 
     let (chain, chains) = watch::channel((last.began, source.clone()));
     let backing_up = back_up_each_chain(&job, chains);
     let following = async {
-        let (mut ticks, mut count) = (interval(Round::PERIOD), 0);
+        let mut ticks = interval(Round::PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
@@ -68,19 +71,20 @@ pub async fn follow(
                 Ok(round) => {
                     // The command may outlive every node that it began with.
                     let _next_time = timeout(Round::PERIOD / 2, source.refresh()).await;
-                    if count % ROUNDS_BETWEEN_LOOKS == 0 {
-                        let noting = super::tokens::note_first_backup(&mut source, backups);
-                        let _next_time = timeout(Round::PERIOD, noting).await;
-                    }
+                    let noting = super::tokens::note_first_backup(&mut source, backups);
+                    let _next_time = timeout(Round::PERIOD / 2, noting).await;
                     let now = (round.began, source.clone());
                     chain.send_if_modified(|chain| std::mem::replace(chain, now).0 != round.began);
-                    (last, count) = (round, count + 1);
+                    last = round;
                 }
                 Err(cause) if state_of(&cause) == Some(SqlState::NOT_IN_PREREQUISITE_STATE) => {
                     return Err(cause);
                 }
                 Err(cause) if state_of(&cause) == Some(SqlState::INVALID_PASSWORD) => {
                     return Err(cause.context("archiving has ended: start it again with the new password"));
+                }
+                Err(cause) if state_of(&cause) == Some(SqlState::FEATURE_NOT_SUPPORTED) => {
+                    return Err(cause.context("archiving has ended"));
                 }
                 Err(cause) => {
                     eprintln!("Trying again: {cause:#}");
@@ -158,10 +162,24 @@ async fn back_up_each_chain(
 pub async fn stop(url: &Url, location: Option<&Location>) -> Result<()> {
     let (mut source, mut archive) = (Source::find(url).await?, None);
     if let Some(location) = location {
-        let backups = Backups::open(location).await?;
-        ensure!(backups.label.cluster == source.cluster, "{location} is the archive of another cluster");
-        super::tokens::note_stop(&backups).await?;
-        archive = Some(backups.label.id);
+        archive = Some(tell_of_stop(&source, location).await?);
     }
-    super::call(&mut source, CALL, &Follow::Stop(archive)).await.map(drop)
+    let last_place = super::call(&mut source, CALL, &Follow::Stop(archive)).await?;
+    if let (None, Some(place)) = (location, serde_json::from_str::<Option<String>>(&last_place)?) {
+        let telling =
+            async { tell_of_stop(&source, &Location::new(&place, |name| std::env::var(name).ok())?).await };
+        match timeout(GONE_AFTER, telling).await {
+            Ok(Ok(_)) => say(format!("The archive is still at {place}, and knows of the stop."))?,
+            _ => say(format!("Should {place} turn up again, restore from it only with --highest-token."))?,
+        }
+    }
+    Ok(())
+}
+
+/// Returns the archive's id.
+async fn tell_of_stop(source: &Source, location: &Location) -> Result<String> {
+    let backups = Backups::open(location).await?;
+    ensure!(backups.label.cluster == source.cluster, "{location} is the archive of another cluster");
+    super::tokens::note_stop(&backups).await?;
+    Ok(backups.label.id)
 }

@@ -61,7 +61,9 @@ impl Point {
                 (time, lg_archive::Mark { at: time, date }.to_string())
             }
             Point::Latest => {
-                let newest = backups.read(backups.newest()?).await?.contents.at;
+                // Nothing shows how much later than the changes it was.
+                let advice = "the latest moment is unknown, so choose one that `archive list` shows";
+                let newest = backups.read(backups.newest()?).await.context(advice)?.contents.at;
                 if let Err(flaw) = rounds.last().await
                     && rounds.reached().await? <= newest
                 {
@@ -76,7 +78,14 @@ impl Point {
             }
         };
         for &number in backups.numbers.iter().rev() {
-            match alone(backups.read(number).await?) {
+            let manifest = match backups.read(number).await {
+                Err(cause) if state_of(&cause) != Some(SqlState::IO_ERROR) => {
+                    eprintln!("Backup {number} is passed over: {cause:#}");
+                    continue;
+                }
+                manifest => manifest?,
+            };
+            match alone(manifest) {
                 (at, manifest) if at == until => return Ok((manifest, until, "".into())),
                 (at, manifest) if at < until && !rounds.have_undone(at).await? => {
                     return Ok((manifest, until, format!(", and its changes up to {said}")));

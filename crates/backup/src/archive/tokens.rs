@@ -42,12 +42,14 @@ pub(super) async fn is_stopped(backups: &Backups, last: &Round) -> Result<bool> 
     Ok(backups.archive.size(&stop_file(last)).await?.is_some())
 }
 
+async fn first_backup_of(source: &mut Source) -> Result<Option<Moment>> {
+    let ask = "BEGIN READ ONLY; SELECT coalesce(leasegrid_first_backup(NULL), 'null')";
+    Ok(serde_json::from_str(&source.connect().await?.run(ask).await?.only_row()?.get::<String>(0)?)?)
+}
+
 /// A restore of any of the cluster's portable backups leaps by the age of the first.
 pub(super) async fn note_first_backup(source: &mut Source, Backups { archive, .. }: &Backups) -> Result<()> {
-    let ask = "BEGIN READ ONLY; SELECT coalesce(leasegrid_first_backup(NULL), 'null')";
-    let note: String = source.connect().await?.run(ask).await?.only_row()?.get(0)?;
-    let first: Option<Moment> = serde_json::from_str(&note)?;
-    if let Some(bytes) = first.as_ref().map(seal).transpose()?
+    if let Some(bytes) = first_backup_of(source).await?.as_ref().map(seal).transpose()?
         && archive.get(FIRST_BACKUP).await?.as_ref() != Some(&bytes)
     {
         archive.write(FIRST_BACKUP.into(), bytes).await?;
@@ -72,12 +74,25 @@ pub(super) async fn note_old_disks(source: &mut Source, backups: &Backups) -> Re
     Ok(())
 }
 
-/// How far tokens have got if the bound ended unseen: by a `stop` while the archive was away, with a lost catalog, or
-/// by a restore of a portable backup.
-async fn reach_by_dates(client: &mut lg_client::Client, backups: &Backups) -> Result<Timestamp> {
+/// How far tokens have got if the bound ended unseen: by a `stop` while the archive was away, or by a restore of a
+/// portable backup. An operator has ruled out the first, and must vouch for the dates if there can have been a second.
+async fn reach_by_dates(source: &mut Source, backups: &Backups, tokens: Tokens) -> Result<Timestamp> {
     let Some(last) = backups.rounds().await?.last().await? else { return Ok(Timestamp::MIN) };
-    let first =
-        backups.archive.get(FIRST_BACKUP).await?.map(|bytes| unseal(FIRST_BACKUP, &bytes)).transpose()?;
+    let (client, is_in_place) = (&mut source.connect().await?, backups.label.cluster == source.cluster);
+    let first: Option<Moment> = match backups.archive.get(FIRST_BACKUP).await? {
+        Some(bytes) => Some(unseal(FIRST_BACKUP, &bytes)?),
+        None if is_in_place => first_backup_of(source).await?,
+        None => None,
+    };
+    match first {
+        None if is_in_place => return Ok(Timestamp::MIN),
+        Some(first) if tokens == Tokens::Rise => ensure!(
+            is_in_place && first.check_is_unbroken_since(client).await.is_ok(),
+            "a `leasegrid backup` of its cluster may have been restored elsewhere. {}",
+            tokens::OR_TRUST_DATES
+        ),
+        _ => {}
+    }
     tokens::reach_by_dates(client, last.until.into(), first).await
 }
 
@@ -97,22 +112,18 @@ pub(super) async fn pass(source: &mut Source, backups: &Backups, tokens: Tokens)
         Tokens::Restart => return tokens::raise_clock(&mut source.connect().await?, reached).await.map(drop),
         Tokens::RiseAbove(highest) => Timestamp(highest),
         Tokens::Rise | Tokens::RiseByDates => {
-            check_bound(source, backups, reached).await.map(|()| reached).with_context(unproven)?
+            check_bound(source, backups, reached).await.with_context(unproven)?;
+            reach_by_dates(source, backups, tokens).await.with_context(unproven)?
         }
     };
     let mut client = source.connect().await?;
     if is_in_place {
-        // A needless leap would make every change that it keeps expire.
         return tokens::raise_clock(&mut client, reached.max(highest)).await.map(drop);
     }
-    let highest = match tokens {
-        Tokens::Rise => reach_by_dates(&mut client, backups).await.with_context(unproven)?,
-        _ => highest,
-    };
     let floor = tokens::leaving_enough(reached.plus(TOKEN_LEAD).max(highest))?;
     if tokens != Tokens::RiseAbove(0) {
         match backups.archive.write(successor_file(source, floor), Default::default()).await {
-            Err(cause) if tokens == Tokens::Rise => {
+            Err(cause) if !matches!(tokens, Tokens::RiseAbove(_)) => {
                 return Err(cause)
                     .context("a later restore would not know of this one")
                     .with_context(unproven);

@@ -172,13 +172,16 @@ impl MapCopy {
         }
     }
 
-    /// If `command` has put logs in the cached map, succeeds once six nodes have saved that, or none is to be used.
+    /// If `command` has put logs or notes in the cached map, succeeds once six nodes have saved that, or none is to be used.
     pub async fn secure(&self, command: &Command) -> Result<(), ControlUnavailable> {
         let (table, logs) = match command {
             Command::Open { table, tablet, log } => (table, vec![(*tablet, log)]),
             Command::Recut { table, new, .. } => {
                 (table, new.iter().map(|heir| (heir.id, &heir.log)).collect())
             }
+            // A node that heard of the leap before its note would take all that it keeps for old.
+            Command::Skip(_) if self.spread(usize::MAX).await.is_ok() => return Ok(()),
+            Command::Skip(_) | Command::Archive(_) => return self.spread(MIN_NODES).await,
             _ => return Ok(()),
         };
         let Some((_, log)) = logs.first() else { return Ok(()) };

@@ -2,6 +2,7 @@
 
 mod maintenance;
 mod refresh;
+mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -483,5 +484,6 @@ impl Term {
         self.planner.command(Command::CreateTable { table: TableId::CATALOG, seen });
         self.planner.set_voters(voters_of(&self.leader.raft).into_iter().collect());
         self.end_maintenance();
+        self.keep_timeline();
     }
 }

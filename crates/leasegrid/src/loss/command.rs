@@ -60,15 +60,18 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     say(format!("Given up:{}", found.listing()))?;
     tasks.iter().try_for_each(|task| say(format!("Note: {task}.")))?;
     crate::block_on(async {
-        let mut client = Client::connect_to_cluster(&contact.sql_url()?).await?;
+        let mut client = Client::connect_to_cluster(&contact.sql_url()?.for_whole_cluster()).await?;
         let tables = tables_of(&mut client, &found.relations).await?;
+        let keys = orphans::valid_keys(&mut client, &tables.values().cloned().collect()).await?;
         for (name, quoted) in &tables {
             say(format!("Reopening table {name:?}, which waits for its leases and rebuilds its indexes."))?;
             let rebuilt = client.run(&format!("REINDEX TABLE {quoted}")).await;
             rebuilt.context("the table is not in use yet; run `accept-loss` again")?;
         }
-        let checked = orphans::invalidate_keys(&mut client, &tables.into_values().collect()).await;
-        checked.context("the tables are in use again, but their foreign keys are not checked")
+        let checked = orphans::validate(&mut client, keys).await;
+        checked.context(
+            "the tables are in use again, but their foreign keys stay NOT VALID until you validate them",
+        )
     })?;
     let left = assess()?;
     if !left.is_empty() {

@@ -5,18 +5,20 @@
 
 mod command;
 pub mod names;
+mod tainted;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lg_control::{AdminError, MIN_NODES};
 use lg_types::cluster::{Command, Control, ControlUnavailable, Loss, LossKind};
-use lg_types::{NodeId, TableId, list};
+use lg_types::{KeyRange, NodeId, TableId, Timestamp, list};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::command::{AcceptLossArgs, accept_loss};
 use self::names::Names;
+use self::tainted::Tainted;
 use crate::http::Site;
 
 const ASK_AGAIN: Duration = Duration::from_millis(300);
@@ -54,6 +56,8 @@ pub struct Assessment {
     sessions: BTreeSet<u32>,
     #[serde(skip)]
     losses: Vec<Loss>,
+    #[serde(skip)]
+    tainted: Tainted,
     /// Storage that was made after the map that control has gone on from.
     #[serde(skip)]
     missing: Vec<TableId>,
@@ -98,6 +102,10 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         found.undecided = names.describe_keys(&undecided);
         // Such a transaction may be applied to an index and not to its table.
         found.relations.extend(undecided.iter().filter_map(|(table, _)| Some(names.of(*table)?.into())));
+        let changed = found.losses.iter().filter(has_lost_rows).map(|loss| loss.table);
+        let indexes = names.indexes_of(changed.collect()).map(|index| (index, KeyRange::default()));
+        let is_lasting = |table| names.of(table).is_some() && names.session_of(table).is_none();
+        found.tainted = Tainted(indexes.chain(undecided).filter(|(table, _)| is_lasting(*table)).collect());
         if found.needs_spare {
             found.lines.extend(names.describe_spare(&map));
         }
@@ -177,8 +185,10 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
                 .into(),
         ));
     }
+    found.tainted.close(plane, &found.losses).await;
     let (mut left, mut progressed) = (found.losses, Instant::now());
     left.retain(|loss| loss.kind != LossKind::Forfeited);
+    let mut above = left.iter().all(|loss| loss.kind != LossKind::Log).then_some(Timestamp::MIN);
     while !left.is_empty() {
         if progressed.elapsed() > PATIENCE {
             return Err(AdminError::Refused(format!(
@@ -187,12 +197,16 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
             )));
         }
         let (before, now) = (left.len(), async {
-            plane.forfeit(&left).await?;
+            if above.is_none() {
+                above = Some(plane.pass_lost_tokens().await?);
+            }
+            plane.forfeit(&left, above.unwrap_or_default());
             sleep(ASK_AGAIN).await;
             plane.losses().await
         });
         if let Ok(now) = now.await {
             left.retain(|loss| now.contains(loss));
+            left.extend(found.tainted.still_open(&plane.map(), &now));
         }
         if left.len() < before {
             progressed = Instant::now();

@@ -30,6 +30,10 @@ impl Names {
         self.0.get(&table).map(|own| own.name.as_str())
     }
 
+    pub fn indexes_of(&self, tables: BTreeSet<TableId>) -> impl Iterator<Item = TableId> {
+        self.0.values().filter(move |own| own.is_index && tables.contains(&own.table)).map(|own| own.id)
+    }
+
     pub fn session_of(&self, table: TableId) -> Option<u32> {
         self.0.get(&table)?.session
     }

@@ -142,7 +142,7 @@ impl Rows {
         let history = self.history()?;
         let mut times = Vec::from_iter(history.pieces.iter().map(|piece| piece.newest));
         times.sort_unstable();
-        let oldest_kept = self.storage.host.clock.now().minus(history.retention);
+        let oldest_kept = self.storage.host.ago(history.retention);
         let expired =
             times.partition_point(|&at| at < oldest_kept).max(times.len().saturating_sub(MAX_PIECES));
         match times[..expired].last() {

@@ -123,11 +123,16 @@ impl Absences {
 
     fn note(&self, map: &ClusterMap) {
         let mut zones = BTreeMap::<_, Vec<_>>::new();
-        map.nodes.values().for_each(|node| zones.entry(map.zone(node.id)).or_default().push(node.state));
+        map.nodes.values().for_each(|node| zones.entry(map.zone(node.id)).or_default().push(node));
         let is_zoned = map.is_zoned();
-        zones.retain(|_, states| {
-            let down = states.iter().filter(|state| **state == NodeState::Down);
-            is_zoned && down.count() > 1 && !states.iter().any(|state| state.is_live())
+        zones.retain(|_, nodes| {
+            let down = || nodes.iter().filter(|node| node.state == NodeState::Down);
+            // One that fails while the others are in maintenance has failed alone.
+            let failed = down().filter(|node| !map.placement.maintenance.contains_key(&node.id));
+            is_zoned
+                && down().count() > 1
+                && failed.count() != 1
+                && !nodes.iter().any(|node| node.state.is_live())
         });
         let mut known = self.known.lock();
         let down = map.nodes.values().filter(|node| is_absent(node.state)).map(|node| {

@@ -186,6 +186,18 @@ async fn segments_lie_two_to_a_zone_and_a_zone_that_is_down_is_long_awaited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_dies_while_the_rest_of_its_zone_is_in_maintenance_is_soon_rebuilt() {
+    let (mut cluster, table) = loaded(8).await;
+    (1..=8).for_each(|id| cluster.control.set_zone(NodeId(id), &(id % 3).to_string()));
+    cluster.settle(60).await;
+    cluster.control.place(PlacementEdit::Maintenance(NodeId(3), Some(Timestamp::MAX)));
+    [3, 6].into_iter().for_each(|id| cluster.kill(NodeId(id)));
+    cluster.settle(10).await;
+    assert!(rebuilt(&cluster).sum::<u64>() > 0);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_node_takes_the_shards_that_would_crowd_another_zone() {
     let (cluster, mut table) = (Cluster::start(1, Config::tiny()).await, Table::new());
     (1..=8).for_each(|id| cluster.control.set_zone(NodeId(id), &(id % 3).to_string()));

@@ -45,6 +45,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `len` bytes; fewer only at the file's end. `usize::MAX` reads to the end.
     async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
 
+    /// When a file or directory was made, if the file system knows.
+    async fn birth(&self, _name: &str) -> Option<std::time::SystemTime> {
+        None
+    }
+
     /// Makes the next reads of a synced file come from the device, since a cache would hide damage.
     async fn uncache(&self, _name: &str) -> io::Result<()> {
         Ok(())

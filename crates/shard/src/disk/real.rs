@@ -129,6 +129,10 @@ impl Disk for RealDisk {
         self.run(name, move |_, path| read(path, offset, len)).await
     }
 
+    async fn birth(&self, name: &str) -> Option<std::time::SystemTime> {
+        self.run(name, |_, path| fs::metadata(path)?.created()).await.ok()
+    }
+
     async fn uncache(&self, name: &str) -> io::Result<()> {
         self.run(name, |_, path| uncache(&File::open(path)?)).await
     }

@@ -67,6 +67,7 @@ impl Executor<'_> {
 
         let (mut tables, mut storage) = (0, Vec::new());
         for table in catalog.entries().filter_map(Entry::table) {
+            table.access.check_is_restored(&table.name)?;
             tables += 1;
             storage.extend(table.indexes.iter().map(Some).chain([None]).map(|of| self.load_kind(table, of)));
         }

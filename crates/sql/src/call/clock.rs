@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
+use lg_types::cluster::{Command, Timeline};
 use lg_types::{NodeId, Result, Timestamp, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -47,6 +48,14 @@ pub fn serve(node: &Arc<Node>) {
     });
 }
 
+/// Without a floor, the reading is above every commit that was acknowledged, so a restore can go up to it.
+pub(super) async fn read_clock(session: &Session, floor: i64) -> Result<i64> {
+    if floor == 0 && session.catalog().is_superuser(&session.role) {
+        session.node.gateway.session("").transaction_snapshot().await?;
+    }
+    raise_clock(session, floor).await
+}
+
 /// Reads the clock, after lifting it to `floor`. `accept-loss` goes on from the clocks that survive, so
 /// every live node is first told of a long leap.
 pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
@@ -65,6 +74,7 @@ pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
         ));
     }
     if floor > clock.pace().unwrap_or_default().plus(COVERED_LEAP) {
+        note_leap(&session.node, floor).await?;
         spread(&session.node, floor, usize::MAX).await?;
     } else if floor > clock.now() {
         spread(&session.node, clock.now(), ENOUGH_OTHERS).await?;
@@ -73,6 +83,17 @@ pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
     let _ = session.node.control.leap(floor).await;
     clock.observe(floor);
     Ok(clock.now().0 as i64)
+}
+
+async fn note_leap(node: &Node, to: Timestamp) -> Result<()> {
+    let noting = async {
+        while node.host.active_version() >= Timeline::SINCE
+            && node.control.propose(Command::Skip(node.host.clock.now()..to)).await.is_err()
+        {
+            sleep(RETRY_AFTER).await;
+        }
+    };
+    timeout(PATIENCE, noting).await.map_err(|_| error!(SYSTEM_ERROR, "the clock's leap could not be saved"))
 }
 
 /// Returns once `enough` of the other live nodes have passed `time`, or all of them.

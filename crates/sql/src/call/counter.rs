@@ -137,7 +137,8 @@ pub(super) async fn advance_counter(
     session.txn.confirm_advisory_locks().await.map(|()| next)
 }
 
-async fn count(session: &Session, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
+/// Adds `step` to the counter, and returns the sum, which its row may be ahead of.
+pub async fn count(session: &Session, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
     session.node.gateway.count(store::TABLE, counting(sequence, step)).await
 }
 

@@ -7,8 +7,10 @@ use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round};
 use lg_catalog::{Entry, TEMPORARY_OIDS};
 use lg_rows::{Position, RowChange, changes_are_gone};
 use lg_txn::Wait;
+use lg_types::cluster::{ArchiveNote, Command, Timeline};
 use lg_types::{Error, Key, KeyRange, Result, TableId, Timestamp, error};
 use lg_value::{Row, Value, key};
+use tokio::time::timeout;
 
 use super::archive::{catalog_at, sections};
 use crate::ddl::retention;
@@ -17,6 +19,7 @@ use crate::server::Node;
 use crate::store::{self, Archiving, Section};
 
 const CATALOG_PATIENCE: Wait = Wait::For(Duration::from_secs(15));
+const NOTE_IN_MAP_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 impl Executor<'_> {
     pub(super) async fn follow(&mut self, request: &str) -> Result<Value> {
@@ -26,7 +29,7 @@ impl Executor<'_> {
         let round = match request {
             Follow::Start { archive, retention, last, reached } => {
                 super::clock::raise_clock(self.session, reached.0 as i64).await?;
-                Some(start(node, archive, retention, last, reached).await?)
+                start(node, archive, retention, last, reached).await?
             }
             Follow::Next { job, last } => match (last.until.at, next(node, cluster, job, last).await) {
                 // Changes that a stop has taken away must not seem lost, or the command would start anew.
@@ -37,7 +40,7 @@ impl Executor<'_> {
                         stopped()
                     });
                 }
-                (_, round) => Some(round?),
+                (_, round) => round?,
             },
             Follow::HasPassed { archive, reached } => {
                 let state = Archiving::read(&node.gateway).await?.filter(|own| own.archive == archive);
@@ -49,11 +52,22 @@ impl Executor<'_> {
                     _ => Ok(None),
                 };
                 Archiving::update(&node.gateway, turn_off).await?;
-                retention::apply(node, CATALOG_PATIENCE, |_| true).await.map(|()| None)?
+                let location = node.host.timeline().archive.as_ref().map(|note| note.location.clone());
+                retention::apply(node, CATALOG_PATIENCE, |_| true).await?;
+                note_in_map(node, None).await?;
+                return serde_json::to_string(&location).map(Value::Text).map_err(Error::internal);
             }
         };
         serde_json::to_string(&round).map(Value::Text).map_err(Error::internal)
     }
+}
+
+async fn note_in_map(node: &Node, note: Option<ArchiveNote>) -> Result<()> {
+    if node.host.active_version() >= Timeline::SINCE {
+        let noted = node.control.propose(Command::Archive(note)).await;
+        noted.map_err(|_| error!(SYSTEM_ERROR, "most voters cannot be reached from this node"))?;
+    }
+    Ok(())
 }
 
 fn stopped() -> Error {
@@ -67,7 +81,7 @@ fn goes_elsewhere() -> Error {
     )
 }
 
-/// `accept-loss` rebuilds a lost catalog from spare copies, which do not say that there is an archive.
+/// `accept-loss` rebuilds a lost catalog from spare copies, which do not say that there is an archive. The map may not either.
 async fn is_rebuilt_since(node: &Node, time: Timestamp) -> Result<bool> {
     let row = node.gateway.session("").get(store::INTACT, store::restore_row(0).0).await?;
     Ok(store::number_in(row.as_ref())? > Some(time.0 as i64))
@@ -149,8 +163,18 @@ async fn note_entry(
 async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Round> {
     let (gateway, stores, archive) = (&node.gateway, cluster.storage.clone(), last.archive.clone());
     let own = |state: Option<Archiving>| state.filter(|state| state.archive == archive).ok_or_else(stopped);
+    let location = job.way.location.to_string();
     let copy = CopyChanges::new(cluster, job).await?;
-    if !own(Archiving::read(gateway).await?)?.noted.contains(&last.until.at) {
+    let Archiving { archive: id, retention, archived, noted } = own(Archiving::read(gateway).await?)?;
+    let is_current = |old: &ArchiveNote| {
+        (&old.id, &old.location) == (&id, &location) && archived.since(old.archived) < NOTE_IN_MAP_EVERY
+    };
+    if !node.host.timeline().archive.as_ref().is_some_and(is_current) {
+        let noting = note_in_map(node, Some(ArchiveNote { id, location, retention, archived }));
+        // Archiving must go on without a leader.
+        let _next_time = timeout(Round::PERIOD / 3, noting).await;
+    }
+    if !noted.contains(&last.until.at) {
         let (known, end) = (last.until.at, copy.catch_up(last).await?);
         // If nobody has gone on, the cluster has gone back in time.
         return if end.until.at > known { Ok(end) } else { Err(changes_are_gone()) };

@@ -124,6 +124,7 @@ impl Executor<'_> {
         };
         let (catalog, table) = self.session.in_catalog(find).await?;
         self.session.follow_catalog(&catalog)?;
+        table.access.check_is_restored(&table.name)?;
         if table.primary_key.is_none() {
             return Err(error!(NOT_IN_PREREQUISITE_STATE, "table \"{name}\" has no primary key to lease by"));
         }

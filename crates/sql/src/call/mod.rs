@@ -27,7 +27,7 @@ use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use advisory::AdvisoryKey;
 pub use clock::serve;
-pub use counter::{freeze_counter, freeze_restarted, start_counter};
+pub use counter::{count, freeze_counter, freeze_restarted, start_counter};
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
 pub use signature::{bind, calls_to_recall_draws, intercept, row_id};
@@ -54,6 +54,7 @@ pub enum Call {
     SequenceNext,
     Clock,
     ClusterId,
+    Era,
     ForgetAborts,
     FirstBackup,
     KeepSnapshot,
@@ -228,7 +229,7 @@ impl Executor<'_> {
                 sequence::value_to_come(self.session, named(name)).await
             }
             (Call::Clock, [Value::Int(floor)]) => {
-                clock::raise_clock(self.session, *floor).await.map(Value::Int)
+                clock::read_clock(self.session, *floor).await.map(Value::Int)
             }
             (Call::Storage, [Value::Text(name)]) => backup::storage_of(self.session, name),
             (Call::ScanPiece, [Value::Text(name), Value::Text(start), Value::Int(bytes)]) => {
@@ -239,6 +240,7 @@ impl Executor<'_> {
             (Call::CopyChanges, [Value::Text(request)]) => Box::pin(self.follow(request)).await,
             (Call::Advisory(call), args) => Box::pin(self.call_advisory(call, args)).await,
             (Call::ExportSnapshot, _) => self.session.export_snapshot().await.map(Value::Text),
+            (Call::Era, _) => backup::era(self.session),
             (Call::ClusterId, _) => backup::cluster_id(self.session),
             (Call::ForgetAborts, _) => {
                 backup::forget_aborts(self.session).await.map(|()| Value::Text(String::new()))

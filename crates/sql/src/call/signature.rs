@@ -108,6 +108,7 @@ static FUNCTIONS: &[Signature] = &[
     function("pg_sequence_last_value", Call::SequenceEnd, &[TEXT], Type::Int8),
     function("leasegrid_sequence_next", Call::SequenceNext, &[TEXT], Type::Int8),
     function("leasegrid_clock", Call::Clock, &[INT], Type::Int8),
+    function("leasegrid_era", Call::Era, &[], Type::Int8),
     function("leasegrid_cluster_id", Call::ClusterId, &[], Type::Text),
     function("leasegrid_first_backup", Call::FirstBackup, &[TEXT], Type::Text),
     function("leasegrid_keep_snapshot", Call::KeepSnapshot, &[INT], Type::Int8),

@@ -32,6 +32,8 @@ pub(super) async fn transaction_id(session: &mut Session) -> Result<i64> {
         return Ok(id);
     }
     session.node.store.initialize().await?;
+    let later = KeyRange { start: key(session.node.host.clock.now().0), end: Some(key(u64::MAX)) };
+    session.node.gateway.hear_within(store::TABLE.id, &later).await?;
     let id = session.node.host.clock.now().0;
     session.txn.lock(store::TABLE, vec![Span::Key(key(id))], Locking::without_rows(Mode::Exclusive)).await?;
     if session.node.host.random().is_multiple_of(SWEEP_EVERY) {
@@ -78,7 +80,7 @@ pub(super) async fn transaction_status(session: &mut Session, id: i64) -> Result
     let now = session.node.host.clock.now();
     if given > now.plus(MARGIN) {
         Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"))
-    } else if status == "aborted" && (is_before_restore || given < now.minus(REMEMBERED)) {
+    } else if status == "aborted" && (is_before_restore || session.node.host.age(given) > REMEMBERED) {
         Ok(Value::Null)
     } else {
         Ok(Value::Text(status.into()))
@@ -86,7 +88,10 @@ pub(super) async fn transaction_status(session: &mut Session, id: i64) -> Result
 }
 
 async fn sweep(node: &Node) -> Result<()> {
-    let old = KeyRange { start: key(0), end: Some(key(node.host.clock.now().minus(REMEMBERED).0)) };
+    let (now, timeline) = (node.host.clock.now(), node.host.timeline());
+    // A clock that is past the ceiling has made a leap that this map lacks.
+    let oldest = timeline.before(now.min(timeline.ceiling.unwrap_or(now)), REMEMBERED + MARGIN);
+    let old = KeyRange { start: key(0), end: Some(key(oldest.0)) };
     let mut txn = node.gateway.session(crate::ADMIN);
     let reading = Reading { limit: Some(10 * SWEEP_EVERY as usize), ..Reading::default() };
     let rows = txn.scan(store::TABLE, vec![Span::Range(old)], reading).await?.all().await?;

@@ -212,7 +212,7 @@ impl Editor<'_> {
     pub(super) async fn reindex(&mut self, name: &FullName) -> Result<()> {
         self.check_owner(name)?;
         self.catalog.check_privilege(&self.session.role, name, Privilege::Usage)?;
-        let mut table = self.lease_table_to_renew(name).await?;
+        let mut table = self.lease_table_to_reopen(name).await?;
         for position in 0..table.indexes.len() {
             self.retire_index(&table, position).await?;
         }

@@ -49,9 +49,8 @@ pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Resul
         };
         let mut feed = Feed { retention, since: new.version, past: Vec::new() };
         if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(&base), old.feed.as_ref()?))) {
-            let now = session.node.host.clock.now();
-            feed.past
-                .extend(earlier.past.iter().skip_while(|(_, ended)| ended.plus(retention) < now).cloned());
+            let (now, oldest_kept) = (session.node.host.clock.now(), session.node.host.ago(retention));
+            feed.past.extend(earlier.past.iter().skip_while(|(_, ended)| *ended < oldest_kept).cloned());
             if old == (lg_catalog::Shape { since: old.since, ..new.shape(&current) }) {
                 feed.since = old.since;
             } else {

@@ -49,6 +49,25 @@ async fn tell(node: &Node, id: TableId, retention: Option<Duration>) -> Result<(
     }
 }
 
+/// The rows of a copy have a time from before its commit, so it gets that much longer while readers may need them.
+async fn tell_again(
+    node: &Node,
+    entry: Option<&Entry>,
+    id: TableId,
+    mut retention: Option<Duration>,
+) -> Result<()> {
+    if let Some((time, moved)) = retention.as_mut().zip(entry.and_then(|entry| time_of_move(entry, id)))
+        && node.host.age(moved) <= *time
+    {
+        match first_change(node, id, moved).await {
+            Ok(copied) => *time += node.host.timeline().between(copied.unwrap_or(moved), moved),
+            Err(gone) if [SqlState::SNAPSHOT_TOO_OLD, SqlState::STALE_PLAN].contains(&gone.state) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    tell(node, id, retention).await
+}
+
 /// Tells some storage what it is now. Call it for all once archiving has begun or ended.
 pub async fn apply(node: &Node, wait: Wait, is_wanted: impl Fn(&TableId) -> bool) -> Result<()> {
     // Commits of the catalog choose under this lease too, so the latest choice is the right one.
@@ -60,9 +79,14 @@ pub async fn apply(node: &Node, wait: Wait, is_wanted: impl Fn(&TableId) -> bool
         _ => cause,
     })?;
     let archive = for_archive(node).await?;
-    let all = catalog.entries().flat_map(|entry| retentions(&catalog, entry, archive));
-    let wanted = all.chain([(TableId::CATALOG, archive)]).filter(|(id, _)| is_wanted(id));
-    let calls = Vec::from_iter(wanted.map(|(id, retention)| tell(node, id, retention)));
+    let mut all = vec![(None, TableId::CATALOG, archive)];
+    for entry in catalog.entries() {
+        all.extend(
+            retentions(&catalog, entry, archive).into_iter().map(|(id, time)| (Some(entry), id, time)),
+        );
+    }
+    let wanted = all.into_iter().filter(|(_, id, _)| is_wanted(id));
+    let calls = Vec::from_iter(wanted.map(|(entry, id, retention)| tell_again(node, entry, id, retention)));
     stream::iter(calls).buffer_unordered(TOLD_AT_ONCE).try_collect::<()>().await?;
     txn.commit().await
 }
@@ -100,16 +124,13 @@ pub(super) async fn before_commit(
             if archive.is_some() && created.contains(&id) {
                 check_kept_from_start(node, id).await?;
             }
-            let (Some(retention), now) = (retention, node.host.clock.now()) else { continue };
+            let Some(retention) = retention else { continue };
             let before = before.get(&id).copied().flatten();
             if let Some(made) = first_feed_storage.filter(|_| untold.remove(&id)) {
                 // Rows that were saved ahead have aged since.
-                tell(node, id, Some(retention + now.since(made))).await?;
-            } else if Some(retention) > before
-                || !old.is_some_and(|old| is_recent_copy(old, id, now))
-                || read_start(node, id).await.is_err()
-            {
-                tell(node, id, before.max(Some(retention))).await?;
+                tell(node, id, Some(retention + node.host.age(made))).await?;
+            } else {
+                tell_again(node, old, id, before.max(Some(retention))).await?;
             }
         }
     }
@@ -119,22 +140,23 @@ pub(super) async fn before_commit(
     Ok(())
 }
 
-/// Whether readers may still need the extra time that its storage got when the table moved there.
-fn is_recent_copy(entry: &Entry, id: TableId, now: Timestamp) -> bool {
-    entry.table().and_then(|table| table.feed.as_ref()).is_some_and(|feed| {
-        let previous = feed.past.iter().take_while(|(shape, _)| shape.storage != id).last();
-        previous.is_some_and(|(_, ended)| ended.plus(feed.retention) >= now)
-    })
+/// When a table with a feed moved to that storage from another.
+fn time_of_move(entry: &Entry, id: TableId) -> Option<Timestamp> {
+    let table = entry.table()?;
+    let past = &table.feed.as_ref()?.past;
+    let earlier = past.iter().map(|(shape, _)| shape.storage).chain([table.id]).position(|own| own == id)?;
+    past[..earlier].last().map(|(_, ended)| *ended)
 }
 
-async fn read_start(node: &Node, id: TableId) -> Result<()> {
+/// Fails if the storage no longer has its changes from the start.
+async fn first_change(node: &Node, id: TableId, until: Timestamp) -> Result<Option<Timestamp>> {
     let start = Position::after(Timestamp::MIN);
     let mut reader = node.gateway.changes(&node.engine.storage, id, KeyRange::default(), start.clone());
-    reader.peek(start.at).await.map(drop)
+    Ok(reader.peek(until.max(start.at)).await?.map(|change| change.position.at))
 }
 
 async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
-    match read_start(node, id).await {
+    match first_change(node, id, Timestamp::MIN).await {
         Err(gone) if gone.detail.as_deref() == Some(Cutoff::Start.detail()) => Err(error!(
             SERIALIZATION_FAILURE,
             "archiving began while this transaction was making a table or an index"

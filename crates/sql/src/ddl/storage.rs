@@ -55,6 +55,25 @@ impl Editor<'_> {
         Ok(self.raise_version(table))
     }
 
+    /// The same, for `REINDEX`. If that puts a table back in use after a loss, its foreign keys may have orphans.
+    pub(super) async fn lease_table_to_reopen(&mut self, name: &FullName) -> Result<Table> {
+        let table = self.lease_rows(name).await?;
+        if self.session.txn.confirm_layout(lg_txn::Table::new(table.id, table.version)).await.is_ok() {
+            return Ok(self.raise_version(table));
+        }
+        // If its tablets answer, it was the layout that they refused.
+        self.session.txn.confirm_layout(lg_txn::Table::system(table.id)).await?;
+        let children = self.catalog.references_to(table.oid).map(|(child, _)| Table::clone(child));
+        for mut child in Vec::from_iter(children.chain([table.clone()])) {
+            let keys =
+                child.foreign_keys.iter_mut().filter(|key| [key.parent, child.oid].contains(&table.oid));
+            keys.for_each(|key| key.rules.is_not_valid = true);
+            self.catalog.put(child);
+        }
+        let table = Table::clone(self.catalog.table(name)?);
+        Ok(self.raise_version(table))
+    }
+
     async fn lease_rows(&mut self, name: &FullName) -> Result<Table> {
         if self.catalog.has_relation(name) && self.catalog.table(name).is_err() {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
@@ -69,12 +88,17 @@ impl Editor<'_> {
 
     fn raise_version(&mut self, mut table: Table) -> Table {
         table.version += 1;
-        self.session.txn.set_layout(table.id, table.layout());
+        self.set_layout_of(&table);
         table
     }
 
+    fn set_layout_of(&mut self, table: &Table) {
+        let require_lease = self.session.requires_lease(table);
+        self.session.txn.set_layout(table.id, Layout { require_lease, ..table.layout() });
+    }
+
     pub(super) fn put_table(&mut self, table: &Table) {
-        self.session.txn.set_layout(table.id, table.layout());
+        self.set_layout_of(table);
         self.catalog.put(table.clone().with_live_comments());
     }
 

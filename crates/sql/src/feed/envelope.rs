@@ -1,10 +1,12 @@
 //! A feed's lines of JSON (docs/feed.md). Changes are in Debezium's envelope.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use lg_catalog::{Column, Oid, Shape, type_sql};
 use lg_rows::RowChange;
-use lg_types::{Result, Timestamp};
+use lg_types::cluster::Timeline;
+use lg_types::{Host, Result, Timestamp};
 use lg_value::json::{from_value, quote};
 use lg_value::{Coercion, Context, Field, Row, Type, Value, key};
 
@@ -21,6 +23,7 @@ pub struct Lines {
     pub text: String,
     /// One moment in the cluster's time, and in milliseconds since 1970.
     now: (Timestamp, i64),
+    timeline: Arc<Timeline>,
 }
 
 impl Envelope {
@@ -50,8 +53,12 @@ fn key_json(value: &Value, ty: &Type) -> Result<String> {
 }
 
 impl Lines {
-    pub fn new(now: Timestamp) -> Lines {
-        Lines { text: String::new(), now: (now, micros_since_1970() / 1000) }
+    pub fn new(host: &Host) -> Lines {
+        Lines {
+            text: String::new(),
+            now: (host.clock.now(), micros_since_1970() / 1000),
+            timeline: host.timeline(),
+        }
     }
 
     pub fn snapshot_row(&mut self, of: &Envelope, row: &Row, at: Timestamp) -> Result<()> {
@@ -99,9 +106,17 @@ impl Lines {
         self.end_event(of, at, false);
     }
 
-    pub fn mark(&mut self, resolved: Option<Timestamp>, is_caught_up: bool, cursor: &str) {
+    pub fn mark(
+        &mut self,
+        resolved: Option<Timestamp>,
+        is_caught_up: bool,
+        latest: Option<Timestamp>,
+        cursor: &str,
+    ) {
+        let latest =
+            latest.filter(|_| !is_caught_up).map_or(String::new(), |at| format!(r#""latest":"{at}","#));
         let resolved = resolved.map_or(String::new(), |at| format!(r#""resolved":"{at}","#));
-        let _ = write!(self.text, r#"{{{resolved}"caught_up":{is_caught_up},"cursor":"{cursor}"}}"#);
+        let _ = write!(self.text, r#"{{{resolved}"caught_up":{is_caught_up},{latest}"cursor":"{cursor}"}}"#);
     }
 
     fn new_row(&mut self, of: &Envelope, op: &str, row: &Row) -> Result<()> {
@@ -150,14 +165,14 @@ impl Lines {
     /// Times are strings, since many readers of JSON round numbers of that size.
     fn end_event(&mut self, Envelope { source, .. }: &Envelope, at: Timestamp, is_snapshot: bool) {
         let (clock, now) = self.now;
-        let then = now - clock.since(at).as_millis() as i64;
+        let then = now - self.timeline.between(at, clock).as_millis() as i64;
         let _ = writeln!(
             self.text,
             r#","source":{{{source},"snapshot":"{is_snapshot}","commit":"{at}","ts_ms":{then}}},"ts_ms":{now}}}"#
         );
     }
 
-    pub fn set_time(&mut self, now: Timestamp) {
-        self.now = Lines::new(now).now;
+    pub fn set_time(&mut self, host: &Host) {
+        *self = Lines { text: std::mem::take(&mut self.text), ..Lines::new(host) };
     }
 }

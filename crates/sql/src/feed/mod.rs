@@ -74,11 +74,11 @@ impl Feed {
 
     /// Waits for so long if it has no change to send. After a failure, resume from the cursor.
     pub async fn next_page(&mut self, wait: Duration) -> Result<String> {
-        let (asked, mut lines) = (Instant::now(), Lines::new(self.node.host.clock.now()));
+        let (asked, mut lines) = (Instant::now(), Lines::new(&self.node.host));
         if let Some(at) = self.began_at.take() {
             self.tables.iter().for_each(|table| lines.definition(&table.envelope, at));
         }
-        let (mut last_sent, mut is_caught_up) = (Timestamp::MIN, false);
+        let (mut last_sent, mut is_caught_up, mut latest) = (Timestamp::MIN, false, None);
         if self.snapshot.is_some() {
             self.send_snapshot(&mut lines).await?;
         } else {
@@ -89,13 +89,14 @@ impl Feed {
                 (self.next_round, self.until) =
                     (Instant::now() + ROUND, self.node.gateway.time_of(&storage).await?);
                 self.send_changes(&mut lines, &mut last_sent).await?;
-                is_caught_up = self.time() > self.until && self.storage() == storage;
+                latest = (self.storage() == storage).then_some(self.until);
+                is_caught_up = self.time() > self.until && latest.is_some();
             }
         }
         let is_whole = self.snapshot.is_none() && last_sent < self.time();
         let tables = self.tables.iter().map(Follower::place).collect();
         self.cursor = Cursor { tables, snapshot: self.snapshot.clone() }.to_string();
-        lines.mark(is_whole.then(|| Timestamp(self.time().0 - 1)), is_caught_up, &self.cursor);
+        lines.mark(is_whole.then(|| Timestamp(self.time().0 - 1)), is_caught_up, latest, &self.cursor);
         Ok(lines.text)
     }
 
@@ -111,7 +112,7 @@ impl Feed {
     /// Until the round is over, or the page is full.
     async fn send_changes(&mut self, lines: &mut Lines, last_sent: &mut Timestamp) -> Result<()> {
         self.look_ahead(self.until).await?;
-        lines.set_time(self.node.host.clock.now());
+        lines.set_time(&self.node.host);
         while let Some(next) = self.tables.iter_mut().min_by_key(|table| table.time())
             && next.time() <= self.until
             && lines.text.len() < PAGE_BYTES * if next.time() == *last_sent { 2 } else { 1 }

@@ -108,6 +108,8 @@ impl Insert {
         if !self.source.is_unit()
             || !table.indexes.is_empty()
             || !table.foreign_keys.is_empty()
+            // If a dump has made it, only sessions know of that option.
+            || table.require_lease && table.primary_key.is_none()
             || row.iter().any(call::needs_transaction)
         {
             return None;

@@ -352,7 +352,7 @@ impl Executor<'_> {
     /// Owners enforce `require_lease` as well, but not for a commit that also changes the table's definition.
     pub fn check_write(&self, table: &Table, key: &Key) -> Result<()> {
         self.session.txn.leases.check_not_missed(table.id, Some(key))?;
-        match table.require_lease && self.session.txn.leases.at(table.id, key).is_none() {
+        match self.session.requires_lease(table) && self.session.txn.leases.at(table.id, key).is_none() {
             true => Err(needs_lease(table)),
             false => Ok(()),
         }

@@ -108,6 +108,20 @@ impl super::Session {
     }
 }
 
+impl super::Session {
+    /// A script of `pg_dump`, which sets both of these, loads a table before it adds the key that leases go by.
+    pub fn requires_lease(&self, table: &Table) -> bool {
+        let is_off = |name| {
+            self.settings
+                .get(name)
+                .is_some_and(|value| matches!(crate::settings::boolean(name, value), Ok(false)))
+        };
+        let is_in_dump =
+            || table.primary_key.is_none() && is_off("check_function_bodies") && is_off("row_security");
+        table.require_lease && !is_in_dump()
+    }
+}
+
 pub fn needs_lease(table: &Table) -> lg_types::Error {
     error!(NOT_IN_PREREQUISITE_STATE, "table \"{}\" takes writes only under an explicit lease", table.name)
 }

@@ -22,17 +22,24 @@ pub fn is_wished(wish: Option<&Wish>, loss: &Loss, map: &ClusterMap) -> Option<T
     (agreed == loss && loss.awaited(map).is_empty()).then_some(*above)
 }
 
+fn forfeited(layout: Option<&Layout>) -> Arc<Layout> {
+    let (columns, key) = layout.map(|own| (own.columns.clone(), own.key.clone())).unwrap_or_default();
+    Arc::new(Layout { version: Layout::FORFEITED, columns, key, require_lease: false })
+}
+
 /// What a tablet starts from in place of its lost log.
 pub fn nothing(ceiling: Timestamp) -> Replayed {
-    let layout =
-        Layout { version: Layout::FORFEITED, columns: Vec::new(), key: Vec::new(), require_lease: false };
     let mut ledger = Ledger::default();
-    (ledger.ceiling, ledger.layout) = (ceiling, Some(Arc::new(layout)));
+    (ledger.ceiling, ledger.layout) = (ceiling, Some(forfeited(None)));
     Replayed { ledger, oldest_snapshot: ceiling, ..Replayed::default() }
 }
 
 /// For a tablet that has stopped, and will be reopened.
 pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()> {
+    if agreed.kind == LossKind::Forfeited {
+        let marked = slot.on(|tablet| tablet.may_forfeit().then(|| tablet.mark_forfeited())).await;
+        return marked.ok_or_else(|| Error::internal("its layout is being changed"));
+    }
     let map = node.control.map();
     let start = |tablet: &mut Tablet| {
         tablet
@@ -48,9 +55,8 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
         // A reader's copy would keep the rows that are gone.
         tablet.rows.forget_changes_until(tablet.host.clock.now(), lg_rows::Cutoff::Loss);
         tablet.log(Entry::Segments { manifest: tablet.rows.manifest(), flushed: Lsn::default() });
-        if let Some(layout) = tablet.ledger.layout.as_deref().filter(|_| !agreed.ranges.is_empty()) {
-            let layout = Some(Arc::new(Layout { version: Layout::FORFEITED, ..layout.clone() }));
-            tablet.log(Entry::Write(Batch { at: tablet.host.clock.now(), rows: Vec::new(), layout }));
+        if !agreed.ranges.is_empty() {
+            tablet.mark_forfeited();
         }
     };
     slot.on(save).await;
@@ -58,6 +64,11 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
 }
 
 impl Tablet {
+    fn mark_forfeited(&mut self) {
+        let layout = Some(forfeited(self.ledger.layout.as_deref()));
+        self.log(Entry::Write(Batch { at: self.host.clock.now(), rows: Vec::new(), layout }));
+    }
+
     /// A prepared layout would replace the mark of the loss.
     pub(super) fn may_forfeit(&self) -> bool {
         self.ledger.prepared.values().all(|prepared| prepared.batch.layout.is_none())

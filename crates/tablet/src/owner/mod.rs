@@ -131,6 +131,10 @@ impl Node {
             responder.reply(&node.upgrade().map(|node| node.all_prepares()).unwrap_or_default());
         });
         let node = Arc::downgrade(self);
+        self.net.serve(move |_, commits: undecided::ShareCommits, responder| {
+            responder.reply(&node.upgrade().map(|node| node.share_commits(&commits)).unwrap_or_default());
+        });
+        let node = Arc::downgrade(self);
         self.net.serve::<InUse>(move |store, question, responder| {
             let slot = node.upgrade().and_then(|node| node.slot(question.tablet));
             let job = job::new((store, question), None, |answer| responder.reply(&answer.ok()));

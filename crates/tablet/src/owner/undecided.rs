@@ -1,7 +1,8 @@
 //! The transactions that a lost log leaves undecided in other tablets.
 //!
 //! Such a one may have been acknowledged, and may even be applied elsewhere. But an emptied tablet knows nothing of
-//! it, so its other participants roll it back. `accept-loss` names those writes first.
+//! it, so its other participants roll it back. `accept-loss` first commits those that any tablet knows to have
+//! committed, and names the writes of the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,11 +11,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_types::cluster::{Loss, LossKind};
-use lg_types::{HashSet, KeyRange, RequestId, TableId, TabletId};
+use lg_types::release::Version;
+use lg_types::{HashSet, KeyRange, RequestId, TableId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Node, Slot, Tablets};
+use crate::ledger::Outcome;
 use crate::participants::{Participants, Peers, lies_in};
 use crate::tablet::Tablet;
 
@@ -30,6 +33,19 @@ impl Call for AllPrepares {
     type Reply = Vec<(TabletId, Vec<Undecided>)>;
 }
 
+/// Has a node's tablets commit those that have a time. It answers with the times that any of them knows.
+#[derive(Serialize, Deserialize)]
+pub struct ShareCommits(BTreeMap<RequestId, Option<Timestamp>>);
+
+impl Call for ShareCommits {
+    const METHOD: u16 = 0x451;
+    type Reply = Vec<(RequestId, Timestamp)>;
+}
+
+impl ShareCommits {
+    const SINCE: Version = 5;
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Undecided {
     id: RequestId,
@@ -39,6 +55,43 @@ pub struct Undecided {
 }
 
 impl Node {
+    pub(super) fn share_commits(&self, ShareCommits(commits): &ShareCommits) -> Vec<(RequestId, Timestamp)> {
+        let mut known = Vec::new();
+        for slot in self.all_slots() {
+            let is_serving = slot.is_serving();
+            slot.with(|tablet| {
+                for (&id, &commit) in commits {
+                    if let Some(Outcome::Committed(at)) = tablet.ledger.outcome(id) {
+                        known.push((id, at));
+                    } else if commit.is_some() && is_serving {
+                        tablet.decide(id, commit, false);
+                    }
+                }
+            });
+        }
+        known
+    }
+
+    /// Returns whether none of these has committed anywhere. Those that follow a hub would ask nobody else.
+    async fn complete_commits(&self, stuck: &HashSet<RequestId>) -> bool {
+        let owners = BTreeSet::from_iter(self.control.map().tablets().map(|tablet| tablet.owner.node));
+        let ask_all = |commits| {
+            let question = ShareCommits(commits);
+            join_all(
+                owners.iter().map(|&owner| timeout(PATIENCE, self.net.call(owner, Lane::Commit, &question))),
+            )
+        };
+        let answers = ask_all(stuck.iter().map(|&id| (id, None)).collect()).await;
+        let have_answered = answers.iter().all(|answer| matches!(answer, Ok(Ok(_))));
+        let known = answers.into_iter().flatten().flatten().flatten();
+        let known = BTreeMap::from_iter(known.map(|(id, at)| (id, Some(at))));
+        if known.is_empty() {
+            return have_answered;
+        }
+        ask_all(known).await;
+        false
+    }
+
     pub(super) fn all_prepares(&self) -> Vec<(TabletId, Vec<Undecided>)> {
         let of_slot = |slot: Arc<Slot>| {
             let list = |tablet: &mut Tablet| {
@@ -66,6 +119,18 @@ impl Node {
 impl Tablets {
     /// The keys whose undecided writes are rolled back if `losses` are given up. Waits until all other tablets have answered.
     pub async fn rolled_back_with(&self, losses: &[Loss]) -> Participants {
+        loop {
+            let stuck = self.stuck_with(losses).await;
+            let ids = HashSet::from_iter(stuck.iter().map(|prepare| prepare.id));
+            let can_ask = !ids.is_empty() && self.node.host.active_version() >= ShareCommits::SINCE;
+            if !can_ask || self.node.complete_commits(&ids).await {
+                return stuck.into_iter().filter_map(|prepare| prepare.writes).collect();
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    async fn stuck_with(&self, losses: &[Loss]) -> Vec<Undecided> {
         let lost = Vec::from_iter(losses.iter().filter(|loss| loss.kind == LossKind::Log));
         let mut answers = BTreeMap::from_iter(lost.iter().map(|loss| (loss.tablet, Vec::new())));
         let mut unheard =
@@ -95,7 +160,6 @@ impl Tablets {
         // Those that follow a hub do not know who else takes part.
         let stuck = answers.values().flatten().filter(|prepare| prepare.peers.iter().any(is_lost));
         let stuck = HashSet::from_iter(stuck.map(|prepare| prepare.id));
-        let prepares = answers.values().flatten().filter(|prepare| stuck.contains(&prepare.id));
-        prepares.filter_map(|prepare| prepare.writes.clone()).collect()
+        answers.into_values().flatten().filter(|prepare| stuck.contains(&prepare.id)).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lg_log::{Health, Lsn};
 use lg_rows::{Edit, Job};
-use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
+use lg_types::cluster::{ClusterMap, Loss, LossKind, NodeState, TabletInfo, Wish};
 use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp, shrunk};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -318,7 +318,9 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
     if let Some(to) = info.move_to {
         return Some(Change::Move(to));
     }
-    if let Some(Wish::Forfeit(..)) = wish {
+    if let Some(Wish::Forfeit(mark @ Loss { kind: LossKind::Forfeited, .. }, _)) = wish {
+        return (tablet.may_forfeit() && !tablet.is_forfeited()).then(|| Change::Forfeit(mark.clone()));
+    } else if let Some(Wish::Forfeit(..)) = wish {
         let loss = tablet.rows.loss(info.id, &map).filter(|_| tablet.may_forfeit())?;
         return forfeit::is_wished(wish, &loss, &map).map(|_| Change::Forfeit(loss));
     }

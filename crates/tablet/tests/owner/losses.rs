@@ -1,10 +1,10 @@
 //! Logs and segments that more than two nodes have lost.
 
 use lg_shard::Disk;
-use lg_tablet::protocol::{Hold, Lock, Prepare, Writes};
+use lg_tablet::protocol::{Decide, Hold, Lock, Prepare, Vote, Writes};
 use lg_txn::{Locking, Table};
 use lg_types::cluster::{Loss, LossKind, NodeState, Wish};
-use lg_types::{KeyRange, Mode, NodeId, Span, SqlState};
+use lg_types::{KeyRange, Mode, NodeId, Span, SqlState, Timestamp};
 use tokio::time::sleep;
 
 use crate::changes::DAY;
@@ -152,4 +152,28 @@ async fn a_feed_fails_once_rows_were_given_up() {
     c.control.wish(c.owner(), Wish::Forfeit(loss, c.now()));
     sleep(3 * SECOND).await;
     assert_eq!(c.feed(&start).await, Err(lg_rows::Cutoff::Loss.detail().into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_one_tablet_has_applied_outlasts_its_hub() {
+    let c = Cluster::start().await;
+    c.finalize();
+    let (txn, once, mut at) = (c.txn(), c.once(), Timestamp::MIN);
+    let hub = c.gateway.create_table().await.unwrap();
+    let mut prepares = Vec::new();
+    for table in [TABLE, OTHER] {
+        let writes = c.commit(txn, &c.lock(table, txn, 1).await.unwrap().0, 1, 5).writes;
+        let participants =
+            vec![(table, KeyRange::default()), (hub, KeyRange { start: key(3), end: Some(key(3)) })];
+        prepares.push((table, Prepare { once, txn, writes, participants }));
+    }
+    for (table, prepare) in prepares {
+        let (Vote::Prepared(own) | Vote::Committed(own)) = c.ask(table, 1, prepare).await.unwrap();
+        at = at.max(own);
+    }
+    c.ask(TABLE, 1, Decide { id: once.id, txn, commit: Some(at) }).await.unwrap();
+
+    let tablets = c.take_tablets(c.owner());
+    assert_eq!(tablets.rolled_back_with(&[Loss::of_log(&c.tablet(hub, 3), Vec::new())]).await, []);
+    assert_eq!(c.get(OTHER, 1).await, Some(5));
 }

@@ -11,6 +11,7 @@ pub const CATALOG_COPY: Format = Format(&[1]);
 pub const CHANGES_COPY: Format = Format(&[1]);
 pub const CLUSTER_TOML: Format = Format(&[1]);
 pub const CONTROL_JOURNAL: Format = Format(&[1, 2, 3, 4]);
+pub const JOURNAL_ORIGIN: Format = Format(&[1]);
 pub const NODE_TOML: Format = Format(&[1]);
 pub const ROW: Format = Format(&[1]);
 pub const SEGMENT_INDEX: Format = Format(&[1, 2, 4]);

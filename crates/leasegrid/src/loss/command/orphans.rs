@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use lg_client::Client;
+use lg_client::{Client, Row};
 use lg_types::say;
 
 /// Each valid key: its name, its child and parent, a query that counts its orphans, and what makes it `NOT VALID`.
@@ -19,23 +19,31 @@ const KEYS: &str = "SELECT name, child, parent,
         JOIN pg_catalog.pg_attribute p ON p.attrelid = confrelid AND p.attnum = confkey[nth]
         WHERE contype = 'f' AND convalidated GROUP BY 1, 2, 3, 4) keys";
 
-/// Checks the keys from and to `tables`, which are named as SQL writes them. A commit that was rolled back may have
-/// deleted children.
-pub async fn invalidate_keys(client: &mut Client, tables: &BTreeSet<String>) -> Result<()> {
-    for key in client.run(KEYS).await?.rows {
+/// The keys from and to `tables`, which are named as SQL writes them. A commit that was rolled back may have deleted
+/// children.
+pub async fn valid_keys(client: &mut Client, tables: &BTreeSet<String>) -> Result<Vec<Row>> {
+    let mut keys = client.run(KEYS).await?.rows;
+    keys.retain(|key| [1, 2].into_iter().filter_map(|end| key.text(end)).any(|table| tables.contains(table)));
+    if !keys.is_empty() {
+        say("A reopened table's foreign keys are NOT VALID until this run has checked them.")?;
+    }
+    Ok(keys)
+}
+
+pub async fn validate(client: &mut Client, keys: Vec<Row>) -> Result<()> {
+    for key in keys {
         let (name, child, parent): (String, String, String) = (key.get(0)?, key.get(1)?, key.get(2)?);
-        if !tables.contains(&child) && !tables.contains(&parent) {
-            continue;
-        }
         let (count, invalidate): (String, String) = (key.get(3)?, key.get(4)?);
+        let validate = format!("ALTER TABLE {child} VALIDATE CONSTRAINT {name}");
         let orphans: u64 = client.run(&count).await?.only_row()?.get(0)?;
         if orphans > 0 {
             say(format!(
                 "{orphans} rows of {child} have no parent in {parent}. Making {name} NOT VALID, which waits for their leases.\n\
-                 Mend those rows, then run `ALTER TABLE {child} VALIDATE CONSTRAINT {name}`."
+                 Mend those rows, then run `{validate}`."
             ))?;
-            client.run(&invalidate).await?;
         }
+        // A node of 0.4.0 has left it valid.
+        client.run(if orphans > 0 { &invalidate } else { &validate }).await?;
     }
     Ok(())
 }

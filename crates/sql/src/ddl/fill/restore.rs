@@ -9,6 +9,7 @@ use lg_txn::Locking;
 use lg_types::{Key, Mode, Result, Span, error};
 use lg_value::Row;
 
+use crate::call::count;
 use crate::ddl::Editor;
 use crate::driver::Executor;
 use crate::store::{self, Section};
@@ -43,7 +44,11 @@ impl Executor<'_> {
         // The catalog may have changed meanwhile.
         let Graft { added, removed, namesakes, version } =
             Graft::plan(&saved, &editor.catalog, restore, &role)?;
-        editor.check_go_on(&namesakes, &rows).await?;
+        for (sequence, step) in editor.check_go_on(&namesakes, &rows).await? {
+            let restarted =
+                || error!(SERIALIZATION_FAILURE, "sequence \"{}\" is being changed", sequence.name);
+            count(editor.session, sequence, step).await?.ok_or_else(restarted)?;
+        }
         editor.catalog.version = version;
         removed.into_iter().for_each(|oid| editor.catalog.remove(oid));
         for entry in added {
@@ -63,13 +68,18 @@ impl Executor<'_> {
 }
 
 impl Editor<'_> {
-    /// A sequence that stands in for the backup's must not give that one's values again.
-    async fn check_go_on(&mut self, namesakes: &[[Sequence; 2]], rows: &BTreeMap<Key, Row>) -> Result<()> {
+    /// A sequence that stands in for the backup's must not give that one's values again. Returns those that may or may
+    /// not have been set back, each with the step that makes sure.
+    async fn check_go_on<'a>(
+        &mut self,
+        namesakes: &'a [[Sequence; 2]],
+        rows: &BTreeMap<Key, Row>,
+    ) -> Result<Vec<(&'a Sequence, i64)>> {
+        let mut steps = Vec::new();
         for [saved, present] in namesakes {
-            let key = |own: &Sequence| store::numbered_row(Section::Counters, own.counter, 0).0;
-            let row = self.session.node.gateway.session("").get(store::TABLE, key(present)).await?;
-            let then = store::number_in(rows.get(&key(saved)))?.unwrap_or(saved.first);
-            let now = store::number_in(row.as_ref())?.unwrap_or(present.first);
+            let key = store::numbered_row(Section::Counters, saved.counter, 0).0;
+            let then = store::number_in(rows.get(&key))?.unwrap_or(saved.first);
+            let now = count(self.session, present, 0).await?.unwrap_or(present.first);
             let is_behind = if saved.increment > 0 { now < then } else { now > then };
             let setting = store::setting_row(saved.counter, 0, false).0;
             let (set_then, set_now) =
@@ -77,7 +87,8 @@ impl Editor<'_> {
             let from = store::number_in(set_then)?.unwrap_or(saved.first);
             // A counter's row runs ahead of it by up to what it has counted, so the same one can seem to be behind.
             let was_set = set_then != set_now.as_ref() || now.abs_diff(from) < then.abs_diff(from) / 2;
-            if (saved.counter != present.counter || was_set)
+            let step = then.checked_sub(now).filter(|_| (present.min..=present.max).contains(&then));
+            if (saved.counter != present.counter || was_set || step.is_none())
                 && (is_behind || saved.increment.signum() != present.increment.signum())
             {
                 return Err(error!(
@@ -86,8 +97,9 @@ impl Editor<'_> {
                     present.name
                 ));
             }
+            steps.extend(step.filter(|_| is_behind).map(|step| (present, step)));
         }
-        Ok(())
+        Ok(steps)
     }
 
     /// It gets a new one, since the sequence that it is a copy of may still count with the old.

@@ -33,9 +33,13 @@ async def main(c):
         os.rename(f"{c.dir(i)}.old", c.dir(i))
     for i in late + old:
         c.start(i)
-    got = await ask(c, old[0], "SELECT n FROM t WHERE id = 1", 20)
+    got = await ask(c, old[0], "SELECT n FROM t WHERE id = 1", 10)
     print("status:", c.status(old[0])["problems"])
-    return verdict("1, or no answer", got, got != [["0"]])
+    for i in set(c.members) - {*living}:
+        c.start(i)
+    c.wait_healthy(10)
+    later = await ask(c, old[0], "SELECT n FROM t WHERE id = 1", 10)
+    return verdict("1, or no answer", (got, later), [["0"]] not in (got, later))
 
 
 with cluster("--memory-mib 256 --row-cache-mib 16", 8) as c:
