@@ -18,6 +18,15 @@ CREATE TABLE copy AS SELECT b.net FROM t a LEFT JOIN t b ON false
 INSERT INTO copy TABLE copy ¦ TABLE copy ¦ DROP TABLE copy
 CREATE TABLE copy AS SELECT u FROM t JOIN (VALUES ('x'::text)) o (u) USING (u) ¦ {SHOWN}
 
+through rows that may be missing
+{MADE}
+CREATE TABLE copy AS SELECT b.u, b.at, (SELECT u FROM t) s FROM t a LEFT JOIN t b ON false ¦ {SHOWN}
+CREATE TABLE copy AS SELECT lag(u) OVER () a, first_value(u) OVER () b, lag(at) OVER () c, least(u, u) d,
+  lead(u, 1, 'x'::text) OVER () e, localtime(2) f FROM t ¦ {SHOWN}
+CREATE TABLE copy AS SELECT u, at FROM t GROUP BY CUBE (u, at) ¦ {SHOWN}
+CREATE TABLE copy AS SELECT net FROM t GROUP BY ROLLUP (net) ¦ INSERT INTO copy TABLE copy ¦ DROP TABLE copy
+CREATE TABLE copy AS SELECT lag(net) OVER () FROM t ¦ INSERT INTO copy TABLE copy ¦ DROP TABLE copy
+
 from a view
 {MADE}
 CREATE VIEW v AS SELECT *, 0.0 AS discount, net * 2 AS twice, n::numeric(5, 1) AS short FROM t

@@ -174,7 +174,8 @@ impl Binder<'_> {
             E::Call(call) => self.function(call),
             E::Subscripts(operand, subscripts) => self.subscripts(operand, subscripts),
             E::Field(record, field) => {
-                self.bind(record).and_then(|record| self.typer().settle(record))?.field(field)
+                let record = self.bind(record).and_then(|record| self.typer().settle(record))?;
+                self.scope.field(record, field)
             }
             E::Collate(operand, collation) => match collation.builtin() {
                 Some("default" | "C" | "POSIX" | "ucs_basic") => self.collated(operand),

@@ -27,6 +27,11 @@ pub trait Scope {
     /// The qualifier is empty, a table, or a schema and a table.
     fn column(&mut self, name: &ast::Name) -> Result<Expr>;
 
+    /// `(record).name`
+    fn field(&mut self, record: Expr, name: &str) -> Result<Expr> {
+        record.field(name)
+    }
+
     /// Whether a table declares the type of this [`Kind::Column`](lg_value::Kind), which is otherwise worked out.
     fn is_stored(&self, _column: usize) -> bool {
         true

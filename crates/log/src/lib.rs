@@ -95,7 +95,7 @@ pub enum Delay {
 
 impl std::fmt::Display for Delay {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        let list = |nodes: &[NodeId]| lg_types::list(std::collections::BTreeSet::from_iter(nodes));
         match self {
             Delay::Reading => write!(f, "its log is being read"),
             Delay::Awaiting(nodes) => {

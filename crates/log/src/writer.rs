@@ -446,7 +446,8 @@ impl OwnedLog {
                 let troubles = self.tail.seats.iter().map(|seat| &links[seat.link]).filter_map(|link| {
                     Some(format!("; node {}: {}", link.member.node, link.channels[kind as usize].trouble()?))
                 });
-                stuck = Some(format!("too few stores take its log{}", troubles.collect::<String>()));
+                let troubles = String::from_iter(std::collections::BTreeSet::from_iter(troubles));
+                stuck = Some(format!("too few stores take its log{troubles}"));
             }
         }
         let count_but = |unable: &[Unable]| {

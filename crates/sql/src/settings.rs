@@ -235,6 +235,16 @@ impl Settings {
         Ok(())
     }
 
+    /// These settings, put back in place of `later` ones. An application's setting stays known once it has been set.
+    pub fn back_from(mut self: Arc<Self>, later: &Settings) -> Arc<Settings> {
+        for name in later.values.keys() {
+            if !self.values.contains_key(name) && known(name).is_none() {
+                Arc::make_mut(&mut self).values.insert(name.clone(), String::new());
+            }
+        }
+        self
+    }
+
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
         if self.values.len() >= MAX_SETTINGS && !self.values.contains_key(&name)

@@ -18,6 +18,7 @@ use crate::connection::Untold;
 use crate::heading::Heading;
 use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::program::{Columns, Insert, Point, Program};
+use crate::resolve::with_renamed_labels;
 use crate::run::{Arguments, count_calls};
 use crate::session::{Meanings, Session};
 use crate::settings;
@@ -352,7 +353,14 @@ impl Session {
 
     /// For a client that was told the columns of `old`.
     pub async fn prepare_again(&mut self, old: &Statement) -> Result<Arc<Statement>> {
-        let new = self.prepare_in(&old.text, &old.params, old.literals().map(|read| &read.context)).await?;
+        let respelt = match &old.kind {
+            Kind::Planned(Planning { catalog, search, .. }) => {
+                with_renamed_labels(&old.text, &old.params, &catalog.searched_by(search.clone()), self).await
+            }
+            Kind::Utility(_) => None,
+        };
+        let text = respelt.as_deref().unwrap_or(&old.text);
+        let new = self.prepare_in(text, &old.params, old.literals().map(|read| &read.context)).await?;
         if same_result(new.columns.as_deref(), old.columns.as_deref()) {
             Ok(new)
         } else {

@@ -20,9 +20,30 @@ impl Fields {
         Fields(Arc::new((types, self.0.1.clone())))
     }
 
+    /// For values that come from any of `all`. Their type cannot say which, so a name that differs becomes empty.
+    pub(crate) fn shared_with<'a>(self, all: impl Iterator<Item = &'a Fields>) -> Fields {
+        let (types, mut names) = Arc::unwrap_or_clone(self.0);
+        for other in all {
+            names
+                .iter_mut()
+                .zip(&other.0.1)
+                .filter(|(own, name)| own != name)
+                .for_each(|(own, _)| own.clear());
+        }
+        Fields(Arc::new((types, names)))
+    }
+
     /// Those of `ROW(..)` are `f1`, `f2` and so on.
     pub fn names(&self) -> impl Iterator<Item = String> {
         (0..self.len()).map(|at| self.0.1.get(at).cloned().unwrap_or_else(|| format!("f{}", at + 1)))
+    }
+}
+
+impl Type {
+    /// See [`Fields::shared_with`].
+    pub(crate) fn lacks_field_names(&self) -> bool {
+        let Type::Record(fields) = self.element().unwrap_or(self) else { return false };
+        fields.0.1.iter().any(String::is_empty) || fields.iter().any(Type::lacks_field_names)
     }
 }
 

@@ -312,6 +312,10 @@ impl Typer {
 
     /// A function (`lower`) or an operator (`+`, `=`, `||`, `~~`; prefix `-` has one argument).
     pub fn call(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        if args.iter().any(|arg| arg.ty.lacks_field_names()) && name.contains("json") {
+            return Err(Error::unsupported("JSON of rows whose fields have different names")
+                .with_detail("Make JSON of each before they meet."));
+        }
         let args = match <[Expr; 2]>::try_from(args) {
             Ok([left, right]) => match (Comparison::from_symbol(name), Arithmetic::from_symbol(name)) {
                 (Some(op), _) => return self.compare(op, left, right),
@@ -685,13 +689,13 @@ pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &st
     }
     Ok(match common {
         Type::Record(fields) => {
-            let field = |index| {
-                let same_place = types
-                    .iter()
-                    .filter_map(|ty| if let Type::Record(fields) = ty { fields.get(index) } else { None });
-                common_type(same_place.collect::<Vec<_>>(), construct)
-            };
-            Type::Record(fields.retyped((0..fields.len()).map(field).collect::<Result<_>>()?))
+            let all =
+                types.iter().filter_map(|ty| if let Type::Record(fields) = ty { Some(fields) } else { None });
+            let field =
+                |index| common_type(Vec::from_iter(all.clone().filter_map(|own| own.get(index))), construct);
+            Type::Record(
+                fields.retyped((0..fields.len()).map(field).collect::<Result<_>>()?).shared_with(all),
+            )
         }
         _ if types.iter().all(|ty| *ty == common) => common.clone(),
         Type::Numeric(_) => {

@@ -50,8 +50,14 @@ impl Fields {
         let mut out = Vec::with_capacity(input.len());
         for &byte in input {
             let ends_line = matches!(byte, b'\r' | b'\n');
-            if self.state != State::Quoted && (ends_line || byte == self.delimiter) {
+            if ends_line && self.is_header && self.column == 0 && self.field.is_empty() {
+                // `COPY` would take a blank line for the header.
+            } else if self.state != State::Quoted && (ends_line || byte == self.delimiter) {
+                // Those come after it instead, unless they would be rows there.
+                let owed =
+                    if ends_line && self.is_header && self.columns.len() > 1 { self.lines_ended } else { 0 };
                 self.end_field(ends_line, &mut out)?;
+                out.extend((0..owed).map(|_| b'\n'));
                 out.push(byte);
             } else {
                 self.state = self.state_after(byte)?;

@@ -215,9 +215,12 @@ fn without_a_leader_the_console_shows_which_nodes_and_voters_answer() {
     killed.iter().for_each(|&node| cluster.pause(node));
     killed.iter().for_each(|&node| cluster.kill(node));
 
+    browser.see("body", "nodes answer. The plots");
+    assert!(browser.find("#verdict.good").is_empty());
+    assert!(browser.find("#nodes .up").len() < 8);
     browser.see("#findings", "no leader answers");
     browser.see("#node-count", "5 of 8 answer");
-    browser.see("#node-count", &format!("Silent voters: {}.", lg_types::list(killed)));
+    browser.see("#node-count", &format!("Silent voters: {}.", lg_types::list(&killed)));
     browser.see("#nodes", "answers, voter");
     browser.see("#nodes", "silent, voter");
     browser.see("#silent", "Only 5 of 8 nodes answer");
@@ -227,6 +230,11 @@ fn without_a_leader_the_console_shows_which_nodes_and_voters_answer() {
     stream.read_to_string(&mut metrics).unwrap();
     let counts: Vec<_> = metrics.lines().filter(|line| line.starts_with("leasegrid_nodes")).collect();
     assert_eq!(counts, ["leasegrid_nodes{state=\"unknown\"} 8"]);
+
+    cluster.kill(1);
+    browser.see("#consoles", "Node");
+    let links = browser.text("#consoles");
+    assert!(killed.iter().all(|node| !links.contains(&node.to_string())), "{links}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -259,6 +267,31 @@ async fn the_console_lists_holders_of_ranges_and_writes_and_says_what_it_leaves_
     }
     browser.see("#contended", "3 more are not shown");
     browser.see("#queries", "4 more are not shown");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn a_refusal_ends_with_the_next_attempt_and_a_selection_outlasts_a_refresh() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    browser.open(&cluster);
+    browser.log_in("guess");
+    browser.see("#refusal", "the password is wrong");
+    cluster.pause(1);
+    browser.log_in(&password(&cluster));
+    assert_eq!(browser.text("#refusal"), "");
+    cluster.resume(1);
+
+    // On a busy machine a late answer may change the text itself.
+    let outlasts_refreshes = |_| {
+        browser.see("#contended", "Nobody is waiting");
+        browser.evaluate(
+            "getSelection().selectAllChildren(document.querySelector(arguments[0]))",
+            "#contended td",
+        );
+        std::thread::sleep(Duration::from_secs(7));
+        browser.evaluate("String(getSelection())", "").contains("Nobody is waiting")
+    };
+    assert!((0..5).any(outlasts_refreshes));
 }
 
 #[test]

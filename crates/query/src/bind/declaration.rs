@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use lg_catalog::Oid;
 use lg_syntax::ast;
 use lg_types::Result;
-use lg_value::{Expr, Kind, Type};
+use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 use super::types::column_sources;
 use super::{Binder, Namespace};
 use crate::plan::expr::{self, ONLY_ROW};
-use crate::plan::{Id, Op};
+use crate::plan::{Id, Op, WindowCall, WindowFunction};
 
 /// Stands for a cast, with its result and both parts of its declaration.
 const CAST: usize = ONLY_ROW - 2;
@@ -42,17 +42,49 @@ fn declarations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Declarat
             (column.id, Declaration { domain, time_precision })
         }));
     }
-    for (id, sources) in column_sources(&root.plan, &binder.shared) {
-        let declaration = common(&sources, &columns);
-        columns.entry(id).or_insert(declaration);
+    let ops = Vec::from_iter(binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()));
+    let calls = ops.iter().flat_map(|op| if let Op::Window(window) = op { &window.calls[..] } else { &[] });
+    let fetched = BTreeMap::from_iter(calls.map(|(column, call)| (column.id, fetched_by(call))));
+    let mut all = column_sources(&root.plan, &binder.shared);
+    all.extend(fetched.clone());
+    for (id, sources) in all {
+        // A function's result has its argument's type, but not its precision.
+        let declaration =
+            Some(common(&sources, &columns)).filter(|own| own.domain.is_some() || !fetched.contains_key(&id));
+        columns.entry(id).or_insert(declaration.unwrap_or_default());
     }
-    // Every insert tests its domain, so a table with one could not take a padding query's rows again.
-    let is_padded = binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()).any(pads);
-    let outputs = root.columns.iter().map(|column| derive(&column.expr(), &columns));
-    Ok(outputs.map(|own| Declaration { domain: own.domain.filter(|_| !is_padded), ..own }).collect())
+    // Every insert tests its domain, so neither the query's rows nor a backup's could be put in such a table again.
+    let is_padded = binder.blanks_keys || ops.into_iter().any(pads);
+    let mut declare = |column: &crate::plan::Column| {
+        let own = derive(&column.expr(), &columns);
+        Declaration {
+            domain: own.domain.filter(|&domain| !is_padded || binder.takes_null(domain, &column.ty)),
+            ..own
+        }
+    };
+    Ok(root.columns.iter().map(&mut declare).collect())
+}
+
+/// The values that it may give, if it takes them from another row as they are.
+fn fetched_by(call: &WindowCall) -> Vec<Expr> {
+    match (&call.function, &call.args[..]) {
+        (WindowFunction::Lead, [value, _, default]) if expr::as_constant(default) != Some(&Value::Null) => {
+            vec![value.clone(), default.clone()]
+        }
+        (WindowFunction::Lead | WindowFunction::Last | WindowFunction::Nth, [value, ..]) => {
+            vec![value.clone()]
+        }
+        _ => Vec::new(),
+    }
 }
 
 impl Binder<'_> {
+    fn takes_null(&mut self, domain: Oid, ty: &Type) -> bool {
+        let inputs = Inputs { row: &[], params: &[], context: &Context::default() };
+        let tests = self.domain_tests(Some(domain), &expr::null(ty.clone()));
+        tests.is_ok_and(|all| all.iter().all(|test| test.eval(&inputs).is_ok()))
+    }
+
     pub(super) fn mark_cast(&self, result: Expr, to: &ast::TypeName) -> Expr {
         let domain = to.name.user_type(self.catalog).and_then(|own| Some((own.oid, own.domain()?)));
         let digits = domain.map_or(lg_bind::time_precision(to), |(_, own)| own.value.time_precision);
@@ -77,6 +109,7 @@ fn pads(op: &Op) -> bool {
     match op {
         Op::Join(join) => join.kind.shows()[1] && join.kind.keeps() != [false; 2],
         Op::Apply { kind, .. } => kind.shows()[1],
+        Op::Window(window) => window.calls.iter().any(|(_, call)| !fetched_by(call).is_empty()),
         _ => false,
     }
 }
@@ -100,6 +133,10 @@ fn derive(value: &Expr, columns: &BTreeMap<Id, Declaration>) -> Declaration {
         (Kind::Column(id), _) => columns.get(id).copied().unwrap_or_default(),
         (Kind::External(ONLY_ROW), [_, only]) => derive(only, columns),
         (Kind::Coalesce, options) => common(options, columns),
+        (Kind::Call(own), options) if matches!(own.name(), "greatest" | "least") => common(options, columns),
+        (Kind::Call(own), [_, digits]) if own.name() == "round_time" => {
+            Declaration { domain: None, time_precision: number(digits).map(|digits| digits as u8) }
+        }
         (Kind::Case, [branches @ .., otherwise]) | (Kind::Switch, [_, branches @ .., otherwise]) => {
             common(branches.iter().skip(1).step_by(2).chain([otherwise]), columns)
         }

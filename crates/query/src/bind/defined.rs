@@ -1,7 +1,7 @@
 //! What users have defined for expressions: types, and extensions' functions.
 
 use lg_bind::Argument;
-use lg_catalog::{Available, Oid, SCHEMA};
+use lg_catalog::{Available, Column, Oid, SCHEMA};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::{Expr, Kind, Type, missing};
@@ -44,6 +44,21 @@ impl Binder<'_> {
             self.typer.call("domain_check", vec![condition, failure])
         };
         rules.into_iter().map(test).collect()
+    }
+
+    /// A parameter's first use gives it its type, which may be a domain.
+    pub(super) fn infer_domain(&mut self, param: usize, domain: Oid) {
+        if self.typer.params.get(param).is_none_or(|ty| *ty == Type::Unknown) {
+            self.param_domains.push((param, domain));
+        }
+    }
+
+    /// As [`Column::assign`], for a value that the statement gives.
+    pub(super) fn assign(&mut self, column: &Column, value: Expr) -> Result<Expr> {
+        if let (&Kind::Param(param), Type::Unknown, Some(domain)) = (&value.kind, &value.ty, column.domain) {
+            self.infer_domain(param, domain);
+        }
+        column.assign(&mut self.typer, value)
     }
 
     /// As [`lg_bind::Scope::constrain`].

@@ -9,11 +9,20 @@ use lg_value::{Comparison, Expr, Kind, Type, missing, quote_literal};
 
 use super::query::rename;
 use super::select::MAX_OUTPUTS;
+use super::whole_row::InRow;
 use super::{Binder, Clause, Effort, Field, Reach, branch, find_unqualified, refuse, steps};
 use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
 
 /// The key of a table that has no primary key. A query may name it, though `*` leaves it out.
 const ROW_ID: &str = "leasegrid_rowid";
+
+/// These came with 0.4.0. A program that is older means its own table by such a name.
+const NEWER_SYSTEM_TABLES: &str = "pg_amop pg_amproc pg_authid pg_cast pg_conversion pg_db_role_setting pg_default_acl \
+    pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_init_privs pg_language \
+    pg_largeobject_metadata pg_locks pg_operator pg_opfamily pg_policies pg_seclabels pg_sequences pg_shseclabel \
+    pg_stat_all_indexes pg_stat_all_tables pg_stat_statements pg_stat_user_indexes pg_stat_user_tables \
+    pg_statio_all_tables pg_statio_user_tables pg_subscription pg_transform pg_ts_config pg_ts_dict pg_ts_parser \
+    pg_ts_template";
 
 /// Part of a `FROM` clause, and the names that it brings.
 struct Item {
@@ -187,7 +196,7 @@ impl Binder<'_> {
                 }
                 _ => pair.remove(usize::from(*kind == JoinKind::Right)),
             };
-            merged.push(Field { table: None, name, expr, reach: Reach::Plain });
+            merged.push(Field::new(None, name, expr, Reach::Plain));
         }
         Ok((merged, on))
     }
@@ -219,6 +228,7 @@ impl Binder<'_> {
             ast::Source::Function { call, ordinality, columns } => {
                 self.function_item(call, columns, *ordinality, alias)?
             }
+            ast::Source::Join(join) if alias.is_some() => self.joined(join)?.with_row(|_| InRow::AsNamed),
             ast::Source::Join(join) => self.joined(join)?,
         };
         match alias {
@@ -245,12 +255,13 @@ impl Binder<'_> {
     }
 
     fn relation(&mut self, written: &ast::Name) -> Result<Item> {
-        let (schema, item) =
-            (written.qualifier.last().map(String::as_str), |found| Item::new(Some(&written.name), found));
+        let schema = written.qualifier.last().map(String::as_str);
+        let item =
+            |found| Item::new(Some(&written.name), found).with_row(|name| InRow::Declared(name.into()));
         if schema.is_none()
             && let Some(cte) = self.cte_named(&written.name)?
         {
-            return Ok(item(cte));
+            return Ok(Item::new(Some(&written.name), cte));
         }
         let catalog = self.catalog;
         let name = match written.relation(catalog) {
@@ -260,6 +271,13 @@ impl Binder<'_> {
         let is_hidden = catalog.has_relation(&name) && self.namespace().is_system_table(written);
         if is_hidden && !self.in_view {
             super::types::check_not_before_system(catalog, lg_catalog::Space::Relations, &name)?;
+            if NEWER_SYSTEM_TABLES.split(' ').any(|own| own == name.local) {
+                return Err(Error::new(
+                    lg_types::SqlState(*b"42P09"),
+                    format!("table name \"{name}\" is ambiguous"),
+                )
+                .with_detail(format!("Write {} or pg_catalog.{name}.", catalog.qualified_sql(&name))));
+            }
         }
         // In 0.1.0 and 0.2.0 the user's came first.
         if !is_hidden || self.typer.keeps_old_rule() {
@@ -342,6 +360,7 @@ impl Binder<'_> {
                 name: stored.name.clone(),
                 expr: column.expr(),
                 reach,
+                in_row: InRow::Declared(stored.name.clone()),
             });
             columns.push((column, position));
         }
@@ -445,7 +464,8 @@ impl Binder<'_> {
                 "a function in FROM that returns records",
             ),
         ])?;
-        let (mut headings, mut scalar) = (vec![heading; exprs.len()], None);
+        let mut headings = vec![heading; exprs.len()];
+        let is_scalar = columns.is_empty() && !matches!(exprs[0].ty, Type::Record(_));
         if let (Some(OPTIONS), [option]) = (call.name.builtin(), &exprs[..]) {
             exprs = self.name_and_value(option)?;
             headings = vec!["option_name".into(), "option_value".into()];
@@ -458,7 +478,7 @@ impl Binder<'_> {
             exprs = headings.iter().map(|name| exprs[0].copy()?.field(name)).collect::<Result<_>>()?;
         } else if super::sets::json_function(name).is_some_and(|(_, rest)| rest.starts_with("array_elements"))
         {
-            scalar = std::mem::replace(&mut headings, vec!["value".into()]).pop();
+            headings = vec!["value".into()];
         }
         let ordinal = ordinality.then(|| self.names.column("ordinality", Type::Int8));
         exprs.extend(ordinal.as_ref().map(Column::expr));
@@ -469,29 +489,22 @@ impl Binder<'_> {
             _ => plan.compute(ordinal.map(|column| (column, expr::int(1))).into_iter().collect()),
         };
         let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(exprs));
-        let mut item = Item::new(Some(name), (headings, rooted));
-        // Its own name stands for its one value, and not for a row of that.
-        let is_free = |own: &String| {
-            own != "value" && !ordinality && alias.iter().all(|alias| !alias.columns.contains(own))
-        };
-        item.fields.extend(scalar.filter(is_free).map(|name| Field {
-            name,
-            reach: Reach::Named,
-            ..item.fields[0].clone()
-        }));
-        Ok(item)
+        let item = Item::new(Some(name), (headings, rooted));
+        Ok(if is_scalar && item.fields.len() == 1 { item.with_row(|_| InRow::Alone) } else { item })
     }
 }
 
 impl Item {
     fn new(table: Option<&str>, (headings, rooted): (Vec<String>, Rooted)) -> Item {
-        let field = |(name, column): (String, &Column)| Field {
-            table: table.map(String::from),
-            name,
-            expr: column.expr(),
-            reach: Reach::Plain,
+        let field = |(name, column): (String, &Column)| {
+            Field::new(table.map(String::from), name, column.expr(), Reach::Plain)
         };
         Item { fields: headings.into_iter().zip(&rooted.columns).map(field).collect(), plan: rooted.plan }
+    }
+
+    fn with_row(mut self, in_row: impl Fn(&str) -> InRow) -> Item {
+        self.fields.iter_mut().for_each(|field| field.in_row = in_row(&field.name));
+        self
     }
 
     fn aliased(mut self, alias: &ast::Alias) -> Result<Item> {

@@ -220,7 +220,7 @@ impl Binder<'_> {
         let numbers: Vec<_> = (0..sets.len() as i64).map(expr::int).collect();
         let mut before = vec![(copy.clone(), numbers.clone())];
         let members: Vec<_> = keys.iter().map(|(_, key)| each(&|set| flag(set.contains(key)))).collect();
-        if sets.iter().any(|set| keys.iter().all(|(_, key)| set.contains(key))) {
+        if !self.marks_casts && sets.iter().any(|set| keys.iter().all(|(_, key)| set.contains(key))) {
             input = self.group_finest(input, &mut keys, &mut calls);
         }
         let whole_keys = keys.clone();
@@ -228,7 +228,11 @@ impl Binder<'_> {
             keys.iter_mut().zip(members).filter(|(_, members)| members.contains(&flag(false)))
         {
             let kept = self.names.column("in_set", Type::Bool);
-            *key = expr::only_if(kept.expr(), key.clone());
+            self.blanks_keys = true;
+            // A key keeps its declaration, which a `CASE` would end.
+            if !self.marks_casts {
+                *key = expr::only_if(kept.expr(), key.clone());
+            }
             before.push((kept, members));
         }
         // A percentile's fraction is its group's, so it too sees NULL for the keys that the set lacks.

@@ -106,7 +106,7 @@ impl Binder<'_> {
                     "cannot insert a non-DEFAULT value into column \"{name}\""
                 ));
             }
-            row[position] = column.assign(&mut self.typer, value)?;
+            row[position] = self.assign(column, value)?;
         }
         Ok(row)
     }

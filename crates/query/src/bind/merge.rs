@@ -70,12 +70,12 @@ impl Binder<'_> {
 
             commands.push(expr::null(Type::Text));
             let ast::Name { mut qualifier, name, .. } = ast::Name::merge_action();
-            let command = Field {
-                table: qualifier.pop(),
+            let command = Field::new(
+                qualifier.pop(),
                 name,
-                expr: Expr::new(Kind::Switch, Type::Text, commands),
-                reach: Reach::Named,
-            };
+                Expr::new(Kind::Switch, Type::Text, commands),
+                Reach::Named,
+            );
             binder.level().fields = [joined.seen(Match::Both), vec![command]].concat();
             let deletes = steps.iter().any(|step| step.set.is_none());
             let lock = if deletes { RowLock::to_delete(&table, binder.catalog) } else { RowLock::TO_WRITE };
@@ -92,7 +92,7 @@ impl Binder<'_> {
     }
 
     fn join_for_merge(&mut self, merge: &ast::Merge, table: &Arc<Table>) -> Result<Joined> {
-        let (mut source, source_fields) =
+        let (mut source, mut source_fields) =
             (self.from(std::slice::from_ref(&merge.source))?, self.level().fields.clone());
         let alias = merge.table.alias.as_ref().unwrap_or(&table.name.local);
         if source_fields.iter().any(|field| field.table.as_ref() == Some(alias)) {
@@ -114,6 +114,7 @@ impl Binder<'_> {
         if sweeps {
             let found = self.names.column("found", Type::Bool);
             source = source.compute(vec![(found.clone(), std::mem::replace(&mut witness, found.expr()))]);
+            source = source.compute(self.witnesses(&mut source_fields));
         }
         let fields = [source_fields, self.level().fields.clone()];
         self.level().fields = fields.concat();

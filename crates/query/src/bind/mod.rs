@@ -93,12 +93,17 @@ struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<query::Cte>,
     row_names: whole_row::RowNames,
+    /// The type and the fields of each whole row so far.
+    whole_rows: Vec<(Type, Vec<Field>)>,
+    param_domains: Vec<(usize, Oid)>,
     /// Only while a view is defined.
     notes: Option<Notes>,
     /// Only for [`Namespace::collations`].
     marks_collations: bool,
     /// Likewise, for the sake of domains and times' precisions.
     marks_casts: bool,
+    /// It has grouping sets that leave out some key.
+    blanks_keys: bool,
 }
 
 /// A query's plan and result. Each output is a column of the plan, or else is still untyped.
@@ -169,6 +174,13 @@ struct Field {
     name: String,
     expr: Expr,
     reach: Reach,
+    in_row: whole_row::InRow,
+}
+
+impl Field {
+    fn new(table: Option<String>, name: String, expr: Expr, reach: Reach) -> Field {
+        Field { table, name, expr, reach, in_row: whole_row::InRow::AsNamed }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -207,9 +219,12 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             ctes: Vec::new(),
             row_names: Default::default(),
+            whole_rows: Vec::new(),
+            param_domains: Vec::new(),
             notes: None,
             marks_collations: false,
             marks_casts: false,
+            blanks_keys: false,
         }
     }
 
@@ -378,6 +393,10 @@ impl Scope for Binder<'_> {
         if self.table_fields(name).is_ok() { self.whole_row_of(name) } else { Err(missing()) }
     }
 
+    fn field(&mut self, record: Expr, name: &str) -> Result<Expr> {
+        self.field_of_row(record, name)
+    }
+
     fn is_stored(&self, column: usize) -> bool {
         self.over_one_row.is_some() || self.stored.contains(&column)
     }
@@ -409,6 +428,12 @@ impl Scope for Binder<'_> {
         }
         if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
             return Ok(Some(key.clone()));
+        }
+        if let ast::Expr::Cast(operand, to) = expr
+            && let ast::Expr::Param(number @ 1..) = **operand
+            && let Some(own) = to.name.user_type(self.catalog).filter(|own| own.domain().is_some())
+        {
+            self.infer_domain(number - 1, own.oid);
         }
         if let ast::Expr::Collate(operand, name) = expr
             && self.marks_collations

@@ -130,7 +130,7 @@ impl Binder<'_> {
         // Only now, so that one parameter in two columns must suit both.
         let assign = |(position, value): (usize, Expr)| {
             let column = &table.columns[position];
-            Ok((position, column.assign(&mut self.typer, value)?))
+            Ok((position, self.assign(column, value)?))
         };
         set.into_iter().map(assign).collect()
     }

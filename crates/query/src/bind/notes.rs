@@ -40,6 +40,8 @@ pub struct Found {
     pub system_schema: Option<String>,
     /// The positions of a table's columns that are used.
     pub used: BTreeSet<usize>,
+    /// Those that are in a whole row, which can do without any one of them.
+    pub in_rows: BTreeSet<usize>,
     /// The query groups by the table's key, and shows other columns.
     pub by_key: bool,
 }
@@ -99,10 +101,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn note_use(&mut self, used: &Expr) {
+        self.note_among(used, |table| &mut table.used);
+    }
+
+    fn note_among(&mut self, used: &Expr, list: fn(&mut Found) -> &mut BTreeSet<usize>) {
         let Some(notes) = &mut self.notes else { return };
         for id in expr::ids([used]) {
             if let Some((table, position)) = notes.table_of(id) {
-                table.used.insert(position);
+                list(table).insert(position);
             }
         }
     }
@@ -114,7 +120,11 @@ impl Binder<'_> {
         }
         if let ast::Expr::Column(name) = written {
             let column = self.column(name)?;
-            self.note_use(&column);
+            // No table stores a row.
+            match column.ty {
+                Type::Record(_) => self.note_among(&column, |table| &mut table.in_rows),
+                _ => self.note_use(&column),
+            }
         } else if self.level().grouped.iter().any(|(key, _)| key == written) {
             self.in_level(|binder| binder.note_repeated(written))?;
         }

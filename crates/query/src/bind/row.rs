@@ -88,7 +88,7 @@ impl Binder<'_> {
             fields.extend(table.visible().map(|(position, column)| {
                 let expr = Expr::column(number * table.columns.len() + position, column.ty.clone());
                 let reach = if number == 0 { Reach::Plain } else { Reach::Qualified };
-                super::Field { table: Some(alias.to_string()), name: column.name.clone(), expr, reach }
+                super::Field::new(Some(alias.to_string()), column.name.clone(), expr, reach)
             }));
         }
         self.seeing_only(fields, clause, work)
@@ -141,8 +141,11 @@ impl Binder<'_> {
             None if column.hidden && table.key == [position] => return Ok(self.system.row_id()),
             None => return Ok(expr::null(column.ty.clone())),
         };
-        let bound = self.over_row(None, "DEFAULT expressions", |binder| lg_bind::bind(binder, &written))?;
-        column.assign(&mut self.typer, bound)
+        self.without_notes(|binder| {
+            let bound =
+                binder.over_row(None, "DEFAULT expressions", |binder| lg_bind::bind(binder, &written))?;
+            column.assign(&mut binder.typer, bound)
+        })
     }
 
     /// Those of [`Namespace::generated`] that pass `changes`.
@@ -155,8 +158,8 @@ impl Binder<'_> {
         for (position, column) in table.visible() {
             let Some(definition) = column.generated.as_ref().filter(|_| changes(position)) else { continue };
             let written = lg_syntax::expression(&definition.sql_in(self.catalog, Some(table)))?;
-            let bound =
-                self.over_row(Some(table), "generated columns", |binder| lg_bind::bind(binder, &written))?;
+            let bind = |binder: &mut Self| binder.without_notes(|binder| lg_bind::bind(binder, &written));
+            let bound = self.over_row(Some(table), "generated columns", bind)?;
             all.push((position, column.assign(&mut self.typer, bound)?));
         }
         Ok(all)
@@ -164,7 +167,9 @@ impl Binder<'_> {
 
     pub(super) fn check(&mut self, table: &Table, check: &Check) -> Result<Expr> {
         let written = lg_syntax::expression(&check.sql(self.catalog, table))?;
-        self.over_row(Some(table), "check constraints", |binder| binder.test(&written, "CHECK"))
+        self.over_row(Some(table), "check constraints", |binder| {
+            binder.without_notes(|own| own.test(&written, "CHECK"))
+        })
     }
 
     /// The constraints that a write could break, if it changes the columns that pass `changes`. That is every

@@ -286,12 +286,8 @@ impl Binder<'_> {
     pub(super) fn sort_result(&mut self, relation: Relation, order: &[ast::SortBy]) -> Result<Relation> {
         let (headings, rooted) = self.settle(relation)?;
         let Relation { plan, outputs } = Relation::new(headings, rooted);
-        let field = |(name, expr): &(String, Expr)| Field {
-            table: None,
-            name: name.clone(),
-            expr: expr.clone(),
-            reach: Reach::Plain,
-        };
+        let field =
+            |(name, expr): &(String, Expr)| Field::new(None, name.clone(), expr.clone(), Reach::Plain);
         self.level().fields = outputs.iter().map(field).collect();
         self.level().clause = Clause::Scalar("ORDER BY");
         let mut targets =

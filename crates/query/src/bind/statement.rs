@@ -21,6 +21,8 @@ pub struct Bound {
     /// Of those among `columns` that it passes on unchanged.
     pub origins: Vec<Option<Origin>>,
     pub params: Vec<Type>,
+    /// Those whose first use is as a domain, by position. `params` has only its base type.
+    pub param_domains: Vec<(usize, lg_catalog::Oid)>,
     /// The queries inside it that must run only once.
     pub shared: Vec<Rooted>,
     /// Those of `shared` whose results follow `params`, as further parameters.
@@ -69,6 +71,14 @@ impl<'a> Namespace<'a> {
         binder.finish(relation, returns)
     }
 
+    /// As [`Typer::literals`].
+    pub fn literal_types(self, statement: &ast::Data, params: &[Type]) -> Result<Vec<(usize, Type)>> {
+        let typer = Typer { params: params.into(), ..Typer::noting_literals() };
+        let mut binder = Binder { typer, with_may_write: true, ..Binder::new(self) };
+        binder.data(statement)?;
+        Ok(binder.typer.literals.unwrap_or_default())
+    }
+
     /// A query without parameters of its own, as a definition has it.
     pub fn query(self, query: &ast::Query) -> Result<Bound> {
         let mut binder = Binder::new(self);
@@ -91,6 +101,8 @@ impl Binder<'_> {
                 (self.with(&own.with, statement).and_then(|_| self.modify(own))?, &own.returning)
             }
             ast::Data::Merge(own) => {
+                // It may make an outer join.
+                ast::Walk::walk(statement, &mut self.row_names);
                 (self.with(&own.with, statement).and_then(|_| self.merge(own))?, &own.returning)
             }
         };
@@ -106,6 +118,7 @@ impl Binder<'_> {
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
         let Binder {
             mut typer,
+            param_domains,
             names,
             tables,
             mut shared,
@@ -133,6 +146,7 @@ impl Binder<'_> {
             columns,
             origins,
             params,
+            param_domains,
             shared,
             firsts,
             writes,

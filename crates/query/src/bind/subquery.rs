@@ -111,6 +111,15 @@ impl Binder<'_> {
             let is_matched = is_matched
                 || matches!(op, Op::Filter(tests) if tests.iter().flat_map(Expr::conjuncts).any(matches));
             plan.inputs.iter_mut().for_each(|input| self.draw_once_within(input, outer, read, is_matched));
+        } else if is_matched
+            && let Op::Compute(columns) = &mut plan.op
+            && columns.iter().any(|(_, value)| !self.varies(value))
+        {
+            // The other columns are computed later, and so only for the rows that need them.
+            let later = Vec::from_iter(columns.extract_if(.., |(_, value)| !self.varies(value)));
+            let read = read | &expr::ids(later.iter().map(|(_, value)| value));
+            self.draw_once_within(plan, outer, &read, true);
+            *plan = std::mem::replace(plan, Plan::unit()).compute(later);
         } else if is_matched {
             let columns =
                 Vec::from_iter(plan.columns().into_iter().filter(|column| read.contains(&column.id)));

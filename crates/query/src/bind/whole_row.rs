@@ -13,6 +13,22 @@ use crate::plan::{Column, expr};
 /// No column can have this name.
 pub const WITNESS: &str = "";
 
+/// What a field is in its table's whole row.
+#[derive(Clone)]
+pub enum InRow {
+    AsNamed,
+    /// It has its name in a table or view, in spite of aliases.
+    Declared(String),
+    /// The one value of a function stands for itself, and not for a row.
+    Alone,
+}
+
+impl Field {
+    fn name_in_row(&self) -> &String {
+        if let InRow::Declared(name) = &self.in_row { name } else { &self.name }
+    }
+}
+
 struct HasOuterJoin(bool);
 
 impl Visitor for HasOuterJoin {
@@ -59,27 +75,52 @@ impl Binder<'_> {
         });
         for table in Vec::from_iter(tables.into_iter().cloned()) {
             let column = self.names.column("found", Type::Bool);
-            fields.push(Field {
-                table: Some(table),
-                name: WITNESS.into(),
-                expr: column.expr(),
-                reach: Reach::Named,
-            });
+            let own = expr::ids(
+                fields.iter().filter(|own| own.table.as_ref() == Some(&table)).map(|own| &own.expr),
+            );
+            for (_, determined) in &mut self.level().keys {
+                if !own.is_empty() && own.is_subset(&determined.iter().map(|column| column.id).collect()) {
+                    determined.push(column.clone());
+                }
+            }
+            fields.push(Field::new(Some(table), WITNESS.into(), column.expr(), Reach::Named));
             computed.push((column, Expr::constant(true, Type::Bool)));
         }
         computed
     }
 
     /// It is never a bare list, since `ROW(..)` has other rules for NULL in comparisons.
-    pub(super) fn whole_row_of(&self, table: &str) -> Result<Expr> {
+    pub(super) fn whole_row_of(&mut self, table: &str) -> Result<Expr> {
         refuse([(self.is_in_definition(), "a whole row in a definition")])?;
         let mut fields = self.table_fields(table)?;
         let witness = fields.iter().find(|field| field.name == WITNESS).map(|field| field.expr.clone());
         fields.retain(|field| field.reach != Reach::Named);
+        if let [only @ Field { in_row: InRow::Alone, .. }] = fields[..] {
+            return Ok(self.as_seen_here(only));
+        }
         let ty = Type::Record(Fields::named(
-            fields.iter().map(|field| (field.name.clone(), field.expr.ty.clone())),
+            fields.iter().map(|field| (field.name_in_row().clone(), field.expr.ty.clone())),
         ));
-        let row = Expr::new(Kind::List, ty, fields.iter().map(|field| self.as_seen_here(field)).collect());
+        let row =
+            Expr::new(Kind::List, ty.clone(), fields.iter().map(|field| self.as_seen_here(field)).collect());
+        let is_known = |(_, known): &(Type, Vec<Field>)| {
+            known.iter().map(|own| (&own.name, &own.expr)).eq(fields.iter().map(|own| (&own.name, &own.expr)))
+        };
+        if !self.whole_rows.iter().any(is_known) {
+            let fields = fields.into_iter().cloned().collect();
+            self.whole_rows.push((ty, fields));
+        }
         Ok(expr::only_if(witness.unwrap_or(Expr::constant(true, Type::Bool)), row))
+    }
+
+    /// An alias finds its field too. That is how a view follows a column that has been renamed.
+    pub(super) fn field_of_row(&mut self, record: Expr, name: &str) -> Result<Expr> {
+        let read = expr::ids([&record]);
+        let alike = self.whole_rows.iter().filter(|(ty, _)| *ty == record.ty).flat_map(|(_, fields)| fields);
+        let mut meant =
+            Vec::from_iter(alike.filter(|own| own.name == name || own.name_in_row() == name).cloned());
+        meant.sort_by_key(|own| (!expr::reads(&own.expr, &read), own.name != name));
+        meant.iter().for_each(|own| self.note_use(&own.expr));
+        record.field(meant.first().map_or(name, |own| own.name_in_row()))
     }
 }

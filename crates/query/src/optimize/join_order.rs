@@ -4,6 +4,7 @@
 use lg_value::Expr;
 
 use super::Estimator;
+use super::doubt::computes;
 use crate::plan::{Ids, JoinKind, Op, Plan, expr};
 
 /// Each step weighs every pair, so longer chains are reordered in pieces of this size.
@@ -28,9 +29,20 @@ fn is_inner_join(plan: &Plan) -> bool {
     join.kind == JoinKind::Inner && !join.on.iter().any(expr::is_volatile) && !adds_scalar()
 }
 
+/// It tests its rows against a subquery's value, and the error of a `later` condition could show one that it hides.
+fn guards(join: &Plan, later: &[Expr]) -> bool {
+    join.inputs[1].has_one_row() && !join.op.exprs().is_empty() && may_show(later, &join.inputs[0].ids())
+}
+
+fn may_show(conditions: &[Expr], columns: &Ids) -> bool {
+    conditions.iter().any(|test| test.any(&mut |part| computes(part) && expr::reads(part, columns)))
+}
+
 fn flatten(plan: Plan) -> (Vec<Plan>, Vec<Expr>) {
     let (mut parts, mut conditions) = (vec![plan], Vec::new());
-    while let Some(index) = parts.iter().position(is_inner_join).filter(|_| parts.len() < MAX_JOINED) {
+    while let Some(index) = parts.iter().position(|part| is_inner_join(part) && !guards(part, &conditions))
+        && parts.len() < MAX_JOINED
+    {
         let Plan { op, inputs, .. } = parts.remove(index);
         conditions.extend(op.exprs().into_iter().cloned());
         parts.splice(index..index, inputs);
@@ -74,7 +86,10 @@ fn join_all(parts: Vec<Plan>, conditions: Vec<Expr>, estimator: &Estimator) -> P
 /// A semi join with a small right side is a good filter, so it moves down to the table that it tests.
 fn sink_semi_join(mut plan: Plan, estimator: &mut Estimator) -> Plan {
     let Op::Join(join) = &plan.op else { return plan };
-    if join.kind != JoinKind::Semi || !is_inner_join(&plan.inputs[0]) || join.on.iter().any(expr::is_volatile)
+    if join.kind != JoinKind::Semi
+        || !is_inner_join(&plan.inputs[0])
+        || join.on.iter().any(expr::is_volatile)
+        || may_show(&join.on, &plan.inputs[0].ids())
     {
         return plan;
     }

@@ -32,7 +32,19 @@ pub(super) enum Part {
 impl Block {
     pub fn of(plan: Plan) -> Option<Block> {
         let mut block = Block::default();
-        block.add(plan).map(|()| block)
+        block.add(plan)?;
+        (!block.could_miss_error()).then_some(block)
+    }
+
+    /// A join's later condition may find no pair, and so spare an earlier one the error of its subquery.
+    fn could_miss_error(&self) -> bool {
+        let joins = |condition: &&Expr| {
+            let is_table = |item: &&Item| matches!(&item.part, Part::Relation(plan) if !plan.has_one_row());
+            self.items.iter().filter(is_table).filter(|item| expr::reads(condition, &item.gives)).count() > 1
+        };
+        let from_subquery =
+            self.conditions.iter().skip_while(|own| !(own.any(&mut expr::is_raising) && joins(own)));
+        from_subquery.filter(joins).nth(1).is_some()
     }
 
     fn add(&mut self, mut plan: Plan) -> Option<()> {

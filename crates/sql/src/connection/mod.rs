@@ -302,6 +302,10 @@ impl Connection {
     }
 
     async fn fail(&mut self, mut error: Error) -> Result<()> {
+        // A session that is told to end also cancels its work, which may notice first.
+        if error.state == SqlState::QUERY_CANCELED {
+            self.activity.interruption(false).map_or(Ok(()), Err)?;
+        }
         // The other classes tell of no rows, and their cause might hold a snapshot up too.
         if ["0A", "21", "22", "23", "25", "42"].contains(&error.state.class()) {
             match watch!(self).over(self.session.fix_snapshot_after_failure()).await {

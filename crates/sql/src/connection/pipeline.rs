@@ -130,7 +130,8 @@ impl Connection {
                     return None;
                 }
                 let declared = oids.iter().map(|&oid| super::declared_type(oid, session).ok());
-                unnamed = Some(session.cached(text, &declared.collect::<Option<Vec<Type>>>()?)?);
+                let cached = session.cached(text, &declared.collect::<Option<Vec<Type>>>()?);
+                unnamed = Some(cached.filter(|own| own.inferred_domains().is_empty())?);
             }
             let statement = match bind.statement {
                 "" => unnamed.clone()?,

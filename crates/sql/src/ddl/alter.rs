@@ -285,6 +285,8 @@ impl Editor<'_> {
             }
         }
         self.retype_indexes(table)?;
+        // Even a check that the old rows need not pass must suit the new types.
+        Vocabulary::beside(&self.catalog).constraints(table)?;
         let is_kept = |(at, value): &(usize, Expr)| {
             keeps_values(value, *at) && takes_all_of(&table.columns[*at].ty, &old.columns[*at].ty)
         };

@@ -44,6 +44,25 @@ pub(super) fn set_options(table: &mut Table, options: &[ast::StorageOption]) -> 
     Ok(())
 }
 
+/// One statement makes a key only once, under the first name that it gives it.
+fn without_repeated_keys(mut all: Vec<ast::Constraint>) -> Vec<ast::Constraint> {
+    let is_primary = |own: &ast::Constraint| matches!(own.rule, ast::Rule::PrimaryKey(_));
+    let as_unique = |own: &ast::Constraint| match &own.rule {
+        ast::Rule::PrimaryKey(columns) => Some(ast::Rule::Unique(ast::IndexShape::of(columns.clone()))),
+        rule @ ast::Rule::Unique(_) => Some(rule.clone()),
+        _ => None,
+    };
+    all.sort_by_key(|own| !is_primary(own));
+    let mut kept: Vec<ast::Constraint> = Vec::new();
+    for next in all {
+        match kept.iter_mut().find(|own| as_unique(own).as_ref() == Some(&next.rule)) {
+            Some(first) => first.name = first.name.take().or(next.name),
+            None => kept.push(next),
+        }
+    }
+    kept
+}
+
 impl Editor<'_> {
     pub(super) async fn create_table(&mut self, create: &ast::CreateTable) -> Result<Output> {
         let name = self.new_name(&create.name)?;
@@ -66,8 +85,12 @@ impl Editor<'_> {
         if let Some(query) = &create.query {
             return self.create_table_as(table, query, create).await;
         }
+        let declared = match self.session.is_restoring()? {
+            true => create.constraints.clone(),
+            false => without_repeated_keys(create.constraints.clone()),
+        };
         let (keys, others): (Vec<_>, Vec<_>) =
-            create.constraints.iter().map(Declared::of).partition(Declared::is_primary_key);
+            declared.iter().map(Declared::of).partition(Declared::is_primary_key);
         keys.into_iter().try_for_each(|key| self.set_primary_key(&mut table, key))?;
         if table.primary_key.is_none() {
             row_id_column(&mut table);
@@ -106,8 +129,14 @@ impl Editor<'_> {
         if !self.may_create(&table.name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
+        // A table that outlives the session cannot have one of its domains.
+        let is_temporary = |schema| self.catalog.is_temporary_schema(schema);
+        let lasts = |domain: &lg_catalog::Oid| {
+            is_temporary(table.name.schema)
+                || !self.catalog.type_numbered(*domain).is_some_and(|own| is_temporary(own.name.schema))
+        };
         for (column, Column { domain, .. }) in table.columns.iter_mut().zip(declared) {
-            column.domain = domain.filter(|_| table.materialized.is_none());
+            column.domain = domain.filter(|own| table.materialized.is_none() && lasts(own));
             if !self.has_types_of(column) {
                 return Err(super::rebase::concurrent_change());
             }

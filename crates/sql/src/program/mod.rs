@@ -64,6 +64,8 @@ pub struct Program {
     /// The tables that it reads and does not write.
     pub sources: Vec<lg_txn::Table>,
     pub returned_keys: ReturnedKeys,
+    /// As [`Bound::param_domains`].
+    pub param_domains: Vec<(usize, lg_catalog::Oid)>,
 }
 
 pub struct Stage {
@@ -216,7 +218,18 @@ impl Program {
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
         let returned_keys = shown::returned_keys(&bound);
-        let Bound { mut root, columns, params, mut shared, firsts, writes, tables, mut names, .. } = bound;
+        let Bound {
+            mut root,
+            columns,
+            params,
+            mut shared,
+            firsts,
+            writes,
+            tables,
+            mut names,
+            param_domains,
+            ..
+        } = bound;
         let divide::Division { staged, writes_ahead, turns } =
             divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
@@ -239,7 +252,7 @@ impl Program {
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
         let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
         program.may_owe_leases &= writes.is_empty();
-        Ok(Program { sources, returned_keys, dry_run, writes_ahead, turns, ..program })
+        Ok(Program { sources, returned_keys, param_domains, dry_run, writes_ahead, turns, ..program })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -267,6 +280,7 @@ impl Program {
             shown: Vec::new(),
             sources: Vec::new(),
             returned_keys: Vec::new(),
+            param_domains: Vec::new(),
         }
     }
 

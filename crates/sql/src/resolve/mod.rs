@@ -6,6 +6,7 @@
 mod as_before;
 mod constants;
 mod defined;
+mod labels;
 mod upgrade;
 mod usage;
 mod view;
@@ -17,6 +18,7 @@ use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind, Type};
 
+pub use labels::with_renamed_labels;
 pub use upgrade::upgrade;
 pub use usage::{check_names_in_literals, check_type_name};
 

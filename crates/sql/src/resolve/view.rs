@@ -35,7 +35,18 @@ impl Resolver<'_> {
         refuse_parameters(&tree)?;
         let (headings, notes) = lg_query::take_notes(&tree, self.catalog, &Vocabulary)?;
         let definition = Definition { words: notes.names.clone(), ..Definition::default() };
-        let mut holes = Holes { resolver: self, written, notes: &notes, edits: Edits::default(), definition };
+        let mut holes = Holes {
+            resolver: self,
+            written,
+            notes: &notes,
+            edits: Edits::default(),
+            definition,
+            fixes_rows: false,
+        };
+        // The first walk only finds out whether it is sealed.
+        ast::Walk::walk(&tree, &mut holes);
+        let gives_rows = headings.iter().any(|(_, ty)| matches!(ty.element().unwrap_or(ty), Type::Record(_)));
+        (holes.edits, holes.fixes_rows) = (Edits::default(), holes.definition.sealed || gives_rows);
         self.fix_constants(&tree, &notes.literals, false, &mut holes.edits)?;
         ast::Walk::walk(&tree, &mut holes);
         let mut definition = Definition { parts: holes.edits.apply(written), ..holes.definition };
@@ -112,6 +123,8 @@ struct Holes<'a> {
     edits: Edits,
     /// All but its parts.
     definition: Definition,
+    /// Its whole rows may lose no column, as when other views can take fields from them.
+    fixes_rows: bool,
 }
 
 impl Holes<'_> {
@@ -128,7 +141,11 @@ impl Holes<'_> {
         Some(Read {
             relation: catalog.oid(name)?,
             alias: item.alias.as_ref().map_or(&name.local, |alias| &alias.name).into(),
-            used: if of_view { (0..columns.len()).collect() } else { found.used.clone() },
+            used: match self.fixes_rows {
+                _ if of_view => (0..columns.len()).collect(),
+                true => &found.used | &found.in_rows,
+                false => found.used.clone(),
+            },
             columns,
             key: key.map(|key| key.oid),
         })

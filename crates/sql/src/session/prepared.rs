@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::Session;
 use crate::driver::{Attempt, Executor};
 use crate::run::Arguments;
-use crate::statement::Statement;
+use crate::statement::{Kind, Statement};
 use crate::system::Vocabulary;
 
 /// How much of the list is prefetched: two dozen statements.
@@ -24,7 +24,7 @@ const ACTIVE_BYTES: usize = 1024;
 pub struct Prepared {
     /// One sorted list with short names in it, since that can be prefetched and a hash table cannot.
     all: Vec<(Name, Arc<Statement>)>,
-    /// The parameters that were declared as domains, with their positions. A plan knows only their base types.
+    /// The parameters that are of domains, with their positions. A plan knows only their base types.
     domains: BTreeMap<String, Vec<(usize, Oid)>>,
 }
 
@@ -66,6 +66,12 @@ impl Prepared {
     }
 }
 
+impl Statement {
+    pub fn inferred_domains(&self) -> &[(usize, Oid)] {
+        if let Kind::Planned(planning) = &self.kind { &planning.program.param_domains } else { &[] }
+    }
+}
+
 impl Session {
     pub fn domains_among(&self, types: &[Oid]) -> Vec<(usize, Oid)> {
         let is_domain =
@@ -75,7 +81,8 @@ impl Session {
 
     /// Call for a statement that has just been kept.
     pub fn note_declared_types(&mut self, statement: &str, types: &[Oid]) {
-        let domains = self.domains_among(types);
+        let mut domains = self.domains_among(types);
+        domains.extend(self.statements.get(statement).into_iter().flat_map(|own| own.inferred_domains()));
         self.statements.domains.extend((!domains.is_empty()).then(|| (statement.into(), domains)));
     }
 
@@ -83,7 +90,7 @@ impl Session {
         self.statements.domains.contains_key(statement)
     }
 
-    /// Rounds and checks the parameters that were declared as domains.
+    /// Rounds and checks the parameters that are of domains.
     pub fn apply_domains(&mut self, statement: &str, arguments: &mut Arguments) -> Result<()> {
         for (position, oid) in self.statements.domains.get(statement).cloned().unwrap_or_default() {
             let catalog = self.catalog().searched_by(Search { role: None, ..self.search() });

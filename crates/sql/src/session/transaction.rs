@@ -415,7 +415,8 @@ impl Session {
             draft.views_to_close.clone_from(&savepoint.views_to_close);
         }
         if let Some((_, lasting)) = &mut transaction.settings {
-            (self.settings, *lasting) = (savepoint.settings.clone(), savepoint.lasting_settings.clone());
+            (self.settings, *lasting) =
+                (savepoint.settings.clone().back_from(&self.settings), savepoint.lasting_settings.clone());
         }
         self.portals.close_since(savepoint.portals);
         // These stand for locks that PostgreSQL ends here. But a portal that stays may have first run since.
@@ -516,7 +517,7 @@ impl Session {
 
     fn end_transaction(&mut self, committed: bool) {
         if let Some((before, lasting)) = self.transaction.settings.take() {
-            self.settings = if committed { lasting } else { before };
+            self.settings = if committed { lasting } else { before }.back_from(&self.settings);
         }
         self.transaction = Transaction::default();
         self.portals.end_transaction(committed);

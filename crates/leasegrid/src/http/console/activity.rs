@@ -21,20 +21,21 @@ const MAX_CHARS: usize = 500;
 /// Each fetches one character too many, which tells that there are more.
 const DISTRIBUTED: &str = "
     SELECT node, role, state, elapsed_ms / 1000, workers, left(query, $1::int + 1)
-    FROM leasegrid.queries";
+    FROM leasegrid.queries leasegrid_console";
 const SESSIONS: &str = "
     SELECT node, usename, CASE WHEN wait_event_type = 'Lock' THEN 'asking for a lease' ELSE 'running' END,
            greatest(0, extract(epoch FROM now() - query_start)), NULL::int, left(query, $1::int + 1)
-    FROM pg_stat_activity WHERE state = 'active'";
+    FROM pg_stat_activity leasegrid_console WHERE state = 'active'";
 /// After the table come a waiter and a holder, with the same columns.
 const WAITS: &str = "
     SELECT table_name, key, end_key, role, pid, gateway, mode,
            holder_key, holder_end_key, holder_role, holder_pid, holder_gateway, holder_mode, holder_kind, remedy
-    FROM leasegrid.waits ORDER BY waited_ms DESC";
+    FROM leasegrid.waits leasegrid_console ORDER BY waited_ms DESC";
+/// It knows the console's own by their alias.
 const STATEMENTS: &str = "
     SELECT pg_get_userbyid(userid), calls, round(mean_exec_time::numeric, 2), round(max_exec_time::numeric, 2),
            round(total_exec_time::numeric / 1000, 2), query
-    FROM pg_stat_statements WHERE query !~ 'FROM (leasegrid[.]|pg_stat_)' ORDER BY mean_exec_time DESC";
+    FROM pg_stat_statements leasegrid_console WHERE query !~ ' leasegrid_console' ORDER BY mean_exec_time DESC";
 /// The console's own queries, some of which are always running when it looks.
 const OWN: [&str; 5] = [DISTRIBUTED, SESSIONS, WAITS, STATEMENTS, LOADS];
 const WAITER: usize = 1;

@@ -2,7 +2,7 @@
 
 import { ask, hasTicket, keepTicket, logOut, poll, Silence } from "./api.js";
 import { linksToConsoles, showNoStatus, showReadings, showStatus, showVerdict } from "./nodes.js";
-import { byId, element } from "./page.js";
+import { byId, element, refill } from "./page.js";
 import { plotNoReadings, plotReadings } from "./plots.js";
 
 function pollListing(id, otherwise) {
@@ -11,7 +11,7 @@ function pollListing(id, otherwise) {
     const row = (cells) => element("tr", {}, ...cells.map((cell, column) => element("td", { "data-label": labels[column] }, cell)));
     const remark = (text) => element("tr", {}, element("td", { colspan: labels.length, class: "quiet" }, text));
     const lines = [...rows.map(row), ...omissions.map(remark)];
-    byId(id).replaceChildren(...(lines.length > 0 ? lines : [remark(otherwise)]));
+    refill(byId(id), lines.length > 0 ? lines : [remark(otherwise)]);
   };
   poll(id, 3, show, (error) => show({ rows: [], omissions: [`Unknown: ${error.message}`] }));
 }
@@ -64,6 +64,7 @@ function start() {
 
 byId("login").addEventListener("submit", async (event) => {
   event.preventDefault();
+  byId("refusal").textContent = "";
   try {
     keepTicket((await ask("login", byId("password").value.trim())).ticket);
     start();

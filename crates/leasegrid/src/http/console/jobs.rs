@@ -10,7 +10,7 @@ use crate::http::{Site, metrics};
 pub const LOADS: &str = "
     SELECT 'Loading ' || name, 'node ' || node,
            format('%s: %s rows sorted, %s merged, %s s', phase, rows_sorted, rows_merged, round(elapsed_ms / 1000))
-    FROM leasegrid.loads ORDER BY elapsed_ms DESC";
+    FROM leasegrid.loads leasegrid_console ORDER BY elapsed_ms DESC";
 
 /// What it is, where it runs, and its progress.
 type Job = [String; 3];

@@ -1,7 +1,7 @@
 // The cluster's health, and a tile for each node.
 
 import { paceFor } from "./api.js";
-import { byId, element, format, sum } from "./page.js";
+import { byId, element, format, refill, sum } from "./page.js";
 
 // Past this many, a node is a small square that describes itself on hover.
 const MANY_NODES = 36;
@@ -12,13 +12,19 @@ let nodes = [];
 let leader = null;
 // Of the nodes that answer, by id. This console's own is among them, unless nothing is known.
 let readings = new Map();
+// The last that were known.
+let lastReadings = readings;
+let isHealthy = false;
 
 const size = (bytes) => (bytes < 2 ** 40 ? `${format(bytes / 2 ** 30)} GiB` : `${format(bytes / 2 ** 40)} TiB`);
 const fullness = (reading) => 1 - reading.disk_free_bytes / reading.disk_total_bytes;
 const percent = (share) => `${Math.round(100 * share)}%`;
 
+// Readings show that sooner than the leader does.
+const hasFallenSilent = (node) => node.state === "up" && readings.size > 0 && !readings.has(node.id);
+
 function stateOf(node) {
-  if (leader !== null) return node.state;
+  if (leader !== null && !hasFallenSilent(node)) return node.state;
   if (readings.size === 0) return "unknown";
   return readings.has(node.id) ? "answers" : "silent";
 }
@@ -47,7 +53,7 @@ function drawNodes() {
     return element("div", {}, hasZones ? heading : "", element("ul", {}, ...members.map(tile)));
   };
   byId("nodes").classList.toggle("many", nodes.length > MANY_NODES);
-  byId("nodes").replaceChildren(...zones.map(zone));
+  refill(byId("nodes"), zones.map(zone));
 
   const voters = (state) => nodes.filter((node) => node.voter && stateOf(node) === state).map((node) => node.id).join(", ") || "none";
   const election = leader === null && readings.size > 0 ? `. Voters that answer: ${voters("answers")}. Silent voters: ${voters("silent")}.` : "";
@@ -67,6 +73,8 @@ function drawDisks() {
 
 export function showReadings(answers) {
   readings = new Map(answers.map((reading) => [reading.node, reading]));
+  if (readings.size > 0) lastReadings = readings;
+  if (isHealthy) showHealthy();
   drawNodes();
   drawDisks();
 }
@@ -76,14 +84,22 @@ export function showVerdict(good, text) {
   byId("verdict").textContent = text;
 }
 
+function showHealthy() {
+  const allAnswer = !nodes.some(hasFallenSilent);
+  showVerdict(allAnswer, allAnswer ? "All data is writable and at full redundancy" : "Some nodes do not answer");
+}
+
 export function showStatus(status) {
-  showVerdict(status.healthy, status.healthy ? "All data is writable and at full redundancy" : "Not healthy");
   nodes = status.nodes.filter((node) => node.state !== "removed");
+  isHealthy = status.healthy;
+  if (isHealthy) showHealthy();
+  else showVerdict(false, "Not healthy");
   paceFor(nodes.length);
   showHealth(status);
 }
 
 export function showNoStatus(error) {
+  isHealthy = false;
   showVerdict(false, `The cluster's state is unknown: ${error.message}`);
   showHealth({ leader: null, tablets: 0, tablets_troubled: null, problems: [], notes: [] });
 }
@@ -96,12 +112,15 @@ function showHealth(status) {
   byId("redundancy-text").textContent =
     status.tablets_troubled === null ? "Redundancy is unknown" : `${whole} of ${status.tablets} tablets at full redundancy`;
   const items = (texts, kind) => texts.map((text) => element("li", { class: kind }, text));
-  byId("findings").replaceChildren(...items(status.problems, "bad"), ...items(status.notes, "quiet"));
+  refill(byId("findings"), [...items(status.problems, "bad"), ...items(status.notes, "quiet")]);
 }
 
 // From all over the cluster, since neighbours may share the silent node's machine or zone.
 export function linksToConsoles(ownId) {
-  const others = nodes.filter((node) => node.id !== ownId && !["down", "lost"].includes(node.state));
+  const alive = nodes.filter((node) => node.id !== ownId && !["down", "lost"].includes(node.state));
+  const heard = alive.filter((node) => lastReadings.has(node.id));
+  // If it heard none, the fault was probably its own.
+  const others = heard.length > 0 ? heard : alive;
   const link = (node) => element("a", { href: `${location.protocol}//${node.http_addr}/` }, `Node ${node.id}`);
   return others.filter((_, index) => index % Math.ceil(others.length / MAX_LINKS) === 0).map(link);
 }

@@ -11,3 +11,14 @@ export function element(tag, attributes, ...children) {
   made.append(...children);
   return made;
 }
+
+// Changes only what differs, so that a selection outlasts a refresh.
+export function refill(parent, children) {
+  children.forEach((child, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(child);
+    else if (!old.cloneNode().isEqualNode(child.cloneNode())) old.replaceWith(child);
+    else refill(old, [...child.childNodes]);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
