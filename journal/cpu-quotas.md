@@ -31,4 +31,4 @@ The first build changed nothing in most runs: 46 to 101 periods were stopped. We
 A thread's timer started when it was woken, and the first query's thread finds work as it is born. It never slept, so it had no timer, and had not been yielding either.
 A timer now also starts at a thread's first step.
 
-Large statements and `COPY` run on the sessions' worker threads, and do not rest: they hold leases, and a batch of renewals is one of them.
+Large statements and `COPY` run on the sessions' worker threads, and did not rest: they hold leases, and a batch of renewals is one of them. [Now they do](bugs/copy_spends_the_cpu_quota.md).

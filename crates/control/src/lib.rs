@@ -40,6 +40,7 @@ mod plane;
 mod planner;
 mod protocol;
 mod raft;
+mod reach;
 mod releases;
 mod report;
 mod room;

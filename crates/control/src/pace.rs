@@ -24,6 +24,8 @@ const HARMLESS_LATENESS: Duration = Duration::from_millis(12);
 const HARMLESS_PROBE: Duration = Duration::from_millis(40);
 /// A thread that runs for over one part in this many is late through its own work, which would follow its tablets.
 const BUSY_PART: u32 = 5;
+/// Of the late samples in a row, up to this many are put down to a passing wait if other threads run on time.
+const EXCUSABLE_SAMPLES: u32 = 3;
 const STALLED: Duration = Duration::from_secs(5);
 /// In a directory that never changes, so that its sync waits for no other file.
 const PROBE_FILE: &str = "pace/probe";
@@ -89,6 +91,7 @@ struct Beats {
     /// After a late sample, how much time a thread without work has kept. If that is prompt, the node has processor
     /// time, and only the beats' thread waits: for a lock, or behind its own work on a crowded core.
     sleeper: Option<Box<dyn Fn() -> Duration + Send>>,
+    late_in_a_row: u32,
     late: Samples,
     starved: Samples,
 }
@@ -131,7 +134,9 @@ impl PaceMeter {
             let (mean, has_run) = (beats.total_lateness / beats.count, run_time());
             let is_busy = has_run.saturating_sub(had_run) > (now - began) / BUSY_PART;
             let has_cores = beats.sleeper.take().is_some_and(|kept| kept() > (now - began) * 2 / 3);
-            if mean > HARMLESS_LATENESS && !is_busy {
+            beats.late_in_a_row =
+                if mean > HARMLESS_LATENESS && !is_busy { beats.late_in_a_row + 1 } else { 0 };
+            if (1..EXCUSABLE_SAMPLES).contains(&beats.late_in_a_row) {
                 beats.sleeper = Some(Box::new(start_sleeper()));
             }
             beats.late.add(mean);
@@ -190,7 +195,10 @@ mod tests {
     }
 
     #[test]
-    fn a_node_is_not_slow_if_only_one_of_its_threads_waits() {
-        assert!(!is_slow(5, BEATS_SAMPLE, |_| 100));
+    fn a_wait_of_only_one_thread_must_last_longer() {
+        let for_seven_seconds = |beat| if beat < 56 { 100 } else { 1 };
+        assert!(is_slow(5, Duration::ZERO, for_seven_seconds));
+        assert!(!is_slow(5, BEATS_SAMPLE, for_seven_seconds));
+        assert!(is_slow(5, BEATS_SAMPLE, |_| 100));
     }
 }

@@ -31,7 +31,7 @@ use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
 use crate::room::Room;
 use crate::time::Timekeeper;
-use crate::{leader, witness};
+use crate::{leader, reach, witness};
 
 /// Long enough for an election and a slow commit.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -110,6 +110,8 @@ impl Plane {
         let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, misfit, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
         plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone()));
+        let maps = feed.watch();
+        plane.spawn(reach::serve(net.clone(), move |node| maps.borrow().state(node).is_live()));
         plane.spawn(voter.clone().run());
         plane.spawn(plane.clone().watch_misfits());
         plane.spawn(room.probe_forever(host.node, disk.clone(), feed.clone()));

@@ -239,7 +239,7 @@ pub struct Inspect {
     pub tablets: Recency,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Recency {
     /// For a node that owns no tablet, and so makes no reports.
     Any,

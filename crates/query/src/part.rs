@@ -53,7 +53,14 @@ impl Common {
     }
 }
 
-pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<Result<Arc<HeldRows>>>>>>;
+pub(crate) type Holds = Mutex<HashMap<Reading, Arc<OnceCell<Result<Arc<HeldRows>>>>>>;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Reading {
+    pub source: Source,
+    /// See [`crate::System::cheap_rows`].
+    pub is_cheap: bool,
+}
 
 /// The results that all parts share in one execution of their statement.
 #[derive(Clone, Default)]

@@ -21,9 +21,9 @@ use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 use crate::held::HeldRows;
 use crate::memory::Budget;
 use crate::optimize::{self, Doubt, Doubts, Estimator, ScanFacts, Width, bounds};
-use crate::part::Holds;
+use crate::part::{Holds, Reading};
 use crate::placement::{self, Located};
-use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
+use crate::plan::{Held, Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
 use crate::{Engine, Part, Request, Snapshot, System, site};
@@ -211,16 +211,22 @@ impl Statement {
     /// Finishes planning, now that the snapshot tells where the rows are and how many.
     pub async fn stage(self: &Arc<Self>, mut root: Rooted, mut names: Names) -> Result<Staged> {
         self.bound_range_joins(&mut root.plan).await?;
-        let (mut scans, mut sources) = (Vec::new(), Vec::new());
+        let (mut scans, mut sources, mut whole) = (Vec::new(), Vec::new(), Vec::new());
         root.plan.each_node(&mut |node| match &mut node.op {
             Op::Scan(scan) => {
                 scan.slot = scans.len();
                 scans.push(scan.clone());
             }
-            Op::Held(held) if held.batches.is_none() => sources.push(held.source.clone()),
+            Op::Held(held) if held.batches.is_none() => {
+                sources.push(held.source.clone());
+                whole.extend((!self.can_be_cheap(held)).then(|| held.source.clone()));
+            }
             _ => {}
         });
-        let mut held = try_join_all(sources.into_iter().map(|source| self.hold(source))).await?.into_iter();
+        let reads = sources
+            .into_iter()
+            .map(|source| self.hold(Reading { is_cheap: !whole.contains(&source), source }));
+        let mut held = try_join_all(reads).await?.into_iter();
         root.plan.each_node(&mut |node| match &mut node.op {
             Op::Held(own) if own.batches.is_none() => own.batches = held.next(),
             _ => {}
@@ -279,8 +285,16 @@ impl Statement {
         Source::Shared(usize::MAX - (late.len() - 1))
     }
 
+    /// Whether it reads a system table that has costly columns, and none of those.
+    fn can_be_cheap(&self, held: &Held) -> bool {
+        let Source::System { schema, name } = &held.source else { return false };
+        let costly = self.request.system.costly_columns(schema, name);
+        !costly.is_empty() && held.columns.iter().all(|(_, position)| !costly.contains(position))
+    }
+
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
-    async fn hold(self: &Arc<Self>, source: Source) -> Result<Arc<HeldRows>> {
+    async fn hold(self: &Arc<Self>, reading: Reading) -> Result<Arc<HeldRows>> {
+        let Reading { source, is_cheap } = reading.clone();
         if let Source::Shared(index) = &source
             && let Some(error) = self.request.results.failed.get(index)
         {
@@ -289,7 +303,7 @@ impl Statement {
         let is_given =
             matches!(&source, Source::Shared(index) if self.request.results.given.contains_key(index));
         let holds = if is_given { &self.given } else { &self.request.results.held };
-        let cell = holds.lock().entry(source.clone()).or_default().clone();
+        let cell = holds.lock().entry(reading).or_default().clone();
         let read = async || {
             let mut batches = Vec::new();
             match &source {
@@ -297,10 +311,9 @@ impl Statement {
                     let system = &self.request.system;
                     let table =
                         system.table(Some(schema), name).ok_or_else(|| lg_catalog::no_such_relation(name))?;
-                    batches.push(Batch::from_rows(
-                        table.columns.iter().map(|(_, ty)| ty),
-                        &system.rows(schema, name).await?,
-                    )?);
+                    let rows =
+                        if is_cheap { system.cheap_rows(schema, name) } else { system.rows(schema, name) };
+                    batches.push(Batch::from_rows(table.columns.iter().map(|(_, ty)| ty), &rows.await?)?);
                 }
                 Source::Shared(index) if let Some(rows) = self.request.results.given.get(index) => {
                     for rows in rows.chunks(BATCH_ROWS) {

@@ -15,6 +15,16 @@ pub trait System: Send + Sync + 'static {
     /// Asked once in each query, with the schema and name of a [`SystemTable`].
     async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Vec<Value>>>;
 
+    /// The positions of the columns that take much work to find out.
+    fn costly_columns(&self, _schema: &str, _name: &str) -> &[usize] {
+        &[]
+    }
+
+    /// Asked instead of [`System::rows`] where none of those is read. They may be NULL.
+    async fn cheap_rows(&self, schema: &str, name: &str) -> Result<Vec<Vec<Value>>> {
+        self.rows(schema, name).await
+    }
+
     /// As [`Scope::intercept`], for expressions other than subqueries, aggregates and window calls.
     fn intercept(&self, _scope: &mut dyn Scope, _expr: &ast::Expr) -> Result<Option<Expr>> {
         Ok(None)

@@ -9,12 +9,13 @@ use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 
 use lg_threads::crowd::{self, Home};
 use lg_threads::prefetch::Lines;
+use lg_threads::{pools, quota};
 use lg_types::Key;
 use lg_value::Row;
 use tokio::runtime::Handle;
@@ -23,6 +24,8 @@ use tokio::runtime::Handle;
 pub const LIGHT_TEXT_BYTES: usize = 1000;
 pub const LIGHT_ROWS: usize = 128;
 pub const LIGHT_BYTES: usize = 32 << 10;
+/// A request that has computed for this long is bulk, which must not spend a container's quota of processor time.
+const LONG_NANOS: u64 = 20_000_000;
 
 thread_local!(static IN_CONNECTION: Cell<bool> = const { Cell::new(false) });
 
@@ -50,6 +53,8 @@ struct Flags {
     /// It waits for no turn.
     goes_first: AtomicBool,
     has_renewed: AtomicBool,
+    /// How long the request has computed on worker threads. It is counted only under a quota.
+    heavy_nanos: AtomicU64,
     work: lg_memory::Work,
 }
 
@@ -100,6 +105,9 @@ impl Venue {
     pub async fn pause(&self) {
         if self.0.heavy.load(Relaxed) {
             tokio::task::yield_now().await;
+            if self.0.heavy_nanos.load(Relaxed) > LONG_NANOS && !self.0.goes_first.load(Relaxed) {
+                Box::pin(quota::rest_statement()).await;
+            }
         }
     }
 
@@ -130,7 +138,7 @@ impl Venue {
                 return Some(done);
             } else if self.0.heavy.load(Relaxed) {
                 let away = self.clone().while_heavy(work, Handle::current());
-                match lg_threads::pools::statements().spawn(away).await.ok()? {
+                match pools::statements().spawn(away).await.ok()? {
                     ControlFlow::Break(done) => return Some(done),
                     ControlFlow::Continue(unfinished) => work = unfinished,
                 }
@@ -145,9 +153,14 @@ impl Venue {
 
     /// Tasks and timers that `work` starts while away still belong to its `home` runtime.
     async fn while_heavy<T>(self, mut work: Work<T>, home: Handle) -> ControlFlow<T, Work<T>> {
+        self.0.heavy_nanos.store(0, Relaxed);
         let finished = poll_fn(|context| {
-            let _home = home.enter();
-            match self.poll_marked(&mut work, context) {
+            let (_home, began) = (home.enter(), quota::applies().then(pools::thread_time));
+            let polled = self.poll_marked(&mut work, context);
+            if let Some(began) = began {
+                self.0.heavy_nanos.fetch_add((pools::thread_time() - began).as_nanos() as u64, Relaxed);
+            }
+            match polled {
                 Poll::Pending if !self.0.heavy.load(Relaxed) => Poll::Ready(None),
                 polled => polled.map(Some),
             }

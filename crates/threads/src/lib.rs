@@ -10,7 +10,7 @@ pub mod crowd;
 pub mod doorbell;
 pub mod pools;
 pub mod prefetch;
-mod quota;
+pub mod quota;
 mod relay;
 pub mod seats;
 mod sleeper;

@@ -18,15 +18,14 @@ use crate::pools::thread_time;
 
 /// The rest is for bursts of requests.
 const SHARE: f64 = 0.8;
+/// Long statements hold leases, so queries must give way to them.
+const STATEMENTS_SHARE: f64 = 0.85;
 /// A thread runs for at least this long between two rests, so its work ends even if requests take all the quota.
 const SHORTEST_RUN: Duration = Duration::from_micros(900);
 const LONGEST_REST_NANOS: i64 = 20_000_000;
 
-static PACE: LazyLock<Option<Pace>> = LazyLock::new(|| {
-    let allowed = sched_getaffinity(None).map_or(f64::MAX, |cores| cores.count().into());
-    let quota = Groups::own().cores().filter(|&quota| quota < allowed)?;
-    Some(Pace::new(SHARE * quota / local_nodes() as f64))
-});
+static PACE: LazyLock<Option<Pace>> = LazyLock::new(|| Pace::of_quota(SHARE));
+static STATEMENTS_PACE: LazyLock<Option<Pace>> = LazyLock::new(|| Pace::of_quota(STATEMENTS_SHARE));
 
 thread_local! {
     /// Its [`thread_time`] when it last looked. A signal's handler may use it.
@@ -44,6 +43,19 @@ impl Pace {
         Pace { cores, even: i64::MAX.into() }
     }
 
+    fn of_quota(share: f64) -> Option<Pace> {
+        let allowed = sched_getaffinity(None).map_or(f64::MAX, |cores| cores.count().into());
+        let quota = Groups::own().cores().filter(|&quota| quota < allowed)?;
+        Some(Pace::new(share * quota / local_nodes() as f64))
+    }
+
+    fn owed_now(&self) -> i64 {
+        let [used, now] = [ClockId::ProcessCPUTime, ClockId::Monotonic]
+            .map(clock_gettime)
+            .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec);
+        self.owed(used, now)
+    }
+
     /// How long to rest, if the process has `used` so much processor time by `now`. All are nanoseconds.
     fn owed(&self, used: i64, now: i64) -> i64 {
         let lead = (used as f64 / self.cores) as i64 - now;
@@ -55,24 +67,41 @@ impl Pace {
 }
 
 /// Its first call reads files, so that must come before any signal's handler calls [`keep_pace`].
-pub(crate) fn applies() -> bool {
+pub fn applies() -> bool {
     PACE.is_some()
 }
 
 /// Sleeps if the process is ahead. It takes no lock, and leaves `errno` alone.
 pub fn keep_pace() {
     if let Some(pace) = &*PACE
-        && let ran = thread_time()
-        && ran - LOOKED.get() >= SHORTEST_RUN
+        && has_run_enough()
+        && let tv_nsec @ 1.. = pace.owed_now()
     {
-        LOOKED.set(ran);
-        let [used, now] = [ClockId::ProcessCPUTime, ClockId::Monotonic]
-            .map(clock_gettime)
-            .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec);
-        if let tv_nsec @ 1.. = pace.owed(used, now) {
-            let _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec });
+        let _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec });
+    }
+}
+
+/// The same for a long statement. It leaves its thread free, since a batch of renewals may need that.
+pub async fn rest_statement() {
+    // One at a time, or the least that each gets would add up to more than the quota.
+    static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    if let Some(pace) = &*STATEMENTS_PACE
+        && has_run_enough()
+    {
+        let _turn = TURN.lock().await;
+        if let nanos @ 1.. = pace.owed_now() {
+            tokio::time::sleep(Duration::from_nanos(nanos as u64)).await;
         }
     }
+}
+
+fn has_run_enough() -> bool {
+    let ran = thread_time();
+    let is_enough = ran - LOOKED.get() >= SHORTEST_RUN;
+    if is_enough {
+        LOOKED.set(ran);
+    }
+    is_enough
 }
 
 #[cfg(test)]

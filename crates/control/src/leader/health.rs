@@ -2,36 +2,82 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use lg_mux::Responder;
-use lg_types::NodeId;
+use futures::future::{join, join_all};
+use lg_mux::{Lane, Responder};
 use lg_types::cluster::{Health, NodePlan, NodeState};
-use tokio::time::timeout;
+use lg_types::{NodeId, list};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::census::{Census, INSPECT_TIMEOUT};
 use super::departure::Finding;
 use super::{Leader, domains};
 use crate::protocol::{Answer, Inspected, Outcome, Recency, Request};
 use crate::raft::voters_of;
+use crate::reach::OutOfReach;
 use crate::{MIN_NODES, releases, vitals};
 
 /// Past this many kinds of problem, the rest are only counted.
 const MAX_PROBLEMS: usize = 20;
+/// Inspections begin this far apart for each node that they ask, so that no number of askers overloads the leader.
+const GAP_A_NODE: Duration = Duration::from_millis(2);
+/// An asker that has waited for a second asks again.
+const LONGEST_GAP: Duration = Duration::from_millis(400);
+
+/// By what is asked for: a survey of some recency, or else the health.
+pub(super) type Inspections = BTreeMap<Option<Recency>, NextInspection>;
+
+#[derive(Default)]
+pub(super) struct NextInspection {
+    not_before: Option<Instant>,
+    askers: Vec<Responder<Outcome>>,
+}
 
 impl Leader {
-    pub(super) async fn inspect(self: Arc<Self>, request: Request, responder: Responder<Outcome>) {
-        let recency = if let Request::Survey(recency) = request { recency } else { Recency::SinceVersion };
+    /// One inspection serves all who asked for its kind before it began.
+    pub(super) async fn inspect(self: Arc<Self>, request: Request, asker: Responder<Outcome>) {
+        let kind = if let Request::Survey(recency) = request { Some(recency) } else { None };
+        let not_before = {
+            let mut inspections = self.inspections.lock();
+            let next = inspections.entry(kind).or_default();
+            next.askers.push(asker);
+            if next.askers.len() > 1 {
+                return;
+            }
+            next.not_before
+        };
+        if let Some(time) = not_before.filter(|time| *time > Instant::now()) {
+            sleep_until(time).await;
+        }
+        let gap = LONGEST_GAP.min(GAP_A_NODE * self.feed.map().nodes.len() as u32);
+        let next = NextInspection { not_before: Some(Instant::now() + gap), askers: Vec::new() };
+        let begun = self.inspections.lock().insert(kind, next).unwrap_or_default();
+        let Some(outcome) = self.find_out(request, kind.unwrap_or(Recency::SinceVersion)).await else {
+            return;
+        };
+        for asker in begun.askers {
+            asker.reply(&outcome);
+            // A large survey takes long to encode.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn find_out(self: Arc<Self>, request: Request, recency: Recency) -> Option<Outcome> {
         let voters = voters_of(&self.raft);
         let lagging = async {
             let map = self.feed.map();
             let is_asked = |node: &NodeId| matches!(request, Request::Health) && map.state(*node).is_live();
             self.lagging(&voters.iter().copied().filter(is_asked).collect(), INSPECT_TIMEOUT).await
         };
-        let (census, lagging) = futures::future::join(self.take_census(recency), lagging).await;
+        let census = async {
+            let census = self.take_census(recency).await;
+            let cuts = if let Request::Health = request { self.cuts(&census).await } else { Vec::new() };
+            (census, cuts)
+        };
+        let ((census, cuts), lagging) = join(census, lagging).await;
         // A leader that has lost its majority must not report an old map as healthy.
-        if timeout(INSPECT_TIMEOUT, self.confirm()).await.is_err() {
-            return;
-        }
+        timeout(INSPECT_TIMEOUT, self.confirm()).await.ok()?;
         let (this, version) = (self.clone(), census.map.version);
         let summarize = move || match request {
             Request::Survey(_) => Answer::Survey(census.survey()),
@@ -39,6 +85,7 @@ impl Leader {
                 let mut health = assess(this.host.node, &census);
                 health.problems.extend(weak_voters(&census, voters, &lagging));
                 health.problems.extend(domains::problems(&census));
+                health.problems.extend(cuts);
                 let vitals =
                     census.answers.iter().map(|(node, answer)| (*node, answer.vitals.clone())).collect();
                 vitals::assess(&this.host, &vitals, &mut health);
@@ -51,7 +98,22 @@ impl Leader {
             }
         };
         let answer = self.host.blocking(summarize).await;
-        responder.reply(&Outcome { reign: self.reign(), version, answer });
+        Some(Outcome { reign: self.reign(), version, answer })
+    }
+
+    /// A problem for each node that has no way to some others, although the leader hears them all.
+    async fn cuts(&self, Census { map, answers }: &Census) -> Vec<String> {
+        if map.active < OutOfReach::SINCE {
+            return Vec::new();
+        }
+        let ask = async |node: NodeId| {
+            let answer = timeout(INSPECT_TIMEOUT, self.net.call(node, Lane::Commit, &OutOfReach));
+            let mut peers = answer.await.ok()?.ok()?;
+            peers.retain(|peer| answers.contains_key(peer));
+            (!peers.is_empty())
+                .then(|| format!("node {node} has no way to {}, not even through another", list(peers)))
+        };
+        join_all(answers.keys().copied().map(ask)).await.into_iter().flatten().take(MAX_PROBLEMS).collect()
     }
 
     /// A note on each node that is away, set aside or on its way out.

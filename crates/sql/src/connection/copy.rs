@@ -125,6 +125,7 @@ impl Connection {
             let chunk = data.split_to(data.len().min(CHUNK_BYTES));
             reader.feed(&chunk, &mut given.rows)?;
             lg_memory::check()?;
+            self.session.venue.pause().await;
             given_bytes += chunk.len();
             if given.loads.is_none()
                 && Loads::is_due(&given.insert.writing.stored.table, &given.rows, given_bytes)

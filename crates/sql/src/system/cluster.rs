@@ -5,7 +5,8 @@ use std::iter::repeat;
 
 use lg_catalog::Privilege;
 use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases};
-use lg_types::{KeyRange, Result, Span, SqlState, TableId};
+use lg_types::cluster::TabletReport;
+use lg_types::{KeyRange, Result, Span, SqlState, TableId, TabletId};
 use lg_value::{Type, Value, key};
 
 use super::holders::Holders;
@@ -16,6 +17,8 @@ use crate::run::Values;
 
 pub const TABLETS: &str = "table_name text, id text, start_key text, end_key text, owner int4, sql_addr text, epoch int8, \
     open bool, stores _int4, bytes int8, requests_per_second float8, trouble text";
+/// The last three, for which the leader must ask every node.
+pub const REPORTED_COLUMNS: &[usize] = &[9, 10, 11];
 
 pub const LEASES: &str = "table_name text, key text, end_key text, mode text, token int8, granted bool, kind text, role text, \
     request_id text, gateway int4, ttl_ms float8, expires_in_ms float8, pid int4";
@@ -99,6 +102,16 @@ impl Viewer {
             .ok()
             .and_then(Result::ok)
             .unwrap_or_default();
+        self.tablets_with(&reports)
+    }
+
+    /// The tablets without their owners' reports.
+    pub(super) async fn routes(&self) -> Vec<Values> {
+        let _ = tokio::time::timeout(PEER_TIMEOUT, self.node.control.refresh()).await;
+        self.tablets_with(&BTreeMap::new())
+    }
+
+    fn tablets_with(&self, reports: &BTreeMap<TabletId, TabletReport>) -> Vec<Values> {
         let (map, storage) = (self.node.control.map(), self.storage());
         let rows = map.tablets().filter_map(|tablet| {
             let (&(ref name, readable, ref types), report) =

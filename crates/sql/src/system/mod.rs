@@ -203,6 +203,17 @@ impl System for Viewer {
         }
     }
 
+    fn costly_columns(&self, schema: &str, name: &str) -> &[usize] {
+        if (schema, name) == ("leasegrid", "tablets") { cluster::REPORTED_COLUMNS } else { &[] }
+    }
+
+    async fn cheap_rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
+        match (schema, name) {
+            ("leasegrid", "tablets") => Ok(self.routes().await),
+            _ => self.rows(schema, name).await,
+        }
+    }
+
     fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
         match call::intercept(scope, expr)? {
             Some(own) => Ok(Some(own)),

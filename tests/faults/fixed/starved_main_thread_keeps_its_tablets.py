@@ -1,4 +1,4 @@
-"""A node whose main thread alone loses 110 ms at each poll is not set aside, so writes to its tablets stay slow. The
+"""A node whose main thread alone loses 110 ms at each poll must be set aside, or writes to its tablets stay slow. The
 control loses no time. Needs cc."""
 
 import asyncio
