@@ -1,6 +1,6 @@
 //! Finds which row of a load's input had a key that was taken, though the rows have been sorted since.
 
-use lg_types::{Error, Key, Result};
+use lg_types::{Error, Key, Result, error};
 use lg_value::Row;
 
 use super::{Load, Stack};
@@ -31,6 +31,13 @@ pub(super) struct Evidence {
 impl Load {
     /// The error for a key that is taken. `number` is that of the later row, if it is at hand.
     pub fn clash(&self, key: Key, row: &Row, number: RowNumber) -> Error {
+        // Two rows free one unique value: one that the transaction has loaded, and one that another has inserted since.
+        if self.replaces && row.0.is_empty() {
+            return error!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent write of the same key"
+            );
+        }
         self.evidence.lock().clash = Some((key, number));
         (self.duplicate)(row)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_rows::Phase;
-use lg_tablet::protocol::{Gaps, GiveUp, LockGaps};
+use lg_tablet::protocol::{Gaps, GiveUp, LockGaps, Wait, table_was_locked};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 
 use super::{MAX_COMMITS, Staged};
@@ -18,6 +18,41 @@ use crate::{Gateway, Locking, Session, Table};
 const RANGES_AT_ONCE: usize = 64;
 
 impl Session {
+    /// Nothing else repairs a load's segments, and any time may have passed since it was leased.
+    pub(super) async fn mend_loads(&mut self) -> Result<()> {
+        let all = self.txn.tables.values_mut().flat_map(|own| &mut own.loads);
+        futures::future::try_join_all(Vec::from_iter(all.map(Staged::mend))).await.map(drop)
+    }
+
+    /// A transaction that has only loads goes on without the leases that it has lost or given up. But its anchors were to keep
+    /// `LOCK TABLE` out, so it takes them again, and fails if one came between.
+    async fn hold_anchors(&mut self, all: &[Staged]) -> Result<()> {
+        if !self.txn.has_only_loads {
+            return Ok(());
+        }
+        self.vouch().await?;
+        for staged in all {
+            let Some(anchor) = staged.rivalry.as_ref().map(|rivalry| &rivalry.anchor) else { continue };
+            if self.holds_any_in(staged.table.id) {
+                continue;
+            }
+            self.rely_since(None);
+            self.lock(staged.table, vec![Span::Key(anchor.clone())], Locking::without_rows(Mode::Exclusive))
+                .await?;
+            let (route, holder) =
+                (Route::reading(Table::system(staged.table.id)), self.txn.holder(&self.gateway));
+            let (_, heard) = self
+                .gateway
+                .ask(route, anchor, |_| holder.lock(Vec::new(), Mode::Exclusive, Wait::Forever))
+                .await?;
+            if heard.has_seen_table_lock && heard.table_unlocked > staged.notice.given_at {
+                self.txn.has_only_loads = false;
+                return Err(error!(SERIALIZATION_FAILURE, "{}", table_was_locked().message));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn try_to_lease_loads(&mut self) -> Result<()> {
         let mut all = Vec::from_iter(self.txn.tables.values().flat_map(|own| &own.loads).cloned());
         let leased = self.lease_in_turn(&mut all).await;
@@ -34,6 +69,7 @@ impl Session {
 
     /// Whoever it waits for behind a gate may need that gate to commit. It then steps back, and waits in front of it.
     async fn lease_in_turn(&mut self, all: &mut [Staged]) -> Result<()> {
+        self.hold_anchors(all).await?;
         let gates =
             Vec::from_iter(all.iter().flat_map(|own| &own.rivalry).map(|own| Span::Key(own.gate.clone())));
         let can_step_back = !gates.is_empty() && self.gateway.host.active_version() >= GiveUp::SINCE;
@@ -153,6 +189,10 @@ impl Session {
 impl Staged {
     async fn check_and_mend(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
         self.check(gateway).await?;
+        self.mend().await
+    }
+
+    async fn mend(&mut self) -> Result<()> {
         self.loaded = self.notice.load.make_whole(&self.loaded).await?.into();
         Ok(())
     }

@@ -190,12 +190,14 @@ impl Session {
     pub(crate) async fn save_with_loads(&mut self) -> Result<()> {
         for _ in 1..MAX_COMMITS {
             self.lease_loads().await?;
+            self.mend_loads().await?;
             match self.save_under_locks().await {
                 Err(error) => self.start_commit_again(error).await?,
                 saved => return saved,
             }
         }
         self.lease_loads().await?;
+        self.mend_loads().await?;
         self.save_under_locks().await
     }
 
@@ -241,7 +243,7 @@ impl Session {
 }
 
 impl Footprint {
-    /// An anchor only keeps the table's definition, which a load checks again.
+    /// An anchor only keeps out changes of the table's definition, and `LOCK TABLE`. A load checks both again.
     fn has_only_loads(&self) -> bool {
         let is_anchor =
             |key: &Key| self.loads.iter().flat_map(|own| &own.rivalry).any(|own| own.anchor == *key);
