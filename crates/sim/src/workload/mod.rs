@@ -3,6 +3,7 @@
 mod feed;
 mod leases;
 mod loads;
+mod modes;
 mod reads;
 mod receipts;
 mod second_tries;
@@ -49,6 +50,8 @@ struct Shared {
     receipts: Option<TableId>,
     /// The transfers that have leased their receipt's key.
     promised: Vec<(OpId, TableId)>,
+    /// A table whose rows are only locked.
+    locked: Option<TableId>,
     loads: loads::Loads,
     feeds: feed::Feeds,
 }
@@ -146,7 +149,7 @@ impl Client {
 
     async fn do_something(&mut self) {
         let (one, fixed) = (self.register(), self.fixed_register());
-        match self.rng.u8(..25) {
+        match self.rng.u8(..26) {
             0..=5 => {
                 let several = self.with_others(one);
                 self.transfer(&several, None, None).await;
@@ -158,6 +161,7 @@ impl Client {
             18..=19 => self.ask_status().await,
             20..=21 => self.carry_on().await,
             22..=23 => self.insert().await,
+            24 => drop(self.hold_modes().await),
             _ if self.rng.u8(..4) == 0 => self.revoke(fixed).await,
             _ => self.replace_receipts().await,
         }

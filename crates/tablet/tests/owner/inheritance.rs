@@ -3,25 +3,29 @@
 use lg_tablet::protocol::*;
 use lg_types::Mode::*;
 use lg_types::cluster::Wish;
-use lg_types::{KeyRange, Mode, NodeId};
+use lg_types::{KeyRange, Mode, NodeId, TxnId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
     Takeover,
     Move,
     Split,
 }
 
+const MODES: [Mode; 5] = [Shared, Exclusive, KeyShare, KeyChange, Total];
 const CHANGES: [Change; 3] = [Change::Takeover, Change::Move, Change::Split];
 
 pub async fn undergo(c: &Cluster, change: Change) {
     let before = c.tablet(TABLE, 1);
     match change {
         Change::Takeover => c.kill(c.owner()),
-        Change::Move => c.control.request_move(before.id, NodeId(c.owner().0 % 8 + 1)),
+        Change::Move => {
+            let is_free = |node: &NodeId| *node != c.owner() && c.control.map().state(*node).is_live();
+            c.control.request_move(before.id, (1..=8).map(NodeId).find(is_free).unwrap())
+        }
         Change::Split => c.control.wish(c.owner(), Wish::Cut(before.id, vec![key(50)])),
     }
     while c.tablet(TABLE, 1).id == before.id && c.tablet(TABLE, 1).log == before.log {
@@ -32,7 +36,7 @@ pub async fn undergo(c: &Cluster, change: Change) {
 /// The modes in which another transaction is granted row 1.
 async fn granted(c: &Cluster) -> Vec<Mode> {
     let mut granted = Vec::new();
-    for mode in [Shared, Exclusive, KeyShare, KeyChange, Total] {
+    for mode in MODES {
         let (txn, wait, window) = (c.txn(), Wait::For(SECOND / 20), Window { max_rows: 0, reverse: false });
         granted.extend(c.ask(TABLE, 1, Lock { mode, wait, window, ..lock(txn, 1) }).await.map(|_| mode));
         c.ask(TABLE, 1, Unlock { txn, keep_leases: false }).await.unwrap();
@@ -40,33 +44,62 @@ async fn granted(c: &Cluster) -> Vec<Mode> {
     granted
 }
 
-async fn prepare(c: &Cluster, modes: &[Mode], writes: bool) {
+async fn hold(c: &Cluster, modes: &[Mode]) -> TxnId {
     let txn = c.txn();
     c.ask(TABLE, 2, lock(txn, 2)).await.unwrap();
     for &mode in modes {
         c.ask(TABLE, 1, Lock { mode, ..lock(txn, 1) }).await.unwrap();
     }
+    txn
+}
+
+async fn prepare(c: &Cluster, modes: &[Mode], writes: bool) {
+    let txn = hold(c, modes).await;
     let rows = (2 - i64::from(writes)..=2).map(|id| (key(id), Some(row(id, 5)))).collect();
     let (writes, participants) = (Writes { rows, ..Writes::default() }, vec![(TABLE, KeyRange::default())]);
     c.ask(TABLE, 1, Prepare { once: c.once(), txn, writes, participants }).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_prepare_keeps_each_mode_of_its_leases() {
-    let writing =
-        [&[Exclusive][..], &[Total], &[Exclusive, KeyChange], &[KeyShare, Exclusive], &[Shared, Exclusive]];
-    let reading = [&[Shared][..], &[KeyShare], &[Exclusive], &[Total]];
-    for (modes, writes) in
-        writing.map(|modes| (modes, true)).into_iter().chain(reading.map(|modes| (modes, false)))
-    {
-        for change in CHANGES {
+/// Each mode, and each two in either order.
+fn every_pair() -> impl Iterator<Item = [Mode; 2]> {
+    MODES.into_iter().flat_map(|first| MODES.map(|second| [first, second]))
+}
+
+/// Each change alone, and followed by each other.
+async fn check_through(changes: &[Change], modes: [Mode; 2], begin: impl AsyncFn(&Cluster)) {
+    for first in changes {
+        for second in changes.iter().filter(|second| *second != first) {
             let c = Cluster::start().await;
             c.finalize();
-            prepare(&c, modes, writes).await;
-            let before = granted(&c).await;
-            undergo(&c, change).await;
-            assert_eq!(granted(&c).await, before, "{change:?} of {modes:?}, writes: {writes}");
+            begin(&c).await;
+            let free = granted(&c).await;
+            assert!(!free.contains(&Total));
+            for &change in [first, second] {
+                undergo(&c, change).await;
+                assert_eq!(
+                    granted(&c).await,
+                    free,
+                    "{modes:?} after {change:?}, of {first:?} and {second:?}"
+                );
+            }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepare_keeps_each_mode_of_its_leases() {
+    for modes in every_pair() {
+        check_through(&CHANGES, modes, async |c| prepare(c, &modes, false).await).await;
+        if modes.iter().any(|mode| mode.covers(Exclusive)) {
+            check_through(&CHANGES, modes, async |c| prepare(c, &modes, true).await).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_transaction_keeps_each_mode_through_moves_and_splits() {
+    for modes in every_pair() {
+        check_through(&CHANGES[1..], modes, async |c| _ = hold(c, &modes).await).await;
     }
 }
 
