@@ -21,6 +21,7 @@ mod loss;
 mod manifest;
 mod memtable;
 mod merge;
+mod needed;
 mod read;
 mod recut;
 mod redundancy;

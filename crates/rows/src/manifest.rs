@@ -68,11 +68,11 @@ impl Manifest {
     }
 
     /// Notes a segment's new stores.
-    pub(crate) fn replace(&mut self, segment: Arc<Segment>) {
-        self.history_mut().into_iter().for_each(|history| history.replace(&segment));
-        let mut all = Arc::make_mut(&mut self.runs).iter_mut().flat_map(|run| &mut run.0);
-        if let Some(old) = all.find(|old| old.is_same_as(&segment)) {
-            *old = segment;
+    pub(crate) fn replace(&mut self, segment: &Arc<Segment>) {
+        if self.segments().any(|old| old.is_same_as(segment)) {
+            self.history_mut().into_iter().for_each(|history| history.replace(segment));
+            let all = Arc::make_mut(&mut self.runs).iter_mut().flat_map(|run| &mut run.0);
+            all.filter(|old| old.is_same_as(segment)).for_each(|old| *old = segment.clone());
         }
     }
 

@@ -6,6 +6,7 @@ use lg_types::{KeyRange, Timestamp};
 use tokio::time::Instant;
 
 use crate::manifest::Run;
+use crate::needed::Vacated;
 use crate::rows::{Generation, State};
 use crate::{History, Manifest, Rows, Stamps};
 
@@ -32,6 +33,13 @@ impl Rows {
             layout: self.layout.clone(),
             memtables: self.memtables.iter().filter_map(share).collect(),
             states: self.states.iter().map(clip).collect(),
+            kept: self.kept.clone(),
+            vacated: self
+                .vacated
+                .iter()
+                .filter(|old| old.segment.range().overlaps(&range))
+                .cloned()
+                .collect(),
             saved_revision: self.current().manifest.revision,
             flushing: Weak::new(),
             maintaining: Weak::new(),
@@ -90,6 +98,7 @@ impl Rows {
                     ..*generation
                 }));
             }
+            whole.vacated.extend(part.vacated.iter().map(|old| Vacated { revision: 0, ..old.clone() }));
             whole.redundancy.absorb(&part.redundancy);
             whole.inherited_at = whole.inherited_at.max(part.inherited_at);
             whole.overwritten_at = whole.overwritten_at.max(part.overwritten_at);

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 pub(crate) use self::absence::Absences;
 use self::absence::is_absent;
 use crate::job::Work;
+use crate::needed::Needed;
 use crate::{Manifest, Rows, Storage};
 
 /// A job's progress is saved only when it ends, and others wait for their turn meanwhile.
@@ -100,6 +101,18 @@ impl Redundancy {
         self.lost.extend(&other.lost);
     }
 
+    /// A frozen snapshot has written `segment`, if it is the `writer`, or else has inherited it.
+    pub fn take_on(&mut self, segment: &Segment, writer: &Redundancy) {
+        segment
+            .stores
+            .into_iter()
+            .for_each(|store| self.add(store, writer.added.get(&store).copied().flatten()));
+    }
+
+    pub fn is_lost(&self, segment: &Segment, position: usize) -> bool {
+        self.lost.contains(&segment.fingerprint(position))
+    }
+
     /// These stores took shards, at some time after `map`.
     pub fn wrote(&mut self, stores: impl Iterator<Item = NodeId>, map: &ClusterMap) {
         stores.for_each(|store| self.add(store, live_boot(map, store)));
@@ -127,10 +140,10 @@ impl Redundancy {
         }
     }
 
-    /// The live stores of `manifest` that may have lost something unnoticed.
-    fn doubtful(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> BTreeSet<NodeId> {
+    /// The live stores of `needed` that may have lost something unnoticed.
+    fn doubtful(&self, storage: &Storage, needed: &Needed, map: &ClusterMap) -> BTreeSet<NodeId> {
         let has_news = storage.segments.damage_reports() != self.damage_reports;
-        let stores: BTreeSet<_> = manifest.segments().flat_map(|segment| segment.stores).collect();
+        let stores: BTreeSet<_> = needed.values().flat_map(|segment| segment.stores).collect();
         let is_doubtful = |store: &NodeId| {
             live_boot(map, *store)
                 .is_some_and(|boot| has_news || self.vouched.get(store) != Some(&Some(boot)))
@@ -140,8 +153,7 @@ impl Redundancy {
 
     pub fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
         let is_missing = |&position: &usize| {
-            live_boot(map, segment.stores[position]).is_none()
-                || self.lost.contains(&segment.fingerprint(position))
+            live_boot(map, segment.stores[position]).is_none() || self.is_lost(segment, position)
         };
         (0..SHARDS).filter(is_missing).collect()
     }
@@ -149,7 +161,7 @@ impl Redundancy {
     pub fn next(
         &mut self,
         storage: &Storage,
-        manifest: &Manifest,
+        needed: &Needed,
         map: &ClusterMap,
         now: Instant,
         is_undisturbed: bool,
@@ -167,24 +179,24 @@ impl Redundancy {
             return None;
         }
         if !self.lost.is_empty() {
-            let current: BTreeSet<_> = manifest.segments().map(|segment| segment.id).collect();
+            let current: BTreeSet<_> = needed.values().map(|segment| segment.id).collect();
             self.lost.retain(|lost| current.contains(&lost.shard.segment));
         }
-        let audit = self.audit(storage, manifest, map, now).inspect(|_| self.added.clear());
-        audit.map(Work::Audit).or_else(|| self.repair(storage, manifest, map).map(Work::Repair))
+        let audit = self.audit(storage, needed, map, now).inspect(|_| self.added.clear());
+        audit.map(Work::Audit).or_else(|| self.repair(storage, needed, map).map(Work::Repair))
     }
 
     /// Audits are spaced out, so that a store that never answers cannot hold up repair and compaction.
-    fn audit(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap, now: Instant) -> Option<Audit> {
+    fn audit(&self, storage: &Storage, needed: &Needed, map: &ClusterMap, now: Instant) -> Option<Audit> {
         let (every, since) = (storage.config.audit_every, self.audited_at.map(|audited| now - audited));
         let is_due = since.is_none_or(|since| {
-            since >= every || since >= AUDIT_PAUSE && !self.doubtful(storage, manifest, map).is_empty()
+            since >= every || since >= AUDIT_PAUSE && !self.doubtful(storage, needed, map).is_empty()
         });
         if !is_due {
             return None;
         }
         let mut shards = BTreeMap::<_, Vec<_>>::new();
-        for segment in manifest.segments() {
+        for segment in needed.values() {
             for (position, store) in segment.stores.into_iter().enumerate() {
                 if let Some(boot) = live_boot(map, store) {
                     shards.entry((store, boot)).or_default().push(segment.fingerprint(position));
@@ -197,9 +209,9 @@ impl Redundancy {
         Some(Audit { shards, damage_reports: storage.segments.damage_reports() })
     }
 
-    fn repair(&mut self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> Option<Repair> {
+    fn repair(&mut self, storage: &Storage, needed: &Needed, map: &ClusterMap) -> Option<Repair> {
         let mut needy = Vec::new();
-        for segment in manifest.segments() {
+        for segment in needed.values() {
             let missing = self.missing(segment, map);
             let positions = to_replace(storage, segment, &missing, map);
             if !positions.is_empty() && segment.count_needed(&missing) <= PARITY {
@@ -327,8 +339,7 @@ impl Rows {
 
     /// Whether every store that is up has said which of its shards it still has.
     pub fn is_audited(&self, map: &ClusterMap) -> bool {
-        self.is_undisturbed(map)
-            || self.redundancy.doubtful(&self.storage, &self.current().manifest, map).is_empty()
+        self.is_undisturbed(map) || self.redundancy.doubtful(&self.storage, &self.needed(), map).is_empty()
     }
 
     /// Why its segments are not known to be at full redundancy.
@@ -336,15 +347,20 @@ impl Rows {
         if self.is_undisturbed(map) {
             return None;
         }
-        let manifest = &self.current().manifest;
+        let needed = &*self.needed();
+        let current = BTreeSet::from_iter(self.current().manifest.segments().map(|segment| segment.id));
         let (mut short, mut worst, mut stores) = (0, 0, BTreeSet::new());
-        for segment in manifest.segments() {
+        for segment in needed.values() {
             let missing = self.redundancy.missing(segment, map);
             let lacks = missing.len().min(segment.count_needed(&missing).max(PARITY));
+            // Nothing can be done for it, and it goes with its snapshot.
+            if lacks > PARITY && !current.contains(&segment.id) {
+                continue;
+            }
             (short, worst) = (short + usize::from(lacks > 0), worst.max(lacks));
             stores.extend(missing.into_iter().map(|position| segment.stores[position]));
         }
-        let doubtful = self.redundancy.doubtful(&self.storage, manifest, map);
+        let doubtful = self.redundancy.doubtful(&self.storage, needed, map);
         let outlook = match worst {
             0 if doubtful.is_empty() => return None,
             0 => return Some(format!("its shards on nodes {} have yet to be checked", list(doubtful))),
@@ -352,7 +368,7 @@ impl Rows {
             2 => "no more losses can be borne",
             _ => "some rows cannot be read until one returns, or `accept-loss` gives them up",
         };
-        let all = manifest.segments().count();
+        let all = needed.len();
         Some(format!("{short} of its {all} segments lack shards on nodes {}; {outlook}", list(stores)))
     }
 }

@@ -1,6 +1,6 @@
 //! One tablet's memtables and manifests, now and in the recent past.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use crate::heads::Heads;
 use crate::job::Claim;
 use crate::manifest::Source;
 use crate::memtable::{self, Memtable, Written, too_old};
+use crate::needed::{Needed, Vacated};
 use crate::redundancy::Redundancy;
 use crate::{Manifest, Position, RowChange, Storage};
 
@@ -35,6 +36,9 @@ pub struct Rows {
     pub(crate) memtables: VecDeque<Generation>,
     /// Oldest first. The last is current.
     pub(crate) states: VecDeque<State>,
+    /// The segments of its frozen snapshots.
+    pub(crate) kept: Needed,
+    pub(crate) vacated: Vec<Vacated>,
     /// Memtables with lower numbers have been dropped.
     pub(crate) kept_from: u64,
     pub(crate) saved_revision: u64,
@@ -123,6 +127,8 @@ impl Rows {
             tally: Default::default(),
             account: None,
             heads: Heads::default(),
+            kept: Needed::new(),
+            vacated: Vec::new(),
             kept_from: 0,
             last_scan: None,
             rows_scanned: 0,
@@ -214,6 +220,7 @@ impl Rows {
     pub fn set_horizon(&mut self, horizon: Timestamp) {
         self.heads.age();
         self.inherited_at.take_if(|opened| *opened < horizon);
+        self.release_vacated(horizon);
         let mut expired = Vec::new();
         while self.states[0].replaced_at < horizon && self.states[1].manifest.revision <= self.saved_revision
         {
@@ -232,6 +239,9 @@ impl Rows {
         before: Timestamp,
         has_pin: impl Fn(RangeInclusive<Timestamp>) -> bool,
     ) {
+        for old in &mut self.vacated {
+            old.is_settled |= old.at < before && old.revision <= self.saved_revision;
+        }
         let mut nth = 0;
         while self.states[nth].unflushed < self.kept_from
             && self.states[nth].replaced_at < before
@@ -323,15 +333,21 @@ impl Rows {
         let named: BTreeSet<_> = segments.filter_map(|segment| segment.shard_on(store)).collect();
         let claims = [self.flushing.upgrade(), self.maintaining.upgrade()];
         let is_claimed = |shard: &ShardRef| claims.iter().flatten().any(|claim| claim.covers(shard.segment));
+        let is_sought = |old: &Vacated| !old.was_lost || old.revision > self.saved_revision;
+        let vacated = BTreeMap::from_iter(self.vacated.iter().map(|old| (old.place(), is_sought(old))));
+        let may_be_sought =
+            |shard: &ShardRef| vacated.get(&(store, *shard)).copied().unwrap_or(self.inherited_at.is_some());
         shards
             .iter()
-            .map(|shard| self.inherited_at.is_some() || named.contains(shard) || is_claimed(shard))
+            .map(|shard| named.contains(shard) || is_claimed(shard) || may_be_sought(shard))
             .collect()
     }
 
     /// The stores that hold shards that it needs, for older snapshots too.
     pub fn stores(&self) -> Vec<NodeId> {
-        self.tally().stores.iter().copied().collect()
+        let mut stores = self.tally().stores.clone();
+        stores.extend(self.vacated.iter().filter(|old| !old.is_settled).map(|old| old.place().0));
+        Vec::from_iter(stores)
     }
 
     /// Whether `store` holds shards of its latest rows.

@@ -86,6 +86,11 @@ impl ScanPart {
         }
     }
 
+    /// Whether it returns every row of its range, as all but [scattered](scatter) parts do.
+    pub fn is_whole(&self) -> bool {
+        !self.shares.is_empty() || self.loaded > 0
+    }
+
     pub fn into_stack(self) -> Stack {
         Stack { range: self.range, sources: self.sources, recent: self.recent }
     }

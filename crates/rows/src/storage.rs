@@ -10,7 +10,7 @@ use lg_segment::{Cache, Codebooks, Filter, Fingerprint, Segments};
 use lg_shard::Disk;
 use lg_shard::coding::PARITY;
 use lg_types::cluster::{Control, Holdings};
-use lg_types::{Host, NodeId, Result, TableId};
+use lg_types::{Host, KeyRange, NodeId, Result, TableId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -167,6 +167,11 @@ impl Storage {
     /// The tables that this node's own store has shards of.
     pub fn stored_tables(&self) -> BTreeSet<TableId> {
         self.segments.stored_tables()
+    }
+
+    /// Whether it may have one with any of these keys.
+    pub fn may_store(&self, table: TableId, range: &KeyRange) -> bool {
+        self.segments.may_store(table, range)
     }
 
     /// What this node's own store has on disk.

@@ -9,6 +9,7 @@ use lg_types::NodeId;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
 use crate::Rows;
+use crate::needed::Needed;
 use crate::spread::Spread;
 
 pub(crate) struct Tally {
@@ -17,7 +18,8 @@ pub(crate) struct Tally {
     pub flushed_bytes: u64,
     /// The part of those that is in files which reach past the tablet, since a split.
     pub shared_bytes: u64,
-    /// For older snapshots too.
+    /// These two are for older snapshots too.
+    pub needed: Arc<Needed>,
     pub stores: BTreeSet<NodeId>,
     pub current_stores: BTreeSet<NodeId>,
     pub spread: Option<Arc<Spread>>,
@@ -35,7 +37,10 @@ impl Rows {
         MutexGuard::map(self.tally.lock(), |kept| {
             kept.take_if(|kept| kept.revisions != revisions);
             kept.get_or_insert_with(|| {
-                let segments = self.states.iter().flat_map(|state| state.manifest.segments());
+                let segments = Vec::from_iter(self.states.iter().flat_map(|state| state.manifest.segments()));
+                let all = self.kept.values().chain(segments);
+                let needed =
+                    Needed::from_iter(all.clone().map(|segment| (segment.fingerprint(0), segment.clone())));
                 let is_own =
                     |file: &File| self.range.contains(&file.first) && self.range.contains(&file.last);
                 let shared = self.sources().filter(|source| !is_own(source.file()));
@@ -44,7 +49,8 @@ impl Rows {
                     revisions,
                     spread: None,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
-                    stores: segments.flat_map(|segment| segment.stores).collect(),
+                    stores: all.flat_map(|segment| segment.stores).collect(),
+                    needed: Arc::new(needed),
                     current_stores: self
                         .current()
                         .manifest

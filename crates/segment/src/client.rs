@@ -70,7 +70,7 @@ impl Segments {
             responder.reply(&());
         });
 
-        let scrubber = Scrubber::start(store.clone(), &net, &config).await;
+        let scrubber = Scrubber::start(store.clone(), &config).await;
         let upkeep = Upkeep {
             store: store.clone(),
             net: net.clone(),
@@ -193,6 +193,14 @@ impl Segments {
     /// The tables that this node's own store has shards of.
     pub fn stored_tables(&self) -> BTreeSet<TableId> {
         self.store.files.load().values().map(|file| file.table).collect()
+    }
+
+    /// Whether it may have one with any of these keys.
+    pub fn may_store(&self, table: TableId, range: &KeyRange) -> bool {
+        let files = self.store.files.load();
+        files.values().any(|file| {
+            file.table == table && file.label.get().is_none_or(|label| label.range.overlaps(range))
+        })
     }
 
     /// What this node's own store has on disk.

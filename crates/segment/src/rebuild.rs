@@ -32,9 +32,9 @@ pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 /// A store that answers other lookups is only busy, and a rebuild moves a hundred times a row's bytes. So it
 /// gets this many times as long.
 const BUSY_STORE_PATIENCE: usize = 32;
-/// A lookup fails once its stores have been silent for this long.
+/// A lookup fails once its stores are down, and have been silent for this long.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
-/// While they answer others it is only in line, and waits this many times as long.
+/// While they are up it is only in line, and waits this many times as long.
 const BUSY_LOOKUP_PATIENCE: usize = 12;
 /// Without this a long row would always seem late, and the answers that lost each race would pile up on their stores.
 const LONG_ROW_PATIENCE: Duration = Duration::from_secs(1);
@@ -151,7 +151,8 @@ impl Segments {
         if lane != Lane::Commit {
             return sleep(BULK_PATIENCE).await;
         }
-        let answers = |&store: &NodeId| !self.is_silent(store, LOOKUP_PATIENCE);
+        // On a long link, an answer can be seconds behind a load's shards.
+        let answers = |&store: &NodeId| self.is_live(store) || !self.is_silent(store, LOOKUP_PATIENCE);
         for _ in 0..BUSY_LOOKUP_PATIENCE {
             sleep(LOOKUP_PATIENCE).await;
             if !answers(&segment.stores[position])

@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lg_mux::Net;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use crate::protocol::{ScrubNow, ScrubProgress};
+use crate::protocol::ScrubProgress;
 use crate::store::{Bookmark, Store, Stored};
 use crate::{Config, SegmentId, ShardRef};
 
@@ -62,7 +61,7 @@ impl State {
 }
 
 impl Scrubber {
-    pub async fn start(store: Arc<Store>, net: &Net, config: &Config) -> Arc<Scrubber> {
+    pub async fn start(store: Arc<Store>, config: &Config) -> Arc<Scrubber> {
         let (period, bookmark) = (config.scrub_period, store.bookmark().await);
         let (now, today) = (Instant::now(), store.host.wall.now());
         // A date in the future tells nothing, so the files may be due.
@@ -78,8 +77,6 @@ impl Scrubber {
         let rest = config.scrub_rest.min(period / 12);
         let scrubber = Arc::new(Scrubber { store, period, rest, state, requested: Notify::new() });
         scrubber.publish();
-        let this = scrubber.clone();
-        net.serve(move |_, ScrubNow(id), responder| responder.reply(&this.request(id)));
         scrubber
     }
 
@@ -157,7 +154,11 @@ impl Scrubber {
         );
     }
 
-    fn request(&self, id: u64) -> ScrubProgress {
+    pub fn knows(&self, id: u64) -> bool {
+        self.state.lock().requests.contains_key(&id)
+    }
+
+    pub fn request(&self, id: u64) -> ScrubProgress {
         let ever_damaged = self.store.host.meters.shards_damaged.get();
         let State { checked_since, pass, bytes_read, requests, last_request } = &mut *self.state.lock();
         let request = requests.entry(id).or_insert_with(|| {

@@ -16,7 +16,7 @@ use lg_types::{KeyRange, NodeId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::protocol::{Damaged, InUse};
+use crate::protocol::{Damaged, InUse, ScrubNow};
 use crate::scrub::{SCRUB_PAUSE, Scrubber};
 use crate::store::{Store, Stored};
 use crate::{Config, ShardRef};
@@ -29,6 +29,8 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(1);
 /// Sweeps of all files only catch what notices missed, so a large store makes them seldom.
 const REST_A_FILE: Duration = Duration::from_millis(10);
 const FILES_A_TURN: u32 = 128;
+/// The command asks again for any beyond these.
+const MAX_REQUESTS: usize = 64;
 const OWNER_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Upkeep {
@@ -47,7 +49,22 @@ impl Upkeep {
             let _ = self.control.watch().wait_for(|map| map.version > 0).await;
             scrubber.run(|shard, pause| self.scrub(shard, pause)).await;
         };
-        futures::future::join3(passes, self.check_damaged_forever(), self.tell_owners_forever()).await;
+        let requests = self.serve_requests(scrubber);
+        futures::future::join4(passes, requests, self.check_damaged_forever(), self.tell_owners_forever())
+            .await;
+    }
+
+    /// A damaged file that has been rebuilt elsewhere goes first, so that it does not count.
+    async fn serve_requests(&self, scrubber: &Scrubber) {
+        let (sender, mut requests) = mpsc::channel(MAX_REQUESTS);
+        self.net.serve(move |_, ScrubNow(id), responder| drop(sender.try_send((id, responder))));
+        while let Some((id, responder)) = requests.recv().await {
+            if !scrubber.knows(id) {
+                let files = self.store.files.load_full();
+                self.sweep(files.values().filter(|file| file.damaged.load(Relaxed)).cloned().collect()).await;
+            }
+            responder.reply(&scrubber.request(id));
+        }
     }
 
     /// What made a file unreadable may have passed, and a segment that lacks three shards gets no repair.

@@ -55,6 +55,8 @@ impl Inheritance {
     pub fn unpack(mut self, active: Version) -> Unpacked {
         self.ledger.forget_large_outcomes();
         let locks = self.restore_leases(active);
+        // The checkpoint has what this would log.
+        self.snapshots.entrust_to(&mut self.rows);
         let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed(&self.snapshots.to_bring()));
         self.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         let mut checkpoint = Record::first(active);

@@ -22,7 +22,7 @@ use crate::record::{Entry, Version};
 const MAX_CARRIED: usize = 8;
 const MAX_CARRIED_BYTES: usize = 2 << 20;
 
-/// Every checkpoint lists them, so any more are only pinned until one ends. A move may keep as many again.
+/// Every checkpoint lists them, so any more are only pinned until one ends. A move keeps all.
 const MAX_KEPT: usize = 64;
 
 /// Ages are in real time, since the hybrid clock may leap.
@@ -40,6 +40,8 @@ pub struct Snapshots {
     /// Frozen ones that have expired, oldest first. A successor would bring them back until the log has saved
     /// their end, so their segments and stores are in use until then.
     expired: VecDeque<Rows>,
+    /// Some have written segments that the tablet's rows do not look after yet.
+    has_new_segments: bool,
     readings: VecDeque<(Instant, Timestamp)>,
 }
 
@@ -172,13 +174,21 @@ impl Snapshots {
     ) -> Option<Entry<'static>> {
         let is_alike =
             |pin: &Pinned| pin.kept_for.is_some_and(|own| (own > SNAPSHOT_TERM) == (term > SNAPSHOT_TERM));
-        let is_full = self.pins.values().filter(|pin| is_alike(pin)).count() >= MAX_KEPT;
+        self.pin(at, now);
+        let has_place =
+            is_alike(&self.pins[&at]) || self.pins.values().filter(|pin| is_alike(pin)).count() < MAX_KEPT;
+        has_place.then(|| self.keep_for(at, term, now, own))?
+    }
+
+    fn keep_for(
+        &mut self,
+        at: Timestamp,
+        term: Duration,
+        now: Instant,
+        own: &Rows,
+    ) -> Option<Entry<'static>> {
         let oldest = self.oldest.max(self.oldest_logged);
         let pin = self.pinned(at, now);
-        pin.reader = Reader::There;
-        if is_full && !is_alike(pin) {
-            return None;
-        }
         pin.until = now + term;
         let mut is_news = pin.kept_for.replace(term) != Some(term);
         if pin.logged == Logged::Nothing && pin.is_in_log(own, at, oldest) {
@@ -187,11 +197,11 @@ impl Snapshots {
         is_news.then(|| pin.entry(at))?
     }
 
-    /// Keeps the snapshots of young readers too. Returns what to log.
+    /// Keeps every snapshot whose reader is there. Returns what to log.
     pub fn keep_for_move(&mut self, now: Instant, own: &Rows) -> Vec<Entry<'static>> {
         let young = self.pins.iter().filter(|(_, pin)| pin.reader == Reader::There && !pin.is_kept());
-        let young: Vec<_> = young.map(|(&at, _)| at).take(MAX_KEPT).collect();
-        young.into_iter().filter_map(|at| self.keep(at, SNAPSHOT_TERM, now, own)).collect()
+        let young: Vec<_> = young.map(|(&at, _)| at).collect();
+        young.into_iter().filter_map(|at| self.keep_for(at, SNAPSHOT_TERM, now, own)).collect()
     }
 
     /// Leaves a successor only the rest of the terms of those whose readers this owner has never heard, or else each
@@ -256,6 +266,7 @@ impl Snapshots {
 
     /// Takes what came of [`Snapshots::freeze`], and returns what to log.
     pub fn install(&mut self, times: &[Timestamp], edit: Option<Edit>) -> Vec<Entry<'static>> {
+        self.has_new_segments = true;
         for (at, edit) in edit.into_iter().flat_map(Edit::per_snapshot) {
             if let Some(Pinned { frozen: Some(rows), .. }) = self.pins.get_mut(&at) {
                 rows.install(edit);
@@ -296,6 +307,12 @@ impl Snapshots {
         }
     }
 
+    /// Has `own` look after the segments of those that are frozen. Returns what to log for any that it has moved.
+    pub fn entrust_to(&mut self, own: &mut Rows) -> Vec<Entry<'static>> {
+        let moved = own.look_after(self.pins.values_mut().filter_map(|pin| pin.frozen.as_mut()));
+        moved.into_iter().filter_map(|at| self.pins[&at].entry(at)).collect()
+    }
+
     pub fn has_long_reader(&self) -> bool {
         self.pins.values().any(|pin| pin.kept_for > Some(SNAPSHOT_TERM))
     }
@@ -334,6 +351,9 @@ impl Snapshots {
         for (at, pin) in self.pins.extract_if(.., |_, pin| pin.until <= now) {
             entries.extend((pin.logged != Logged::Nothing).then_some(Entry::Forget(at)));
             self.expired.extend(pin.frozen);
+        }
+        if std::mem::take(&mut self.has_new_segments) || self.expired.len() > earlier {
+            entries.extend(self.entrust_to(own));
         }
         // An owner that dies hands nothing over.
         entries.extend(self.shorten_unheard_by(SNAPSHOT_TERM / 2, now));

@@ -134,9 +134,17 @@ impl Tablet {
         let Unpacked { from, locks, checkpoint, ledger_bytes } = unpacked;
         host.clock.observe(from.ledger.ceiling);
         let whole = Span::Range(from.range.clone());
-        let may_lock_table = |&(holder, _, term): &_| match (holder, term) {
-            (Holder::Txn(_), Term::Until(_)) => locks.claim_on(holder, &whole, Mode::Shared).is_some(),
-            _ => matches!(term, Term::Pinned { .. }),
+        let is_loader = |txn| {
+            from.loaders.contains(&txn)
+                || from.ledger.prepared.values().any(|open| open.txn == txn && !open.loads.is_empty())
+        };
+        let may_lock_table = |&(holder, _, _): &_| match holder {
+            Holder::Txn(txn) if locks.claim_on(holder, &whole, Mode::Shared).is_some() => {
+                // What a load holds in that mode is only its gaps.
+                !is_loader(txn)
+                    || locks.grants(holder).any(|own| own.mode != Mode::Exclusive && own.span.covers(&whole))
+            }
+            _ => false,
         };
         let table_lockers = locks.holders().filter(may_lock_table).map(|(holder, ..)| holder).collect();
         let prepared_loads = from.ledger.prepared.values().filter(|open| !open.loads.is_empty());
@@ -321,6 +329,10 @@ impl Tablet {
             _ => {}
         }
         self.saving.push_rest(&mut entry);
+        if let Entry::Segments { .. } = entry {
+            // A shard's old store lets go of it once this record is saved.
+            self.snapshots.entrust_to(&mut self.rows).iter().for_each(|moved| self.saving.push(moved));
+        }
         let batch = self.ledger.apply(entry)?;
         if let Some(layout) = &batch.layout {
             self.rows.set_layout(layout.clone());

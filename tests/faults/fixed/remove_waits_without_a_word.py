@@ -1,12 +1,11 @@
-"""An idle REPEATABLE READ transaction needs segments on a node that is being removed. `remove` must say that it waits for
-it, the transaction must keep its rows, and the removal must finish once it ends. In the control it has ended before."""
+"""An idle REPEATABLE READ transaction needs segments on a node that is being removed. `remove` must move them and
+finish, and the transaction must keep its rows. In the control it has ended before."""
 
 import asyncio
-import contextlib
 import os
 import sys
 
-from cluster import BIN
+from cluster import cli
 from lib import ask, cluster, connect, verdict
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -32,22 +31,12 @@ async def main():
             assert await ask(c, via, "UPDATE t SET n = n + 1, pad = repeat('x', 1000000) WHERE id = 1") == []
         if CONTROL:
             await reader.q("COMMIT")
-        command = [BIN, "remove", str(leaver), "--dir", c.dir(via)]
-        remove, said = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE), ""
-        try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(60):
-                    while "old snapshots" not in said and (line := await remove.stdout.readline()):
-                        said += line.decode()
-            if not CONTROL:
-                if "old snapshots" not in said:
-                    return verdict("a word on what it waits for", said, False)
-                assert await reader.q(f"{SUM}; COMMIT") == expected
-            said += (await asyncio.wait_for(remove.communicate(), 120))[0].decode()
-        finally:
-            if remove.returncode is None:
-                remove.kill()
-        return verdict("it is removed", said, remove.returncode == 0 and ("old snapshots" in said) != CONTROL)
+        code, said = cli("remove", leaver, "--dir", c.dir(via))
+        if code:
+            return verdict("it is removed", said, False)
+        c.kill(leaver)
+        got = expected if CONTROL else await reader.q(f"{SUM}; COMMIT")
+        return verdict(expected, got, got == expected)
 
 
 sys.exit(asyncio.run(main()))

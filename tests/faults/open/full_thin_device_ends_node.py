@@ -2,8 +2,8 @@
 and says so. In the control the device has room. Needs root."""
 
 import asyncio
+import contextlib
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -28,8 +28,9 @@ with tempfile.TemporaryDirectory() as root:
     try:
         assert not (problems := c.wait_healthy(60)), problems
         if not os.environ.get("CONTROL"):
-            with open(f"{root}/pool/ballast", "wb") as ballast:
-                os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(f"{root}/pool").free)
+            with open(f"{root}/pool/ballast", "wb", buffering=0) as ballast, contextlib.suppress(OSError):
+                while True:
+                    ballast.write(bytes(1 << 20))
         for n in range(4):
             print(asyncio.run(ask(c, 1, LOAD.format(n))))
         time.sleep(3)

@@ -7,7 +7,7 @@ use lg_rows::Config;
 use lg_types::{KeyRange, NodeId};
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, SECOND, Table};
+use crate::cluster::{Cluster, SECOND, Table, key};
 
 /// Scans every part at once on node 1. Returns how many reads it rebuilt.
 async fn scan(cluster: &Cluster) -> u64 {
@@ -32,4 +32,13 @@ async fn a_scan_soon_goes_round_a_silent_store() {
     cluster.network.pause(NodeId(2));
     assert!(scan(&cluster).await > 0);
     assert!(started.elapsed() < 2 * SECOND, "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_waits_for_stores_that_are_up_but_seconds_away() {
+    let cluster = loaded().await;
+    cluster.network.set_delay(3 * SECOND, 3 * SECOND);
+    for id in (0..2000).step_by(205) {
+        assert!(cluster.get(&key(id), None).await.unwrap().row.is_some());
+    }
 }

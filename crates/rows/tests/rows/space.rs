@@ -189,6 +189,7 @@ async fn compacts_beside(trouble: impl FnOnce(&mut Cluster, &[NodeId])) {
         if let Some(job) = cluster.with(&key(0), |rows| rows.maintain(&cluster.control.map())) {
             let _ = cluster.finish(&key(0), job).await;
         }
+        cluster.with(&key(0), |rows| rows.set_horizon(cluster.now()));
         tokio::time::sleep(SECOND).await;
     }
     assert!(cluster.with(&key(0), |rows| rows.manifest().stored_bytes()) < before / 10);

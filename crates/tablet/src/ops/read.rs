@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use lg_lease::Holder;
 use lg_rows::{InUse, Limit, Loaded, Rows, ScanPart};
+use lg_types::cluster::ClusterMap;
 use lg_types::{Key, NodeId, Span, Timestamp};
 
 use super::check_count;
@@ -85,9 +86,8 @@ impl Tablet {
     }
 
     /// Those that only long readers keep it from leaving.
-    pub fn stores_of_snapshots(&self) -> Vec<NodeId> {
-        let all = self.snapshots.has_long_reader().then(|| self.stores());
-        all.into_iter().flatten().filter(|store| !self.rows.is_stored_on(*store)).collect()
+    pub fn stores_of_snapshots(&self, map: &ClusterMap) -> Vec<NodeId> {
+        if self.snapshots.has_long_reader() { self.rows.stores_of_broken_snapshots(map) } else { Vec::new() }
     }
 
     fn arrival(&self, progress: &mut Progress) -> Timestamp {

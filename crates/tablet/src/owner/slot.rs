@@ -214,7 +214,7 @@ impl Slot {
             stalled,
             service: state.service(&self.info, map),
             stores: (is_open && tablet.rows.is_audited(map)).then(|| tablet.stores()),
-            stores_of_snapshots: tablet.stores_of_snapshots(),
+            stores_of_snapshots: tablet.stores_of_snapshots(map),
             crowding: tablet.rows.crowding(map),
             zone_crowding: tablet.rows.zone_crowding(map),
             loss: tablet.loss(self, map),

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use lg_rows::ScanOptions;
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
+use lg_types::cluster::NodePlan;
 use lg_types::{KeyRange, NodeId, SqlState, Timestamp};
 use tokio::time::sleep;
 
@@ -240,5 +241,42 @@ async fn a_move_waits_for_the_gateways_next_tick() {
             hand_over(&c).await;
         });
         assert_eq!(value_at(&c, 0, live).await, Some(1), "pinned at once: {is_pinned_at_once}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_them() {
+    for is_drained in [false, true] {
+        let c = Cluster::with(Config { split_rate: 1e9, flush_bytes: 4 << 10, ..Config::default() }).await;
+        c.load(0..1000, 1).await;
+        sleep(SECOND).await;
+        c.load(0..10, 2).await;
+        let at = c.now();
+        c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();
+        c.load(0..1000, 3).await;
+        let report = || c.control.reports().remove(&c.tablet(TABLE, 0).id).unwrap();
+        let other_store = || report().stores.unwrap().into_iter().find(|store| *store != c.owner()).unwrap();
+        for _ in 0..2 {
+            sleep(20 * SECOND).await;
+            let store = other_store();
+            if is_drained {
+                c.control.set_plan(store, NodePlan::Drain)
+            } else {
+                c.kill(store)
+            }
+            sleep(40 * SECOND).await;
+            assert!(
+                !report().stores.unwrap().contains(&store) && report().trouble.is_none(),
+                "{:?}",
+                report()
+            );
+            c.kill(store);
+        }
+        let (stores, owner) = (report().stores, c.owner());
+        c.kill(owner);
+        c.boot(owner).await;
+        assert_eq!((value_at(&c, 0, at).await, value_at(&c, 999, at).await), (Some(2), Some(1)));
+        sleep(3 * SECOND).await;
+        assert_eq!(report().stores, stores);
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use lg_rows::{Load, LoadKind, RowNumber, Sorter};
 use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, LockGaps, Prepare, StopExpecting, Wait, Writes};
-use lg_txn::{Isolation, Locking, Reading, Session, Table, Terms};
-use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
+use lg_txn::{Isolation, Locking, Reading, Rivalry, Session, Table, Terms};
+use lg_types::cluster::Command;
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
@@ -278,4 +279,28 @@ async fn a_load_whose_segments_are_gone_fails_at_once() {
     sleep(200 * SECOND).await;
     let outcome = tokio::time::timeout(SECOND, sorter.load.make_whole(&loaded)).await;
     assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_that_lost_its_anchor_fails_only_if_a_table_lock_came_between() {
+    for is_locked in [false, true] {
+        let c = Cluster::start().await;
+        c.control.command(Command::CreateTable { table: TableId::CATALOG, seen: u64::MAX });
+        let (table, mut session) = (Table::new(TABLE, 1), c.gateway.session("test"));
+        let rivalry = Rivalry { gate: key(0), anchor: key(0) };
+        let mut loading = session.begin_load(new_load(&c), table, Some(rivalry)).await.unwrap();
+        session.load(&mut loading, vec![(key(0), Some(row(0, 7)), RowNumber::NONE)]).await.unwrap();
+        session.finish_load(loading).await.unwrap();
+        c.ask(TABLE, 0, prepare_for(&c, 20..30).await).await.unwrap();
+        c.kill(c.owner());
+        assert_eq!(c.get(TABLE, 20).await, Some(7));
+        if is_locked {
+            let mut migration = c.gateway.session("test");
+            migration.lock_whole(table, Mode::Exclusive, Wait::Forever).await.unwrap();
+            migration.note_table_lock(TABLE);
+            migration.commit().await.unwrap();
+        }
+        let failure = session.commit().await.err().map(|error| error.state);
+        assert_eq!(failure, is_locked.then_some(SqlState::SERIALIZATION_FAILURE));
+    }
 }

@@ -23,6 +23,18 @@ async fn a_load_is_adopted_only_once_it_has_left_the_stores_that_take_no_shards(
         |c, node| c.control.set_state(node, NodeState::Lost),
         |c, node| c.control.set_state(node, NodeState::Removed),
     ];
+    let idle = |c: &Cluster, stores: &mut dyn Iterator<Item = NodeId>| {
+        let busy = [c.owner(), NodeId(c.owner().0 % 8 + 1), c.tablet(OTHER, 1).owner.node];
+        stores.filter(|store| !busy.contains(store)).min().unwrap()
+    };
+    for depart in departures {
+        // The store leaves after the gateway's last look.
+        let c = Cluster::start().await;
+        let prepare = crate::loads::prepare_for(&c, 0..1000).await;
+        depart(&c, idle(&c, &mut prepare.writes.loads[0].0.stores()));
+        assert_eq!(state(c.ask(TABLE, 0, prepare).await), SqlState::SERIALIZATION_FAILURE);
+        assert_eq!(reported_stores(&c, 0).await, Some(Vec::new()));
+    }
     for (depart, may_try_again) in departures.into_iter().flat_map(|depart| [(depart, false), (depart, true)])
     {
         let c = Cluster::start().await;
@@ -35,14 +47,8 @@ async fn a_load_is_adopted_only_once_it_has_left_the_stores_that_take_no_shards(
                 .unwrap();
         }
         session.lease_loads().await.unwrap();
-        let busy = [c.owner(), NodeId(c.owner().0 % 8 + 1), c.tablet(OTHER, 1).owner.node];
-        let store = load.storage.writing_to().into_iter().find(|store| !busy.contains(store)).unwrap();
+        let store = idle(&c, &mut load.storage.writing_to().into_iter());
         depart(&c, store);
-        if !may_try_again {
-            assert_eq!(state(session.commit().await), SqlState::SERIALIZATION_FAILURE);
-            assert_eq!(reported_stores(&c, 0).await, Some(Vec::new()));
-            continue;
-        }
         session.commit().await.unwrap();
         let stores = reported_stores(&c, 0).await.unwrap();
         assert!(stores.len() == 6 && !stores.contains(&store), "{store} among {stores:?}");
@@ -67,10 +73,11 @@ async fn a_snapshot_keeps_its_stores_until_its_end_is_saved() {
         sleep(2 * SECOND).await;
         let (owner, store) = (c.owner(), NodeId(c.owner().0 % 6 + 1));
         spares.into_iter().for_each(|node| c.control.set_state(node, NodeState::Up));
-        c.control.set_plan(store, NodePlan::Leave);
+        // It keeps its shards, and gets none of the tablet's new ones.
+        c.control.set_state(store, NodeState::Slow);
+        c.load(0..1000, 3).await;
         sleep(20 * SECOND).await;
-        let report = c.control.reports().remove(&c.tablet(TABLE, 0).id).unwrap();
-        assert!(report.stores_of_snapshots.contains(&store), "{report:?}");
+        assert!(reported_stores(&c, 0).await.unwrap().contains(&store));
 
         // The gateway too, or it would serve as a detour.
         let others = c.disks.keys().chain([&c.gateway.host.node]).filter(|node| **node != owner);
