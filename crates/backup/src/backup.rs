@@ -14,13 +14,14 @@ use lg_catalog::Role;
 use lg_client::{Client, Url};
 use lg_copy::Direction;
 use lg_reflect::TableColumns;
+use lg_types::release::formats;
 use lg_types::{SqlState, directory};
 use lg_value::{Type, Value, quote_identifier, quote_literal};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
-use crate::manifest::{DataFile, Manifest, VERSION, create_private};
+use crate::manifest::{DataFile, GENERATED_SINCE, Manifest, create_private};
 use crate::reader::{Reader, Tries, is_fault};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
@@ -100,7 +101,10 @@ async fn write_snapshot(
     tries: &mut Tries,
 ) -> Result<Manifest> {
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
-    let Snapshot { script, sequence_values, sequence_restarts } =
+    let active: u32 =
+        client.run("SELECT max(active_version) FROM leasegrid.nodes").await?.only_row()?.get(0)?;
+    let version = formats::BACKUP.at(active.try_into()?).into();
+    let Snapshot { mut script, sequence_values, sequence_restarts } =
         Snapshot::open(&mut client, &mut witness).await?;
     let unfinished = script.after_rows.iter().find_map(|statement| {
         let (table, owner) = statement.strip_prefix("ALTER TABLE ")?.rsplit_once(" OWNER TO ")?;
@@ -108,6 +112,9 @@ async fn write_snapshot(
     });
     if let Some(table) = unfinished {
         bail!("the restore of {table} has not finished: wait for it, or drop what it has made");
+    }
+    for table in script.tables.iter_mut().filter(|_| version >= GENERATED_SINCE) {
+        table.columns.append(&mut table.generated);
     }
     let mut reader = Reader::new(source, client).await?;
     let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
@@ -134,7 +141,7 @@ async fn write_snapshot(
     };
     let (numbers, cluster) = (reader.into_numbers(), Some(source.cluster.clone()));
     Ok(Manifest {
-        version: VERSION,
+        version,
         cluster,
         moment,
         first,

@@ -12,6 +12,7 @@ use lg_types::{SqlState, error};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use crate::interim::Interim;
 use crate::reader::is_fault;
 use crate::source::Source;
 use crate::state_of;
@@ -63,6 +64,8 @@ pub struct Feeder<'a> {
     /// Run on each new connection.
     pub settings: &'a str,
     pub bar: &'a ProgressBar,
+    /// The table, if it must still be this restore's.
+    pub restored: Option<(&'a Interim, String)>,
 }
 
 /// A `COPY` was given up on request, and has left nothing.
@@ -163,6 +166,9 @@ impl Feeder<'_> {
             true => return Err(left_out.expect_err("the writer has sent an error")),
             false => Copied { rows: answer?.affected(), left_out: left_out? },
         };
+        if let Some((interim, table)) = &self.restored {
+            interim.check_owns(&mut client, table).await?;
+        }
         let id = client.run("SELECT pg_current_xact_id()").await?.only_row()?.get(0)?;
         Ok(Sent { client, id, copied })
     }
@@ -170,26 +176,28 @@ impl Feeder<'_> {
     /// The inner error says why it has not committed, and the outer why nobody knows.
     async fn commit(&mut self, mut client: Client, id: i64) -> Result<Result<()>> {
         match self.source.while_it_answers(async { Ok(client.run("COMMIT").await.map(drop)?) }).await {
-            Err(error) if may_have_committed(&error) && self.has_committed(id).await? => Ok(Ok(())),
+            Err(error) if may_have_committed(&error) && has_committed(&mut self.source, id).await? => {
+                Ok(Ok(()))
+            }
             outcome => Ok(outcome),
         }
     }
+}
 
-    async fn has_committed(&mut self, id: i64) -> Result<bool> {
-        for _ in 0..ASKS_FOR_OUTCOME {
-            let ask = async {
-                anyhow::Ok(self.source.connect().await?.run(&format!("SELECT pg_xact_status('{id}')")).await?)
-            };
-            match ask.await {
-                Ok(answer) if answer.only_row()?.text(0) == Some("committed") => return Ok(true),
-                Ok(answer) if answer.only_row()?.text(0) == Some("aborted") => return Ok(false),
-                Ok(_) => {}
-                Err(error) => self.source.note_broken_connection(&error),
-            }
-            tokio::time::sleep(PAUSE).await;
+pub async fn has_committed(source: &mut Source, id: i64) -> Result<bool> {
+    for _ in 0..ASKS_FOR_OUTCOME {
+        let ask = async {
+            anyhow::Ok(source.connect().await?.run(&format!("SELECT pg_xact_status('{id}')")).await?)
+        };
+        match ask.await {
+            Ok(answer) if answer.only_row()?.text(0) == Some("committed") => return Ok(true),
+            Ok(answer) if answer.only_row()?.text(0) == Some("aborted") => return Ok(false),
+            Ok(_) => {}
+            Err(error) => source.note_broken_connection(&error),
         }
-        bail!("no node could say what became of a commit")
+        tokio::time::sleep(PAUSE).await;
     }
+    bail!("no node could say what became of a commit")
 }
 
 fn may_have_committed(error: &anyhow::Error) -> bool {

@@ -5,6 +5,7 @@
 use anyhow::{Result, ensure};
 use lg_catalog::Role;
 use lg_client::Client;
+use lg_value::quote_literal;
 
 use crate::manifest::Manifest;
 
@@ -25,6 +26,13 @@ impl Interim {
         let owned =
             format!("SELECT FROM pg_catalog.pg_class WHERE pg_get_userbyid(relowner) = '{}'", self.role);
         Ok(client.run(&format!("{owned} AND {condition}")).await?.rows.len())
+    }
+
+    /// Call between a `COPY` and its commit.
+    pub async fn check_owns(&self, client: &mut Client, table: &str) -> Result<()> {
+        let is_it = format!("oid = {}::regclass", quote_literal(table));
+        ensure!(self.count_owned(client, &is_it).await? == 1, REPLACED);
+        Ok(())
     }
 
     /// Begins a transaction in which all the tables are still this restore's.

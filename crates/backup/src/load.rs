@@ -11,11 +11,12 @@ use lg_client::{Client, Url};
 use lg_copy::Direction;
 use lg_reflect::TableColumns;
 use lg_types::SqlState;
-use lg_value::quote_literal;
+use lg_value::{quote_identifier, quote_literal};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tokio::sync::RwLock;
 
 use crate::feed::{Copied, Data, Feeder, Sink};
+use crate::interim::Interim;
 use crate::manifest::{DataFile, Manifest};
 use crate::references::{self, Renumbering};
 use crate::source::Source;
@@ -36,6 +37,7 @@ pub async fn all_rows(
     source: &Source,
     dir: &Path,
     manifest: &Arc<Manifest>,
+    interim: &Interim,
 ) -> Result<u64> {
     let (bar, turns) = (&progress_bar("Restoring", manifest.summary().rows), &RwLock::new(()));
     let renumbering = Arc::new(Renumbering::new(&manifest.numbers, references::numbers(client).await?));
@@ -57,7 +59,8 @@ pub async fn all_rows(
     }
     let load = async |(nth, (file, rows)): (usize, (&DataFile, Rows))| {
         bar.set_message(rows.table().name.clone());
-        let feeder = Feeder { source: source.for_job(nth), settings: SETTINGS, bar };
+        let restored = Some((interim, table_name(rows.table())));
+        let feeder = Feeder { source: source.for_job(nth), settings: SETTINGS, bar, restored };
         load_file(feeder, file, rows, turns).await.with_context(|| format!("cannot load {}", file.path))
     };
     let loads = futures::stream::iter(all).enumerate().map(load).buffer_unordered(source.nodes());
@@ -69,7 +72,9 @@ pub async fn all_rows(
 /// What rows take depends on their indexes, and what fits on the nodes' budgets. So if the whole file does not fit,
 /// the size of its parts is found by trial, while other files wait for `turns`.
 async fn load_file(mut feeder: Feeder<'_>, file: &DataFile, rows: Rows, turns: &RwLock<()>) -> Result<u64> {
-    let (sql, count) = (format!("COPY {} FROM STDIN", table_name(rows.table())), file.rows as usize);
+    let names = Vec::from_iter(rows.table().columns.iter().map(|(name, _)| quote_identifier(name)));
+    let list = if names.is_empty() { String::new() } else { format!("({})", names.join(", ")) };
+    let (sql, count) = (format!("COPY {} {list} FROM STDIN", table_name(rows.table())), file.rows as usize);
     let (mut all, mut start, mut most, mut is_alone) = (Copied::default(), 0, count, false);
     while start < count {
         let numbers = start..count.min(start + most);

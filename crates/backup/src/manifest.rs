@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use lg_reflect::Script;
 use lg_types::directory;
-use lg_types::release::formats;
+use lg_types::release::{NEWEST, formats};
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,8 @@ use crate::references::Numbers;
 use crate::tokens::Moment;
 use crate::{Summary, progress_bar};
 
-pub const VERSION: u32 = formats::BACKUP.fixed() as u32;
+const VERSION: u32 = formats::BACKUP.at(NEWEST) as u32;
+pub const GENERATED_SINCE: u32 = 5;
 const MANIFEST: &str = "manifest.json";
 /// Written last, so a backup without it is partial. `sha256sum --check` reads it too.
 const CHECKSUMS: &str = "SHA256SUMS";

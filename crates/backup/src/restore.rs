@@ -14,6 +14,7 @@ use lg_types::Timestamp;
 use lg_value::quote_identifier;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::feed::has_committed;
 use crate::interim::Interim;
 use crate::load::{self, connect};
 use crate::manifest::Manifest;
@@ -34,12 +35,22 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
         anyhow!("it was interrupted")
     };
     let committed = source.while_it_answers(async { Ok(client.run("COMMIT").await?) }).await;
-    committed.context("the restore failed: if it has left empty tables, drop them before trying again")?;
-    let filled = tokio::select! {
-        filled = source.while_it_answers(fill(client, &source, dir, &manifest, &interim, &ending)) => filled,
-        cause = interruption() => Err(cause),
+    let mut last_commit = None;
+    let filled = match committed {
+        Ok(_) => tokio::select! {
+            filled = source.while_it_answers(fill(client, &source, dir, &manifest, &interim, &ending, &mut last_commit)) => filled,
+            cause = interruption() => Err(cause),
+        },
+        Err(cause) => Err(cause),
     };
     let whole = manifest.summary();
+    let filled = match (filled, last_commit) {
+        // Its tables are in use once that has happened, whether or not its answer came.
+        (Err(_), Some((id, left_out))) if has_committed(&mut source, id).await.unwrap_or(false) => {
+            Ok(left_out)
+        }
+        (filled, _) => filled,
+    };
     let cause = match filled {
         Ok(left_out) => return Ok(Summary { rows: whole.rows - left_out, left_out, ..whole }),
         Err(cause) => cause,
@@ -48,9 +59,11 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
         dropped = drop_relations(&mut source, &manifest, &interim) => dropped,
         again = interruption() => Err(again),
     };
-    Err(cause.context(match dropped {
+    Err(cause.context(match dropped.inspect_err(|cause| eprintln!("Nothing was dropped: {cause:#}")) {
         Ok(()) => "the restore failed, and its tables were dropped again",
-        Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again, if they still fail with 55000",
+        Err(_) => {
+            "the restore failed: if it has left tables that fail with 55000, drop them before trying again"
+        }
     }))
 }
 
@@ -193,7 +206,7 @@ async fn run_each(client: &mut Client, statements: impl IntoIterator<Item = &Str
     Ok(())
 }
 
-/// Returns how many rows were left out.
+/// Returns how many rows were left out. Just before it commits, it notes that with its transaction's id.
 async fn fill(
     mut client: Client,
     source: &Source,
@@ -201,13 +214,15 @@ async fn fill(
     manifest: &Arc<Manifest>,
     interim: &Interim,
     ending: &[String],
+    last_commit: &mut Option<(i64, u64)>,
 ) -> Result<u64> {
-    let left_out = load::all_rows(&mut client, source, dir, manifest).await?;
+    let left_out = load::all_rows(&mut client, source, dir, manifest, interim).await?;
     interim.begin(&mut client).await?;
     run_each(&mut client, ending.iter().chain([&format!("DROP ROLE {}", interim.role)])).await?;
     let made = definitions(&mut client).await?.before_rows;
     for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
         eprintln!("This definition could not be read, and fails until you replace it: {statement}");
     }
+    *last_commit = Some((client.run("SELECT pg_current_xact_id()").await?.only_row()?.get(0)?, left_out));
     Ok(client.run("COMMIT").await.map(|_| left_out)?)
 }

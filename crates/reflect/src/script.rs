@@ -24,7 +24,7 @@ pub struct Script {
     pub before_rows: Vec<String>,
     /// Privileges, comments, foreign keys, and settings under which rows could not be loaded.
     pub after_rows: Vec<String>,
-    /// Each table's name, and its columns' names and types. Generated columns are left out.
+    /// Each table's name, and its columns' names and types.
     pub tables: Vec<TableColumns>,
     /// Each sequence's name, and an expression for its name once `before_rows` has run.
     pub sequences: Vec<(String, String)>,
@@ -38,6 +38,9 @@ pub struct TableColumns {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_qualified: bool,
     pub columns: Vec<(String, Type)>,
+    /// A backup of version 5 adds these to `columns`. Earlier ones leave them to be computed again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub generated: Vec<(String, Type)>,
 }
 
 impl TableColumns {
@@ -190,10 +193,12 @@ impl Script {
     }
 
     fn rows_of(&mut self, catalog: &Catalog, table: &Table) {
-        let given = table.visible().filter(|(_, column)| column.generated.is_none());
-        let columns = given.map(|(_, column)| (column.name.clone(), column.ty.clone())).collect();
+        let [columns, generated] = [false, true].map(|is_generated| {
+            let own = table.visible().filter(|(_, column)| column.generated.is_some() == is_generated);
+            own.map(|(_, column)| (column.name.clone(), column.ty.clone())).collect()
+        });
         let name = catalog.label(&table.name);
-        self.tables.push(TableColumns { is_qualified: name.contains('.'), name, columns });
+        self.tables.push(TableColumns { is_qualified: name.contains('.'), name, columns, generated });
     }
 
     /// Once, and after the views that it reads.

@@ -508,7 +508,17 @@ impl Session {
             found => found?,
         };
         catalog.check_privilege(&self.role, &stored.name, Privilege::Insert)?;
-        Insert::of_given(namespace, stored, columns)
+        if !self.is_restoring()? {
+            return Insert::of_given(namespace, stored, columns);
+        }
+        // And the values of generated columns, which their expressions may no longer give.
+        let mut plain = lg_catalog::Table::clone(stored);
+        plain
+            .columns
+            .iter_mut()
+            .filter(|own| columns.contains(&own.name))
+            .for_each(|own| own.generated = None);
+        Insert::of_given(namespace, &plain.into(), columns)
     }
 
     async fn statement(

@@ -17,7 +17,7 @@ NAMES = [f"t{n}" for n in range(12)]
 async def main(c):
     conn, url, backup = await connect(c, 1), f"--url={c.url(1)}", f"{c.root}/backup"
     for name in NAMES:
-        await conn.q(f"CREATE TABLE {name} (id int PRIMARY KEY, note text)")
+        await conn.q(f"CREATE TABLE {name} (id int, note text)")
         await conn.q(f"INSERT INTO {name} SELECT g, md5(g::text) FROM generate_series(1, 5000) g")
     assert cli("backup", url, backup)[0] == 0
     await conn.q(f"DROP TABLE {', '.join(NAMES)}")
@@ -34,8 +34,8 @@ async def main(c):
         print("the first restore said:", first.communicate(timeout=60)[0].decode())
     finally:
         first.kill()
-    got = await ask(c, 1, "SELECT count(*) FROM t0")
-    return verdict("5001 rows", got, got == [["5001"]])
+    got = await ask(c, 1, f"SELECT count(*) FROM (TABLE {' UNION ALL TABLE '.join(NAMES)}) every")
+    return verdict("60001 rows", got, got == [["60001"]])
 
 
 with cluster("--memory-mib 512 --row-cache-mib 16", 6) as c:

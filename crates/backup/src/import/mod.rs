@@ -60,7 +60,7 @@ impl Import {
         let bar = &progress_bar("Importing", files.iter().map(|(_, bytes)| bytes).sum());
         bar.set_style(ProgressStyle::with_template(PROGRESS)?);
         let load = async |(nth, (path, _)): (usize, (PathBuf, u64))| {
-            let feeder = Feeder { source: source.for_job(nth), settings, bar };
+            let feeder = Feeder { restored: None, source: source.for_job(nth), settings, bar };
             let rows = self.load(feeder, table, &path, dates.clone(), stop.clone()).await;
             (path, rows)
         };
