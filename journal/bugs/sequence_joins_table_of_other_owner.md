@@ -1,8 +1,8 @@
 # A sequence could be given to a table of another owner
 
 - **Found by** the generated test of definitions.
-- **Showed:** `OWNED BY` succeeded where PostgreSQL gives `55000`.
+- **Showed:** `OWNED BY` succeeded where PostgreSQL gives `55000`, and so did a new owner for a table's sequence alone.
 - **Cause:** no check.
-- **Fix:** there is one, except in a restore.
+- **Fix:** both are refused, except in a restore.
 - **Cost:** none.
 - **Test:** `test_generated_definitions.py`, and `test_differential_owners.py`.

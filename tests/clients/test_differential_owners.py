@@ -41,6 +41,15 @@ CREATE VIEW v AS SELECT 's.t'::regclass::text, 1::s.d::int AS n ¦ GRANT SELECT 
 ann> INSERT INTO t DEFAULT VALUES ¦ ann> ALTER TABLE t ALTER m TYPE bigint ¦ ann> TABLE t ¦ ann> SELECT nextval('s.q')
 CREATE SEQUENCE q ¦ ALTER SEQUENCE q OWNED BY t.m
 
+a schema's owner drops what is in it
+CREATE SCHEMA s AUTHORIZATION ann ¦ CREATE DOMAIN s.d AS int ¦ CREATE TABLE s.t (n int) ¦ CREATE INDEX i ON s.t (n)
+GRANT USAGE ON SCHEMA s TO bob ¦ bob> DROP DOMAIN s.d ¦ bob> DROP INDEX s.i ¦ ann> ALTER DOMAIN s.d SET NOT NULL
+ann> DROP DOMAIN s.d ¦ ann> DROP INDEX s.i ¦ REVOKE USAGE ON SCHEMA s FROM ann ¦ ann> DROP TABLE s.t
+
+a serial column is no domain's, and its sequence is its table's
+CREATE DOMAIN serial AS int CHECK (VALUE > 5) ¦ CREATE TABLE t (id serial) ¦ INSERT INTO t DEFAULT VALUES ¦ TABLE t
+ALTER SEQUENCE t_id_seq OWNER TO ann ¦ ALTER TABLE t OWNER TO ann ¦ ALTER SEQUENCE t_id_seq OWNER TO ann
+
 a refresh runs as the owner
 GRANT CREATE ON SCHEMA public TO ann ¦ CREATE TABLE hidden () ¦ CREATE TABLE n AS SELECT 1 AS n ¦ GRANT ALL ON n TO ann
 ann> CREATE MATERIALIZED VIEW m AS SELECT current_user::text, has_table_privilege('public.hidden', 'SELECT'), 1 / n

@@ -80,14 +80,19 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
     })
 }
 
-/// The result depends on the session's settings or clock, so it cannot be worked out while planning.
+/// The result depends on the session's settings or clock, or on a label that may be renamed, so it cannot be worked out while planning.
 pub(crate) fn needs_context(value: &Value, from: &Type, to: &Type) -> bool {
     let (from, to) = (from.element().unwrap_or(from), to.element().unwrap_or(to));
     let zoned = |ty: &Type| matches!(ty, Type::TimestampTz | Type::Record(_));
     let dated = matches!(to, Type::Date | Type::Time | Type::Timestamp);
     let styled = *from == Type::Interval && to.is_string();
+    let labelled = *from != Type::Unknown && from.enumeration().is_some() != to.enumeration().is_some();
     !value.is_null()
-        && (styled || zoned(from) || zoned(to) || dated && time::parse::is_relative(&value.to_string()))
+        && (styled
+            || labelled
+            || zoned(from)
+            || zoned(to)
+            || dated && time::parse::is_relative(&value.to_string()))
 }
 
 impl Value {

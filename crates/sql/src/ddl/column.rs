@@ -124,8 +124,8 @@ impl Editor<'_> {
         let (serial, position) = (serial(&column.ty).filter(|_| !is_users), table.columns.len());
         let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
         self.plain_column(table, column.name.clone(), ty)?;
-        table.columns[position].time_precision = self.time_precision(&column.ty);
-        table.columns[position].domain = self.domain_named(&column.ty);
+        table.columns[position].time_precision = self.time_precision(&column.ty).filter(|_| serial.is_none());
+        table.columns[position].domain = self.domain_named(&column.ty).filter(|_| serial.is_none());
         // A backup names every collation that was known.
         if !self.session.is_restoring()? {
             reset_collation(&mut table.columns[position], &self.catalog);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_catalog::{Entry, FullName, IndexKind};
+use lg_catalog::{Entry, FullName, IndexKind, Oid, Privilege};
 use lg_syntax::ast::{self, RelationKind};
 use lg_types::{Error, Result, SqlState};
 
@@ -56,10 +56,14 @@ impl Editor<'_> {
 
     /// The owner of its schema may too.
     fn check_may_drop(&self, name: &FullName) -> Result<()> {
-        match self.catalog.schema_numbered(name.schema) {
-            Some(schema) if self.catalog.acts_as(&self.session.role, &schema.access.owner) => Ok(()),
-            _ => self.check_owner(name),
-        }
+        self.catalog.check_schema(&self.session.role, name.schema, Privilege::Usage)?;
+        if self.owns_schema(name.schema) { Ok(()) } else { self.check_owner(name) }
+    }
+
+    pub(super) fn owns_schema(&self, schema: Oid) -> bool {
+        self.catalog
+            .schema_numbered(schema)
+            .is_some_and(|own| self.catalog.acts_as(&self.session.role, &own.access.owner))
     }
 
     pub(super) async fn drop_table(&mut self, name: &FullName) -> Result<()> {
@@ -76,7 +80,7 @@ impl Editor<'_> {
     }
 
     async fn drop_named_index(&mut self, table: FullName, name: &str) -> Result<()> {
-        self.check_owner(&table)?;
+        self.check_may_drop(&table)?;
         let mut table = self.lease_table(&table).await?;
         self.session.txn.bar_readers(table.id).await?;
         let position =

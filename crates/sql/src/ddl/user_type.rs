@@ -40,7 +40,15 @@ impl Editor<'_> {
 
     /// Anything but a relation or a role, which the session's role must own.
     pub(super) fn own_object(&self, kind: ObjectKind, name: &Name) -> Result<Entry> {
-        let entry: Entry = match (kind, name.user_type(&self.catalog)) {
+        let entry = self.object(kind, name)?;
+        match entry.access().is_some_and(|access| self.catalog.acts_as(&self.session.role, &access.owner)) {
+            true => Ok(entry),
+            false => Err(error!(INSUFFICIENT_PRIVILEGE, "must be owner of {} {name}", entry.kind())),
+        }
+    }
+
+    fn object(&self, kind: ObjectKind, name: &Name) -> Result<Entry> {
+        Ok(match (kind, name.user_type(&self.catalog)) {
             (ObjectKind::Schema, _) if name.name.starts_with(lg_catalog::TEMPORARY_SCHEMA) => {
                 return Err(Error::unsupported("changing a temporary schema"));
             }
@@ -73,11 +81,7 @@ impl Editor<'_> {
                     .relation(&self.catalog)
                     .and(Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")));
             }
-        };
-        match entry.access().is_some_and(|access| self.catalog.acts_as(&self.session.role, &access.owner)) {
-            true => Ok(entry),
-            false => Err(error!(INSUFFICIENT_PRIVILEGE, "must be owner of {} {name}", entry.kind())),
-        }
+        })
     }
 
     pub(super) async fn alter_type(
@@ -196,7 +200,11 @@ impl Editor<'_> {
     ) -> Result<&'static str> {
         let (before, mut found) = (self.catalog.clone(), Vec::new());
         for name in names {
-            match self.own_object(kind, name) {
+            let droppable = self.object(kind, name).and_then(|entry| match &entry {
+                Entry::UserType(own) if self.owns_schema(own.name.schema) => Ok(entry),
+                _ => self.own_object(kind, name),
+            });
+            match droppable {
                 Err(error)
                     if [
                         SqlState::UNDEFINED_OBJECT,
