@@ -49,3 +49,9 @@ come with those leases say which really are. They are deleted together, and thei
 The prices: a row that someone moves away at that moment may be leased for nothing, and a table that is referred to twice by one table is left out, since the order of its deletions can decide a `RESTRICT`.
 
 A wide cascade is linear, and was left. A million children took 17 s in that build, where deleting them directly took 11, and PostgreSQL 1.4. Each row needs its lease.
+
+## A row that two actions update
+
+Seed 93 of the topic `cascades` fails in PostgreSQL 18 with `23503`, and succeeds here. One action gives a row a new parent, a second changes another of its references, and a cascade
+deletes the new parent. PostgreSQL seems to check all references again when a transaction updates a row a second time, and does so before that parent's `SET NULL` has had its turn.
+Here only changed references are checked, and the `SET NULL` then mends the row. That error is not copied.

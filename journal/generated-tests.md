@@ -34,7 +34,19 @@ The first two shrink to six or seven steps, and the third to one statement. Any 
 - **One was a bug:** `stale_holder_keeps_index_entries`.
 - **Open outcomes that the documents might settle:** a REPEATABLE READ block whose first statement fails behind a savepoint may have no snapshot yet, unlike PostgreSQL's.
   An `UPDATE` by key with a subquery does not lease the key if there is no row. A held cursor is gone after a failed `FETCH`.
-  A `lease_use` by a lease's present user passes a client that has only acquired it again, unless that user has the lease attached.
+- **Judged again:** a cursor beside a lease that is yet to be taken over, a drained cursor, and a `lease_use` by a lease's present user, which passes a client that has only
+  acquired it again. A needless `40001` after a flush or a move fails the story.
+
+## Rivals
+
+The stories' model has two lock modes and no foreign keys, and the paths have no second writer. So `FOR KEY SHARE` went through four designs with no generated test.
+A model of PostgreSQL's row locks would only repeat its author's beliefs, so PostgreSQL plays beside the cluster. Ending each blocker at once keeps both free of races.
+A row is named by its key only while it exists, since only Leasegrid locks absent keys.
+
+| Program | Seeds that fail | What they show |
+|---|---|---|
+| 0.4.0 | 13 of 60 | In eight, a `FOR KEY SHARE` cursor shows a later update. In five a turn waits where PostgreSQL's does not, as after `ROLLBACK TO` |
+| This version, while the test was written | 10 of 400 | `do_nothing_waits_for_locked_row`; two new bugs, `whole_range_holds_up_writes_of_no_rows` and `child_passes_lock_on_parents`; and five differences, which the manual has and `is_comparable` leaves out |
 
 ## Paths
 

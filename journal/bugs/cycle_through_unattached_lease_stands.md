@@ -5,4 +5,6 @@
   All three stand until the lease expires.
 - **Cause:** the search for a cycle follows a lease only to a connection that has it attached as its present user.
 - **No fix was tried.** Any connection may release such a lease, so taking its acquirer for its holder could let a write [pass a lock wrongly](write_passes_lock_for_former_user_of_lease.md).
+- **No safe fix is known.** In a pool, the acquirer's connection may be running another client's statement while the holder waits for nobody. The cluster gets the same messages in both cases,
+  and in one the copier must wait. A wrong guess saves an old row, whereas the cycle ends with the lease's term.
 - **Test:** `tests/faults/open/cycle_through_unattached_lease_stands.py`.

@@ -16,9 +16,7 @@ def play(cluster, seeds, flushes, author=Author):
     # The open bug fetch_fails_for_earlier_write_after_restart.
     time.sleep(4)
     urls = cluster.urls
-    search = Search(
-        lambda seed: author(f"{seed} {flushes}").story(), lambda: Stage(urls, os.getpid(), flushes), simpler
-    )
+    search = Search(lambda seed: author(f"{seed} {flushes}").story(), lambda: Stage(urls, os.getpid()), simpler)
     counts = search.run(seeds, at_once=6)
     # A tolerated error ends its story, so too many would leave little tested.
     assert counts["whole stories"] >= 0.85 * len(seeds) - 1
@@ -30,7 +28,7 @@ def test_stories(own_cluster):
 
 
 def test_lock_table_after_a_skipped_insert(own_cluster):
-    stage = Stage(own_cluster.urls, os.getpid(), False)
+    stage = Stage(own_cluster.urls, os.getpid())
     modes = "SHARE", "EXCLUSIVE", "ACCESS EXCLUSIVE"
     for level, mode, waits in product((READ_COMMITTED, REPEATABLE_READ), modes, (True, False)):
         steps = (

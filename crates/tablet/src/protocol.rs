@@ -157,6 +157,7 @@ ops! {
     0x438 NoteTableLock => (),
     0x48a GiveUp => (),
     0x4b0 KeyWrites => Vec<Option<bool>>,
+    0x4b1 Claimants => Vec<Vec<Obstacle>>,
     0x439 Obstacles => Vec<Obstacle>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
@@ -481,6 +482,17 @@ pub enum Obstacle {
     Txn(TxnId),
     /// With its present user.
     Lease(Token, RequestId),
+}
+
+/// For each key, the first few who hold it in a mode that conflicts with `mode`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claimants {
+    pub keys: Vec<Key>,
+    pub mode: Mode,
+}
+
+impl Claimants {
+    pub const SINCE: lg_types::release::Version = 5;
 }
 
 /// Which of `txns`, which are sorted, waits for which here.

@@ -89,7 +89,18 @@ impl Session {
         if let Some(first) = now.first() {
             let mut wait = wait;
             let _place = self.admit_within(first.table, Some(&first.keys[0].0), &mut wait).await?;
-            occupied.extend(self.take_in_rounds(now, wait, false).await?);
+            let unique =
+                Vec::from_iter(now.iter().filter(|own| own.rivals == Rivals::ForValues).map(|own| own.table));
+            let began = self.gateway.host.clock.now();
+            let mut found = self.take_in_rounds(now, wait, false).await?;
+            if !found.is_empty() {
+                let value =
+                    |(id, key): &(_, Key)| Some((*unique.iter().find(|own| own.id == *id)?, key.clone()));
+                let values = found.iter().filter_map(value).collect();
+                let freed = Box::pin(self.await_freed_values(values, began, wait)).await?;
+                found.retain(|own| !freed.contains(own));
+            }
+            occupied.extend(found);
         } else if self.txn.isolation == Isolation::Serializable {
             Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
@@ -209,8 +220,8 @@ impl Session {
             all.extend(round.drain(grants.len()..));
             for (Claims { table, keys, .. }, grants) in round.into_iter().zip(grants) {
                 for (leg, grant) in grants {
-                    in_time = in_time.and(self.check_not_overtaken(table.id, &grant));
-                    let footprint = self.note_grant(table, &grant);
+                    in_time = in_time.and(self.note_grant(table, &grant));
+                    let footprint = self.txn.footprint(table.id);
                     for span in leg.items {
                         if !footprint.holds(span, Mode::Exclusive) {
                             footprint.granted(table, span.clone(), Mode::Exclusive, grant.token);

@@ -50,7 +50,8 @@ impl Session {
         });
         let (_, (taken, grant)) = holder.wait(asker, Deadline::start(Wait::Skip), pin!(asked)).await??;
         if taken.contains(&true) {
-            let footprint = self.note_grant(table, &grant);
+            let in_time = self.note_grant(table, &grant);
+            let footprint = self.txn.footprint(table.id);
             for ((key, _), _) in rows.iter().zip(&taken).filter(|(_, is_taken)| **is_taken) {
                 footprint.granted(table, Span::Key(key.clone()), mode, grant.token);
                 let Page { rows, rest, .. } = &grant.page;
@@ -58,6 +59,7 @@ impl Session {
                 let is_read = rest.as_ref().is_none_or(|rest| !rest.contains(key));
                 footprint.keys.get_mut(key).expect("just granted").saved = is_read.then_some(found);
             }
+            in_time?;
         }
         Ok(taken)
     }

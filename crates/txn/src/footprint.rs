@@ -35,7 +35,7 @@ pub(crate) struct Footprint {
     pub locks_table: bool,
     /// A key was not free when it [tried for it](crate::Session::may_try_for).
     pub was_contended: bool,
-    /// It was leased whole for a new layout. The leases stay if a savepoint takes that back.
+    /// It was leased whole for a new layout. The leases may stay if a savepoint takes that back.
     pub was_redefined: bool,
     /// The oldest lease in each tablet that has vouched. Later grants there have higher tokens, so it stays the oldest.
     pub oldest: Mutex<HashMap<KeyRange, Hold>>,
@@ -53,6 +53,7 @@ pub(crate) struct Footprint {
 pub(crate) enum Replaced {
     Key(Key, Option<Mode>),
     Range((Mode, Key), Option<(KeyRange, Token)>),
+    NoBar,
 }
 
 pub(crate) struct HeldKey {
@@ -138,6 +139,12 @@ impl Footprint {
         }
     }
 
+    pub fn bar_readers(&mut self, now: Token) {
+        if !std::mem::replace(&mut self.bars_readers, true) {
+            self.replaced.iter_mut().for_each(|replaced| replaced.push((now, Replaced::NoBar)));
+        }
+    }
+
     pub fn has_grant_since(&self, first: Token) -> bool {
         self.replaced.as_ref().and_then(|all| all.last()).is_some_and(|(token, _)| *token >= first)
     }
@@ -154,13 +161,13 @@ impl Footprint {
                 Replaced::Key(key, None) => _ = self.keys.remove(&key),
                 Replaced::Range(place, Some(held)) => _ = self.ranges.insert(place, held),
                 Replaced::Range(place, None) => _ = self.ranges.remove(&place),
+                Replaced::NoBar => self.bars_readers = false,
             }
         }
         self.range_rows.clear();
         self.oldest.get_mut().retain(|_, oldest| oldest.token < first);
         let whole = Span::Range(KeyRange::default());
         self.locks_table &= self.holds(&whole, Mode::Shared);
-        self.bars_readers &= self.holds(&whole, Mode::Exclusive);
         if self.keys.is_empty() && self.ranges.is_empty() {
             self.version = None;
         }

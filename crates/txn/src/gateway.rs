@@ -17,6 +17,7 @@ use crate::heard::Heard;
 use crate::hedge::Usual;
 use crate::holder::Holders;
 use crate::once::Unsettled;
+use crate::session::others_writes::AllWritten;
 use crate::snapshot::Snapshots;
 
 /// Most transactions end well inside one tick, and so never cost a renewal.
@@ -26,6 +27,7 @@ const CREATE_TRIES: usize = 3;
 pub struct Gateway {
     pub host: Arc<Host>,
     pub(crate) runtime: Handle,
+    pub(crate) written: AllWritten,
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
     pub(crate) atlas: Arc<Atlas>,
@@ -46,6 +48,7 @@ impl Gateway {
         let gateway = Arc::new(Gateway {
             host,
             runtime: Handle::current(),
+            written: AllWritten::new(Default::default),
             net,
             atlas: Atlas::start(&*control),
             control,
@@ -60,6 +63,7 @@ impl Gateway {
         });
         gateway.serve_waits();
         gateway.serve_decisions();
+        gateway.serve_writes();
         gateway.serve_settled();
         tokio::spawn(gateway.clone().tick());
         gateway

@@ -312,21 +312,23 @@ impl Session {
         locking: Locking,
         progress: &mut Progress,
     ) -> Result<()> {
-        let in_time = grants.first().map_or(Ok(()), |(_, grant)| self.check_not_overtaken(table.id, grant));
+        let mut in_time = Ok(());
         for (leg, grant) in grants {
+            in_time = in_time.and(self.note_grant(table, &grant));
             self.record(table, &leg, grant, locking, progress);
         }
         progress.locked.skipped.sort_by(|a, b| a.start().cmp(b.start()));
         in_time
     }
 
-    pub(crate) fn note_grant(&mut self, table: Table, grant: &Grant) -> &mut Footprint {
+    /// Call for every grant, before its leases are recorded. If a table lock has overtaken it, fail only afterwards.
+    pub(crate) fn note_grant(&mut self, table: Table, grant: &Grant) -> Result<()> {
         self.txn.rekeyed = self.txn.rekeyed.max(grant.rekeyed);
         self.txn.leased_requests += 1;
         let footprint = self.txn.footprint(table.id);
         footprint.newest = footprint.newest.max(grant.page.newest);
         footprint.unlocked = footprint.unlocked.max(grant.table_unlocked);
-        footprint
+        self.check_not_overtaken(table.id, grant)
     }
 
     fn record(
@@ -337,7 +339,7 @@ impl Session {
         locking: Locking,
         progress: &mut Progress,
     ) {
-        let footprint = self.note_grant(table, &grant);
+        let footprint = self.txn.footprint(table.id);
         let Grant { token, skipped, mut page, .. } = grant;
         if !footprint.loads.is_empty() {
             // Only a scan shows the transaction's own loads.

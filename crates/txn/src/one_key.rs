@@ -90,8 +90,8 @@ impl Session {
         };
         let route = Route::reading(table);
         let (_, grant) = holder.wait(asker, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
-        let in_time = self.check_not_overtaken(table.id, &grant);
-        let footprint = self.note_grant(table, &grant);
+        let in_time = self.note_grant(table, &grant);
+        let footprint = self.txn.footprint(table.id);
         footprint.granted(table, span.clone(), mode, grant.token);
         footprint.keys.get_mut(key).expect("just granted").saved = only_row(grant.page);
         in_time

@@ -1,6 +1,7 @@
 //! One connection's transaction: its life, its buffered writes and its savepoints.
 
 mod give_up;
+pub(crate) mod others_writes;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, er
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
 
+use self::others_writes::ShownWrites;
 use crate::advisory::Locks;
 use crate::few::FewMap;
 use crate::footprint::Footprint;
@@ -62,6 +64,8 @@ pub(crate) struct Transaction {
     pub visible: Option<Box<lg_types::HashMap<TableId, Unsaved>>>,
     pub isolation: Isolation,
     pub holder: Option<Holder>,
+    /// It comes with its holder.
+    pub shown: Option<ShownWrites>,
     /// Until its holder takes it.
     pub gives_way: Option<GivesWay>,
     /// See [`Session::lose_deadlocks`]. Its holder has a copy.
@@ -165,6 +169,7 @@ impl Session {
         let size = |row: &Option<Row>| row.as_ref().map_or(0, |row| row.0.len());
         let txn = &mut self.txn;
         txn.grow(key.len() + size(&row))?;
+        txn.shown.iter().for_each(|shown| shown.show_write(table, &key, true));
         let before = txn.footprint(table).writes.insert(key.clone(), row);
         match (&mut txn.undo, before) {
             (Some(undo), before) => undo.push(Undo::Write(table, key, before)),
@@ -262,7 +267,7 @@ impl Session {
     /// Undoes the writes since `savepoint`. Leases stay: see [`Session::give_up_since`].
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.hide_writes(false);
-        let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
+        let Transaction { undo: Some(undo), tables, shown, .. } = &mut self.txn else { return };
         // What the statement that failed had begun.
         tables.values_mut().for_each(|footprint| (footprint.owed, footprint.escalates) = (None, false));
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
@@ -271,6 +276,7 @@ impl Session {
                     drop(tables.or_insert_with(table, Footprint::default).writes.insert(key, row))
                 }
                 Undo::Write(table, key, None) => {
+                    shown.iter().for_each(|shown| shown.show_write(table, &key, false));
                     tables.or_insert_with(table, Footprint::default).writes.remove(&key)
                 }
                 Undo::Layout(table, layout) => {
@@ -281,6 +287,7 @@ impl Session {
                 Undo::AdvisoryLock => _ = self.locks.as_deref().map(Locks::undo_last),
             }
         }
+        self.txn.show_loads();
     }
 
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
@@ -358,6 +365,7 @@ impl Transaction {
     pub fn holder(&mut self, gateway: &Arc<Gateway>) -> &Holder {
         let holder = self.holder.get_or_insert_with(|| {
             let holder = Holder::new(gateway, TxnId(gateway.host.clock.now()));
+            self.shown = Some(ShownWrites::new(gateway, holder.id));
             if self.loses_deadlocks {
                 holder.with(|holding| holding.loses_deadlocks = true);
             }
@@ -380,6 +388,7 @@ impl Transaction {
     pub fn add_load(&mut self, table: TableId, staged: Staged) {
         (self.has_loaded, self.leased_loads_at) = (true, None);
         self.footprint(table).loads.push(staged);
+        self.show_loads();
         self.undo.iter_mut().for_each(|undo| undo.push(Undo::Load(table)));
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{Key, Mode, Result, Span, TableId, Timestamp};
+use lg_types::{Key, Mode, Result, Span, TableId, Timestamp, Token};
 use tokio::time::sleep;
 
 use crate::leases::Asker;
@@ -22,7 +22,7 @@ impl Session {
     /// The transaction has leased all of `table`, and its lock is `ACCESS EXCLUSIVE`.
     pub async fn bar_readers(&mut self, table: TableId) -> Result<()> {
         let (route, txn) = (Route::reading(Table::system(table)), self.txn.holder(&self.gateway).id);
-        self.txn.footprint(table).bars_readers = true;
+        self.txn.footprint(table).bar_readers(Token(self.gateway.host.clock.now().0));
         self.gateway.ask(route, &Key::default(), |_| BarReaders(txn)).await.map(drop)
     }
 

@@ -6,11 +6,15 @@
 //!
 //! A write that finds no row leases the empty key, which no row has, so that it has a grant too.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use lg_tablet::protocol::{Locked as Grant, NoteTableLock, Wait, table_was_locked};
-use lg_types::{HashSet, Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
+use lg_types::{HashSet, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, TxnId};
 
 use crate::footprint::Footprint;
+use crate::holder::Holder;
+use crate::route::Route;
 use crate::{Locking, Session, Table};
 
 impl Session {
@@ -18,7 +22,9 @@ impl Session {
     pub async fn lock_whole(&mut self, table: Table, mode: Mode, wait: Wait) -> Result<()> {
         let mode = if mode == Mode::Exclusive { Mode::Total } else { mode };
         let locking = Locking { wait, keeps_places: wait.queues(), ..Locking::without_rows(mode) };
-        self.lock(table, vec![Span::Range(KeyRange::default())], locking).await.map(drop)
+        self.lock(table, vec![Span::Range(KeyRange::default())], locking).await?;
+        self.txn.shown.iter().for_each(|shown| shown.show_table_lock(table.id));
+        Ok(())
     }
 
     /// The transaction has leased all of `table` for `LOCK TABLE`.
@@ -30,6 +36,10 @@ impl Session {
     /// with [`table_was_locked`] if it is overtaken. It keeps the leases that it was granted.
     pub fn rely_since(&mut self, time: Option<Timestamp>) {
         self.relies_since = time;
+    }
+
+    pub fn relies_since(&self) -> Option<Timestamp> {
+        self.relies_since
     }
 
     /// The transaction has lost a lease, and starts again with the sequence values that it had. The change of owner
@@ -97,10 +107,30 @@ impl Session {
         self.lock(table, vec![Span::Key(Key::default())], Locking::without_rows(mode)).await.map(drop)
     }
 
-    /// Ask before `grant` is recorded, and fail only afterwards.
+    /// For the explicit leases that the statement got after its first `count`. Their grants tell of no table lock, so it asks.
+    pub async fn check_acquires_not_overtaken(&self, count: usize) -> Result<()> {
+        let holder = Holder::new(&self.gateway, TxnId(self.gateway.host.clock.now()));
+        for (table, span) in BTreeMap::from_iter(self.leases.grants_after(count)) {
+            let lock_nothing = |tablet: &_| {
+                holder.visit(tablet);
+                holder.lock(Vec::new(), Mode::Shared, Wait::Forever)
+            };
+            let (_, grant) =
+                self.gateway.ask(Route::reading(Table::system(table)), span.start(), lock_nothing).await?;
+            if self.is_late(&grant) {
+                return Err(table_was_locked());
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`Session::note_grant`].
     pub(crate) fn check_not_overtaken(&self, table: TableId, grant: &Grant) -> Result<()> {
-        let is_late = self.relies_since.is_some_and(|since| grant.table_unlocked > since)
-            && (grant.has_seen_table_lock || grant.table_unlocked > self.tried_again);
-        if is_late && !self.keeps_lock_out(table) { Err(table_was_locked()) } else { Ok(()) }
+        if self.is_late(grant) && !self.keeps_lock_out(table) { Err(table_was_locked()) } else { Ok(()) }
+    }
+
+    fn is_late(&self, grant: &Grant) -> bool {
+        self.relies_since.is_some_and(|since| grant.table_unlocked > since)
+            && (grant.has_seen_table_lock || grant.table_unlocked > self.tried_again)
     }
 }

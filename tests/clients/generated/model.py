@@ -66,6 +66,8 @@ class Cursor:
     # What its transaction had written by then.
     own_writes: dict
     txn: "Transaction"
+    # Its client has been told that it has no more rows.
+    is_over: bool = False
 
 
 @dataclass(eq=False)
@@ -271,14 +273,17 @@ class Client:
         txn = self.txn or Transaction()
         return list(dict.fromkeys(self.attached + txn.borrowed + txn.releases_at_end))
 
-    def use_leases(self, keys):
-        tables, used = {table for table, _ in keys}, [lease for lease in self.carried() if lease.keys & keys]
+    def take_over_for(self, keys):
+        """A lease that it has acquired again is taken over by its next statement on the table."""
         for lease in self.carried():
-            # One that it has acquired again is taken over by its next statement on the table.
-            if min(lease.keys)[0] in tables and self.has(lease) and lease.user is not self:
-                if lease not in used:
+            if min(lease.keys)[0] in {table for table, _ in keys} and self.has(lease) and lease.user is not self:
+                if not lease.keys & keys:
                     raise Unspecified
                 self.take_over(lease)
+
+    def use_leases(self, keys):
+        self.take_over_for(keys)
+        used = [lease for lease in self.carried() if lease.keys & keys]
         if any(lease.mode == SHARED for lease in used) and not all(map(self.has, used)):
             self.tolerated["55000"] = "its lease is both shared and lost"
         for lease in used:
@@ -287,9 +292,6 @@ class Client:
 
     def has(self, lease):
         return lease.live and self.claims[lease] == lease.turn
-
-    def has_yet_to_take_over(self):
-        return any(self.has(lease) and lease.user is not self for lease in self.carried())
 
     def claim(self, lease):
         """It has the lease, or can take it over, until another does."""
@@ -359,11 +361,7 @@ class Client:
             elif any(
                 (write.client, write.lease) != (self, lease) and write.key not in cursor.own_writes for write in writes
             ):
-                if (
-                    not cursor.rows
-                    or lease.user is not self
-                    or lease in self.txn.releases_at_end + self.txn.releases_at_commit
-                ):
+                if cursor.is_over or lease in self.txn.releases_at_end + self.txn.releases_at_commit:
                     raise Unspecified
                 raise Fails("40001")
             elif cursor.turns.get(lease) != lease.turn:
@@ -376,5 +374,3 @@ class Client:
                     self.tolerated["40001"] = "a row has changed since the cursor's transaction wrote it"
                 elif writes and lease.turn:
                     self.tolerated["40001"] = "own_write_fails_fetch_after_idle_loan"
-                else:
-                    self.tolerated.setdefault("40001", "flush_of_other_rows_fails_fetch")

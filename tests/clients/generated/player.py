@@ -16,7 +16,6 @@ from .stories import INDEXES, PREPARED, SCRIPT, WAITS, Rehearsal, with_literals
 PATIENCE = 60
 # A request may queue for a moment behind a lease whose end is on its way.
 LONGEST_PASSING_WAIT = 3
-NEED_A_FLUSH = "flush_of_other_rows_fails_fetch", "move_after_flush_fails_repeatable_read"
 
 
 class Connection:
@@ -36,10 +35,14 @@ class Connection:
             result = self.wire.prepare(name, sql.encode())
             assert result.status == pq.ExecStatus.COMMAND_OK, (sql, result.error_message)
 
+    def send_text(self, sql):
+        self.lines, self.message, self.is_running, self.text = [], "", True, sql.encode()
+        self.wire.send_query(self.text)
+
     def send(self, step, fill):
-        self.lines, self.message, self.is_running = [], "", True
         if step.form == SCRIPT:
-            return self.wire.send_query(fill("; ".join(map(with_literals, step.statements))).encode())
+            return self.send_text(fill("; ".join(map(with_literals, step.statements))))
+        self.lines, self.message, self.is_running = [], "", True
         self.wire.enter_pipeline_mode()
         for statement in step.statements:
             args = [fill(str(arg)).encode() for arg in statement.args]
@@ -66,14 +69,36 @@ class Connection:
                 self.note(result)
         return self.lines
 
+    def outcome(self, observer, passing):
+        """Its answer, or WAITS if it is seen in a line for a lease after `passing` seconds."""
+        waiting = f"SELECT FROM pg_stat_activity WHERE pid = {self.pid} AND wait_event_type = 'Lock'"
+        deadline, seconds = time.monotonic() + PATIENCE, passing or 0.003
+        while (lines := self.answer(seconds)) is None:
+            if observer.execute(waiting).rowcount:
+                return self.answer(0) or WAITS
+            if time.monotonic() > deadline:
+                return ["ERROR no answer"]
+            seconds = min(2 * seconds, 0.1)
+        return lines
+
+    def cancel(self, observer):
+        while self.answer(0) is None:
+            observer.execute(f"SELECT pg_cancel_backend({self.pid})")
+            self.answer(0.2)
+
     def note(self, result):
+        if result.status == pq.ExecStatus.COPY_IN:
+            # Its rows are in a comment at its end.
+            self.wire.put_copy_data(self.text.partition(b"/*")[2].removesuffix(b"*/"))
+            self.wire.put_copy_end()
+            self.wire.flush()
         if result.status == pq.ExecStatus.FATAL_ERROR:
             self.message = result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY).decode()
             self.lines.append(f"ERROR {result.error_field(pq.DiagnosticField.SQLSTATE).decode()}")
         for row in range(result.ntuples):
             values = (result.get_value(row, column) for column in range(result.nfields))
             self.lines.append("|".join("NULL" if value is None else value.decode() for value in values))
-        if (result.command_status or b"").startswith((b"INSERT", b"UPDATE", b"DELETE")):
+        if (result.command_status or b"").startswith((b"INSERT", b"UPDATE", b"DELETE", b"MERGE", b"COPY")):
             self.lines.append(f"AFFECTS {result.command_tuples}")
 
 
@@ -84,8 +109,8 @@ def brief(lines):
 class Stage:
     """Has tables of its own, on which it plays one story after another."""
 
-    def __init__(self, urls, name, flushes):
-        self.urls, self.name, self.flushes, self.plays = urls, name, flushes, 0
+    def __init__(self, urls, name):
+        self.urls, self.name, self.plays = urls, name, 0
         self.db = psycopg.connect(urls[0], autocommit=True, prepare_threshold=None)
         self.counts = Counter()
         for index in INDEXES:
@@ -118,7 +143,7 @@ class Stage:
             client = clients[scene.client]
             if scene.step:
                 client.send(scene.step, lambda text: text.format_map(names | tokens))
-            got = self.outcome(client, 0 if scene.lines == WAITS else LONGEST_PASSING_WAIT)
+            got = client.outcome(self.db, 0 if scene.lines == WAITS else LONGEST_PASSING_WAIT)
             for line, value in zip(scene.lines, got, strict=False):
                 if (
                     line.startswith("= ")
@@ -130,7 +155,7 @@ class Stage:
             self.counts[brief(scene.lines)] += 1
             if got == expected:
                 continue
-            if reason := self.excuse(scene, got, client.message):
+            if reason := scene.tolerated.get(brief(got).removeprefix("ERROR ")):
                 self.counts[reason] += 1
                 if got[:-1] == expected[:-1] and brief(expected).startswith("ERROR"):
                     continue
@@ -144,31 +169,10 @@ class Stage:
             )
         self.counts["whole stories"] += 1
 
-    def excuse(self, scene, got, message):
-        reason = scene.tolerated.get(brief(got).removeprefix("ERROR "))
-        # A lost lease has the same code, and a move must lose none.
-        if reason == "move_after_flush_fails_repeatable_read" and not message.endswith("concurrent update"):
-            return None
-        return reason if self.flushes or reason not in NEED_A_FLUSH else None
-
-    def outcome(self, client, passing):
-        """Its answer, or WAITS if it is seen in a line for a lease after `passing` seconds."""
-        waiting = f"SELECT FROM pg_stat_activity WHERE pid = {client.pid} AND wait_event_type = 'Lock'"
-        deadline, seconds = time.monotonic() + PATIENCE, passing or 0.003
-        while (lines := client.answer(seconds)) is None:
-            if self.db.execute(waiting).rowcount:
-                return client.answer(0) or WAITS
-            if time.monotonic() > deadline:
-                return ["ERROR no answer"]
-            seconds = min(2 * seconds, 0.1)
-        return lines
-
     def clear(self, clients, tables):
         """Ends what a story has left: waits first, then transactions, and then explicit leases."""
         for client in clients.values():
-            while client.answer(0) is None:
-                self.db.execute(f"SELECT pg_cancel_backend({client.pid})")
-                client.answer(0.2)
+            client.cancel(self.db)
         for client in clients.values():
             client.db.execute("ROLLBACK; SELECT pg_advisory_unlock_all()")
         for name in tables.values():

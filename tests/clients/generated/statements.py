@@ -228,6 +228,10 @@ def insert(table, id, n, on_conflict=""):
         note_write(client, table)
         client.take_snapshot()
         was_held = key in client.txn.locks
+        if on_conflict == "skip" and is_only_locked(client, key):
+            require(client.txn.level != REPEATABLE_READ or not client.world.writes_since(client.txn.time, [key]))
+            yield from client.lock(keys_of(table, [NO_ID]), SHARED)
+            return ["AFFECTS 0"]
         yield from client.lock(frozenset([key]), EXCLUSIVE)
         old = client.latest(key)
         # What a newer row does to a snapshot's insert is PostgreSQL's to judge, in tests/stories.
@@ -246,6 +250,17 @@ def insert(table, id, n, on_conflict=""):
         return ["AFFECTS 1"]
 
     return effect
+
+
+def is_only_locked(client, key):
+    """Others have the row under transaction leases, and have neither written it nor locked its table."""
+    if client.txn.level == SERIALIZABLE or client.latest(key) is None or client.world.live_leases({key}):
+        return False
+    holders = client.holders(frozenset([key]), EXCLUSIVE)
+    if not holders or any(key in other.txn.writes or key[0] in other.txn.table_locks for other in holders):
+        return False
+    require(not client.carried() and not client.world.waiting)
+    return True
 
 
 def table_lockers(client, table):
@@ -321,7 +336,8 @@ def declare(name, where, is_held, order="id"):
     @statement(sql, *where.ids, keys=where.keys)
     def effect(client):
         txn = client.txn
-        require(name not in client.cursors and (is_held or txn.is_block) and not client.has_yet_to_take_over())
+        require(name not in client.cursors and (is_held or txn.is_block))
+        client.take_over_for(where.keys)
         leases = [lease for lease in client.carried() if lease.keys & where.keys]
         # It may read now, or only when its rows are asked for.
         require(all(lease.live and lease.user is client for lease in leases))
@@ -346,13 +362,15 @@ def fetch(name, count):
     @statement(f"FETCH {count} FROM {name}")
     def effect(client):
         cursor = client.cursors.get(name)
-        require(cursor and cursor.rows is not None and not client.has_yet_to_take_over())
+        require(cursor and cursor.rows is not None)
+        client.take_over_for(cursor.keys)
         try:
             client.check_cursor(cursor)
         except Fails:
             cursor.rows = None
             raise
         rows, cursor.rows = cursor.rows[:count], cursor.rows[count:]
+        cursor.is_over = len(rows) < count
         return rows
 
     return effect
@@ -448,11 +466,9 @@ def use(name, where):
         if not lease.live or txn.relies_on.get(lease, lease.turn) != lease.turn:
             raise Fails("55L01")
         require(lease not in client.attached or client.has(lease))
-        # Whether its present user thus passes one that has acquired it again, and not yet read, is left open.
-        require(
-            lease.user is not client
-            or not any(lease in other.attached and other.has(lease) for other in client.others())
-        )
+        # Its last user, too, passes one that has acquired it again and not yet read.
+        if lease.user is client:
+            lease.turn += any(lease in other.attached and other.has(lease) for other in client.others())
         client.take_over(lease)
         client.rely_on(lease)
         txn.borrowed.append(lease)

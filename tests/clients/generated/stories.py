@@ -64,7 +64,7 @@ def run_message(client, step):
     client.tolerated, client.is_alone = {}, len(statements) == 1
     for place, statement in enumerate(statements):
         txn = client.txn = client.txn or Transaction()
-        # A pipeline may wait before it has the keys of its earlier inserts: batch_of_inserts_reorders_locks.
+        # A pipeline that waits has answered nothing, so it need not have the keys of its earlier inserts.
         unsettled = statements[place:] if step.form == SCRIPT else statements
         client.wanted = frozenset().union(*(own.keys for own in unsettled))
         client.wants_one_key = client.is_alone and len(client.wanted) == 1
@@ -75,10 +75,6 @@ def run_message(client, step):
                 return [*lines, "ERROR 25P02"]
             if txn.level == SERIALIZABLE and txn.may_have_lost_a_lease() and not statement.revives:
                 client.tolerated["55L01"] = "SERIALIZABLE may notice a lost lease at any time"
-            if txn.level == REPEATABLE_READ and had_snapshot:
-                neighbours = {(table, id) for table, _ in statement.keys for id in IDS}
-                if client.world.writes_since(txn.time, neighbours):
-                    client.tolerated.setdefault("40001", "move_after_flush_fails_repeatable_read")
             answer = statement.effect(client)
             answer = (yield from answer) if isgenerator(answer) else answer
             if client.is_last_statement and client.txn and not txn.is_block:

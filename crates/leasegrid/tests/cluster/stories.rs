@@ -193,7 +193,7 @@ macro_rules! stories {
     };
 }
 
-stories!(anomalies, row_leases, explicit_leases, sessions, writes, definitions, roles);
+stories!(anomalies, row_leases, exact_locks, explicit_leases, sessions, writes, definitions, roles);
 stories!(rechecks, changed_under_waiters, indexes_and_snapshots, locking_reads, calls, queues_and_ranges);
 stories!(releases_in_writes, last_checks, table_locks, lease_users, sequence_steps, cursors_and_leases);
 stories!(lock_order, stale_holders, savepoints, sequences, lost_rights, short_updates, restarts);

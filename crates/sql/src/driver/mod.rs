@@ -60,6 +60,8 @@ pub struct Attempt {
     pub follows: Option<Restart>,
     /// The stages that earlier attempts left out, and then needed.
     pub reached: BTreeSet<usize>,
+    /// When its first attempt began, if it locks no rows but those that it proposes. It keeps none that it then skips.
+    pub skips_since: Option<lg_types::Timestamp>,
 }
 
 /// An attempt at work in its session. All that reads or writes rows is a method of this.

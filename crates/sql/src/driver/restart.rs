@@ -97,8 +97,7 @@ impl Retries {
     pub fn begin(session: &mut Session, unit: Unit) -> Retries {
         session.start_transaction();
         let is_whole = unit != Unit::Rows && session.transaction.is_blank();
-        let gives_up =
-            unit == Unit::Batch && session.txn.may_give_up() && session.transaction.draft.is_none();
+        let gives_up = unit == Unit::Batch && session.txn.may_give_up();
         if gives_up || unit == Unit::Batch && is_whole {
             // It does not wait in its client's order, so a deadlock may be of its own making.
             session.txn.lose_deadlocks(true);
@@ -150,12 +149,13 @@ impl Retries {
             session.restart_transaction().await;
         }
         self.mark.restore(session);
-        let Attempt { alone, is_first, catalog, meanings, reached, wrote, .. } = std::mem::take(attempt);
+        let Attempt { alone, is_first, catalog, meanings, reached, wrote, skips_since, .. } =
+            std::mem::take(attempt);
+        if let Some(time) = self.leases_since {
+            watch.over(session.txn.give_up_since(time)).await?;
+        }
         match (cause, &catalog) {
             (Restart::LostLease, _) if undo == Undo::Transaction => session.txn.note_second_try(),
-            (Restart::Deadlock, _) if let Some(time) = self.leases_since => {
-                watch.over(session.txn.give_up_since(time)).await?
-            }
             (Restart::TableLocked, _) => session.sequences.draw_afresh(),
             (Restart::StalePlan, planned) => {
                 planned
@@ -169,7 +169,15 @@ impl Retries {
             }
             _ => {}
         }
-        *attempt = Attempt { alone, is_first, catalog, reached, follows: Some(cause), ..Attempt::default() };
+        *attempt = Attempt {
+            alone,
+            is_first,
+            catalog,
+            reached,
+            skips_since,
+            follows: Some(cause),
+            ..Attempt::default()
+        };
         Ok(())
     }
 }

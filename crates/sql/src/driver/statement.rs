@@ -156,6 +156,9 @@ impl Executor<'_> {
         }
         let attempt = &mut *self.attempt;
         (attempt.catalog, attempt.meanings) = (Some(catalog.clone()), meanings.clone());
+        if program.only_inserts_or_skips() {
+            attempt.skips_since.get_or_insert_with(|| self.session.node.host.clock.now());
+        }
         attempt.has_one_row = matches!(program.point, Some(Point::Compute(_) | Point::Lease(..)));
         // Views are checked once it has all its leases, so it leaves none to its commit.
         if planning.reads_views() {

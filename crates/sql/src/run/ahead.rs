@@ -69,6 +69,11 @@ impl Executor<'_> {
             }
             keys.push(key);
         }
+        if program.only_inserts_or_skips() {
+            let all = keys.iter().flatten().cloned().collect();
+            let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), all)).await?;
+            keys.iter_mut().for_each(|key| _ = key.take_if(|key| locked.contains(key)));
+        }
         let patient = self.locking(RowLock::TO_WRITE);
         let locking = if rises { patient } else { Locking { wait: Wait::For(Duration::ZERO), ..patient } };
         match self.lease_keys(stored.storage(), keys.iter().flatten(), locking).await {
@@ -86,8 +91,8 @@ impl Executor<'_> {
         runs: impl Iterator<Item = &'a Arguments>,
         began: Timestamp,
     ) -> Result<()> {
-        if let (Body::Insert(insert), Some(stored)) = (&program.body, program.writes_one_key())
-            && insert.on_conflict.as_ref().is_some_and(|own| own.update.is_none())
+        if let Some(stored) = program.writes_one_key()
+            && program.only_inserts_or_skips()
             && self.may_give_up_in(stored)
         {
             let keys = runs.filter_map(|run| program.key_to_write(run).transpose()).collect::<Result<_>>()?;

@@ -11,7 +11,7 @@ use super::stream::Stream;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Loads, Output, Values, index};
 use crate::call;
 use crate::driver::{Executor, Later};
-use crate::program::{Insert, Lookup, Source, Stored, Writing};
+use crate::program::{Body, Insert, Lookup, Program, Source, Stored, Writing};
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
 fn claim(writing: &Writing, arbiter: Option<usize>, row: &[Value]) -> Result<Option<Key>> {
@@ -30,7 +30,19 @@ pub(super) fn stable_values(template: &[Expr], arguments: &Arguments) -> Result<
     Ok(row)
 }
 
+impl Program {
+    /// Whether it is an insert with `DO NOTHING` that locks no other rows.
+    pub fn only_inserts_or_skips(&self) -> bool {
+        let Body::Insert(insert) = &self.body else { return false };
+        self.stages.is_empty() && insert.skips_conflicts() && insert.source.lock().is_none()
+    }
+}
+
 impl Insert {
+    fn skips_conflicts(&self) -> bool {
+        self.on_conflict.as_ref().is_some_and(|own| own.update.is_none())
+    }
+
     /// Its source's lock passes over a row that it has already updated, as in PostgreSQL. So the two take turns.
     fn may_rewrite_locked_rows(&self) -> bool {
         let mut locked = self.source.lock().into_iter().flat_map(|lock| &lock.targets);
@@ -251,7 +263,7 @@ impl Executor<'_> {
         &mut self,
         writing: &Writing,
         on_conflict: &OnConflict,
-        rows: Vec<Values>,
+        mut rows: Vec<Values>,
         arguments: &Arguments,
         written: &mut Written,
         touched: &mut HashSet<Key>,
@@ -259,13 +271,26 @@ impl Executor<'_> {
         let (stored, locking) =
             (&writing.stored, Locking { to_fill: true, ..self.locking(RowLock::TO_WRITE) });
         rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
-        let (began, mut skipped) = (self.session.node.host.clock.now(), Vec::new());
+        let began = self.attempt.skips_since.unwrap_or_else(|| self.session.node.host.clock.now());
+        let (mut skipped, mut taken_values) = (Vec::new(), Vec::new());
+        if on_conflict.update.is_none() && on_conflict.arbiters.contains(&None) {
+            let keys = rows.iter().map(|row| stored.layout.key_of(row)).collect();
+            let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), keys)).await?;
+            rows.retain(|row| locked.is_empty() || !locked.contains(&stored.layout.key_of(row)));
+        }
         self.lease_likely_rows(writing, on_conflict, &rows, locking).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
             let keys = rows.iter().map(|row| claim(writing, arbiter, row)).collect::<Result<Vec<_>>>()?;
-            self.lease_keys(writing.storage(arbiter), keys.iter().flatten(), locking).await?;
+            let found = self.lease_keys(writing.storage(arbiter), keys.iter().flatten(), locking).await?;
+            // An update has leased the entry's row first, and so has waited for whoever frees it.
+            let has_rows = on_conflict.update.is_some()
+                && self.session.transaction.isolation() != Isolation::Serializable;
+            if arbiter.is_some() && !has_rows {
+                taken_values.extend(found.into_iter().map(|(key, _)| (writing.storage(arbiter), key)));
+            }
         }
+        Box::pin(self.session.txn.await_freed_values(taken_values, began, locking.wait)).await?;
         self.attempt.later = self.attempt.later.max(Later::Entries);
         for proposed in rows {
             let (old, new) = match (
@@ -316,10 +341,10 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// A check of a foreign key, or a change of definition, may rely on the lease of a row that was skipped.
+    /// A check of a foreign key, or a SERIALIZABLE transaction, may rely on the lease of a row that was skipped.
     pub(super) fn may_give_up_in(&self, Stored { table, .. }: &Stored) -> bool {
         !self.attempt.alone
-            && self.session.transaction.draft.is_none()
+            && self.session.transaction.isolation() != Isolation::Serializable
             && table.foreign_keys.iter().all(|key| key.parent != table.oid)
     }
 

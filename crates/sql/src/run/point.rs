@@ -196,12 +196,20 @@ impl Executor<'_> {
             || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan: plan.clone(), params, context: arguments.context, proposed };
+        let needless_wait = (program.only_inserts_or_skips()).then(|| {
+            Box::pin(self.session.node.gateway.clone().await_only_locked(stored.storage(), key.clone()))
+        });
+        let interrupt = async {
+            let Some(needless_wait) = needless_wait else { return interrupt.await };
+            tokio::select! {
+                biased;
+                cause = interrupt => cause,
+                () = needless_wait => error!(TOO_COSTLY, "an owner cannot skip a row that is locked"),
+            }
+        };
         self.session.txn.rely_since(self.session.sequences.drawn_since);
-        let applied = self
-            .session
-            .txn
-            .apply(stored.storage(), key, &change, self.session.patience(), &mut interrupt)
-            .await;
+        let applied =
+            self.session.txn.apply(stored.storage(), key, &change, self.session.patience(), interrupt).await;
         self.session.txn.rely_since(None);
         let applied = applied.map_err(|error| plan.name_broken(error))?;
         Ok(written(command, returns, applied.affected.then_some(applied.returned)))

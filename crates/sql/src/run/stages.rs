@@ -71,6 +71,8 @@ impl Executor<'_> {
         let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
         self.attempt.lookups = unstaged.is_some().then(Vec::new);
         self.rely_from(execution.began);
+        let (relies_since, grants) =
+            (self.session.txn.relies_since(), self.session.txn.leases.count_grants());
         let locked = program.bodies().filter_map(|body| body.source().lock()).flat_map(|lock| &lock.targets);
         self.session.txn.impatient_in =
             locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
@@ -83,15 +85,19 @@ impl Executor<'_> {
             self.session.txn.hide_writes(false);
             output.map_err(|error| self.conflict_if_reached(error))
         };
+        if result.is_ok() {
+            result = self.meet_table_locks(&program.body).await.and(result);
+        }
+        if result.is_ok() && program.writes_rows() && self.session.txn.leases.count_grants() != grants {
+            self.session.txn.rely_since(relies_since);
+            result = Box::pin(self.session.txn.check_acquires_not_overtaken(grants)).await.and(result);
+        }
         if let (Some(unwritten), Err(error)) = (unwritten, &result)
-            && error.state == SqlState::ROW_CHANGED
+            && matches!(error.state, SqlState::ROW_CHANGED | SqlState::TABLE_LOCKED)
             && !self.session.txn.has_loads()
         {
             self.session.txn.rollback_to(unwritten);
             self.attempt.wrote = false;
-        }
-        if result.is_ok() {
-            result = self.meet_table_locks(&program.body).await.and(result);
         }
         self.session.txn.rely_since(None);
         self.session.txn.impatient_in.clear();
@@ -108,14 +114,17 @@ impl Executor<'_> {
         result
     }
 
-    /// Whether a mere update by another may start it again after it has written, and without its transaction.
+    /// Whether another's update or table lock may start it again after it has written, and without its transaction.
     fn must_keep_way_back(&self, program: &Program) -> bool {
         let transaction = &self.session.transaction;
+        let minds_updates = || {
+            transaction.isolation() == Isolation::ReadCommitted
+                && program.bodies().filter_map(|body| body.source().lock()).any(Lock::may_start_again)
+        };
         !self.attempt.alone
             && !self.attempt.wrote
-            && program.bodies().filter_map(|body| body.source().lock()).any(Lock::may_start_again)
             && program.writes_rows()
-            && transaction.isolation() == Isolation::ReadCommitted
+            && (program.writes_ahead > 0 || minds_updates())
             && transaction.fills.is_empty()
     }
 
@@ -125,7 +134,8 @@ impl Executor<'_> {
         let locked =
             targets.filter(|target| target.lock.if_taken == IfTaken::Wait).map(|target| &target.stored);
         for stored in Vec::from_iter(locked.chain(body.writing().map(|writing| &writing.stored))) {
-            if !self.attempt.wrote
+            let (txn, id) = (&self.session.txn, stored.table.id);
+            if !(self.attempt.wrote && (txn.relies_on_any_in(id) || txn.has_written_in(id)))
                 && self.session.transaction.fills.iter().all(|fill| fill.id != stored.table.id)
             {
                 self.session.txn.meet_table_lock(stored.storage()).await?;
@@ -154,7 +164,8 @@ impl Executor<'_> {
         let stages = program.stages.iter().enumerate().filter(|(place, _)| !unreached.contains(place));
         let stages = Vec::from_iter(stages.map(|(_, stage)| stage));
         let bodies = Vec::from_iter(stages.iter().map(|stage| &stage.body).chain([&program.body]));
-        let mut written = None;
+        // A body's first write ends the watch for table locks, but the next body has other tables.
+        let (mut written, relies_since) = (None, self.session.txn.relies_since());
         let params = execution.arguments.params.len() + program.added_params;
         // The keys that a body may read are worked out before the parameters that stages add are known.
         let unstaged = execution.clone();
@@ -166,6 +177,7 @@ impl Executor<'_> {
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
             self.attempt.duties.turn = program.turns.get(place).copied().unwrap_or(0);
+            self.session.txn.rely_since(relies_since);
             let rows = match body {
                 Body::Select(pipeline) => {
                     let acts = || body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None);
@@ -197,6 +209,7 @@ impl Executor<'_> {
         }
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
+        self.session.txn.rely_since(relies_since);
         let mut output = self.run_body(&program.body, execution).await?;
         if written.is_some() || program.writes_ahead > 0 {
             self.drain(&mut output).await?;

@@ -2,7 +2,7 @@
 
 use lg_rows::Crew;
 use lg_txn::{Isolation, Locking, Reading};
-use lg_types::{KeyRange, Result, Span, shrunk};
+use lg_types::{Key, KeyRange, Result, Span, shrunk};
 use lg_value::{Action, Change, ChangePlan, Expr, Kind, Update};
 
 use super::rework::{Fate, Product};
@@ -128,7 +128,11 @@ impl Executor<'_> {
             return Ok(None);
         }
         Ok(match &lookup.access.spans(&execution.arguments.over(&[]))?[..] {
-            [Span::Range(range)] => Some((range.clone(), Locking { fetch: false, ..self.locking(lock) })),
+            [Span::Range(range)] => {
+                // The empty key stands for a lock on the table.
+                let rows = range.intersect(&KeyRange { start: Key::default().next(), end: None });
+                rows.map(|rows| (rows, Locking { fetch: false, ..self.locking(lock) }))
+            }
             _ => None,
         })
     }

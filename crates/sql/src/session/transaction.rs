@@ -431,10 +431,12 @@ impl Session {
         Ok(())
     }
 
-    /// Those since its last savepoint. A change of definition relies on them even once it is undone.
+    /// Those since its last savepoint. A change of definition relies on the catalog's even once it is undone.
     async fn give_up_later_leases(&mut self) {
-        if let (Some(last), None) = (self.transaction.savepoints.last(), &self.transaction.draft) {
-            self.txn.give_up_undone(last.time).await;
+        let Some(last) = self.transaction.savepoints.last() else { return };
+        match self.transaction.draft {
+            Some(_) => self.txn.give_up_undone_rows(last.time).await,
+            None => self.txn.give_up_undone(last.time).await,
         }
     }
 

@@ -7,8 +7,8 @@ use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, GiveBack, GiveUp, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve, Unlock,
-    Untangle, Vouch, Wait, WaitsAmong, WaitsFor,
+    Blockers, Claimants, GiveBack, GiveUp, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve,
+    Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor,
 };
 use crate::tablet::Tablet;
 
@@ -192,14 +192,36 @@ impl Serve for Blockers {
     }
 }
 
+impl Tablet {
+    fn obstacle(&self, holder: Holder) -> Option<Obstacle> {
+        match holder {
+            Holder::Txn(txn) => Some(Obstacle::Txn(txn)),
+            Holder::Lease(token) => Some(Obstacle::Lease(token, self.ledger.leases.get(&token)?.user)),
+        }
+    }
+}
+
+impl Serve for Claimants {
+    type Answer = Vec<Vec<Obstacle>>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        /// More can only be sharing the key.
+        const FEW: usize = 8;
+        check_count(self.keys.len(), MAX_SPANS)?;
+        let claimants = |key: &Key| {
+            let span = Span::Key(key.clone());
+            let claims = tablet.locks.claims_against(&span, self.mode);
+            Vec::from_iter(claims.filter_map(|claim| tablet.obstacle(claim.holder)).take(FEW))
+        };
+        Ok((self.keys.iter().map(claimants).collect(), After::Confirmed))
+    }
+}
+
 impl Serve for Obstacles {
     type Answer = Vec<Obstacle>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<Obstacle>, After)> {
-        let obstacle = |holder| match holder {
-            Holder::Txn(txn) => Some(Obstacle::Txn(txn)),
-            Holder::Lease(token) => Some(Obstacle::Lease(token, tablet.ledger.leases.get(&token)?.user)),
-        };
+        let obstacle = |holder| tablet.obstacle(holder);
         Ok((
             tablet.locks.obstacles(&self.txns, self.only_direct).into_iter().filter_map(obstacle).collect(),
             After::Confirmed,

@@ -126,7 +126,8 @@ impl Serve for LockFirst {
                 // A deadline that has passed would keep waking the wait for a later candidate.
                 progress.deadline = None;
             }
-            if !(is_own || is_wanted && tablet.take(want, &span, progress)?) {
+            // It asks for its own too, so that a late `GiveUp` leaves that.
+            if !((is_own || is_wanted) && tablet.take(want, &span, progress)?) {
                 progress.skipped.push(progress.cursor as u32);
             }
             progress.cursor += 1;

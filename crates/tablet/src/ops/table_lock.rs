@@ -16,12 +16,16 @@ pub(super) fn bar(key: &Key) -> Span {
 impl Tablet {
     /// `false` if `holder` has no exclusive lease on `key`.
     pub(super) fn set_bar(&mut self, holder: Holder, key: &Key) -> bool {
+        self.set_bar_with(holder, key, None)
+    }
+
+    fn set_bar_with(&mut self, holder: Holder, key: &Key, fresh: Option<Token>) -> bool {
         let mode = Mode::Exclusive;
         let Some((_, token)) = self.locks.claim_on(holder, &Span::Key(key.clone()), mode) else {
             return false;
         };
         if self.bar_at(key).is_none() {
-            self.locks.restore(holder, Grant { span: bar(key), mode, token });
+            self.locks.restore(holder, Grant { span: bar(key), mode, token: fresh.unwrap_or(token) });
         }
         true
     }
@@ -60,7 +64,9 @@ impl Serve for BarReaders {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        tablet.set_bar(Holder::Txn(self.0), &Key::default());
+        // With a token of its own it ends at a `ROLLBACK TO` that leaves an earlier lock.
+        let fresh = Token(tablet.issue()?.0);
+        tablet.set_bar_with(Holder::Txn(self.0), &Key::default(), Some(fresh));
         Ok(((), After::Confirmed))
     }
 }

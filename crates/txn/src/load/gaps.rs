@@ -123,15 +123,6 @@ impl Session {
             .map(drop)
     }
 
-    /// Leases the keys that its last load of a unique `index` frees, so that whoever wants one waits for the outcome.
-    pub async fn lease_freed_values(&mut self, index: TableId) -> Result<()> {
-        let Some(staged) = self.staged(index).last().filter(|last| last.deletes_any).cloned() else {
-            return Ok(());
-        };
-        self.note_entries(index);
-        self.lock_gaps(&staged, true, None).await.map(drop)
-    }
-
     /// From now on, or no longer, a request for many keys of `table` leases the gaps between them too. It then takes
     /// little memory, but keeps out the writers of those.
     pub fn escalate(&mut self, table: TableId, escalates: bool) {
@@ -166,7 +157,12 @@ impl Session {
     }
 
     /// Also leases what others hold of the load's own keys, and returns whether there was any.
-    async fn lock_gaps(&mut self, staged: &Staged, takes: bool, for_load: Option<bool>) -> Result<bool> {
+    pub(super) async fn lock_gaps(
+        &mut self,
+        staged: &Staged,
+        takes: bool,
+        for_load: Option<bool>,
+    ) -> Result<bool> {
         let (table, loaded) = (self.as_saved(staged.table)?, &staged.loaded);
         let mut others = self.ask_for_gaps(table, loaded.range(), takes, for_load).await?;
         let own = self.txn.footprint(table.id);

@@ -5,6 +5,7 @@
 
 mod attached;
 mod check;
+mod freed;
 mod gaps;
 mod notice;
 mod overlay;
@@ -48,7 +49,7 @@ pub(crate) struct Staged {
     pub loaded: Arc<Loaded>,
     pub notice: Arc<Notice>,
     pub deletes_any: bool,
-    table: Table,
+    pub table: Table,
     rivalry: Option<Rivalry>,
     checked: Checked,
     /// Those of its transaction and table.
@@ -133,7 +134,11 @@ impl Session {
             let locking = Locking { to_fill: true, ..Locking::new(Mode::Exclusive, Wait::Forever) };
             let key = sorter.load.clashing_key().filter(|_| error.state == SqlState::UNIQUE_VIOLATION);
             let Some(key) = key else { return Err(error) };
-            if !self.lock(table, vec![Span::Key(key)], locking).await?.rows.is_empty() {
+            let began = self.gateway.host.clock.now();
+            let value = Vec::from_iter(staged.rivalry.is_none().then(|| (table, key.clone())));
+            if !self.lock(table, vec![Span::Key(key)], locking).await?.rows.is_empty()
+                && Box::pin(self.await_freed_values(value, began, Wait::Forever)).await?.is_empty()
+            {
                 return Err(error);
             }
         }

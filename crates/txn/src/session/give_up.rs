@@ -1,6 +1,6 @@
 //! Ends some of a transaction's leases before the rest, where PostgreSQL would hold no lock.
 //!
-//! A SERIALIZABLE transaction keeps all, since they also stand for what it has read.
+//! A SERIALIZABLE transaction keeps all under which its client may have seen a row, since they also stand for its reads.
 
 use futures::future::join_all;
 use lg_tablet::protocol::GiveUp;
@@ -20,15 +20,23 @@ impl Session {
     }
 
     pub fn may_give_up(&self) -> bool {
-        self.txn.isolation != Isolation::Serializable
-            && !self.txn.has_loaded
-            && self.gateway.host.active_version() >= GiveUp::SINCE
+        self.gateway.host.active_version() >= GiveUp::SINCE
     }
 
     /// Call after it has rolled back to a savepoint that it made at `time`. It no longer counts on the later leases, so an
-    /// owner that does not answer may keep them until the transaction ends.
+    /// owner that does not answer may keep them until the transaction ends. It keeps all of the catalog's.
+    pub async fn give_up_undone_rows(&mut self, time: Timestamp) {
+        if self.txn.isolation != Isolation::Serializable {
+            let _ = timeout(ENDING_PATIENCE, self.give_up_since(time)).await;
+        }
+    }
+
+    /// The same for one that has changed no definition, and so can also give up its shared keys of the catalog.
     pub async fn give_up_undone(&mut self, time: Timestamp) {
-        let _ = timeout(ENDING_PATIENCE, self.give_up_since(time)).await;
+        if self.txn.isolation == Isolation::Serializable {
+            return;
+        }
+        self.give_up_undone_rows(time).await;
         // Those keep views as they are. Its exclusive keys there, such as that of its id, outlast a savepoint.
         let in_catalog = self.txn.tables.get(&TableId::CATALOG).into_iter().flat_map(|own| own.keys.iter());
         let shared =
@@ -41,6 +49,7 @@ impl Session {
         if !self.may_give_up() {
             return Ok(());
         }
+        self.txn.leased_loads_at = None;
         self.give_up_in(|table| table != TableId::CATALOG, time).await
     }
 
@@ -61,6 +70,7 @@ impl Session {
                 .into_iter()
                 .for_each(|own| own.undo_grants_since(granted.start));
         }
+        self.txn.hide_ended_table_locks();
         let request = GiveUp { txn: holder.id, granted, keys: None };
         let asks = tablets
             .iter()

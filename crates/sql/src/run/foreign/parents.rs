@@ -1,7 +1,7 @@
 //! The child's side: finds its parents, and shares their keys until the transaction ends.
 
-use lg_txn::Isolation;
-use lg_types::{HashSet, Key, Result, error, shrunk};
+use lg_txn::{Isolation, Locking};
+use lg_types::{HashSet, Key, Mode, Result, Span, error, shrunk};
 use lg_value::{Value, key};
 
 use super::latest::Latest;
@@ -109,8 +109,12 @@ impl Executor<'_> {
             for (_, noted) in some {
                 addresses.push(link.address_for(&noted.values)?);
             }
-            let found =
+            let mut found =
                 self.share_visible_parents(link, addresses.iter().flatten().cloned().collect()).await?;
+            if found.is_empty() && Box::pin(self.meet_lock_on_parents(link)).await? {
+                found =
+                    self.share_visible_parents(link, addresses.iter().flatten().cloned().collect()).await?;
+            }
             let absent = some
                 .iter()
                 .zip(addresses)
@@ -118,6 +122,17 @@ impl Executor<'_> {
             missing.extend(absent.map(|(&(key, noted), _)| (key.clone(), noted.clone())));
         }
         Ok(missing)
+    }
+
+    /// A look in an index leases nothing, though whoever has locked its table may be adding the parent. Returns whether to look again.
+    async fn meet_lock_on_parents(&mut self, link: &Link) -> Result<bool> {
+        let (wait, txn) = (self.session.patience(), &mut self.session.txn);
+        let has_met = txn.holds_any_in(link.parent.id) || txn.leases.has_any_in(link.parent.id);
+        if !has_met {
+            let locking = Locking { wait, ..Locking::without_rows(Mode::KeyShare) };
+            txn.lock(link.parent_storage(), vec![Span::Key(Key::default())], locking).await?;
+        }
+        Ok(!has_met)
     }
 
     /// At REPEATABLE READ a parent must be in the snapshot, and one that has gone since is a conflict.

@@ -182,3 +182,23 @@ async fn a_write_that_was_being_saved_is_in_doubt_when_its_table_goes() {
     };
     assert_eq!(state(tokio::join!(session.commit(), drop_table).0), SqlState::OUTCOME_UNKNOWN);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_give_up_leaves_a_row_that_was_claimed_again() {
+    let c = Cluster::start().await;
+    c.load(1..3, 0).await;
+    for (id, claims_again) in [(1, false), (2, true)] {
+        let txn = c.txn();
+        let first = c.ask(TABLE, id, lock(txn, id)).await.unwrap().token;
+        let late = GiveUp { txn, granted: first..lg_types::Token(first.0 + 1), keys: None };
+        if claims_again {
+            let (columns, candidates) = (Vec::new(), vec![(key(id), Vec::new())]);
+            let claim =
+                LockFirst { txn, mode: Exclusive, count: 1, columns, candidates, passes_table_locks: false };
+            assert_eq!(c.ask(TABLE, id, claim).await.unwrap().0, [true]);
+        }
+        c.ask(TABLE, id, late).await.unwrap();
+        let rival = c.ask(TABLE, id, Lock { wait: AT_ONCE, ..lock(c.txn(), id) }).await;
+        assert_eq!(rival.is_err(), claims_again);
+    }
+}
