@@ -54,6 +54,16 @@ EXECUTE put(1, 1.239, 'a', '10:00:00.7') ¦ EXECUTE put(2, 1, 'abcd', NULL) ¦ E
 PREPARE change AS UPDATE t SET p = $1 WHERE id = 0 ¦ EXECUTE change(-1)
 PREPARE later AS SELECT $1::numeric::text, $1::price::text ¦ EXECUTE later(1.239)
 
+a column of a domain
+CREATE DOMAIN given AS int NOT NULL ¦ CREATE TABLE t (g given, i int GENERATED ALWAYS AS IDENTITY, s serial)
+INSERT INTO t VALUES (1) ¦ SELECT b.g::given FROM t LEFT JOIN t b ON false
+SELECT b.i::given FROM t LEFT JOIN t b ON false ¦ SELECT sequence_name::text FROM information_schema.sequences
+SELECT is_nullable::text FROM information_schema.columns WHERE table_name = 't'
+
+a merged column
+SELECT x FROM (SELECT 1 x) a JOIN (SELECT 1.0 x) b USING (x)
+SELECT x FROM (SELECT 1 x) a LEFT JOIN (SELECT 1.0 x) b USING (x)
+
 repeated keys
 CREATE TABLE t (id int UNIQUE PRIMARY KEY, a int UNIQUE, b int, CONSTRAINT named UNIQUE (a), UNIQUE (a, b),
   UNIQUE (b, a),

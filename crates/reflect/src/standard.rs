@@ -101,9 +101,12 @@ pub static TABLES: &[Table] = &[
                 let numbers = [s.start, s.min, s.max, s.increment].map(|n| n.to_string().into());
                 named(catalog, &s.name, [&row![s.ty.to_string()][..], &numbers].concat())
             };
+            let columns = catalog.tables().flat_map(|table| &table.columns);
+            let identities =
+                std::collections::BTreeSet::from_iter(columns.filter_map(|own| own.identity_sequence()));
             catalog
                 .sequences()
-                .filter(|own| is_shown(catalog, role, &own.access, ANY))
+                .filter(|own| !identities.contains(&own.oid) && is_shown(catalog, role, &own.access, ANY))
                 .map(|own| describe(own))
                 .collect()
         },
@@ -256,9 +259,14 @@ fn column(catalog: &Catalog, relation: &Relation, attribute: Attribute) -> Vec<V
     let mut default = attribute.expression().map(|own| respelt(own.sql_in(catalog, table)));
     let generated = default.take_if(|_| attribute.is_generated());
     let domain = catalog.domains(attribute.stored.and_then(|own| own.domain)).next().map(|own| &own.0.name);
+    let is_required = attribute.not_null()
+        || catalog
+            .domains(attribute.stored.and_then(|own| own.domain))
+            .take(1)
+            .any(|own| own.1.value.not_null);
     let collation = attribute.collation.filter(|own| *own != Collation::Default).map(Collation::name);
     [
-        row![attribute.name, attribute.number, default, yes_no(!attribute.not_null())],
+        row![attribute.name, attribute.number, default, yes_no(!is_required)],
         row![kind, length, octets, precision, radix, scale, fraction],
         row![collation.map(|_| catalog.database_name()), collation.map(|_| PG_CATALOG), collation],
         row![

@@ -68,6 +68,11 @@ impl Binder<'_> {
         if to.name.bare().is_none() && !self.in_view && !self.is_in_definition() {
             self.type_schemas.push(own.name.schema);
         }
+        // A column that has the domain is not tested again, though an outer join may have made it NULL.
+        let column = expr::as_column(&value).filter(|_| self.over_one_row.is_none());
+        if column.is_some_and(|id| self.stored.get(&id) == Some(&Some(own.oid))) {
+            return Ok(value);
+        }
         let value = self.typer.round_time(value, own.domain().and_then(|own| own.value.time_precision))?;
         let tests = self.domain_tests(Some(own.oid), &value)?;
         if tests.is_empty() {

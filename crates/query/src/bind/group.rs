@@ -55,7 +55,7 @@ impl Binder<'_> {
         {
             let name = self.names.name(id).to_owned();
             let stand_in = self.names.column(&name, operand.ty.clone());
-            self.stored.extend(self.stored.contains(&id).then_some(stand_in.id));
+            self.stored.extend(self.stored.get(&id).map(|&domain| (stand_in.id, domain)));
             self.level().stand_ins.push((stand_in, operand.clone()));
         }
     }

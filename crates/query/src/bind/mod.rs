@@ -78,8 +78,8 @@ struct Binder<'a> {
     privileges: Vec<(FullName, Privilege)>,
     effort: Effort,
     relation_count: usize,
-    /// The columns of stored tables.
-    stored: Ids,
+    /// The columns of stored tables, with their domains.
+    stored: HashMap<Id, Option<Oid>>,
     in_view: bool,
     /// The next `WITH` is the statement's own, and so may have writes.
     with_may_write: bool,
@@ -210,7 +210,7 @@ impl<'a> Binder<'a> {
             privileges: Vec::new(),
             effort: Effort::Full,
             relation_count: 0,
-            stored: Ids::default(),
+            stored: HashMap::default(),
             in_view: false,
             with_may_write: false,
             writes: Vec::new(),
@@ -398,7 +398,7 @@ impl Scope for Binder<'_> {
     }
 
     fn is_stored(&self, column: usize) -> bool {
-        self.over_one_row.is_some() || self.stored.contains(&column)
+        self.over_one_row.is_some() || self.stored.contains_key(&column)
     }
 
     fn foreign_columns(&mut self, exprs: &[Expr]) -> Vec<usize> {

@@ -325,8 +325,8 @@ impl Binder<'_> {
         let (headings, copy) = (cte.headings.clone(), rooted.renumbered(&mut self.names));
         for (own, copied) in rooted.columns.clone().iter().zip(&copy.columns) {
             self.pass_origin(own.id, copied.id);
-            if self.stored.contains(&own.id) {
-                self.stored.insert(copied.id);
+            if let Some(&domain) = self.stored.get(&own.id) {
+                self.stored.insert(copied.id, domain);
             }
         }
         self.count_relation(copy.plan.ops().len() / 4)?;
