@@ -18,7 +18,7 @@ same and 3,164 were refused with `0A000`. A model read 89 of the other 95. The s
 | Over 10 s: a `LATERAL` with `OFFSET 0` for 1,000 rows | 1 | Speed, on that machine |
 
 Of those accepted, seven do what they say (`WITH RECURSIVE` before `MERGE`, a long pattern, three of `COPY FREEZE`, `RESET transaction_deferrable`,
-a row of `bigint` against one of `integer`), one is the documented blank line in `COPY`, one is `UNLOGGED` in `pg_temp`, and one reads a table that
-only PostgreSQL had dropped. Two repeat the name of a `NOT NULL`. One ignored a column list after `pg_get_keywords()`.
+a row of `bigint` against one of `integer`), one is the documented blank line in `COPY`, one is `UNLOGGED` in `pg_temp`, and one casts a missing table's name to
+`regclass` in a condition that no row reaches. Two repeat the name of a `NOT NULL`. One ignored a column list after `pg_get_keywords()`.
 
 None gives a wrong row. `tests/faults/open/some_statements_fail_otherwise.py` has the misleading code and a repeated name.

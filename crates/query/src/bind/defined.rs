@@ -1,14 +1,20 @@
 //! What users have defined for expressions: types, and extensions' functions.
 
 use lg_bind::Argument;
-use lg_catalog::{Available, Column, Oid, SCHEMA};
+use lg_catalog::{Available, Column, Oid, SCHEMA, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
-use lg_value::{Expr, Kind, Type, missing};
+use lg_value::{Comparison, Expr, Kind, Type, missing, quote_identifier};
 
 use super::{Binder, refuse};
 use crate::Effect;
 use crate::plan::expr;
+
+/// A `bpchar` column of 0.1.0 or 0.2.0 cannot hold trailing spaces. A check may count on their being dropped.
+pub(super) fn refuses_spaces(table: &Table, position: usize) -> bool {
+    table.columns[position].ty.holds(&Type::Char(None))
+        && !table.checks.iter().any(|check| check.columns.contains(&position))
+}
 
 impl Binder<'_> {
     /// Conditions that are true, or else fail with the error for a `value` that breaks a rule of `domain`.
@@ -39,11 +45,7 @@ impl Binder<'_> {
                 ));
             }
         }
-        let test = |(condition, Error { state, message, .. })| {
-            let failure = Expr::constant(format!("{}{message}", state.as_str()), Type::Text);
-            self.typer.call("domain_check", vec![condition, failure])
-        };
-        rules.into_iter().map(test).collect()
+        rules.into_iter().map(|(condition, error)| self.true_or(condition, error)).collect()
     }
 
     /// A parameter's first use gives it its type, which may be a domain.
@@ -54,11 +56,35 @@ impl Binder<'_> {
     }
 
     /// As [`Column::assign`], for a value that the statement gives.
-    pub(super) fn assign(&mut self, column: &Column, value: Expr) -> Result<Expr> {
+    pub(super) fn assign(&mut self, table: &Table, position: usize, value: Expr) -> Result<Expr> {
+        let column = &table.columns[position];
         if let (&Kind::Param(param), Type::Unknown, Some(domain)) = (&value.kind, &value.ty, column.domain) {
             self.infer_domain(param, domain);
         }
+        let may_have_spaces = !matches!(value.ty.element().unwrap_or(&value.ty), Type::Char(_));
+        if refuses_spaces(table, position) && may_have_spaces && !self.varies(&value) {
+            return self.without_spaces(column, value);
+        }
         column.assign(&mut self.typer, value)
+    }
+
+    fn without_spaces(&mut self, column: &Column, value: Expr) -> Result<Expr> {
+        let whole = self.typer.assign(value, &column.name, &column.ty.unlimited())?;
+        let cut = column.assign(&mut self.typer, whole.copy()?)?;
+        let [before, after] = [whole, cut.copy()?].map(|own| self.typer.call("concat", vec![own]));
+        let is_whole = self.typer.compare(Comparison::Eq, before?, after?)?;
+        let name = quote_identifier(&column.name);
+        let error = error!(
+            FEATURE_NOT_SUPPORTED,
+            "a bpchar column of 0.2.0 or before cannot keep trailing spaces: use ALTER COLUMN {name} TYPE bpchar"
+        );
+        Ok(expr::only_if(self.true_or(is_whole, error)?, cut))
+    }
+
+    /// True unless `condition` is false, when it fails.
+    fn true_or(&mut self, condition: Expr, Error { state, message, .. }: Error) -> Result<Expr> {
+        let failure = Expr::constant(format!("{}{message}", state.as_str()), Type::Text);
+        self.typer.call("domain_check", vec![condition, failure])
     }
 
     /// As [`lg_bind::Scope::constrain`].

@@ -7,6 +7,7 @@ use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::{Expr, Update};
 
+use super::defined::refuses_spaces;
 use super::{Binder, Clause, Namespace, Relation};
 use crate::Columns;
 use crate::plan::{Action, BoundIndex, OnConflict, Op, Plan, Write};
@@ -24,15 +25,27 @@ pub(super) struct Shape {
 
 impl Namespace<'_> {
     /// The types of the named columns, or of all, and a whole row over the positions of their values.
-    pub fn given_row(self, table: &Arc<Table>, columns: &[String]) -> Result<(Columns, Vec<Expr>)> {
+    /// Values that `are_read` from a client may have more than their columns hold.
+    pub fn given_row(
+        self,
+        table: &Arc<Table>,
+        columns: &[String],
+        are_read: bool,
+    ) -> Result<(Columns, Vec<Expr>)> {
         let mut binder = Binder::new(self);
         let mut shape = binder.shape(table, columns, true)?;
         let generated = shape.targets.extract_if(.., |at| table.columns[*at].generated.is_some()).last();
         if let Some(position) = generated.filter(|_| shape.listed) {
             return Err(table.columns[position].not_for_copy());
         }
-        let given = shape.targets.iter().map(|&position| &table.columns[position]);
-        let given: Columns = given.map(|column| (column.name.clone(), column.ty.clone())).collect();
+        let describe = |&position: &usize| {
+            let lg_catalog::Column { name, ty, .. } = &table.columns[position];
+            (
+                name.clone(),
+                if are_read && refuses_spaces(table, position) { ty.unlimited() } else { ty.clone() },
+            )
+        };
+        let given: Columns = shape.targets.iter().map(describe).collect();
         let values = given.iter().enumerate().map(|(place, (_, ty))| Some(Expr::column(place, ty.clone())));
         let row = binder.whole_row(&shape, values.collect())?;
         Ok((given, row))
@@ -106,7 +119,7 @@ impl Binder<'_> {
                     "cannot insert a non-DEFAULT value into column \"{name}\""
                 ));
             }
-            row[position] = self.assign(column, value)?;
+            row[position] = self.assign(&shape.table, position, value)?;
         }
         Ok(row)
     }

@@ -128,11 +128,9 @@ impl Binder<'_> {
             }
         }
         // Only now, so that one parameter in two columns must suit both.
-        let assign = |(position, value): (usize, Expr)| {
-            let column = &table.columns[position];
-            Ok((position, self.assign(column, value)?))
-        };
-        set.into_iter().map(assign).collect()
+        set.into_iter()
+            .map(|(position, value)| Ok((position, self.assign(table, position, value)?)))
+            .collect()
     }
 
     /// Completes a write to `table`. Its role must also be allowed to read the table if it reads the `own` columns.

@@ -233,7 +233,7 @@ impl Editor<'_> {
         query: lg_query::Bound,
         meanings: Option<Arc<Meanings>>,
     ) -> Result<Count> {
-        let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
+        let insert = Insert::of_whole_rows(Vocabulary::beside(&self.catalog), &table.clone().into())?;
         let program = Program::new(query, &self.session.unreadable_indexes())?.feeding(insert)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
         self.attempt.meanings.clone_from(&meanings);

@@ -97,9 +97,18 @@ impl Layer<'_> {
 impl Insert {
     /// Inserts rows that are handed to it, with values for the named columns or for all. Also returns those columns.
     pub fn of_given(namespace: Namespace, table: &Arc<Table>, names: &[String]) -> Result<(Insert, Columns)> {
-        let (columns, row) = namespace.given_row(table, names)?;
+        let (columns, row) = namespace.given_row(table, names, true)?;
+        Ok((Insert::of_row(namespace, table, row)?, columns))
+    }
+
+    /// Of values that have the types of all its columns.
+    pub fn of_whole_rows(namespace: Namespace, table: &Arc<Table>) -> Result<Insert> {
+        Insert::of_row(namespace, table, namespace.given_row(table, &[], false)?.1)
+    }
+
+    fn of_row(namespace: Namespace, table: &Arc<Table>, row: Vec<Expr>) -> Result<Insert> {
         let (writing, source) = (Writing::of(namespace, table)?, Arc::new(Pipeline::unit()));
-        Ok((Insert { writing, source, rows: vec![row], on_conflict: None }, columns))
+        Ok(Insert { writing, source, rows: vec![row], on_conflict: None })
     }
 
     fn action_at_owner(&self) -> Option<Action> {
