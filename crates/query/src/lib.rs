@@ -24,6 +24,7 @@ mod optimize;
 mod part;
 mod placement;
 pub mod plan;
+mod replan;
 mod run;
 mod sample;
 mod schedule;

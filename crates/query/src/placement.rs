@@ -11,6 +11,7 @@ use crate::exchange::split::MAX_BUFFERED;
 use crate::operator::ScanWork;
 use crate::optimize::{Estimator, Width};
 use crate::plan::{Op, Plan};
+use crate::replan::reads_all_first;
 use crate::site::Roster;
 
 /// Without `leasegrid.workers`, a query gets no more than this.
@@ -75,11 +76,12 @@ pub fn roster(
 }
 
 /// Each site's share of each scan. A part goes to the node that holds it, or else to the least loaded.
-pub fn share_out(scans: Vec<Located>, roster: &Roster) -> Vec<Vec<ScanWork>> {
+pub fn share_out(scans: Vec<Located>, roster: &Roster, plan: &Plan) -> Vec<Vec<ScanWork>> {
     let sites = if roster.workers == 0 { 0..1 } else { roster.worker_sites() };
     let mut shares: Vec<Vec<ScanWork>> = roster.nodes.iter().map(|_| Vec::new()).collect();
     for Located { mut options, mut parts } in scans {
-        if roster.workers > 1 && options.overlay.is_empty() {
+        // Scattered parts cannot be planned again one by one.
+        if roster.workers > 1 && options.overlay.is_empty() && reads_all_first(plan) {
             parts = lg_rows::scatter(&parts);
         }
         let home = |part: &ScanPart| sites.clone().find(|&site| roster.nodes[site] == part.node);

@@ -51,12 +51,14 @@ impl Run {
         let (engine, plan) = (&statement.engine, Arc::new(root.plan));
         let (run, context) = (engine.host.clock.now(), statement.request.context);
         let mut assignments =
-            placement::share_out(located, &roster).into_iter().enumerate().map(|(index, scans)| Assignment {
-                id: SiteId { run, index },
-                roster: roster.clone(),
-                plan: plan.clone(),
-                context,
-                scans,
+            placement::share_out(located, &roster, &plan).into_iter().enumerate().map(|(index, scans)| {
+                Assignment {
+                    id: SiteId { run, index },
+                    roster: roster.clone(),
+                    plan: plan.clone(),
+                    context,
+                    scans,
+                }
             });
         let own = assignments.next().expect("the gateway has a site");
         let open = Site::open(engine, own, statement.budget.clone(), Some(statement.clone()));

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use async_stream::try_stream;
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ScanOptions, ScanPart};
-use lg_types::{Error, NodeId, Result, SqlState, shrunk};
+use lg_types::{Error, KeyRange, NodeId, Result, SqlState, shrunk};
 use parking_lot::Mutex;
 
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
@@ -266,6 +266,10 @@ impl Statement {
         };
         lg_memory::check()?;
         Ok(Located { options, parts: parts.into_iter().flatten().collect() })
+    }
+
+    pub async fn plan_scan(&self, table: usize, range: &KeyRange) -> Result<Vec<ScanPart>> {
+        self.snapshot.plan_scan(&self.part.common.tables[table], range).await
     }
 
     async fn facts(&self, scan: &Scan, located: &Located, sampled: bool) -> ScanFacts {

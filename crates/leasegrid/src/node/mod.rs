@@ -108,6 +108,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
     let (host, net) = (node.host.clone(), node.net.clone());
     let engine =
         lg_query::Engine::start(host.clone(), net.clone(), control.clone(), node.storage.clone(), queries);
+    engine.serve_replans();
     let sql = lg_sql::start(lg_sql::Config {
         host,
         net,

@@ -22,6 +22,7 @@ use super::{Worker, paced, positions};
 use crate::batch::{Batch, Batches};
 use crate::exchange::sieve::Sifter;
 use crate::plan::{Column, Plan, Scan, expr, passing};
+use crate::replan;
 use crate::site::Site;
 
 /// What one worker may have opened ahead. It holds their stored pages, which are smaller.
@@ -43,7 +44,7 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
     let (filter, kept) = (expr::all_positioned(&scan.filter, &columns)?, positions(&plan.output, &columns)?);
     let sieves = scan.sieves.iter().map(|(sieve, keys)| Ok((*sieve, expr::all_positioned(keys, &columns)?)));
     let (sieves, site, slot) = (sieves.collect::<Result<Vec<_>>>()?, worker.site.clone(), scan.slot);
-    let eval = site.eval.clone();
+    let (eval, table) = (site.eval.clone(), scan.table);
     let sifted = Box::pin(try_stream! {
         let work = &site.scans[slot];
         let (mut options, mut range, mut sifters) = (work.options.clone(), Some(KeyRange::default()), Vec::new());
@@ -52,7 +53,7 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
             narrow(&sifter, &mut options, &mut range);
             sifters.push(sifter);
         }
-        let mut opener = Opener::new(&site, options);
+        let mut opener = Opener::new(&site, table, options);
         let mut parts = std::iter::from_fn(|| work.parts.get(work.taken.fetch_add(1, Relaxed)))
             .filter(|part| range.as_ref().is_some_and(|range| range.overlaps(&part.range)));
         while let Some(mut batches) = opener.next(&mut parts).await {
@@ -69,6 +70,7 @@ type Stored = BoxStream<'static, Result<RecordBatch>>;
 /// Hands out parts whose first batch is ready.
 struct Opener {
     site: Arc<Site>,
+    table: usize,
     options: Arc<ScanOptions>,
     /// Each comes with its weight. They have tasks of their own, since each may need several round trips.
     waiting: FuturesUnordered<oneshot::Receiver<(Stored, u64)>>,
@@ -76,8 +78,8 @@ struct Opener {
 }
 
 impl Opener {
-    fn new(site: &Arc<Site>, options: Arc<ScanOptions>) -> Opener {
-        Opener { site: site.clone(), options, waiting: FuturesUnordered::new(), weight: 0 }
+    fn new(site: &Arc<Site>, table: usize, options: Arc<ScanOptions>) -> Opener {
+        Opener { site: site.clone(), table, options, waiting: FuturesUnordered::new(), weight: 0 }
     }
 
     async fn next<'p>(&mut self, parts: &mut (impl Iterator<Item = &'p ScanPart> + Send)) -> Option<Stored> {
@@ -90,7 +92,7 @@ impl Opener {
                 break self.waiting.next().await?;
             };
             let mut opening =
-                self.site.engine.storage.scan_coded(part.clone(), self.options.clone()).into_future();
+                replan::scan(self.site.clone(), self.table, part.clone(), self.options.clone()).into_future();
             let rejoin = |(first, rest): (Option<_>, Stored)| {
                 first.map_or_else(
                     || stream::empty().boxed(),
