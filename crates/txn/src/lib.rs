@@ -38,6 +38,7 @@ mod named;
 mod once;
 mod one_key;
 mod outwait;
+mod own_writes;
 mod read;
 mod release;
 mod route;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_types::{KeyRange, Result, Span, TableId, Token};
+use lg_types::{KeyRange, Result, Span, TableId, Timestamp, Token};
 use lg_value::Row;
 use tokio::time::timeout;
 
@@ -32,22 +32,23 @@ impl Session {
     }
 
     /// Whether keys of these leases have a write that one of `extents` lacks, and that `laid_over` does not make up for. Like
-    /// any read, it shuts out their earlier users.
+    /// any read, it shuts out their earlier users. Each lease comes with a time up to which no write counts.
     pub async fn hides_write_under(
         &mut self,
         table: TableId,
-        tokens: &[Token],
+        leases: &[(Token, Timestamp)],
         extents: &[Extent],
         laid_over: &Unsaved,
     ) -> Result<bool> {
         let mut by_time = BTreeMap::<_, Vec<_>>::new();
-        for lease in tokens.iter().filter_map(|&token| self.leases.in_use(token)) {
+        for &(token, known) in leases {
+            let Some(lease) = self.leases.in_use(token) else { continue };
             for extent in extents.iter().filter(|extent| extent.table == table) {
                 lease
                     .span
                     .clip(&extent.keys)
                     .into_iter()
-                    .for_each(|span| by_time.entry(extent.until).or_default().push(span));
+                    .for_each(|span| by_time.entry(extent.until.max(known)).or_default().push(span));
             }
         }
         for (until, spans) in by_time {

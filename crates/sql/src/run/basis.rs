@@ -9,6 +9,7 @@ use lg_types::{HashMap, Key, KeyRange, RequestId, Result, Span, TableId, Timesta
 use super::{Arguments, Execution, Output};
 use crate::driver::Executor;
 use crate::program::{Body, Program, ReturnedKeys};
+use crate::session::Session;
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
 #[derive(Clone)]
@@ -22,6 +23,8 @@ pub struct Basis {
     to_compare: BTreeMap<TableId, Vec<Token>>,
     /// With the user that the connection last was. Later writes under them are its own, unless another user comes between.
     compared: HashMap<Token, RequestId>,
+    /// Until these times, any write under them that it does not show was the connection's own.
+    own_until: HashMap<Token, Timestamp>,
     /// Leases on keys that have writes which it does not show.
     outdated_for: Vec<Token>,
     under: Under,
@@ -107,6 +110,7 @@ impl Executor<'_> {
                 .collect(),
             shown,
             to_compare: BTreeMap::new(),
+            own_until: HashMap::default(),
             outdated_for: Vec::new(),
         }))
     }
@@ -144,6 +148,7 @@ impl Executor<'_> {
     pub async fn compare_held_cursors(&mut self) -> Result<()> {
         for basis in self.session.portals.held_bases() {
             Box::pin(basis.compare(&mut self.session.txn)).await?;
+            self.session.txn.leases.watch_writes();
         }
         Ok(())
     }
@@ -188,6 +193,19 @@ impl Executor<'_> {
     }
 }
 
+impl Session {
+    /// Call after a commit that held cursors have watched.
+    pub async fn note_own_writes(&mut self) {
+        let (at, leases) = self.txn.confirm_own_writes().await;
+        for basis in self.portals.held_bases() {
+            let was_sole = |lease: &&Lease| {
+                basis.compared.get(&lease.token).is_some_and(|&last| lease.sole_after <= last)
+            };
+            basis.own_until.extend(leases.iter().filter(was_sole).map(|lease| (lease.token, at)));
+        }
+    }
+}
+
 impl Basis {
     fn shows_keys_of(&self, lease: &Lease) -> bool {
         self.shown.iter().any(|shown| shown.table == lease.table && lease.span.clip(&shown.keys).is_some())
@@ -201,7 +219,10 @@ impl Basis {
                 next.get().iter().partition(|&&token| txn.leases.keeps(token));
             let own_writes = self.own_writes.get(next.key()).cloned().unwrap_or_default();
             for tokens in [kept, released] {
-                if txn.hides_write_under(*next.key(), &tokens, &self.shown, &own_writes).await? {
+                let own_until =
+                    |token: &Token| (*token, self.own_until.get(token).copied().unwrap_or_default());
+                let leases = Vec::from_iter(tokens.iter().map(own_until));
+                if txn.hides_write_under(*next.key(), &leases, &self.shown, &own_writes).await? {
                     self.outdated_for.extend(tokens);
                 }
             }

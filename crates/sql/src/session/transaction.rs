@@ -463,6 +463,9 @@ impl Session {
             _ => Box::pin(self.commit_with_extras()).await,
         };
         self.end_transaction(result.is_ok());
+        if result.is_ok() && self.txn.leases.watches_writes() {
+            Box::pin(self.note_own_writes()).await;
+        }
         result
     }
 

@@ -76,6 +76,8 @@ pub struct Leases {
     /// Shared leases that the transaction has borrowed, and that overlap an attached one.
     pub(crate) beside: Vec<Lease>,
     releases: FewMap<Token, Deferred>,
+    /// Those that it has written under, while that is watched.
+    pub(crate) written_under: Option<Vec<Lease>>,
     refused: refused::Refused,
     statement: undo::Statement,
     users: Option<Arc<LeaseUsers>>,
@@ -209,7 +211,20 @@ impl Leases {
 
     /// A write under these leases is about to be sent. They stay unsettled if nobody waits for its answer.
     pub(crate) fn begin_write(&mut self, tokens: &[Token]) {
+        if let Some(mut written) = self.written_under.take() {
+            written.extend(tokens.iter().filter_map(|&token| self.get(token)).cloned());
+            self.written_under = Some(written);
+        }
         tokens.iter().for_each(|&token| self.set_state(token, State::Unsettled));
+    }
+
+    /// Until [`crate::Session::confirm_own_writes`].
+    pub fn watch_writes(&mut self) {
+        self.written_under = Some(Vec::new());
+    }
+
+    pub fn watches_writes(&self) -> bool {
+        self.written_under.is_some()
     }
 
     pub(crate) fn end_write<T>(&mut self, tokens: &[Token], answer: Result<T>) -> Result<T> {
