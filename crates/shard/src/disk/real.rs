@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
@@ -27,6 +27,9 @@ use super::{Disk, FileInfo, Writer};
 /// Several times what the journals of a busy node take.
 const RESERVE: u64 = 1 << 30;
 const DESCRIPTOR_RETRY: Duration = Duration::from_millis(50);
+const STUCK_RETRY: Duration = Duration::from_secs(2);
+/// More than a full thin device is likely to have left over from deleted files.
+const TRIAL_BYTES: usize = 32 << 20;
 
 thread_local! {
     /// This thread is one writer's own. See [`Disk::host`].
@@ -39,6 +42,10 @@ pub struct RealDisk(Arc<Root>);
 struct Root {
     dir: PathBuf,
     stopped: AtomicBool,
+    has_synced: AtomicBool,
+    /// It has failed, and a restart would fail too. Until that ends its changes hang, so the node is set aside, and serves on.
+    is_stuck: AtomicBool,
+    trying: tokio::sync::Mutex<()>,
     /// The last file to be overwritten. Opening it again would be a fifth of a commit's work.
     overwritten: Mutex<Option<CommitFile>>,
 }
@@ -53,6 +60,9 @@ impl RealDisk {
         Ok(Arc::new(RealDisk(Arc::new(Root {
             dir,
             stopped: AtomicBool::new(false),
+            has_synced: AtomicBool::new(false),
+            is_stuck: AtomicBool::new(false),
+            trying: Default::default(),
             overwritten: Mutex::default(),
         }))))
     }
@@ -87,9 +97,20 @@ impl RealDisk {
     ) -> io::Result<()> {
         let unless_stopped = move |root: &Root, path: &Path| match root.stopped.load(SeqCst) {
             true => Err(super::stopped()),
-            false => work(root, path),
+            false => work(root, path).inspect_err(|error| root.look_into(error)),
         };
-        self.run(name, unless_stopped).await
+        let outcome = self.run(name, unless_stopped).await;
+        while outcome.is_err() && self.0.is_stuck.load(SeqCst) {
+            let _turn = self.0.trying.lock().await;
+            if !self.0.is_stuck.load(SeqCst) {
+                break;
+            }
+            sleep(STUCK_RETRY).await;
+            if self.run("", |_, dir| try_to_save(dir)).await.is_ok() {
+                self.0.is_stuck.store(false, SeqCst);
+            }
+        }
+        outcome
     }
 }
 
@@ -103,7 +124,28 @@ impl Root {
     }
 
     fn stop_unless(&self, synced: io::Result<()>) -> io::Result<()> {
+        match &synced {
+            Ok(()) => self.has_synced.store(true, SeqCst),
+            Err(error) if error.kind() == ErrorKind::StorageFull => {
+                self.get_stuck("its device is full", error)
+            }
+            Err(error) => self.look_into(error),
+        }
         synced.inspect_err(|_| self.stopped.store(true, SeqCst))
+    }
+
+    /// A file system turns read-only if its own journal is what finds a thin device full.
+    fn look_into(&self, error: &io::Error) {
+        if nameless_file(&self.dir).is_err_and(|refusal| refusal.kind() == ErrorKind::ReadOnlyFilesystem) {
+            self.get_stuck("its file system has turned read-only", error);
+        }
+    }
+
+    fn get_stuck(&self, why: &str, error: &io::Error) {
+        if self.has_synced.load(SeqCst) && !self.is_stuck.swap(true, SeqCst) {
+            self.stopped.store(true, SeqCst);
+            tracing::error!("{} takes no more writes, since {why}: {error}", self.dir.display());
+        }
     }
 }
 
@@ -258,6 +300,15 @@ impl Disk for RealDisk {
 fn write_in_place(dir: &Path) -> io::Result<()> {
     let dir = File::open(dir)?;
     Ok(ioctl_setflags(&dir, ioctl_getflags(&dir)? | IFlags::NOCOW)?)
+}
+
+fn nameless_file(dir: &Path) -> io::Result<File> {
+    File::options().write(true).custom_flags(libc::O_TMPFILE).open(dir)
+}
+
+fn try_to_save(dir: &Path) -> io::Result<()> {
+    let file = nameless_file(dir)?;
+    file.write_all_at(&vec![1; TRIAL_BYTES], 0).and_then(|()| file.sync_data())
 }
 
 fn free_and_reserve(dir: &Path) -> io::Result<(u64, u64)> {
