@@ -54,6 +54,6 @@ pub use admin::AdminError;
 pub use local::LocalCluster;
 pub use placement::{GROUP_SIZE, MIN_NODES};
 pub use plane::{Config, Exit, Plane};
-pub use protocol::Condition;
+pub use protocol::{Condition, MayStore};
 #[cfg(feature = "fuzz")]
 pub use raft::replays;

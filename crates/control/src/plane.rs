@@ -151,6 +151,11 @@ impl Plane {
         self.reporter.serve(self.host.clone(), &self.net, &self.voter, condition);
     }
 
+    /// Why this node's disk takes no segments.
+    pub fn lack_of_room(&self) -> Option<String> {
+        self.reporter.lack_of_room()
+    }
+
     /// Whether this node is a voter that has yet to get its first copy of the map.
     pub fn lacks_log(&self) -> bool {
         self.voter.lacks_log()

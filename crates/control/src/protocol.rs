@@ -8,8 +8,8 @@ use bytes::Bytes;
 use lg_types::cluster::{
     Command, Health, Holdings, Levels, Member, NodeInfo, Offer, Permit, TabletReport, Wish,
 };
-use lg_types::release::Release;
-use lg_types::{BootId, ClusterId, NodeId, TabletId, Timestamp};
+use lg_types::release::{Release, Version};
+use lg_types::{BootId, ClusterId, KeyRange, NodeId, TableId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::delta::Delta;
@@ -43,10 +43,22 @@ calls! {
     0x20e PingFor => Pong,
     0x20f Wished => (),
     0x260 SeemsSlow => (),
+    0x26f MayStore => Option<Vec<bool>>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct IsDiskFull;
+
+/// May this run of a node have a shard of a segment in each of these? Another run answers `None`.
+#[derive(Serialize, Deserialize)]
+pub struct MayStore {
+    pub boot: BootId,
+    pub ranges: Vec<(TableId, KeyRange)>,
+}
+
+impl MayStore {
+    pub const SINCE: Version = 5;
+}
 
 /// Asks an owner about one of its tablets.
 #[derive(Serialize, Deserialize)]

@@ -77,6 +77,10 @@ impl Reporter {
         });
     }
 
+    pub fn lack_of_room(&self) -> Option<String> {
+        self.room.trouble()
+    }
+
     pub fn set(&self, reports: Reports) {
         let reports = Arc::new(reports);
         self.notable.send_if_modified(|told| {

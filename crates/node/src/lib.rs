@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use lg_control::{Condition, Exit, Plane};
+use lg_control::{Condition, Exit, MayStore, Plane};
 use lg_log::Logs;
 use lg_mux::Net;
 use lg_rows::Storage;
@@ -51,6 +51,17 @@ impl Node {
             is_disk_full: logs_disk.is_disk_full(),
             has_stalled_reads: rows.upgrade().is_some_and(|rows| rows.has_stalled_reads()),
             writing_to: rows.upgrade().map(|rows| rows.writing_to()).unwrap_or_default(),
+        });
+        let (own, rows) = (host.clone(), Arc::downgrade(&storage));
+        net.serve(move |_, MayStore { boot, ranges }, responder| {
+            let rows = rows.upgrade().filter(|_| boot == own.boot);
+            own.spawn_blocking(move || {
+                responder.reply(
+                    &rows.map(|rows| {
+                        ranges.iter().map(|(table, range)| rows.may_store(*table, range)).collect()
+                    }),
+                )
+            });
         });
         let tablets =
             Tablets::start(host.clone(), net.clone(), control.clone(), logs, storage.clone(), config.tablet);

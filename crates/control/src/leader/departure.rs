@@ -7,18 +7,22 @@
 //!
 //! No tablet is asked twice, so it relies on two rules of owners: they adopt no load that has a shard on such a node,
 //! and they report every store that a successor could find in their log.
+//!
+//! A tablet that cannot read its log cannot say. The node itself is then asked whether it has a shard of those keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState};
-use tokio::time::sleep;
+use futures::future::join_all;
+use lg_mux::Lane;
+use lg_types::cluster::{ClusterMap, LossKind, NodeInfo, NodePlan, NodeState};
+use lg_types::{NodeId, TabletId};
+use tokio::time::{sleep, timeout};
 
-use super::census::Census;
+use super::census::{Census, INSPECT_TIMEOUT};
 use super::{Event, Leader};
-use crate::protocol::Recency;
+use crate::protocol::{MayStore, Recency};
 use crate::unsettled::Unsettled;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -65,7 +69,8 @@ impl Proof {
         }
     }
 
-    fn advance(&mut self, census: &Census) {
+    /// The node has no shard of the `unrelated` tablets.
+    fn advance(&mut self, census: &Census, unrelated: &BTreeSet<TabletId>) {
         let (id, map) = (self.node.id, &census.map);
         let writers = self.writers.get_or_insert_with(|| map.nodes.keys().copied().collect());
         if !writers.is_empty() {
@@ -81,7 +86,8 @@ impl Proof {
         }
         self.is_wanted = false;
         self.tablets.get_or_insert_with(|| Unsettled::everything(map)).narrow(map, |tablet| {
-            let depends = census.depends(tablet, id).or(map.was_closed_before(tablet, id).then_some(false));
+            let is_unrelated = map.was_closed_before(tablet, id) || unrelated.contains(&tablet.id);
+            let depends = census.depends(tablet, id).or(is_unrelated.then_some(false));
             self.is_wanted |= depends == Some(true);
             depends == Some(false)
         });
@@ -120,6 +126,23 @@ impl Departures {
 }
 
 impl Leader {
+    /// The tablets that cannot read their logs, and of whose keys `node` says that it has no shard.
+    async fn unrelated_to(&self, node: NodeId, census: &Census) -> BTreeSet<TabletId> {
+        let loss = |tablet| census.report(tablet)?.loss.as_ref().map(|loss| loss.kind);
+        let stuck =
+            Vec::from_iter(census.map.tablets().filter(|&tablet| loss(tablet) == Some(LossKind::Log)));
+        if stuck.is_empty() || !census.answers.contains_key(&node) || census.map.active < MayStore::SINCE {
+            return BTreeSet::new();
+        }
+        let ranges = stuck.iter().map(|tablet| (tablet.table, tablet.range.clone())).collect();
+        let answer =
+            self.net.call(node, Lane::Commit, &MayStore { boot: census.map.nodes[&node].boot, ranges });
+        let Ok(Ok(Some(stores))) = timeout(INSPECT_TIMEOUT + 4 * self.net.round_trip(), answer).await else {
+            return BTreeSet::new();
+        };
+        stuck.iter().zip(stores).filter_map(|(tablet, may_store)| (!may_store).then_some(tablet.id)).collect()
+    }
+
     pub(super) async fn see_nodes_off(self: &Arc<Self>) {
         loop {
             sleep(REVIEW_EVERY).await;
@@ -133,10 +156,16 @@ impl Leader {
             }
             if self.departures.lock().proofs.values().any(|proof| proof.finding() != Finding::Free) {
                 let (census, this) = (self.take_census(Recency::SinceAsked).await, self.clone());
+                let nodes = Vec::from_iter(self.departures.lock().proofs.keys().copied());
+                let unrelated =
+                    join_all(nodes.into_iter().map(|node| self.unrelated_to(node, &census))).await;
                 let advance = move || {
                     // The lock is for the core thread too, so the work is done on a copy.
                     let mut proofs = this.departures.lock().proofs.clone();
-                    proofs.values_mut().for_each(|proof| proof.advance(&census));
+                    proofs
+                        .values_mut()
+                        .zip(&unrelated)
+                        .for_each(|(proof, unrelated)| proof.advance(&census, unrelated));
                     this.departures.lock().proofs = proofs;
                 };
                 self.host.blocking(advance).await;
@@ -172,7 +201,7 @@ mod tests {
 
         let node = cluster.map().nodes[&NodeId(owner.0 % 8 + 1)].clone();
         let mut proof = Proof { node, writers: None, tablets: None, is_wanted: false };
-        proof.advance(&Census { map: cluster.map(), answers: BTreeMap::new() });
+        proof.advance(&Census { map: cluster.map(), answers: BTreeMap::new() }, &BTreeSet::new());
         assert_eq!(proof.writers, Some([owner].into()));
     }
 }

@@ -100,7 +100,7 @@ impl Reading {
             bytes_queued: lanes.map(|lane| lane.bytes_queued),
             links: node.net.links().await.len() as u64,
             log_bytes: node.store.held_bytes() as u64,
-            disk_trouble: node.store.trouble(),
+            disk_trouble: node.store.trouble().or_else(|| node.plane.lack_of_room()),
             disk_free_bytes,
             disk_total_bytes,
             bytes_to_compact: meters.bytes_to_compact.get(),
@@ -265,7 +265,7 @@ impl Collector for Scrape {
             ),
             (
                 "disk_trouble",
-                "1 while the disk is full, stalled or failed.",
+                "1 while the disk is too full for new rows, stalled or failed.",
                 reading.disk_trouble.is_some().into(),
             ),
             (
