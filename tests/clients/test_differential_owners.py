@@ -50,6 +50,11 @@ a serial column is no domain's, and its sequence is its table's
 CREATE DOMAIN serial AS int CHECK (VALUE > 5) ¦ CREATE TABLE t (id serial) ¦ INSERT INTO t DEFAULT VALUES ¦ TABLE t
 ALTER SEQUENCE t_id_seq OWNER TO ann ¦ ALTER TABLE t OWNER TO ann ¦ ALTER SEQUENCE t_id_seq OWNER TO ann
 
+a refresh needs no right to the schemas that it reads
+CREATE SCHEMA s ¦ CREATE TABLE s.t AS SELECT 1 AS n ¦ CREATE MATERIALIZED VIEW m AS TABLE s.t
+ALTER MATERIALIZED VIEW m OWNER TO ann ¦ REFRESH MATERIALIZED VIEW m ¦ GRANT SELECT ON s.t TO ann
+ann> REFRESH MATERIALIZED VIEW m ¦ ann> TABLE s.t ¦ ALTER TABLE s.t OWNER TO ann ¦ ann> CREATE TEMP VIEW v AS TABLE s.t
+
 a refresh runs as the owner
 GRANT CREATE ON SCHEMA public TO ann ¦ CREATE TABLE hidden () ¦ CREATE TABLE n AS SELECT 1 AS n ¦ GRANT ALL ON n TO ann
 ann> CREATE MATERIALIZED VIEW m AS SELECT current_user::text, has_table_privilege('public.hidden', 'SELECT'), 1 / n

@@ -8,7 +8,7 @@ from collections import Counter
 from conftest import new_cluster
 from generated.definitions.author import DIFFERENCES, Author
 from generated.definitions.site import Site
-from generated.definitions.survey import CATALOG, SPELLINGS, survey
+from generated.definitions.survey import CATALOG, ORPHANS, SPELLINGS, statements_from, survey
 from generated.search import Mismatch, Search, seeds
 from test_archive import ANY_TOKENS, Archive
 
@@ -75,7 +75,7 @@ def test_definitions_do_what_they_do_in_postgresql(own_cluster, postgres_url):
 
 def test_definitions_outlast_backups(own_cluster, postgres_url, tmp_path):
     def begin(seed):
-        site, (first, sequels[seed]) = Site(own_cluster.urls, seed), scripts(postgres_url, seed, 150, 25)
+        site, (first, sequels[seed]) = Site(own_cluster.urls, seed), scripts(postgres_url, seed, 150, 35)
         site.create()
         for step in first:
             site.answer(step)
@@ -84,7 +84,8 @@ def test_definitions_outlast_backups(own_cluster, postgres_url, tmp_path):
     def finish(cluster, seed):
         """What it holds, what further statements do, and what they leave."""
         site = Site(cluster.urls, seed)
-        answers = [(step, site.answer(step)) for step in survey(site, CATALOG + SPELLINGS) + sequels[seed]]
+        steps = survey(site, CATALOG + SPELLINGS) + statements_from(site, ORPHANS) + sequels[seed]
+        answers = [(step, site.answer(step)) for step in steps]
         site.leave()
         answers += [(step, site.answer(step)) for step in survey(site)]
         site.drop()

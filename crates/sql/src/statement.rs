@@ -456,6 +456,7 @@ impl Session {
             bound => bound?,
         };
         crate::resolve::check_names_in_literals(namespace.catalog, data)?;
+        self.check_schemas(&bound, namespace.catalog)?;
         self.check_privileges(&bound, namespace.catalog).map(|()| bound)
     }
 
@@ -469,7 +470,9 @@ impl Session {
         let system = Viewer::of(self);
         let mut bound = system.namespace().query(query)?;
         // A refresh's query is a stored one.
-        bound.type_schemas.retain(|_| self.acting_as.is_none());
+        if self.acting_as.is_none() {
+            self.check_schemas(&bound, system.namespace().catalog)?;
+        }
         // What an owner has revoked from itself counts when a view is read.
         bound.relations.retain(|relation| runs || !system.namespace().catalog.owns(&self.role, relation));
         self.check_privileges(&bound, system.namespace().catalog)?;
@@ -486,14 +489,13 @@ impl Session {
             .privileges
             .iter()
             .try_for_each(|(name, needed)| catalog.check_privilege(&self.role, name, *needed))?;
-        bound
-            .type_schemas
-            .iter()
-            .try_for_each(|&own| catalog.check_schema(&self.role, own, Privilege::Usage))?;
-        bound.relations.iter().try_for_each(|relation| {
-            catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
-            check_readable(catalog, &self.role, relation)
-        })
+        bound.relations.iter().try_for_each(|relation| check_readable(catalog, &self.role, relation))
+    }
+
+    fn check_schemas(&self, bound: &lg_query::Bound, catalog: &Catalog) -> Result<()> {
+        let mut named =
+            bound.type_schemas.iter().copied().chain(bound.relations.iter().map(|own| own.schema));
+        named.try_for_each(|schema| catalog.check_schema(&self.role, schema, Privilege::Usage))
     }
 
     /// The insert that `COPY FROM` amounts to, and the columns that its data must have.

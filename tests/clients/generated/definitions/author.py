@@ -2,8 +2,9 @@
 
 import random
 import re
+from contextlib import suppress
 
-from .forms import FORMS, WORDS
+from .forms import FORMS, OPENING, WORDS
 from .site import ADMIN, OWN_SCHEMAS, ROLES, Site, Step
 
 KINDS = {"table": "r", "source": "rvm", "view": "v", "stored": "m"}
@@ -115,9 +116,11 @@ class Author:
     def write(self, length):
         """A script whose sessions end with it."""
         self.steps, self.role = [], ADMIN
-        self.say(self.fill("GRANT CREATE ON SCHEMA public TO {grantee}; GRANT CREATE ON DATABASE db@ TO {grantee}"))
+        for form in OPENING:
+            with suppress(Lacking):
+                self.say(self.fill(form))
         while len(self.steps) < length:
-            self.role = self.pick([ADMIN, ADMIN, *ROLES])
+            self.role = self.pick([ADMIN] * 3 + ROLES)
             if self.random.random() < 0.04:
                 self.transaction()
                 continue

@@ -33,6 +33,16 @@ WORDS = {
     "|DOMAIN {domain}]",
 }
 
+# A superuser begins each script with these, so that the rest has something to work on.
+OPENING = [
+    "GRANT CREATE ON SCHEMA public TO {grantee}; GRANT CREATE ON DATABASE db@ TO {grantee}",
+    "CREATE TYPE {enum name} AS ENUM ('low', 'high')",
+    "CREATE DOMAIN {domain name} AS int",
+    "CREATE TABLE a (n1 {integer} PRIMARY KEY); INSERT INTO a SELECT generate_series(1, 6)",
+    *["CREATE TABLE {fresh} (n1 {integer}, n2 int REFERENCES a{action}, {other column})"] * 2,
+    *["INSERT INTO {table} {row}"] * 4,
+]
+
 FORMS = {
     'CREATE SCHEMA [s1|s2|"S 3"|{role}][| AUTHORIZATION {role}]': 3,
     "ALTER SCHEMA {schema} [RENAME TO [s1|s2|s4]|OWNER TO {role}]": 1,
@@ -65,7 +75,7 @@ FORMS = {
     "ALTER TABLE {table} [DROP CONSTRAINT {constraint}{cascade}|VALIDATE CONSTRAINT {constraint}]": 1.5,
     "CREATE [|UNIQUE ]INDEX [|{fresh} ]ON {table} ({key})[|| INCLUDE ({column})][|| WHERE {condition}]": 3,
     "[ALTER INDEX {index} RENAME TO {fresh}|REINDEX TABLE {table}|CREATE INDEX ON {stored} ({column})]": 1.5,
-    "ALTER TABLE {table} [DISABLE|DISABLE|ENABLE] TRIGGER ALL": 0.7,
+    "ALTER TABLE {table} [DISABLE|DISABLE|ENABLE] TRIGGER ALL": 1.5,
     "DROP {object}{cascade}": 3,
     "COMMENT ON [{object}|{object}|COLUMN {source}.{column}|CONSTRAINT {constraint} ON {table}|SCHEMA {schema}]"
     " IS [{label}|{label}|NULL]": 2,

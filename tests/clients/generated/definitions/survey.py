@@ -51,10 +51,19 @@ READS = (
     "WHERE relkind IN ('r', 'v', 'm') AND attname ~ '^[nte][0-9]' GROUP BY nspname, relname"
 )
 
+# No catalog shows whether a foreign key is disabled.
+ORPHANS = (
+    "SELECT 'INSERT INTO ' || conrelid::regclass::text || CASE attname WHEN 'n1' THEN ' (n1) VALUES (99)' "
+    "ELSE ' (n1, ' || attname || ') VALUES (98, 99)' END "
+    "FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1] WHERE contype = 'f'"
+)
+
+
+def statements_from(site, query):
+    found = site.answer(Step(ADMIN, query))
+    assert not found.state, found
+    return [Step(role, sql) for (sql,) in found.rows for role in [ADMIN, *ROLES]]
+
 
 def survey(site, queries=CATALOG):
-    reads = site.answer(Step(ADMIN, READS))
-    assert not reads.state, reads
-    return [Step(ADMIN, sql) for sql in queries] + [
-        Step(role, sql) for (sql,) in reads.rows for role in [ADMIN, *ROLES]
-    ]
+    return [Step(ADMIN, sql) for sql in queries] + statements_from(site, READS)
