@@ -58,8 +58,10 @@ impl Binder<'_> {
     /// As [`Column::assign`], for a value that the statement gives.
     pub(super) fn assign(&mut self, table: &Table, position: usize, value: Expr) -> Result<Expr> {
         let column = &table.columns[position];
-        if let (&Kind::Param(param), Type::Unknown, Some(domain)) = (&value.kind, &value.ty, column.domain) {
-            self.infer_domain(param, domain);
+        if let (&Kind::Param(param), Type::Unknown) = (&value.kind, &value.ty) {
+            column.domain.into_iter().for_each(|domain| self.infer_domain(param, domain));
+            // Of two columns that it is given to at once, neither has the first say.
+            self.param_domains.retain(|&(own, domain)| own != param || column.domain == Some(domain));
         }
         let may_have_spaces = !matches!(value.ty.element().unwrap_or(&value.ty), Type::Char(_));
         if refuses_spaces(table, position) && may_have_spaces && !self.varies(&value) {

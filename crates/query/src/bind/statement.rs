@@ -98,7 +98,18 @@ impl Binder<'_> {
                 (self.with(&own.with, statement).and_then(|_| self.insert(own))?, &own.returning)
             }
             ast::Data::Modify(own) => {
-                (self.with(&own.with, statement).and_then(|_| self.modify(own))?, &own.returning)
+                self.with(&own.with, statement)?;
+                let earlier = std::mem::take(&mut self.param_domains);
+                let relation = self.modify(own)?;
+                // In PostgreSQL `RETURNING` types a parameter before `SET` can.
+                let is_returned = |param: usize| {
+                    own.returning.iter().any(|output| {
+                    matches!(output, ast::Output::Expr { expr, .. } if ast::any_expr(expr, |part| *part == ast::Expr::Param(param + 1)))
+                })
+                };
+                self.param_domains.retain(|&(param, _)| !is_returned(param));
+                self.param_domains.extend(earlier);
+                (relation, &own.returning)
             }
             ast::Data::Merge(own) => {
                 // It may make an outer join.

@@ -16,8 +16,9 @@ pub fn order(mut plan: Plan, estimator: &mut Estimator) -> Plan {
         estimator.estimate(&mut plan);
         return sink_semi_join(plan, estimator);
     }
-    let (parts, conditions) = flatten(plan);
-    let parts = parts.into_iter().map(|part| order(part, estimator)).collect();
+    let (parts, mut conditions) = flatten(plan);
+    let mut parts = parts.into_iter().map(|part| order(part, estimator)).collect();
+    join_guards(&mut parts, &mut conditions, &[], estimator);
     join_all(parts, conditions, estimator)
 }
 
@@ -29,20 +30,32 @@ fn is_inner_join(plan: &Plan) -> bool {
     join.kind == JoinKind::Inner && !join.on.iter().any(expr::is_volatile) && !adds_scalar()
 }
 
-/// It tests its rows against a subquery's value, and the error of a `later` condition could show one that it hides.
-fn guards(join: &Plan, later: &[Expr]) -> bool {
-    join.inputs[1].has_one_row() && !join.op.exprs().is_empty() && may_show(later, &join.inputs[0].ids())
-}
-
-fn may_show(conditions: &[Expr], columns: &Ids) -> bool {
-    conditions.iter().any(|test| test.any(&mut |part| computes(part) && expr::reads(part, columns)))
+/// Joins a subquery's value at once to the one part that is tested against it, if another condition may fail on that
+/// part. Its error could show a row that the test hides. The `later` conditions are yet to come.
+fn join_guards(parts: &mut Vec<Plan>, conditions: &mut Vec<Expr>, later: &[Expr], estimator: &mut Estimator) {
+    for ids in Vec::from_iter(parts.iter().filter(|part| part.has_one_row()).map(Plan::ids)) {
+        let (tests, others): (Vec<_>, Vec<_>) =
+            conditions.iter().cloned().partition(|test| expr::reads(test, &ids));
+        let read = expr::ids(&tests);
+        let tested = Vec::from_iter((0..parts.len()).filter(|&at| !parts[at].ids().is_disjoint(&read)));
+        let [first, second] = tested[..] else { continue };
+        let own = &parts[first].ids() | &parts[second].ids();
+        if others
+            .iter()
+            .chain(later)
+            .any(|test| test.any(&mut |part| computes(part) && expr::reads(part, &own)))
+        {
+            let (right, left) = (parts.remove(second), parts.remove(first));
+            parts.insert(first, left.join(JoinKind::Inner, right, tests));
+            estimator.estimate(&mut parts[first]);
+            *conditions = others;
+        }
+    }
 }
 
 fn flatten(plan: Plan) -> (Vec<Plan>, Vec<Expr>) {
     let (mut parts, mut conditions) = (vec![plan], Vec::new());
-    while let Some(index) = parts.iter().position(|part| is_inner_join(part) && !guards(part, &conditions))
-        && parts.len() < MAX_JOINED
-    {
+    while let Some(index) = parts.iter().position(is_inner_join).filter(|_| parts.len() < MAX_JOINED) {
         let Plan { op, inputs, .. } = parts.remove(index);
         conditions.extend(op.exprs().into_iter().cloned());
         parts.splice(index..index, inputs);
@@ -86,14 +99,12 @@ fn join_all(parts: Vec<Plan>, conditions: Vec<Expr>, estimator: &Estimator) -> P
 /// A semi join with a small right side is a good filter, so it moves down to the table that it tests.
 fn sink_semi_join(mut plan: Plan, estimator: &mut Estimator) -> Plan {
     let Op::Join(join) = &plan.op else { return plan };
-    if join.kind != JoinKind::Semi
-        || !is_inner_join(&plan.inputs[0])
-        || join.on.iter().any(expr::is_volatile)
-        || may_show(&join.on, &plan.inputs[0].ids())
+    if join.kind != JoinKind::Semi || !is_inner_join(&plan.inputs[0]) || join.on.iter().any(expr::is_volatile)
     {
         return plan;
     }
-    let (mut parts, conditions) = flatten(plan.inputs[0].clone());
+    let (mut parts, mut conditions) = flatten(plan.inputs[0].clone());
+    join_guards(&mut parts, &mut conditions, &join.on, estimator);
     let tested: Ids = expr::ids(&join.on).difference(&plan.inputs[1].ids()).copied().collect();
     let rows = plan.inputs[1].rows;
     let Some(part) = parts.iter_mut().find(|part| tested.is_subset(&part.ids()) && rows < part.rows) else {
