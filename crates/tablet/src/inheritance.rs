@@ -27,6 +27,8 @@ pub struct Inheritance {
     pub batches: Vec<(TxnId, Token)>,
     /// As [`Entry::TableUnlocked`], if the last owner could tell.
     pub table_unlocked: Option<(Timestamp, bool)>,
+    /// Likewise [`Entry::LastKeyWrite`].
+    pub last_key_write: Option<Timestamp>,
     pub terms: Terms,
     pub snapshots: Snapshots,
     pub requests_per_second: f32,

@@ -25,6 +25,11 @@ impl RecentKeys {
         }
     }
 
+    /// Nothing has happened after this.
+    pub fn latest(&self) -> Timestamp {
+        self.newer.values().chain(self.older.values()).copied().fold(self.complete_after, Ord::max)
+    }
+
     pub fn last(&self, key: &Key) -> Option<Timestamp> {
         self.newer.get(key).or_else(|| self.older.get(key)).copied()
     }

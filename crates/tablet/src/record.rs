@@ -85,6 +85,8 @@ pub enum Entry<'a> {
     TableUnlocked(Timestamp, bool),
     /// Part of the manifest before it.
     Stamps(Arc<Stamps>),
+    /// It follows a handover. There were no [`KeyWrites`](crate::protocol::KeyWrites) after this.
+    LastKeyWrite(Timestamp),
 }
 
 impl Entry<'_> {
@@ -166,6 +168,7 @@ pub struct Replayed {
     pub loaders: Vec<TxnId>,
     pub batches: Vec<(TxnId, Token)>,
     pub table_unlocked: Option<(Timestamp, bool)>,
+    pub last_key_write: Option<Timestamp>,
     pub terms: Terms,
     pub kept: Kept,
     pub snapshots: Vec<Carried>,
@@ -220,6 +223,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                 Entry::Loaders(loaders) => state.loaders = std::mem::take(loaders),
                 Entry::Batches(batches) => state.batches = std::mem::take(batches),
                 Entry::TableUnlocked(at, is_seen) => state.table_unlocked = Some((*at, *is_seen)),
+                Entry::LastKeyWrite(at) => state.last_key_write = Some(*at),
                 Entry::Keep(at, term, manifest) => drop(state.kept.insert(*at, (*term, manifest.take()))),
                 Entry::Forget(at) => drop(state.kept.remove(at)),
                 _ => {}

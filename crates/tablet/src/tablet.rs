@@ -97,7 +97,7 @@ pub struct Tablet {
     /// The undecided or unsaved writers that may change a row's key.
     pub rekeying: Vec<Holder>,
     pub refills: Refills,
-    /// See [`KeyWrites`](crate::protocol::KeyWrites). They are not logged.
+    /// See [`KeyWrites`](crate::protocol::KeyWrites). A handover logs only the time of the last.
     pub key_writes: RecentKeys,
     /// See [`Locked::table_unlocked`](crate::protocol::Locked::table_unlocked).
     pub table_unlocked: Timestamp,
@@ -154,7 +154,7 @@ impl Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             refills: Refills::default(),
-            key_writes: RecentKeys::after(host.clock.now()),
+            key_writes: RecentKeys::after(from.last_key_write.unwrap_or_else(|| host.clock.now())),
             table_unlocked,
             has_seen_table_lock,
             table_lockers,
@@ -400,6 +400,7 @@ impl Tablet {
             self.log(Entry::Loaders(self.loading_txns()));
             self.log(Entry::Batches(self.batches.clone()));
             self.log(Entry::TableUnlocked(self.table_unlocked, self.has_seen_table_lock));
+            self.log(Entry::LastKeyWrite(self.key_writes.latest()));
         }
     }
 

@@ -44,13 +44,13 @@ class Contest:
 class Author:
     def __init__(self, seed):
         self.random, self.fresh = random.Random(seed), count(100)
-        self.hot = self.pick(*IDS)
+        self.hot, self.referred_to = self.pick(*IDS), self.pick("id", "code")
         kinds = [self.lock, self.lock, self.update, self.delete, self.insert, self.merge, self.copy, self.derive]
         # Each leaves some things out, so that the rest meet more often.
         self.kinds = [self.lock, self.update, *self.random.sample(kinds, 3), *[self.take_value] * self.pick(0, 0, 3)]
 
     def contest(self):
-        tables = TABLES.format(self.pick("id", "code"), self.pick(*ACTIONS), self.pick(*ACTIONS))
+        tables = TABLES.format(self.referred_to, self.pick(*ACTIONS), self.pick(*ACTIONS))
         lives, turns, client = {client: self.life() for client in "abc"}, [], "a"
         for _ in range(50):
             client = self.pick(client, *"abc")
@@ -106,7 +106,12 @@ class Author:
 
     def update(self):
         table, ids = self.rows()
-        code = self.pick("code + 10", "code") if table == "p" else self.pick(*IDS, "NULL")
+        # Only in PostgreSQL does a key share hold up a change of a unique key that nothing refers to.
+        code = (
+            self.pick("code" + " + 10" * (self.referred_to == "code"), "code")
+            if table == "p"
+            else self.pick(*IDS, "NULL")
+        )
         change, where = self.pick("n = n + 1", "n = n + 1", f"code = {code}"), self.pick("{rows}", "{rows}", "n < 3")
         return Turn(f"UPDATE {table} SET {change} WHERE {where}", table, ids)
 

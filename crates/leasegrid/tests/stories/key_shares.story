@@ -138,8 +138,18 @@ a> FETCH ALL FROM c
 6|0
 7|0
 
-# It keeps a unique key that nothing refers to.
+# It does not keep a unique key that nothing refers to.
 b> UPDATE items SET code = 10 WHERE id = 1
-WAITS
 a> COMMIT
-b resumes
+
+# A FOR UPDATE that rejects a row does not count, nor a MERGE that might have deleted it.
+a> UPDATE items SET n = 0
+a> BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM items WHERE id < 6 ORDER BY id FOR KEY SHARE; FETCH c
+1|0
+b> SELECT id FROM items WHERE id IN (2, 3) AND code = 3 FOR UPDATE; SELECT FROM items WHERE id = 2 AND n < 0 FOR UPDATE; UPDATE items SET n = 1 WHERE id IN (2, 3)
+3
+b> MERGE INTO items USING (VALUES (4), (5)) s (k) ON id = k WHEN MATCHED AND k = 5 THEN DELETE WHEN MATCHED THEN UPDATE SET n = 1
+a> FETCH ALL FROM c; COMMIT
+2|0
+3|1
+4|0

@@ -79,6 +79,12 @@ impl Point {
                 let whole = lookup.stored.table.columns.iter().enumerate();
                 let output: Vec<_> = match &pipeline.steps[usize::from(lock.is_some())..] {
                     _ if pipeline.exprs().into_iter().any(asks_session) => return None,
+                    // A row that it rejects must stay open to key shares.
+                    _ if lookup.filter.is_some()
+                        && lock.is_some_and(|own| own.mode == lg_types::Mode::Total) =>
+                    {
+                        return None;
+                    }
                     [] => whole.map(|(position, column)| Expr::column(position, column.ty.clone())).collect(),
                     [Step::Project(output)] => output.clone(),
                     _ => return None,

@@ -107,8 +107,23 @@ impl Executor<'_> {
         {
             return Err(super::modify::written_twice("MERGE"));
         }
+        let mut lock = merge.target.lock;
+        if lock.mode == Mode::Total {
+            let keys =
+                matched.iter().map(|row| (stored.layout.key_of(row), merge.step_for(row).set.is_none()));
+            let (keys, locking) = (Vec::from_iter(keys), self.locking(lock));
+            if Box::pin(self.lease_some_totally(stored.storage(), keys, locking)).await?.is_some() {
+                lock.mode = Mode::Exclusive;
+            }
+        }
+        let target = Target {
+            stored: stored.clone(),
+            lock,
+            start: merge.target.start,
+            watched: merge.target.watched.clone(),
+        };
         let matched = matched.into_iter().map(|row| (row, None)).collect();
-        let leased = self.lock_target(&merge.target, matched, execution, execution.began).await?;
+        let leased = self.lock_target(&target, matched, execution, execution.began).await?;
         if leased.len() < count || leased.iter().any(|(_, found)| found.is_some()) {
             return Err(row_has_changed());
         }
@@ -175,14 +190,21 @@ impl Executor<'_> {
         let leased = self.lease_keys(stored.storage(), keys.iter(), self.locking(*lock)).await?;
         self.session.venue.heavy_if_page(&leased).await;
         // `SKIP LOCKED` promises nothing of a row that someone else has held.
-        let keys_moved =
+        let mut keys_moved =
             lock.if_taken != IfTaken::Skip && self.session.txn.keys_changed_since(execution.began);
+        let keeps_rows = self.locking(*lock).mode.keeps_row();
+        if keys_moved && !keeps_rows {
+            // Every delete and change of key has kept key shares out.
+            let answers =
+                Box::pin(self.session.txn.key_writes(stored.table.id, keys.clone(), snapshot)).await?;
+            keys_moved = answers.values().any(|answer| *answer != Some(false));
+        }
         // A row that looks the same may be another, which has taken the key of one that moved.
         if keys_moved && self.session.txn.has_leased_newer(stored.table.id, execution.began) {
             return Err(row_may_have_moved());
         }
         let (mut kept, mut shared) = (Vec::with_capacity(rows.len()), Vec::new());
-        let keeps_rows = self.locking(*lock).mode.keeps_row();
+        let unique = if keeps_rows { Vec::new() } else { stored.unique_columns() };
         for ((mut row, mut found), key) in rows.into_iter().zip(keys) {
             if self.session.txn.has_hidden_write(stored.table.id, &key) {
                 continue;
@@ -194,7 +216,7 @@ impl Executor<'_> {
                 return Err(row_may_have_moved());
             }
             let Some(mut latest) = latest else { continue };
-            if keeps_rows {
+            if keeps_rows || unique.iter().any(|&at| row[start + at] != latest[at]) {
                 found = found.or_else(|| changed.then(|| row.clone()));
                 row[*start..][..latest.len()].swap_with_slice(&mut latest);
             } else if changed {

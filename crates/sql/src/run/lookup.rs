@@ -4,7 +4,7 @@ use std::vec;
 
 use lg_query::plan::{Reach, RowLock};
 use lg_txn::{Locked, Locking, Reading, Scan};
-use lg_types::{Key, KeyRange, Result, Span, SqlState, Timestamp};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, Timestamp};
 use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
@@ -138,8 +138,16 @@ impl Executor<'_> {
                 && ranges.len() == spans.len(),
             ..self.locking(lock)
         };
-        let Locked { mut rows, rest, .. } =
-            self.session.txn.lock(lookup.stored.storage(), spans, locking).await?;
+        let is_steady = |filter| !lg_query::plan::expr::is_volatile(filter);
+        let may_spare =
+            locking.mode == Mode::Total && ranges.is_empty() && lookup.filter.as_ref().is_some_and(is_steady);
+        let Locked { mut rows, rest, .. } = if may_spare
+            && let Some(rows) = Box::pin(self.lease_by_filter(lookup, &spans, locking, arguments)).await?
+        {
+            Locked { rows, ..Locked::default() }
+        } else {
+            self.session.txn.lock(lookup.stored.storage(), spans, locking).await?
+        };
         if lookup.access.reverse {
             rows.reverse();
         }

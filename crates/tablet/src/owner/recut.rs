@@ -142,6 +142,7 @@ impl Tablet {
             loaders: self.loading_txns(),
             batches: self.batches.clone(),
             table_unlocked: Some((self.table_unlocked, self.has_seen_table_lock)),
+            last_key_write: Some(self.key_writes.latest()),
             snapshots: self.snapshots.part(&range),
             // A batch's tokens may be on their way for as long as the split takes.
             first_floor: Some(self.floor),
@@ -167,6 +168,6 @@ impl Inheritance {
             rows.push(next.rows);
         }
         // One of those transactions may have locked the table.
-        Inheritance { rows: Rows::join(rows), table_unlocked: None, ..whole }
+        Inheritance { rows: Rows::join(rows), table_unlocked: None, last_key_write: None, ..whole }
     }
 }

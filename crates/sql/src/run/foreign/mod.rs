@@ -14,7 +14,7 @@ mod latest;
 mod link;
 mod parents;
 
-use lg_catalog::{Indexed, KeyAction, Oid, Table};
+use lg_catalog::{KeyAction, Oid, Table};
 use lg_txn::Locking;
 use lg_types::{HashMap, HashSet, Key, Mode, Result, SqlState};
 use lg_value::{Row, Value, key};
@@ -92,15 +92,6 @@ fn pick(row: &[Value], columns: &[usize]) -> Values {
 
 fn key_in(row: &[Value], columns: &[usize]) -> Key {
     key::encode(columns.iter().map(|&at| &row[at]))
-}
-
-/// Those that a key share keeps from changing: the columns of every key that a foreign key could refer to.
-fn key_columns(table: &Table) -> Vec<usize> {
-    let plain =
-        |key: &lg_catalog::IndexKey| if let Indexed::Column(at) = key.value { Some(at) } else { None };
-    let unique = table.indexes.iter().filter(|index| index.is_unique() && index.predicate.is_none());
-    let keys = unique.filter_map(|index| index.keys.iter().map(plain).collect::<Option<Vec<_>>>());
-    keys.flatten().chain(table.key.iter().copied()).collect()
 }
 
 impl Duty {
@@ -230,10 +221,12 @@ impl Executor<'_> {
         if foreign_keys.is_empty() {
             return;
         }
-        let (mut changed, key_columns) = (Vec::new(), key_columns(table));
+        let mut changed = Vec::new();
         for (position, edit) in edits.iter().enumerate() {
             let Some((key, old)) = &edit.old else { continue };
+            let mut is_changed = edit.replaces(&table.key);
             for foreign in foreign_keys.iter().filter(|foreign| edit.replaces(&foreign.parent_columns)) {
+                is_changed = true;
                 let old = pick(old, &foreign.parent_columns);
                 let (event, new) = match &edit.new {
                     Some(new) => (Event::ParentUpdated, pick(new, &foreign.parent_columns)),
@@ -243,7 +236,7 @@ impl Executor<'_> {
                     duties.add(foreign.oid, table, event, position, [old, new]);
                 }
             }
-            changed.extend(edit.replaces(&key_columns).then(|| key.clone()));
+            changed.extend(is_changed.then(|| key.clone()));
         }
         duties.changed.push((stored.storage(), changed));
     }
