@@ -47,6 +47,7 @@ A row is named by its key only while it exists, since only Leasegrid locks absen
 |---|---|---|
 | 0.4.0 | 13 of 60 | In eight, a `FOR KEY SHARE` cursor shows a later update. In five a turn waits where PostgreSQL's does not, as after `ROLLBACK TO` |
 | This version, while the test was written | 10 of 400 | `do_nothing_waits_for_locked_row`; two new bugs, `whole_range_holds_up_writes_of_no_rows` and `child_passes_lock_on_parents`; and five differences, which the manual has and `is_comparable` leaves out |
+| With those fixes | 0 of 400 new ones, with 18,301 turns and 707 waits | One met `move_fails_locking_cursor`, which is tolerated if a tablet has moved |
 
 ## Paths
 

@@ -199,17 +199,20 @@ b> SELECT lease_release()
 a resumes
 a> COMMIT
 
-# A change that a savepoint took back keeps its leases, so an insert behind it draws after its `setval`.
+# A change that a savepoint took back holds up no insert. One behind an earlier change draws after its `setval`.
 a> CREATE TABLE numbered (n serial, v int); INSERT INTO numbered (v) VALUES (1), (2)
 a> BEGIN; SAVEPOINT p; ALTER TABLE numbered ADD w int; CREATE TABLE gone (n int); ROLLBACK TO p
+b> INSERT INTO numbered (v) VALUES (0)
+AFFECTS 1
+a> ALTER TABLE numbered ADD w int; SAVEPOINT q; ALTER TABLE numbered ADD x int; ROLLBACK TO q
 b> INSERT INTO numbered (v) VALUES (3)
 WAITS
 a> SELECT setval('numbered_n_seq', (SELECT max(n) FROM numbered)); COMMIT
-2
+3
 b resumes
 AFFECTS 1
 b> INSERT INTO numbered (v) VALUES (4); SELECT count(DISTINCT n) FROM numbered
-4
+5
 
 # A transaction that read before an ACCESS EXCLUSIVE lock ended cannot write after it, in any table of that lock.
 a> CREATE TABLE prices (id int PRIMARY KEY, n int); CREATE TABLE totals (n int); INSERT INTO prices VALUES (1, 1)
