@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lg_client::Client;
 use lg_threads::busy;
-use lg_types::{Host, Result};
+use lg_types::{Host, Result, SqlState};
 use tikv_jemallocator::Jemalloc;
 
 static BYTES: AtomicU64 = AtomicU64::new(0);
@@ -176,10 +176,12 @@ fn sized(sql: &str, size: i64) -> String {
 impl Scales {
     /// A stalled machine or a moving tablet may fail any try.
     async fn patiently<T>(&mut self, attempt: impl AsyncFn(&mut Scales) -> Result<T>) -> T {
-        for _ in 0..20 {
+        let passing = [SqlState::SERIALIZATION_FAILURE, SqlState::OUTCOME_UNKNOWN, SqlState::SYSTEM_ERROR];
+        for _ in 0..5 {
             match attempt(self).await {
                 Ok(done) => return done,
-                Err(error) => eprintln!("{error}"),
+                Err(error) if passing.contains(&error.state) => eprintln!("{error}"),
+                Err(error) => panic!("{error}"),
             }
             self.client.run("ROLLBACK").await.unwrap();
         }
@@ -203,19 +205,20 @@ impl Scales {
         .await
     }
 
-    /// The least of many runs, since the node's own requests count too.
+    /// The median of many runs, since the node's own requests count too.
     async fn requests_of(&mut self, pipeline: &[&'static str], rows: usize) -> u64 {
         self.patiently(async |Scales { client, gateway, .. }| {
-            let mut least = u64::MAX;
-            for _ in 0..20 {
+            let mut counts = [0; 21];
+            for count in &mut counts {
                 client.run("BEGIN").await?;
                 let before = gateway.meters.owner_requests.get();
                 let statements = Vec::from_iter(pipeline.iter().map(|&sql| (sql, &[][..])));
                 assert_eq!(client.pipeline(statements).await?.rows.len(), rows, "{pipeline:?}");
-                least = least.min(gateway.meters.owner_requests.get() - before);
+                *count = gateway.meters.owner_requests.get() - before;
                 client.run("ROLLBACK").await?;
             }
-            Ok(least)
+            counts.sort_unstable();
+            Ok(counts[counts.len() / 2])
         })
         .await
     }

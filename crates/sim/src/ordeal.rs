@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lg_types::cluster::{Control, Wish};
-use lg_types::{NodeId, SqlState};
+use lg_types::{Error, NodeId, SqlState};
 
 use crate::faults::{between, set_stopped};
 use crate::history::Kind;
@@ -168,7 +168,7 @@ fn zone_loss(world: &mut World, workload: &Workload, spared: NodeId) -> Result<(
             }
         }
         let (repair, lasts) = (zones::fail(world, node), LASTS.mul_f64(world.rng.f64()));
-        strikes.push(NOW.get());
+        strikes.push(Strike { at: NOW.get(), nodes: world.zone_of(node).0 });
         pass(world, lasts);
         repair(world);
         pass(world, MENDS_IN);
@@ -211,13 +211,26 @@ where
     answer.and_then(|answer| answer.now_or_never()?.ok()).ok_or_else(|| format!("node {node} is not running"))
 }
 
+/// The failure of a zone.
+pub struct Strike {
+    at: Duration,
+    nodes: Vec<NodeId>,
+}
+
+impl Strike {
+    /// A query's scan is planned by an owner, which alone can send the rows that it has yet to flush.
+    fn explains(&self, error: &Error) -> bool {
+        self.nodes.iter().any(|node| error.message == format!("node {node} did not send its latest rows"))
+    }
+}
+
 /// Ends the workload. No client may have waited long after `settled`, or been failed by the cluster since.
-/// Each of the `strikes` on a zone may hold up writes for a while, and fail the scans that it catches.
+/// Each of the `strikes` may hold up requests for a while, and fail the queries that it catches.
 pub fn was_prompt(
     world: &mut World,
     workload: &Workload,
     settled: Duration,
-    strikes: &[Duration],
+    strikes: &[Strike],
 ) -> Result<(), String> {
     workload.end();
     pass(world, SETTLES_IN);
@@ -225,15 +238,16 @@ pub fn was_prompt(
         let (began, ended) = (op.invoked.time, op.ended.as_ref().map_or(Duration::MAX, |(at, _)| at.time));
         // A snapshot takes hundreds of round trips, one after another.
         let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { STALL };
-        let mut met = strikes.iter().filter(|at| ended >= **at && began < **at + WITHOUT_A_ZONE);
-        let is_scan = op.kind == Kind::Snapshot;
-        let is_struck =
-            met.any(|at| ended < *at + WITHOUT_A_ZONE + if is_scan { limit } else { Duration::ZERO });
-        let is_failure = |state| {
-            state == SqlState::OUTCOME_UNKNOWN || state == SqlState::SYSTEM_ERROR && !(is_struck && is_scan)
+        let grace = WITHOUT_A_ZONE + if op.kind == Kind::Snapshot { limit } else { Duration::ZERO };
+        let strike = strikes
+            .iter()
+            .find(|Strike { at, .. }| began < *at + WITHOUT_A_ZONE && (*at..*at + grace).contains(&ended));
+        let is_failure = |error: &Error| {
+            [SqlState::SYSTEM_ERROR, SqlState::OUTCOME_UNKNOWN].contains(&error.state)
+                && !strike.is_some_and(|strike| strike.explains(error))
         };
-        let has_failed = began >= settled && op.error().is_some_and(|error| is_failure(error.state));
-        if has_failed || !is_struck && ended > began.max(settled) + limit {
+        let has_failed = began >= settled && op.error().is_some_and(is_failure);
+        if has_failed || strike.is_none() && ended > began.max(settled) + limit {
             return Err(format!("op {}, begun at {began:.1?}, ended as {:?}", op.id, op.ended));
         }
     }

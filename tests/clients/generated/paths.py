@@ -184,7 +184,8 @@ class Comparison:
             theirs.run(
                 "SET statement_timeout = '20s'; ANALYZE " + scenario.objects.partition("TABLE")[2].partition(";")[0]
             )
-            ours = {name: open_server(random.sample(urls, 2), scenario.indexes) for name, urls in self.clusters.items()}
+            dice = random.Random(scenario.setup)
+            ours = {name: open_server(dice.sample(urls, 2), scenario.indexes) for name, urls in self.clusters.items()}
             for place, statement in enumerate(scenario.statements):
                 is_last = place == len(scenario.statements) - 1
                 paths = [case.path] if case.path and is_last else list(paths_of(statement))

@@ -32,8 +32,10 @@ async def main():
 
         # Opening a pipe that nobody writes to hangs, as a read of a stuck disk does.
         stuck = max(glob.glob(f"{c.dir(6)}/segments/*"), key=os.path.getsize)
-        os.rename(stuck, f"{c.root}/aside")
-        os.mkfifo(stuck)
+        os.link(stuck, f"{c.root}/aside")
+        os.mkfifo(f"{c.root}/pipe")
+        # In one step, or a pass might find the file missing.
+        os.replace(f"{c.root}/pipe", stuck)
         await asyncio.sleep(PERIOD)
         [problem] = overdue(c)
         assert "node 6" in problem and os.path.basename(stuck) in problem, problem

@@ -15,6 +15,8 @@ from pg import PgError
 
 ROWS = 3500000
 INSERT = "INSERT INTO t SELECT n, n * 7919 % 1000003, repeat(md5(n::text), 8) FROM generate_series({}::int8, {}, 2) n"
+# A lock under a limit reads through the index however many rows it finds. One that may wait takes a round for each.
+LISTED = "SELECT id FROM t WHERE customer < 20000 ORDER BY customer, id LIMIT 999999 FOR SHARE NOWAIT"
 
 
 async def update(c, node, waits):
@@ -62,8 +64,7 @@ async def main():
         got = [await beside_restarts(c, statement) for statement in statements]
         assert all(task.cancel() for task in updates), [task.exception() for task in updates if task.done()]
         await asyncio.sleep(1)
-        # A lock under a limit reads through the index however many rows it finds.
-        listed = await ask(c, 1, "SELECT id FROM t WHERE customer < 20000 ORDER BY customer, id LIMIT 999999 FOR SHARE")
+        listed = await ask(c, 1, LISTED)
         stored = await ask(c, 1, "SELECT id FROM t WHERE customer + 0 < 20000 ORDER BY customer + 0, id")
         if listed != stored:
             print("they differ:", str(listed)[:200], str(stored)[:200], len(listed), len(stored))

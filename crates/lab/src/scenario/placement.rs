@@ -29,10 +29,8 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     let loaders = (1..=TABLES)
         .map(|table| tokio::spawn(load(cluster.clone(), table, options.rows() / u64::from(TABLES))));
     try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
-    let mut job = job_options(options, cluster, 6 * options.seconds);
+    let mut job = job_options(options, cluster, QUIET.as_secs() as u32 + 6 * options.seconds);
     job.shipments = SHIPMENTS;
-    // The last node will be down.
-    job.url.pop();
     let job = match options.updates {
         Some(_) => Some(lg_bench::main_job::MainJob::prepare(&job).await?),
         None => None,
@@ -41,20 +39,22 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     report.figure("mb_a_node", [sizes.start, sizes.end]);
     shape(&options.layout.shape)?;
 
-    // Maintenance keeps the takeovers out of the rebuild's figures.
-    maintenance(cluster, "--for=1h")?;
-    block_in_place(|| upheaval::kill(cluster, cluster.nodes..=cluster.nodes))?;
-    sleep(QUIET).await;
-    let Some(job) = job else { return replace_node(options, cluster, report).await.map(drop) };
+    let Some(job) = job else {
+        kill_node(cluster).await?;
+        return replace_node(options, cluster, report).await.map(drop);
+    };
     let replacing = async {
         job.measuring().await;
+        let began = Instant::now();
+        kill_node(cluster).await?;
         let before = Instant::now()..Instant::now() + options.phase() - Duration::from_secs(1);
         sleep(options.phase()).await;
-        replace_node(options, cluster, report).await.map(|[rebuild, refill]| [before, rebuild, refill])
+        let [rebuild, refill] = replace_node(options, cluster, report).await?;
+        Ok((began, [before, rebuild, refill]))
     };
-    let (trial, phases) = beside(&job, options, replacing).await?;
+    let (trial, (began, phases)) = beside(&job, options, replacing).await?;
     describe(&trial, report);
-    let second = |at: Instant| (at - phases[0].start).as_secs() as usize;
+    let second = |at: Instant| (at - began).as_secs() as usize;
     for (name, phase) in ["before", "rebuild", "refill"].into_iter().zip(&phases) {
         let seconds =
             trial.updates_p99_ms_by_second.iter().take(second(phase.end) + 1).skip(second(phase.start));
@@ -64,6 +64,14 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
         );
     }
     check(&job, trial, report).await
+}
+
+/// Maintenance keeps the takeovers out of the rebuild's figures.
+async fn kill_node(cluster: &Cluster) -> Result<()> {
+    maintenance(cluster, "--for=1h")?;
+    block_in_place(|| upheaval::kill(cluster, cluster.nodes..=cluster.nodes))?;
+    sleep(QUIET).await;
+    Ok(())
 }
 
 /// Returns when the rebuild ran, and when the refill.
