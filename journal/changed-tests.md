@@ -35,3 +35,28 @@ Every test that existed at `f1bf0cf4` and had changed by `e0176b37`, read by som
 | `json_record_keeps_null_item.py`, `whole_row_takes_column_aliases.py`, `whole_range_ignores_declined_acquire.py`, `replaced_store_lets_deposed_owner_answer.py`, `cluster/console.rs` | More assertions | Wider cover | Stricter |
 | Scripts moved unchanged from `open/` | No longer expected to fail | Bugs fixed | Stricter. Each of the ten in `long/` has a quicker test beside it |
 | All others | Only new cases and shared code | New fixes | As strict |
+
+## Later changes
+
+Every test that existed at `67624b84` and had changed by `4ebf49b3`, read by someone who wrote none of the changes. They were not run for this review.
+That reviewer's own changes are in [loosened-tests](loosened-tests.md).
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `fixed/four_old_disks_and_two_dead_hide_write.py` | Waits 10 s for an answer, not 20, and asks again once all nodes are back | Was weaker, since no answer passes. **Mended:** it waits 20 s. It does not demand that the row ever comes back |
+| `fixed/shared_key_outlives_removal.py` | Joins from an outside address, and removes no node | **Not as strict.** It rightly shows that a shared key no longer serves between machines. The former steps, on loopback, are still allowed |
+| `fixed/remove_waits_without_a_word.py`, `owner/removal.rs` | Removal must end beside an old snapshot, whose reader keeps its rows after the node is killed. The owner's refusal of a load is tested with a bare prepare | Rightly replaced: the wait was the bug. But `stores_of_snapshots` is still reported for broken snapshots, and neither test asserts it any more |
+| `control/src/pace.rs` | One late thread is excused for 7 s, and no longer for ever | Rightly replaced: it asserted the bug. Both sides are tested |
+| `fixed/accept_loss_names_missed_grants.py`, `cluster/secrets.rs` | A revoked right must stay revoked, and the old password's session must end | Rightly replaced: they asserted the bugs. Another right and another session must survive |
+| `key_shares.story` | Three answers | Right. We asked PostgreSQL 18, which gives all three |
+| `fixed/tokens_fall_on_failback.py`, `fixed/archive_trusts_bound_that_has_ended.py` | Restore with a flag | As strict. The plain restore comes first and must object, and tokens must then rise |
+| `long/restore_waits_for_frozen_node.py` | Freezes the node before the last commit, and after it | As strict before it. After it the table is in use, and must stay |
+| `rows/space.rs` | Advances the horizon, as an owner does | As strict, with the same bound |
+| `rows/model.rs`, the simulator's workload, generated definitions | Two thirds of the seeds use version 5. New operations and openings | The same checks or more, but each seed now runs other steps |
+| Generated stories | Two excuses are gone, and more races are judged | Stricter, but for a `DO NOTHING` on a locked row beside waiters, explicit leases or a write since its snapshot, which is now left open |
+| `fixed/console_ticket_outlives_logout.py` | Also a copy, another node and a restart. Its control is gone | Stricter. Another login must survive |
+| `full_thin_device_ends_node.py` | Fills the pool by writing | As strict |
+| `owner/inheritance.rs`, `cluster/console.rs`, `own_certificates_fail.py`, `setval_passes_lost_advisory_lock.py`, `backup_saves_unfinished_restore.py`, `dump_of_table_that_requires_leases_does_not_restore.py`, `kubernetes_manifest_runs.py` | More cases and assertions | Stricter |
+| `table_locks.story` | An insert no longer waits for an `ALTER` that a savepoint took back | Rightly replaced: it asserted the bug. The draw after `setval` is still tested, behind a change that stands |
+| `key_shares.story`, `generated/rivals.py` | A key share no longer holds up a change of a unique key that nothing refers to, and the comparison no longer draws that change | **Not as strict** as when they were written, after `67624b84`. They now accept a difference from PostgreSQL |
+| All others | Moved unchanged from `open/`, new cases, or new signatures | As strict |

@@ -6,4 +6,4 @@
 - **Fix:** spills have threads of their own. Once the disk has finished nothing for 5 s, each query that spills there runs again without that node.
 - **Cost:** two hand-offs between threads for each write of up to 2 MiB, and for each read. Not measured.
 - **Later:** [sorts and gateways](sort_waits_for_hung_disk.md).
-- **Test:** `tests/faults/long/spill_waits_for_hung_disk.py`.
+- **Test:** `tests/faults/fixed/spill_goes_round_hung_disk.py`, and `tests/faults/long/spill_waits_for_hung_disk.py`.

@@ -33,7 +33,7 @@ async def main(c):
         os.rename(f"{c.dir(i)}.old", c.dir(i))
     for i in late + old:
         c.start(i)
-    got = await ask(c, old[0], "SELECT n FROM t WHERE id = 1", 10)
+    got = await ask(c, old[0], "SELECT n FROM t WHERE id = 1", 20)
     print("status:", c.status(old[0])["problems"])
     for i in set(c.members) - {*living}:
         c.start(i)
