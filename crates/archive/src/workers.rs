@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lg_rows::load::{Errand, Meter};
+use lg_rows::load::{Errand, Meter, OUTSIDE_TASKS_A_NODE};
 use lg_rows::{Crew, Phase, Storage};
 use lg_txn::Gateway;
 use lg_types::cluster::{Control, NodeState};
@@ -19,17 +19,15 @@ use tokio::time::sleep;
 
 use crate::{Archive, Location, changes, copy_in, copy_out};
 
-/// One fewer than a node runs, so that loads always have one.
-const TASKS_A_NODE: usize = 2;
 /// How long a node keeps its connections to an archive, and the keys to it.
 const KEPT_OPEN: Duration = Duration::from_secs(30);
 
 pub fn serve(storage: &Arc<Storage>, gateway: Arc<Gateway>) {
-    storage.serve::<copy_out::PutFile>();
-    storage.serve::<copy_out::PutUnflushed>();
-    storage.serve::<copy_in::GetSegment>();
-    storage.serve::<changes::SortChanges>();
-    storage.serve_with(move |task: changes::PutChanges, storage| task.run(storage, gateway.clone()));
+    storage.serve_outside::<copy_out::PutFile>();
+    storage.serve_outside::<copy_out::PutUnflushed>();
+    storage.serve_outside::<copy_in::GetSegment>();
+    storage.serve_outside::<changes::SortChanges>();
+    storage.serve_outside_with(move |task: changes::PutChanges, storage| task.run(storage, gateway.clone()));
 }
 
 /// As the node that leads a backup or restore sees it.
@@ -107,7 +105,7 @@ impl Workers {
     }
 
     pub fn count(&self) -> usize {
-        TASKS_A_NODE * self.cluster.control.map().nodes.len().max(1)
+        OUTSIDE_TASKS_A_NODE * self.cluster.control.map().nodes.len().max(1)
     }
 
     fn choose(&self, preferred: Option<NodeId>) -> NodeId {
@@ -137,7 +135,7 @@ impl Workers {
         task: impl Errand<Output = (T, u64)>,
     ) -> Result<(T, u64)> {
         let (node, idle) =
-            (self.choose(preferred), || Arc::new((Semaphore::new(TASKS_A_NODE), Pacer::default())));
+            (self.choose(preferred), || Arc::new((Semaphore::new(OUTSIDE_TASKS_A_NODE), Pacer::default())));
         let pace = self.paces.lock().entry(node).or_insert_with(idle).clone();
         let (_turn, pacer) = (pace.0.acquire().await, &pace.1);
         sleep(pacer.book(Duration::ZERO)).await;

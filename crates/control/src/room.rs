@@ -35,8 +35,8 @@ impl Room {
     /// Only a write sees a quota. Any other failure is left to the journals.
     pub async fn probe_forever(self: Arc<Self>, me: NodeId, disk: Arc<dyn Disk>, feed: Arc<Feed>) {
         loop {
-            sleep(PROBE_EVERY).await;
             self.is_nearly_full.store(disk.is_nearly_full().await.unwrap_or_default(), Relaxed);
+            sleep(PROBE_EVERY).await;
             let mut written = Ok(());
             // One that lost its vote for it goes on, or it would seem to have room again.
             if self.is_full() || feed.map().voters.contains(&me) {

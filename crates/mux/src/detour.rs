@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::TURN_BYTES;
 use crate::net::WeakNet;
-use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Dialler, Socket};
+use crate::wire::{
+    CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Packets, Socket, UNACKNOWLEDGED_TIMEOUT,
+};
 use crate::{Call, Lane, LinkStats, Net, Open, Receiver, Sender};
 
 /// A dial looks for a relay once two of its attempts have had no answer.
@@ -70,6 +72,8 @@ struct State {
     /// When each node's direct connection last timed out.
     timeouts: HashMap<NodeId, Instant>,
     shunned_until: HashMap<NodeId, Instant>,
+    /// The nodes whose ways may drop large packets, and until when that is assumed.
+    narrow_until: HashMap<NodeId, Instant>,
     surveyed: Option<Instant>,
     rng: fastrand::Rng,
 }
@@ -82,12 +86,13 @@ impl Detours {
         dialler: Dialler,
         accept: impl Fn(Socket) + Send + 'static,
     ) -> Arc<Detours> {
-        let (addresses, tests, timeouts, shunned_until, surveyed) = Default::default();
+        let (addresses, tests, timeouts, shunned_until, narrow_until, surveyed) = Default::default();
         let state = Mutex::new(State {
             addresses,
             tests,
             timeouts,
             shunned_until,
+            narrow_until,
             surveyed,
             rng: fastrand::Rng::with_seed(seed),
         });
@@ -119,6 +124,21 @@ impl Detours {
         }
     }
 
+    /// The peer's machine has not acknowledged something.
+    pub fn suspect_narrow(&self, peer: NodeId) {
+        self.state.lock().narrow_until.insert(peer, Instant::now() + SHUN_FOR);
+    }
+
+    fn forget_narrow(&self, peer: NodeId) {
+        self.state.lock().narrow_until.remove(&peer);
+    }
+
+    fn packets(&self, peer: NodeId) -> Packets {
+        let is_narrow =
+            self.state.lock().narrow_until.get(&peer).is_some_and(|until| Instant::now() < *until);
+        if is_narrow { Packets::Small } else { Packets::Full }
+    }
+
     fn is_shunned(&self, peer: NodeId) -> bool {
         self.state.lock().shunned_until.get(&peer).is_some_and(|until| Instant::now() < *until)
     }
@@ -130,9 +150,13 @@ impl Detours {
         {
             return Ok(socket);
         }
-        let address = self.address(peer);
-        let mut direct = (self.dialler)(peer, address.clone());
+        let (address, packets) = (self.address(peer), self.packets(peer));
+        let mut direct = (self.dialler)(peer, address.clone(), packets);
         let early = timeout(LOOK_AFTER, &mut direct).await;
+        // Then small packets fare no better.
+        if !matches!(early, Ok(Ok(_))) {
+            self.forget_narrow(peer);
+        }
         let is_final =
             |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused || address.is_none();
         let answered = match early {
@@ -140,16 +164,31 @@ impl Detours {
             Err(_) if address.is_none() => direct.await,
             Err(_) => tokio::select! {
                 biased;
-                answered = direct => return answered?.await,
+                answered = direct => return self.secure(peer, packets, answered?).await,
                 Some(socket) = self.find(peer) => return Ok(socket),
             },
         };
         match answered {
-            Ok(connecting) => connecting.await,
+            Ok(connecting) => self.secure(peer, packets, connecting).await,
             Err(error) if is_final(&error) => Err(error),
             // As when there is no route to it.
             Err(error) => timeout(CONNECT_TIMEOUT, self.find(peer)).await.ok().flatten().ok_or(error),
         }
+    }
+
+    /// A handshake has large packets too.
+    async fn secure(&self, peer: NodeId, packets: Packets, mut connecting: Connecting) -> io::Result<Socket> {
+        if packets == Packets::Small {
+            let socket = connecting.await?;
+            tracing::warn!(
+                "the way to node {peer} may drop large packets, so the connection uses small ones"
+            );
+            return Ok(socket);
+        } else if let Ok(socket) = timeout(UNACKNOWLEDGED_TIMEOUT, &mut connecting).await {
+            return socket;
+        }
+        self.suspect_narrow(peer);
+        connecting.await.inspect(|_| self.forget_narrow(peer))
     }
 
     async fn links(&self) -> Vec<LinkStats> {
@@ -224,8 +263,10 @@ impl Detours {
     /// Whether the node's machine answers a direct dial.
     async fn test(&self, node: NodeId) -> bool {
         let address = self.address(node);
-        let dial =
-            || timeout(TEST_TIMEOUT, (self.dialler)(node, address)).map(|end| matches!(end, Ok(Ok(_))));
+        let dial = || {
+            timeout(TEST_TIMEOUT, (self.dialler)(node, address, Packets::Full))
+                .map(|end| matches!(end, Ok(Ok(_))))
+        };
         let test = {
             let tests = &mut self.state.lock().tests;
             let test =

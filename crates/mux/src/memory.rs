@@ -235,7 +235,7 @@ struct Port {
 impl Wire for Port {
     fn dialler(&self) -> Dialler {
         let (network, node) = (self.network.clone(), self.node);
-        Box::new(move |peer, _| {
+        Box::new(move |peer, _, _| {
             let connect = network.clone().connect(node, peer);
             Box::pin(async {
                 let socket = timeout(CONNECT_TIMEOUT, connect).await??;

@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::reader::BurstReader;
 use crate::tls::Proof;
-use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Wire};
+use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Packets, Socket, Wire};
 use crate::writer::RecordWriter;
 use crate::{Credentials, NODE_NAME, Names, Net, node};
 
@@ -33,6 +33,8 @@ use crate::{Credentials, NODE_NAME, Names, Net, node};
 const MAX_HANDSHAKES: usize = 512;
 /// A dial waits this long for the name server, if it has an older answer.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
+/// With its headers, it fits the 1,280 bytes that IPv6 demands of every link.
+const SMALL_SEGMENT_BYTES: u32 = 1200;
 
 impl Net {
     /// Starts a node's transport on the current runtime.
@@ -77,11 +79,15 @@ impl Wire for Tcp {
     fn dialler(&self) -> Dialler {
         let (credentials, quick) = (self.credentials.clone(), self.quick_retransmits);
         let names = self.names.clone();
-        Box::new(move |_, address| {
+        Box::new(move |_, address, packets| {
             let (credentials, names) = (credentials.lock().clone(), names.clone());
             Box::pin(async move {
                 let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&names, &address)).await??, quick, credentials))
+                Ok(secure(
+                    timeout(CONNECT_TIMEOUT, connect(&names, &address, packets)).await??,
+                    quick,
+                    credentials,
+                ))
             })
         })
     }
@@ -157,10 +163,10 @@ fn aside<T: Send + 'static>(handshake: impl Future<Output = T> + Send + 'static)
 }
 
 /// The first of several staggered attempts to be answered.
-async fn connect(names: &Arc<Names>, name: &str) -> io::Result<TcpStream> {
+async fn connect(names: &Arc<Names>, name: &str, packets: Packets) -> io::Result<TcpStream> {
     let addresses = names.resolve(name, LOOKUP_PATIENCE).await?;
     // All at once, since any of them may drop packets.
-    let attempt = || select_ok(addresses.iter().map(|address| Box::pin(connect_to(*address))));
+    let attempt = || select_ok(addresses.iter().map(|address| Box::pin(connect_to(*address, packets))));
     let mut attempts = FuturesUnordered::from_iter([attempt()]);
     let mut retry = interval(CONNECT_RETRY);
     retry.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -174,9 +180,13 @@ async fn connect(names: &Arc<Names>, name: &str) -> io::Result<TcpStream> {
     }
 }
 
-async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+async fn connect_to(address: SocketAddr, packets: Packets) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     use_reno(SockRef::from(&socket));
+    if packets == Packets::Small {
+        // The dial announces it, so it binds the peer too.
+        SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
+    }
     socket.connect(address).await
 }
 

@@ -39,9 +39,17 @@ pub(crate) struct Socket {
 
 pub(crate) type Connecting = BoxFuture<'static, io::Result<Socket>>;
 
+/// The size of a connection's packets, in both directions.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Packets {
+    Full,
+    /// For a way that silently drops large ones.
+    Small,
+}
+
 /// Dials a node at its address, if that is known. The future is ready once the node's machine has answered.
 pub(crate) type Dialler =
-    Box<dyn Fn(NodeId, Option<String>) -> BoxFuture<'static, io::Result<Connecting>> + Send + Sync>;
+    Box<dyn Fn(NodeId, Option<String>, Packets) -> BoxFuture<'static, io::Result<Connecting>> + Send + Sync>;
 
 pub(crate) trait Wire: Send + 'static {
     fn dialler(&self) -> Dialler;

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-pub use self::crew::{Crew, Errand, Task, persist};
+pub use self::crew::{Crew, Errand, OUTSIDE_TASKS_A_NODE, Task, persist};
 pub use self::culprit::RowNumber;
 pub use self::files::{Layers, Unflushed};
 pub use self::loaded::Loaded;
@@ -54,12 +54,18 @@ impl LoadId {
 pub(crate) struct Loads {
     net: Net,
     turns: Arc<Semaphore>,
+    outside_turns: Semaphore,
     running: Mutex<Vec<Weak<Meter>>>,
 }
 
 impl Loads {
     pub fn new(net: Net) -> Loads {
-        Loads { net, turns: Arc::new(Semaphore::new(crew::TASKS_A_NODE)), running: Mutex::default() }
+        Loads {
+            net,
+            outside_turns: Semaphore::new(crew::OUTSIDE_TASKS_A_NODE),
+            turns: Arc::new(Semaphore::new(crew::TASKS_A_NODE)),
+            running: Mutex::default(),
+        }
     }
 }
 

@@ -269,6 +269,10 @@ impl Node {
     pub(super) fn disconnect(&mut self, id: NodeId, error: io::Error) {
         use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, TimedOut, UnexpectedEof};
         let Some(mut peer) = self.peers.remove(&id) else { return };
+        // Only the kernel's timeout tells of lost packets. Ours tells of a process that does not run.
+        if error.kind() == TimedOut && error.raw_os_error().is_some() {
+            self.detours.suspect_narrow(id);
+        }
         if matches!(peer.link.state.closing, Closing::Offered | Closing::Agreed) {
             // Whatever was queued since the offer goes on a new connection.
             if peer.link.is_idle() {

@@ -17,6 +17,8 @@ use crate::Storage;
 
 /// One fewer than the upkeep threads, so that flushes always have one.
 pub(crate) const TASKS_A_NODE: usize = 3;
+/// Those of them that may wait for storage outside the cluster. It can hang, and loads must still have a turn.
+pub const OUTSIDE_TASKS_A_NODE: usize = TASKS_A_NODE - 1;
 
 /// Together, time for a node to restart, or for control to give its tablets to others.
 const MAX_TRIES: u32 = 16;
@@ -30,7 +32,7 @@ pub trait Task: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn run(self, storage: &Arc<Storage>) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
-/// A task as its sender sees it. One that needs more than storage is run by what [`Storage::serve_with`] was given.
+/// A task as its sender sees it. One that needs more than storage is run by what [`Storage::serve_outside_with`] was given.
 pub trait Errand: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     type Output: Serialize + DeserializeOwned + Send + 'static;
@@ -52,11 +54,24 @@ impl<T: Errand> Call for Assign<T> {
 impl Storage {
     /// Has this node take such tasks from any other.
     pub fn serve<T: Task>(self: &Arc<Self>) {
-        self.serve_with(|task: T, storage| async move { task.run(&storage).await });
+        self.take_errands(false, |task: T, storage| async move { task.run(&storage).await });
     }
 
-    pub fn serve_with<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
+    /// The same for tasks that use storage outside the cluster.
+    pub fn serve_outside<T: Task>(self: &Arc<Self>) {
+        self.serve_outside_with(|task: T, storage| async move { task.run(&storage).await });
+    }
+
+    pub fn serve_outside_with<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
         self: &Arc<Self>,
+        run: impl Fn(T, Arc<Storage>) -> F + Send + Sync + 'static,
+    ) {
+        self.take_errands(true, run);
+    }
+
+    fn take_errands<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
+        self: &Arc<Self>,
+        are_outside: bool,
         run: impl Fn(T, Arc<Storage>) -> F + Send + Sync + 'static,
     ) {
         let storage = Arc::downgrade(self);
@@ -64,6 +79,8 @@ impl Storage {
             let Some(storage) = storage.upgrade() else { return };
             let work = run(task, storage.clone());
             storage.host.clone().spawn_upkeep(async move {
+                let _outside =
+                    if are_outside { Some(storage.loads.outside_turns.acquire().await) } else { None };
                 let _turn = storage.loads.turns.acquire().await;
                 if responder.is_connected() {
                     responder.reply(&work.await);

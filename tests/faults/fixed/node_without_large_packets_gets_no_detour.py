@@ -1,5 +1,5 @@
-"""Every link of one node drops packets of over 1,500 bytes. A 5 kB write through it hangs, and `status` is often
-healthy. The control drops none."""
+"""Every link of one node drops packets of over 1,500 bytes. No relay helps, yet a 5 kB write through it must be
+saved. The control drops none."""
 
 import asyncio
 import os
