@@ -20,3 +20,15 @@
   In a second run, jemalloc's profiles showed the live heap rise from 300 to 486 MiB in 12 minutes, and stay at 460 to 475 up to minute 17. The caches of plans were full after four minutes.
   What rose after that was logs, memtables and stores' fences, all of which a flush trims. Indexes and leases have short entries even where rows are long, so their tablets are slow to flush.
 - **Fix:** none, as no leak was found. A leak of under about 200 bytes an operation would not show in these runs, and the first run was not repeated at its size.
+
+## Caches kept deleted files
+
+- **Showed** in 30 minutes of the main job's statements on 100,000 shipments, with no net inserts. Memory followed the logs up and down, from about 520 to between 700 and 810 MiB, while the logs
+  went from about 40 to between 70 and 110 MiB. So a second run rested for 20 s in every 120, which lets tablets flush, and profiled the heap then. Over 620,000 commits the live heap went from 103 to 128 MiB.
+  Only two things rose steadily: files' indexes, from 3.0 to 19.4 MiB, and their filters, from 1.5 to 3.7.
+- **Cause.** The caches of scans' indexes, bounds and keys, and that of filters, never dropped a deleted file's entry. Each flush and compaction added more, up to 480 MiB a node, however small the tables.
+- **Fix.** The scans' caches drop what has not been used for a minute or two, whenever they grow (`segment/src/cache/fading.rs`). A tablet drops a filter with its file, or when it leaves the node.
+- **Result.** In the same run, indexes stayed at 2.9 MiB from minute 6 to 12, by when they had reached 9.1 before, and filters stayed under 1. That was 186,000 commits, against 208,000. It was not run for the full 30 minutes.
+- **Cost.** A scan that comes minutes after the last may read its files' indexes again, and a tablet that returns to a node its filters.
+- **What remains.** How much of the first soak's rise this explains is not known, since its table also tripled.
+- **Test.** `replaced_files_do_not_pile_up_and_a_used_one_stays`. The filters' part was shown only by that run.

@@ -266,8 +266,16 @@ impl Rows {
             let kept: BTreeSet<_> = next.manifest.segments().map(|segment| segment.id).collect();
             let replaced = Vec::from_iter(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
             let gone = replaced.iter().filter(|segment| !kept.contains(&segment.id));
-            gone.for_each(|segment| self.storage.segments.forget(segment, &self.range));
+            gone.for_each(|segment| self.forget(segment));
             self.storage.segments.release_stores(replaced);
+        }
+    }
+
+    /// Evicts this tablet's files of a segment from the node's caches.
+    fn forget(&self, segment: &Segment) {
+        self.storage.segments.forget(segment, &self.range);
+        for file in (0..segment.files.len()).filter(|&file| segment.files[file].overlaps(&self.range)) {
+            self.storage.filters.remove(&segment.fingerprint(file));
         }
     }
 
@@ -429,7 +437,7 @@ impl Drop for Rows {
         }
         if map.tablets_in(self.table, &self.range).all(|tablet| tablet.owner.node != node) {
             let segments = self.current().manifest.segments();
-            segments.for_each(|segment| self.storage.segments.forget(segment, &self.range));
+            segments.for_each(|segment| self.forget(segment));
         }
         let grace =
             self.last_scan.map_or(Duration::ZERO, |planned| SCAN_GRACE.saturating_sub(planned.elapsed()));

@@ -1,10 +1,14 @@
 //! Caches that are bounded by memory, and that evict alike on every run.
 
+mod fading;
+
 use std::hash::Hash;
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
+
+pub use self::fading::FadingCache;
 
 pub type Cache<K, V> = quick_cache::sync::Cache<K, V, ByMemory, FixedState>;
 

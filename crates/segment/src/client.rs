@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::cache::FadingCache;
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Identify, Lookup, Probe, Released};
@@ -41,9 +42,9 @@ pub struct Segments {
     pub(crate) transfers: Transfers,
     pub(crate) placer: ArcSwapOption<Placer>,
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
-    pub(crate) scan_indexes: Cache<Fingerprint, Arc<Index>>,
-    pub(crate) scan_bounds: Cache<Fingerprint, Arc<Bounds>>,
-    pub(crate) scan_keys: Cache<(Fingerprint, KeyRange), Keys>,
+    pub(crate) scan_indexes: FadingCache<Fingerprint, Arc<Index>>,
+    pub(crate) scan_bounds: FadingCache<Fingerprint, Arc<Bounds>>,
+    pub(crate) scan_keys: FadingCache<(Fingerprint, KeyRange), Keys>,
     pub(crate) mirrors: Cache<Fingerprint, Arc<Mirror>>,
     /// The files that are on their way into `mirrors`, and whether each is still wanted there.
     pub(crate) copying: parking_lot::Mutex<BTreeMap<Fingerprint, bool>>,
@@ -85,10 +86,10 @@ impl Segments {
             futures::future::join3(upkeep.scrub_forever(&scrubber), suspects, sweep).await;
         });
         let (scan_indexes, hedges) =
-            (crate::cache(config.index_cache_bytes, 4), Arc::new(Semaphore::new(MAX_HEDGES)));
+            (FadingCache::new(config.index_cache_bytes), Arc::new(Semaphore::new(MAX_HEDGES)));
         let segments = Arc::new(Segments {
-            scan_bounds: crate::cache(config.index_cache_bytes / 4, 4),
-            scan_keys: crate::cache(config.index_cache_bytes / 2, 4),
+            scan_bounds: FadingCache::new(config.index_cache_bytes / 4),
+            scan_keys: FadingCache::new(config.index_cache_bytes / 2),
             mirrors: crate::cache(config.block_cache_bytes, 1),
             host,
             net,

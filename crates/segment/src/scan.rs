@@ -11,11 +11,12 @@ use lg_threads::prefetch::Lines;
 use lg_types::{KeyRange, Result};
 use lg_value::Layout;
 
+use crate::cache::FadingCache;
 use crate::descriptor::Extent;
 use crate::format::{DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
 use crate::layer::Values;
 use crate::rebuild::Access;
-use crate::{Cache, ColumnBounds, Fingerprint, Layer, Segment, Segments, Weighed};
+use crate::{ColumnBounds, Fingerprint, Layer, Segment, Segments, Weighed};
 
 /// Of a band's next piece. The processor follows a longer page by itself.
 const PREFETCHED_BYTES: usize = 2560;
@@ -140,7 +141,7 @@ impl Segments {
 
     async fn section<T: Weighed + Clone>(
         &self,
-        cache: &Cache<Fingerprint, T>,
+        cache: &FadingCache<Fingerprint, T>,
         access: Access<'_>,
         extent: Extent,
         decode: fn(&[u8]) -> Result<T>,
