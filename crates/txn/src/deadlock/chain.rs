@@ -13,6 +13,7 @@ use lg_tablet::protocol::{Obstacle, Obstacles, Untangle, WaitsAmong, WaitsFor};
 use lg_types::{NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 
+use super::Pace::Patient;
 use super::by_keys;
 use crate::Gateway;
 use crate::leases::Asker;
@@ -57,8 +58,9 @@ impl Gateway {
     pub(crate) async fn let_others_pass(&self, txn: TxnId, asker: &Asker) {
         let cycle = self.cycle_of(txn, asker, false).await.unwrap_or_default();
         let txns = Vec::from_iter(cycle.iter().filter_map(as_txn));
-        for keys in by_keys(&self.waiters_among(txns.clone()).await).into_keys() {
-            let waits = self.gather([(keys.clone(), WaitsAmong { txns: txns.clone() })].into_iter()).await;
+        for keys in by_keys(&self.waiters_among(txns.clone(), Patient).await).into_keys() {
+            let waits =
+                self.gather([(keys.clone(), WaitsAmong { txns: txns.clone() })].into_iter(), Patient).await;
             for WaitsFor { waiter, wait, .. } in waits.into_iter().filter(|own| !own.is_direct) {
                 self.tell(keys.0, &keys.1, Lane::Commit, &Untangle::Pass(waiter, wait));
             }
@@ -115,9 +117,10 @@ impl Gateway {
     async fn follow(&self, hop: Hop, from: &[Obstacle]) -> BTreeSet<Obstacle> {
         match hop {
             Hop::Wait { only_direct } => {
-                let waiting = self.waiters_among(from.iter().filter_map(as_txn).collect()).await;
+                let waiting = self.waiters_among(from.iter().filter_map(as_txn).collect(), Patient).await;
                 self.gather(
                     by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns, only_direct })),
+                    Patient,
                 )
                 .await
             }

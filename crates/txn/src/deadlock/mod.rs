@@ -8,25 +8,39 @@ mod chain;
 mod cycles;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::{Blockers, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
 use lg_types::{HashMap, KeyRange, NodeId, TableId, TxnId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::{Gateway, Table};
+
+/// The limit of [`Pace::Hasty`].
+const HASTE: Duration = Duration::from_millis(250);
 
 /// Keys at whose tablets a transaction may be waiting.
 type Keys = (TableId, KeyRange);
 
 /// A transaction that is asking for a lease, and one place where it may be waiting.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Waiter {
     txn: TxnId,
     keys: Keys,
     can_do_without: bool,
+}
+
+/// How long a search waits for each answer.
+#[derive(Clone, Copy)]
+enum Pace {
+    /// Longer whenever one is late, so that far and slow nodes are heard in the end.
+    Patient,
+    Hasty,
 }
 
 /// Asks a gateway which of its transactions wait, and where.
@@ -74,27 +88,42 @@ impl Gateway {
     }
 
     /// Asks their gateways, and leaves out those that are slow to answer.
-    async fn waiters_among(&self, txns: Vec<TxnId>) -> Vec<Waiter> {
+    async fn waiters_among(&self, txns: Vec<TxnId>, pace: Pace) -> Vec<Waiter> {
         let mut by_node = BTreeMap::<NodeId, Vec<TxnId>>::new();
         txns.into_iter().for_each(|txn| by_node.entry(txn.0.issuer()).or_default().push(txn));
-        let ask = |(node, txns)| self.searches.wait(self.net.call(node, Lane::Commit, &WaitingAt(txns)));
+        let ask = |(node, txns)| self.hear(self.net.call(node, Lane::Commit, &WaitingAt(txns)), pace);
         let answers = join_all(by_node.into_iter().map(ask)).await;
         answers.into_iter().filter_map(|answer| answer?.ok()).flatten().collect()
     }
 
+    async fn hear<T>(&self, answer: impl Future<Output = T>, pace: Pace) -> Option<T> {
+        match pace {
+            Pace::Patient => self.searches.wait(answer).await,
+            Pace::Hasty => timeout(HASTE, answer).await.ok(),
+        }
+    }
+
+    /// Each step asks wherever a suspect has leases. So one tablet without an owner slows them all, though the cycle may lie elsewhere.
     async fn break_deadlocks(self: Arc<Self>, suspects: Vec<Waiter>) {
-        let Some(reached) = self.reach(suspects).await else { return };
+        let mut patient = pin!(self.search(suspects.clone(), Pace::Patient));
+        if timeout(HASTE, &mut patient).await.is_err() {
+            join(patient, self.search(suspects, Pace::Hasty)).await;
+        }
+    }
+
+    async fn search(&self, suspects: Vec<Waiter>, pace: Pace) {
+        let Some(reached) = self.reach(suspects, pace).await else { return };
         let txns = Vec::from_iter(reached.iter().map(|waiter| waiter.txn).collect::<BTreeSet<_>>());
         let willing =
             reached.iter().filter(|waiter| waiter.can_do_without).map(|waiter| waiter.txn).collect();
         let everywhere =
             || by_keys(&reached).into_keys().map(|keys| (keys, WaitsAmong { txns: txns.clone() }));
-        let first: BTreeSet<WaitsFor> = self.gather(everywhere()).await;
+        let first: BTreeSet<WaitsFor> = self.gather(everywhere(), pace).await;
         if cycles::remedies(&first, &willing).is_empty() {
             return;
         }
         // Owners answered at different times. But the waits that they name twice all existed in between.
-        let lasting = &first & &self.gather(everywhere()).await;
+        let lasting = &first & &self.gather(everywhere(), pace).await;
         let remedies: BTreeMap<TxnId, Vec<Untangle>> = cycles::remedies(&lasting, &willing);
         for Waiter { txn, keys: (table, range), .. } in &reached {
             for remedy in remedies.get(txn).into_iter().flatten() {
@@ -104,20 +133,20 @@ impl Gateway {
     }
 
     /// All the waiting holders that `suspects` may wait for, and they themselves, unless none is met twice.
-    async fn reach(&self, suspects: Vec<Waiter>) -> Option<Vec<Waiter>> {
+    async fn reach(&self, suspects: Vec<Waiter>, pace: Pace) -> Option<Vec<Waiter>> {
         let mut waits: HashMap<TxnId, bool> = suspects.iter().map(|waiter| (waiter.txn, true)).collect();
         let (mut reached, mut done, mut met_twice) = (suspects, 0, false);
         while done < reached.len() {
             let asks = by_keys(&reached[done..]).into_iter().map(|(keys, txns)| (keys, Blockers { txns }));
             let mut new = Vec::new();
-            for txn in self.gather(asks).await {
+            for txn in self.gather(asks, pace).await {
                 met_twice |= *waits.entry(txn).or_insert_with(|| {
                     new.push(txn);
                     false
                 });
             }
             done = reached.len();
-            reached.extend(self.waiters_among(new).await);
+            reached.extend(self.waiters_among(new, pace).await);
             waits.extend(reached[done..].iter().map(|waiter| (waiter.txn, true)));
         }
         met_twice.then_some(reached)
@@ -127,9 +156,10 @@ impl Gateway {
     async fn gather<T: Ord, O: Op<Output = Vec<T>> + Clone>(
         &self,
         asks: impl Iterator<Item = (Keys, O)>,
+        pace: Pace,
     ) -> BTreeSet<T> {
         let ask = async |((table, range), op): (Keys, O)| {
-            self.searches.wait(self.ask_each(Table::system(table), &range, |_| op.clone())).await?.ok()
+            self.hear(self.ask_each(Table::system(table), &range, |_| op.clone()), pace).await?.ok()
         };
         join_all(asks.map(ask)).await.into_iter().flatten().flatten().flatten().collect()
     }
