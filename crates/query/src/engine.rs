@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use lg_mux::Net;
 use lg_rows::Storage;
 use lg_types::cluster::Control;
-use lg_types::{Error, HashMap, Host, KeyRange, Result, error};
+use lg_types::{Error, HashMap, Host, Result, error};
 use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -17,7 +17,6 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
-use crate::plan::{Op, Plan};
 use crate::sample::{Draw, Samples};
 use crate::schedule::{Owned, Scheduler, Tasks};
 use crate::site::{self, Assign, Site, SiteId, guarded};
@@ -148,17 +147,15 @@ impl Engine {
                 Some(&mut doubts),
             );
             lg_memory::check()?;
-            let mut reads = Vec::new();
-            // Nested and shared plans have not been narrowed yet, so they count as reading whole tables.
-            for op in common.with_shared(&root.plan).into_iter().flat_map(Plan::ops) {
-                if let Op::Scan(scan) = op {
-                    reads.extend(
-                        scan.ranges
-                            .iter()
-                            .map(|range: &KeyRange| (common.tables[scan.table].clone(), range.clone())),
-                    );
-                }
-            }
+            let mut reads = optimize::Reads {
+                params: &request.params,
+                tables: &common.tables,
+                eval: &request.evaluator(),
+                found: Vec::new(),
+            };
+            reads.add_simplified(&root.plan);
+            common.with_shared(&root.plan)[1..].iter().for_each(|shared| reads.add_unsimplified(shared));
+            let reads = reads.found;
             Ok(Query { part, request, root, doubts: doubts.raised, names, reads })
         })
         .await

@@ -13,6 +13,7 @@ mod lower;
 mod predicate;
 mod prune;
 mod pushdown;
+mod reads;
 mod sieve;
 mod sink;
 mod unnest;
@@ -27,6 +28,7 @@ pub use doubt::{Doubt, Doubts};
 pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
+pub use reads::Reads;
 pub use sink::sink_subqueries;
 pub use unnest::{distinct, over_cases, unnest};
 
