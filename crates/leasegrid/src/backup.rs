@@ -21,7 +21,7 @@ pub struct BackupArgs {
 pub struct Target {
     #[command(flatten)]
     at: ClusterDir,
-    /// A superuser's postgresql:// URL, for a cluster that is not local
+    /// A postgresql:// URL, for a cluster that is not local. It must be a superuser's, except for `feed` and `import`
     #[arg(long, conflicts_with = "dir")]
     url: Option<String>,
 }

@@ -32,7 +32,7 @@ const FORMAT: u32 = formats::CLUSTER_TOML.fixed() as u32;
 
 #[derive(clap::Args)]
 pub struct ClusterDir {
-    /// The local cluster's directory. For `status`, `drain`, `remove` and `accept-loss`, a node's will do too
+    /// The local cluster's directory. For `status`, `drain`, `remove`, `maintenance`, `balance`, `scrub`, `finalize` and `accept-loss`, a node's will do too
     #[arg(long, default_value = ".leasegrid")]
     pub dir: PathBuf,
 }

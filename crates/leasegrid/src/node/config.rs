@@ -50,7 +50,7 @@ pub struct NodeArgs {
     /// Its failure domain: shards of one record go to different machines, if there are enough [default: the host name]
     #[arg(long, env = "LEASEGRID_MACHINE", value_name = "NAME")]
     machine: Option<String>,
-    /// The failure domain above the machine. With every node in one of three or more, the cluster survives the loss of any one
+    /// The failure domain above the machine. With three nodes or more in each of three zones or more, the cluster survives the loss of any one
     #[arg(long, env = "LEASEGRID_ZONE", value_name = "NAME")]
     zone: Option<String>,
     /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 3, by cores]
