@@ -7,8 +7,8 @@ use lg_txn::{Isolation, Locking, Wait};
 use lg_types::{HashSet, Key, Mode, Result, Span, TableId, Timestamp};
 use lg_value::Row;
 
+use super::Arguments;
 use super::lock::row_has_changed;
-use super::{Arguments, Execution};
 use crate::driver::Executor;
 use crate::program::{Lookup, Pipeline};
 
@@ -80,11 +80,10 @@ impl Executor<'_> {
         table: TableId,
         changed: Vec<Key>,
         snapshot: Timestamp,
-        execution: &Execution,
     ) -> Result<HashSet<Key>> {
         let answers = self.session.txn.key_writes(table, changed, snapshot).await?;
-        // A cursor cannot start again. In doubt it shows the latest row, as `FOR SHARE` would.
-        if execution.arguments.wanted.is_none() && answers.values().any(Option::is_none) {
+        // Either guess could be wrong, so a statement starts again, and a cursor fails.
+        if answers.values().any(Option::is_none) {
             return Err(row_has_changed());
         }
         Ok(answers.into_iter().filter(|(_, answer)| *answer != Some(false)).map(|(key, _)| key).collect())

@@ -226,8 +226,7 @@ impl Executor<'_> {
         }
         if !shared.is_empty() {
             let changed = shared.iter().map(|(_, key, _)| key.clone()).collect();
-            let followed =
-                Box::pin(self.keys_to_follow(stored.table.id, changed, snapshot, execution)).await?;
+            let followed = Box::pin(self.keys_to_follow(stored.table.id, changed, snapshot)).await?;
             for (place, _, mut latest) in shared.into_iter().filter(|(_, key, _)| followed.contains(key)) {
                 let (row, found) = &mut kept[place];
                 found.get_or_insert_with(|| row.clone());
