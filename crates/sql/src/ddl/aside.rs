@@ -10,7 +10,6 @@ use lg_txn::{Isolation, Wait};
 use lg_types::{Error, Result, SqlState};
 
 use super::ahead::Guard;
-use super::rebase::{concurrent_change, is_temporary};
 use super::{Draft, Editor, Lease};
 use crate::session::Session;
 use crate::store;
@@ -34,17 +33,7 @@ impl Editor<'_> {
         self.session.begin_change_to_views(views).await?;
         let (wait, store) = (self.session.patience(), self.session.node.store.clone());
         store.lock_definitions(&mut self.session.txn, wait).await?;
-        let (latest, draft) = (store.refresh().await?, draft_of(self.session)?);
-        // With the catalog in hand, it has read through views without their leases.
-        let base = &draft.base;
-        if base
-            .changes(&latest)
-            .any(|own| matches!(own.old, Some(Entry::View(_))) && !is_temporary(own, base, &latest))
-        {
-            return Err(concurrent_change());
-        }
-        draft.carry_over(&latest)?;
-        self.start_draft(latest, Lease::Definitions)
+        self.start_draft(store.refresh().await?, Lease::Definitions)
     }
 }
 
@@ -75,6 +64,6 @@ async fn step_aside(session: &mut Session) -> Result<()> {
     new.version = old.version.max(draft.current.version) + 1;
     store::save(&mut side, &old, &new).await?;
     side.commit().await?;
-    draft.lease = Lease::Nothing;
+    draft.lease = Lease::Aside;
     node.store.unlock_definitions(&mut session.txn).await
 }

@@ -88,6 +88,8 @@ pub struct Draft {
 enum Lease {
     /// Only temporary objects, or the default privileges of a role that may define nothing.
     Nothing,
+    /// It has let go of the definitions: see `aside`.
+    Aside,
     /// It has only taken rights away.
     Version,
     Definitions,
@@ -95,7 +97,7 @@ enum Lease {
 
 impl Draft {
     pub fn holds_catalog(&self) -> bool {
-        self.lease != Lease::Nothing
+        matches!(self.lease, Lease::Version | Lease::Definitions)
     }
 
     /// For a transaction that has surely not committed.
@@ -136,6 +138,8 @@ struct Editor<'a> {
     is_private: bool,
     /// Indexes that were built ahead.
     built: Option<Build>,
+    /// As [`Resolver::copied`].
+    copied: String,
 }
 
 impl Executor<'_> {
@@ -400,6 +404,7 @@ impl<'a> Editor<'a> {
             is_first: false,
             is_private: false,
             built: None,
+            copied: String::new(),
         }
     }
 
@@ -607,7 +612,7 @@ impl<'a> Editor<'a> {
             true => Origin::Stored,
             false => Origin::Statement(self.session.context()),
         };
-        Ok(Resolver { catalog: &self.catalog, origin })
+        Ok(Resolver { catalog: &self.catalog, origin, copied: &self.copied })
     }
 
     fn role_or_own(&self, role: &Option<String>) -> String {

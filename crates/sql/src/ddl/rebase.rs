@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lg_catalog::{Catalog, Change, Entry, FullName, Space};
 use lg_types::{Error, Result, error};
 
-use super::Draft;
+use super::{Draft, Lease};
 
 pub(super) fn concurrent_change() -> Error {
     error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent change to the catalog")
@@ -72,8 +72,15 @@ impl Draft {
         if latest.version <= base.version {
             return Ok(());
         }
-        let may_pass =
-            |change| self.follows_others || changes_only_rights(change) || is_temporary(change, base, latest);
+        // With the catalog in hand, it has read through views without their leases.
+        let has_let_pass =
+            |change: Change| self.lease == Lease::Aside && !matches!(change.old, Some(Entry::View(_)));
+        let may_pass = |change| {
+            self.follows_others
+                || has_let_pass(change)
+                || changes_only_rights(change)
+                || is_temporary(change, base, latest)
+        };
         if !base.changes(latest).all(may_pass) {
             if !self.holds_catalog() {
                 return Err(concurrent_change());
@@ -94,7 +101,7 @@ impl Draft {
     }
 
     /// Fails if its own changes clash with those that `latest` has.
-    pub(super) fn carry_over(&mut self, latest: &Arc<Catalog>) -> Result<()> {
+    fn carry_over(&mut self, latest: &Arc<Catalog>) -> Result<()> {
         let base = &self.base;
         let clashes = |one, other| builds_on_change(base, one, other) || lacks_place(base, one, other);
         if clashes(latest, &self.current) || clashes(&self.current, latest) {
@@ -134,7 +141,9 @@ impl Draft {
             return Err(concurrent_change());
         }
         // Above every number that it has given to an object.
-        own.version = self.current.version + latest.version - base.version;
+        if self.lease != Lease::Aside {
+            own.version += self.current.version - base.version;
+        }
         (self.base, self.current) = (latest.clone(), Arc::new(own));
         Ok(())
     }

@@ -203,10 +203,9 @@ impl Editor<'_> {
                 .named(&model)
                 .filter(|own| own.sequence().is_none())
                 .ok_or_else(|| ast::RelationKind::Table.mismatch(&model))?;
-            if let ast::Define::CreateTable(mut copy) = parse(&format!(
-                "CREATE TABLE t ({})",
-                lg_reflect::like::elements(catalog, &self.model_table(model)?, like).join(", ")
-            ))? {
+            let elements = lg_reflect::like::elements(catalog, &self.model_table(model)?, like).join(", ");
+            self.copied += &elements;
+            if let ast::Define::CreateTable(mut copy) = parse(&format!("CREATE TABLE t ({elements})"))? {
                 for ty in copy.columns.iter_mut().map(|own| &mut own.ty.name) {
                     // Nobody wrote it, so no right or path bears on it.
                     ty.span = Default::default();
@@ -219,6 +218,7 @@ impl Editor<'_> {
             }
             additions.extend(lg_reflect::like::additions(catalog, model, like, &catalog.qualified_sql(name)));
         }
+        self.copied += &additions.concat();
         let output = self.create_table(&create).await?;
         for sql in additions {
             self.apply(&parse(&sql)?).await?;

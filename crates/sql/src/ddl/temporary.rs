@@ -87,7 +87,11 @@ impl Editor<'_> {
     pub(super) fn reads_temporary(&mut self, query: &str) -> bool {
         let is_temporary =
             |read: &Read| self.catalog.entry(read.relation).is_some_and(|own| self.catalog.is_temporary(own));
-        let resolver = Resolver { catalog: &self.catalog, origin: Origin::Statement(self.session.context()) };
+        let resolver = Resolver {
+            catalog: &self.catalog,
+            origin: Origin::Statement(self.session.context()),
+            copied: "",
+        };
         self.session.temporary.is_some()
             && resolver
                 .view(query, &Default::default())

@@ -79,10 +79,6 @@ impl Resolver<'_> {
         add_casts: bool,
         edits: &mut Edits,
     ) -> Result<()> {
-        if !self.is_stored() {
-            super::usage::check_casts(self.catalog, tree)?;
-            super::check_names_in_literals(self.catalog, tree)?;
-        }
         self.fix_defined_names(tree, edits);
         let mut types: BTreeMap<usize, Vec<Type>> = BTreeMap::new();
         typed.iter().for_each(|(start, ty)| types.entry(*start).or_default().push(ty.base()));

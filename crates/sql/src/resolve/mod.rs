@@ -40,6 +40,8 @@ pub enum Origin {
 pub struct Resolver<'a> {
     pub catalog: &'a Catalog,
     pub origin: Origin,
+    /// The text of the stored definitions that `LIKE` has put into the statement.
+    pub copied: &'a str,
 }
 
 impl Resolver<'_> {
@@ -115,6 +117,7 @@ impl Resolver<'_> {
         let bound = Vocabulary::beside(self.catalog).scalar(&mut typer, table, &tree, clause)?;
         finish(&mut typer, bound)?;
         let (mut edits, mut columns) = (Edits::default(), Vec::new());
+        self.check_usage(written, &tree)?;
         // A column's type may change, and a literal must not follow it.
         self.fix_constants(&tree, &typer.literals.unwrap_or_default(), true, &mut edits)?;
         ast::each_expr(&tree, |expr| {
@@ -126,6 +129,14 @@ impl Resolver<'_> {
             }
         });
         Ok((Definition { parts: edits.apply(written), ..Definition::default() }, columns))
+    }
+
+    fn check_usage(self, written: &str, tree: &impl ast::Walk) -> Result<()> {
+        if self.is_stored() || self.copied.contains(written) {
+            return Ok(());
+        }
+        usage::check_casts(self.catalog, tree)?;
+        check_names_in_literals(self.catalog, tree)
     }
 
     fn is_stored(self) -> bool {

@@ -18,8 +18,11 @@ pub fn upgrade(format: i64, old: Catalog) -> Result<Catalog> {
         outlines
             .put(View { query: Definition::text(select_nulls(&old, &view.columns)), ..View::clone(view) });
     }
-    let resolver =
-        Resolver { catalog: &outlines, origin: if format < 3 { Origin::Older } else { Origin::Stored } };
+    let resolver = Resolver {
+        catalog: &outlines,
+        copied: "",
+        origin: if format < 3 { Origin::Older } else { Origin::Stored },
+    };
     for entry in old.entries() {
         match (format, entry) {
             (1, Entry::Table(table)) => new.put(resolver.table_of_format_1(table)?),
@@ -200,7 +203,7 @@ mod tests {
         }
         // A backup holds these, so a client must be able to make them.
         let (client, table) = (
-            Resolver { catalog: &catalog, origin: Origin::Statement(Default::default()) },
+            Resolver { catalog: &catalog, copied: "", origin: Origin::Statement(Default::default()) },
             catalog.table(&FullName::public("t")).unwrap(),
         );
         assert_eq!(
