@@ -1,8 +1,8 @@
-# `FOR KEY SHARE` missed a change of a unique column
+# `FOR KEY SHARE` misses a change of a unique column (open)
 
 - **Found by** a model that tested key shares against PostgreSQL 18.
-- **Showed:** a cursor gave the old value of a unique column that nothing refers to.
-- **Cause:** only keys that were referred to counted as keys, and a reader could not tell which kind of writer had changed a row.
-- **Fix:** it shows the latest row if a unique key without a predicate or an expression differs. [Owners remember](../key-shares.md) the other kinds of writer.
-- **Cost:** a key share also reads those columns.
-- **Test:** `tests/faults/fixed/key_share_misses_change_of_unique_column.py`, `key_share_misses_write_under_for_update.py` and `key_shares.story`.
+- **Shows:** a cursor gives the snapshot's value of a unique column that nothing refers to.
+- **Cause:** only keys that are referred to keep key shares out.
+- **Tried, and undone:** having every unique key do so [deadlocked](change_of_unique_column_deadlocks_with_child.md). Following the change without that [showed half a transaction](key_share_sees_half_a_change_of_unique_column.md).
+- **A fix** needs a writer that gives its row back while it waits for the sharers.
+- **Test:** `tests/faults/open/key_share_misses_change_of_unique_column.py`.

@@ -53,6 +53,8 @@ pub struct Session {
     pub(crate) tried_again: Timestamp,
     /// See [`Session::rely_since`].
     pub(crate) relies_since: Option<Timestamp>,
+    /// See [`Session::rely_again`].
+    pub(crate) cannot_start_again: bool,
     pub leases: Leases,
     pub(crate) locks: Option<Arc<Locks>>,
     pub(crate) txn: Transaction,
@@ -125,6 +127,7 @@ impl Gateway {
             impatient_in: Vec::new(),
             tried_again: Timestamp::MIN,
             relies_since: None,
+            cannot_start_again: false,
             leases: Leases::default(),
             locks: None,
             txn: Transaction::default(),

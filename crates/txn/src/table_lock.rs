@@ -35,7 +35,13 @@ impl Session {
     /// The running statement relies on what it has read or drawn since `time`. Until this is `None` again, it fails
     /// with [`table_was_locked`] if it is overtaken. It keeps the leases that it was granted.
     pub fn rely_since(&mut self, time: Option<Timestamp>) {
-        self.relies_since = time;
+        self.rely_again(time, false);
+    }
+
+    /// The same, in the middle of a statement. If that `has_acted`, only a lock that an owner has seen fails it, and not
+    /// one that a new owner assumes.
+    pub fn rely_again(&mut self, time: Option<Timestamp>, has_acted: bool) {
+        (self.relies_since, self.cannot_start_again) = (time, has_acted);
     }
 
     pub fn relies_since(&self) -> Option<Timestamp> {
@@ -131,6 +137,7 @@ impl Session {
 
     fn is_late(&self, grant: &Grant) -> bool {
         self.relies_since.is_some_and(|since| grant.table_unlocked > since)
-            && (grant.has_seen_table_lock || grant.table_unlocked > self.tried_again)
+            && (grant.has_seen_table_lock
+                || !self.cannot_start_again && grant.table_unlocked > self.tried_again)
     }
 }

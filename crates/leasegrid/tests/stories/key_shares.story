@@ -118,7 +118,7 @@ b> UPDATE parents SET code = 30 WHERE id = 3
 a> FETCH ALL FROM c; COMMIT
 2
 
-# Each row is the latest if its writer had it FOR UPDATE or changed a unique key, though nobody waited. Others are the snapshot's.
+# Each row is the latest if its writer had it FOR UPDATE, though nobody waited. Others are the snapshot's.
 a> CREATE TABLE items (id int PRIMARY KEY, n int, code int UNIQUE); CREATE TABLE lines (item int REFERENCES items)
 a> INSERT INTO items SELECT g, 0, g FROM generate_series(1, 7) g
 b> SELECT n FROM items WHERE id = 2 FOR UPDATE; UPDATE items SET n = 1 WHERE id = 2
@@ -134,7 +134,7 @@ b> BEGIN; SAVEPOINT s; SELECT n FROM items WHERE id = 6 FOR UPDATE; ROLLBACK TO 
 a> FETCH ALL FROM c
 2|1
 3|8
-5|5
+5|0
 6|0
 7|0
 
@@ -142,11 +142,11 @@ a> FETCH ALL FROM c
 b> UPDATE items SET code = 10 WHERE id = 1
 a> COMMIT
 
-# A FOR UPDATE that rejects a row does not count, nor a MERGE that might have deleted it.
+# A FOR UPDATE that rejects a written row does not count, nor a MERGE that might have deleted it.
 a> UPDATE items SET n = 0
 a> BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM items WHERE id < 6 ORDER BY id FOR KEY SHARE; FETCH c
 1|0
-b> SELECT id FROM items WHERE id IN (2, 3) AND code = 3 FOR UPDATE; SELECT FROM items WHERE id = 2 AND n < 0 FOR UPDATE; UPDATE items SET n = 1 WHERE id IN (2, 3)
+b> UPDATE items SET n = 2 WHERE id = 2; SELECT id FROM items WHERE id IN (2, 3) AND code = 3 FOR UPDATE; SELECT FROM items WHERE id = 2 AND n < 0 FOR UPDATE; UPDATE items SET n = 1 WHERE id IN (2, 3)
 3
 b> MERGE INTO items USING (VALUES (4), (5)) s (k) ON id = k WHEN MATCHED AND k = 5 THEN DELETE WHEN MATCHED THEN UPDATE SET n = 1
 a> FETCH ALL FROM c; COMMIT

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{IndexKey, Indexed, Table};
+use lg_catalog::Table;
 use lg_query::plan::{Column, Ids, JoinKind, Locked, Op, Plan, Scan, expr};
 use lg_types::{Error, Result};
 use lg_value::{Comparison, Expr, Kind};
@@ -170,18 +170,6 @@ fn trim(steps: &mut Vec<Again>, wanted: &[Column]) -> Vec<Column> {
     read
 }
 
-impl Stored {
-    /// The columns of every unique index that a foreign key could refer to.
-    pub fn unique_columns(&self) -> Vec<usize> {
-        let plain = |key: &IndexKey| if let Indexed::Column(at) = key.value { Some(at) } else { None };
-        let unique = self.table.indexes.iter().filter(|index| index.is_unique() && index.predicate.is_none());
-        unique
-            .filter_map(|index| index.keys.iter().map(plain).collect::<Option<Vec<_>>>())
-            .flatten()
-            .collect()
-    }
-}
-
 impl Layer<'_> {
     /// Its rows start with the whole row of each locked table.
     pub(super) fn lock(&self, locked: &[Locked], input: Plan, wanted: &[Column]) -> Result<Laid> {
@@ -195,11 +183,8 @@ impl Layer<'_> {
                 input.scan_of(scan).ok_or_else(|| Error::internal("a lock has lost its scan"))?;
             let stored = Stored::new(&self.common.tables[*table]);
             let whole = whole_row(&stored.table, columns);
-            let (shown, unique) =
-                if lock.mode.keeps_row() { Default::default() } else { (wanted, stored.unique_columns()) };
-            let is_watched = |at: &usize| {
-                unique.contains(at) || read.iter().chain(shown).any(|own| own.id == whole[*at].id)
-            };
+            let shown = if lock.mode.keeps_row() { &[] } else { wanted };
+            let is_watched = |at: &usize| read.iter().chain(shown).any(|own| own.id == whole[*at].id);
             let watched = Vec::from_iter((0..whole.len()).filter(is_watched));
             needed.extend(stored.table.key.iter().chain(&watched).map(|&at| whole[at].clone()));
             targets.push(Target { stored, lock: *lock, start: row.len(), watched });

@@ -43,7 +43,8 @@ impl Executor<'_> {
         Ok(Some(rows))
     }
 
-    /// [`Executor::lease_some_totally`] for the `keys` of a lookup, if a look shows that its filter rejects some.
+    /// [`Executor::lease_some_totally`] for the `keys` of a lookup. It spares the rows that its filter rejects, if it holds
+    /// them already. To take another in the weaker mode first could deadlock with a sharer.
     pub(super) async fn lease_by_filter(
         &mut self,
         lookup: &Lookup,
@@ -51,22 +52,19 @@ impl Executor<'_> {
         locking: Locking,
         arguments: &Arguments,
     ) -> Result<Option<Vec<(Key, Row)>>> {
-        // At SERIALIZABLE the look would itself take a lease.
-        let may_look = self.session.transaction.isolation() != Isolation::Serializable;
-        if !may_look || locking.wait == Wait::Skip || locking.descending {
+        let (table, txn) = (lookup.stored.storage(), &self.session.txn);
+        let is_held = |key: &&Span| {
+            txn.holds(table.id, key, Mode::Exclusive) || txn.leases.at(table.id, key.start()).is_some()
+        };
+        let held = Vec::from_iter(keys.iter().filter(is_held).cloned());
+        if held.is_empty() || locking.wait == Wait::Skip || locking.descending {
             return Ok(None);
         }
-        let (table, keys) = (lookup.stored.storage(), Vec::from_iter(keys.iter().map(Span::start).cloned()));
-        let seen = self.session.txn.get_all(table, keys.clone(), None).await?;
-        let spared = self.rejected(lookup, &seen, arguments);
-        let marked = Vec::from_iter(keys.iter().map(|key| (key.clone(), !spared.contains(key))));
-        let Some(rows) = self.lease_some_totally(table, marked, locking).await? else { return Ok(None) };
-        let rejected = self.rejected(lookup, &rows, arguments);
-        let passing_now = Vec::from_iter(spared.difference(&rejected).cloned().map(Span::Key));
-        if !passing_now.is_empty() {
-            self.lease(table, passing_now, locking).await?;
-        }
-        Ok(Some(rows))
+        let held = self.lease(table, held, Locking { mode: Mode::Exclusive, ..locking }).await?;
+        let spared = self.rejected(lookup, &held, arguments);
+        let marked =
+            Vec::from_iter(keys.iter().map(|key| (key.start().clone(), !spared.contains(key.start()))));
+        self.lease_some_totally(table, marked, locking).await
     }
 
     fn rejected(&self, lookup: &Lookup, rows: &[(Key, Row)], arguments: &Arguments) -> HashSet<Key> {

@@ -204,7 +204,6 @@ impl Executor<'_> {
             return Err(row_may_have_moved());
         }
         let (mut kept, mut shared) = (Vec::with_capacity(rows.len()), Vec::new());
-        let unique = if keeps_rows { Vec::new() } else { stored.unique_columns() };
         for ((mut row, mut found), key) in rows.into_iter().zip(keys) {
             if self.session.txn.has_hidden_write(stored.table.id, &key) {
                 continue;
@@ -216,7 +215,7 @@ impl Executor<'_> {
                 return Err(row_may_have_moved());
             }
             let Some(mut latest) = latest else { continue };
-            if keeps_rows || unique.iter().any(|&at| row[start + at] != latest[at]) {
+            if keeps_rows {
                 found = found.or_else(|| changed.then(|| row.clone()));
                 row[*start..][..latest.len()].swap_with_slice(&mut latest);
             } else if changed {

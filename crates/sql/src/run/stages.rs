@@ -89,7 +89,7 @@ impl Executor<'_> {
             result = self.meet_table_locks(&program.body).await.and(result);
         }
         if result.is_ok() && program.writes_rows() && self.session.txn.leases.count_grants() != grants {
-            self.session.txn.rely_since(relies_since);
+            self.session.txn.rely_again(relies_since, self.attempt.acted);
             result = Box::pin(self.session.txn.check_acquires_not_overtaken(grants)).await.and(result);
         }
         if let (Some(unwritten), Err(error)) = (unwritten, &result)
@@ -125,6 +125,8 @@ impl Executor<'_> {
             && !self.attempt.wrote
             && program.writes_rows()
             && (program.writes_ahead > 0 || minds_updates())
+            // It would read the same snapshot again.
+            && transaction.isolation() != Isolation::RepeatableRead
             && transaction.fills.is_empty()
     }
 
@@ -177,7 +179,7 @@ impl Executor<'_> {
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
             self.attempt.duties.turn = program.turns.get(place).copied().unwrap_or(0);
-            self.session.txn.rely_since(relies_since);
+            self.session.txn.rely_again(relies_since, self.attempt.acted);
             let rows = match body {
                 Body::Select(pipeline) => {
                     let acts = || body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None);
@@ -209,7 +211,7 @@ impl Executor<'_> {
         }
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
-        self.session.txn.rely_since(relies_since);
+        self.session.txn.rely_again(relies_since, self.attempt.acted);
         let mut output = self.run_body(&program.body, execution).await?;
         if written.is_some() || program.writes_ahead > 0 {
             self.drain(&mut output).await?;

@@ -1,7 +1,7 @@
 //! Transaction leases, which live only in memory.
 
 use lg_lease::{Holder, Term, Turn};
-use lg_types::{Key, Span, Token, TxnId, error};
+use lg_types::{Key, Mode, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
@@ -31,7 +31,10 @@ impl Serve for Lock {
             if !enough {
                 tablet.await_decisions(want, span, progress)?;
             }
-            if enough || !tablet.take(want, span, progress)? {
+            if enough
+                || !tablet.pass_freed_values(want, span, progress)?
+                || !tablet.take(want, span, progress)?
+            {
                 progress.skipped.push(progress.cursor as u32);
             }
             progress.cursor += 1;
@@ -193,6 +196,17 @@ impl Serve for Blockers {
 }
 
 impl Tablet {
+    /// A load marks the range of the unique values that it frees, and needs their entries to commit. A reader would
+    /// keep one while it waits for its row, so it first waits for that mark.
+    fn pass_freed_values(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<bool> {
+        let is_marked = want.mode == Mode::Shared
+            && self.locks.claims_against(span, Mode::KeyShare).any(|claim| {
+                claim.holder != Holder::Txn(want.txn)
+                    && matches!((claim.mode, claim.span), (Mode::KeyChange, Span::Range(_)))
+            });
+        Ok(!is_marked || self.take(Want { mode: Mode::KeyShare, ..want }, span, progress)?)
+    }
+
     fn obstacle(&self, holder: Holder) -> Option<Obstacle> {
         match holder {
             Holder::Txn(txn) => Some(Obstacle::Txn(txn)),
