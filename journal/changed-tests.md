@@ -60,3 +60,11 @@ That reviewer's own changes are in [loosened-tests](loosened-tests.md).
 | `table_locks.story` | An insert no longer waits for an `ALTER` that a savepoint took back | Rightly replaced: it asserted the bug. The draw after `setval` is still tested, behind a change that stands |
 | `key_shares.story`, `generated/rivals.py` | A key share no longer holds up a change of a unique key that nothing refers to, and the comparison no longer draws that change | **Not as strict** as when they were written, after `67624b84`. They now accept a difference from PostgreSQL |
 | All others | Moved unchanged from `open/`, new cases, or new signatures | As strict |
+
+## The tightened tests
+
+A model that had written none of them read d565df49, ae63f28a and the tests of 0ad955a7, and found no weaker assertion. It did find these, which stand:
+
+- `concurrent_index_stops_writers` got `NOWAIT` after a failure, which changes its workload. One update there took 6.4 s on an overloaded machine.
+- With a fixed seed, `proptest` draws no new cases in CI.
+- The console's test of a selection passes on any of five tries. `restore_ends_maintenance` does not check the spell's length, which `restore_prolongs_maintenance` does.

@@ -7,4 +7,5 @@
   If such a dial is not answered at once, the link is simply cut, and later dials are as usual. A relay is still the next resort.
 - **Cost.** One stall of 2 s for each link, or of 10 s if the answer to a handshake is what is dropped. A connection keeps its small packets until it ends,
   also if the cause was a cut of 2 to 4 s, or a long pause of its peer.
-- **Test.** `tests/faults/fixed/node_without_large_packets_gets_no_detour.py`.
+- **Test.** `tests/faults/long/node_without_large_packets_gets_no_detour.py`.
+- **What remains:** a model that tested the fix saw no answer within 15 s in one run of 35, and the cause is not known. So the script is in `long/`, unchanged, and the bug is still listed.

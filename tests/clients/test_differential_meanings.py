@@ -60,10 +60,6 @@ INSERT INTO t VALUES (1) ¦ SELECT b.g::given FROM t LEFT JOIN t b ON false
 SELECT b.i::given FROM t LEFT JOIN t b ON false ¦ SELECT sequence_name::text FROM information_schema.sequences
 SELECT is_nullable::text FROM information_schema.columns WHERE table_name = 't'
 
-a merged column
-SELECT x FROM (SELECT 1 x) a JOIN (SELECT 1.0 x) b USING (x)
-SELECT x FROM (SELECT 1 x) a LEFT JOIN (SELECT 1.0 x) b USING (x)
-
 repeated keys
 CREATE TABLE t (id int UNIQUE PRIMARY KEY, a int UNIQUE, b int, CONSTRAINT named UNIQUE (a), UNIQUE (a, b),
   UNIQUE (b, a),

@@ -35,6 +35,16 @@ impl Interim {
         Ok(())
     }
 
+    /// How many columns all other tables have.
+    pub async fn count_others(&self, client: &mut Client) -> Result<i64> {
+        let count = format!(
+            "SELECT count(*) FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid \
+             WHERE relkind = 'r' AND NOT attisdropped AND pg_get_userbyid(relowner) <> '{}'",
+            self.role
+        );
+        Ok(client.run(&count).await?.only_row()?.get(0)?)
+    }
+
     /// Begins a transaction in which all the tables are still this restore's.
     pub async fn begin(&self, client: &mut Client) -> Result<()> {
         // This change keeps any other from the catalog.

@@ -192,7 +192,12 @@ async fn drop_relations(source: &mut Source, manifest: &Manifest, interim: &Inte
     source
         .while_it_answers(async {
             interim.begin(&mut client).await?;
+            let others = interim.count_others(&mut client).await?;
             run_each(&mut client, &drops).await?;
+            anyhow::ensure!(
+                interim.count_others(&mut client).await? >= others,
+                "tables that were made meanwhile lie in its schemas, or have its types"
+            );
             Ok(client.run("COMMIT").await.map(drop)?)
         })
         .await

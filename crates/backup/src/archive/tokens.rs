@@ -93,6 +93,12 @@ async fn reach_by_dates(source: &mut Source, backups: &Backups, tokens: Tokens) 
         ),
         _ => {}
     }
+    let active: u8 =
+        client.run("SELECT max(active_version) FROM leasegrid.nodes").await?.only_row()?.get(0)?;
+    // Until then a leap would make every change that the cluster keeps expire.
+    if is_in_place && tokens == Tokens::Rise && active < lg_types::cluster::Timeline::SINCE {
+        return Ok(Timestamp::MIN);
+    }
     tokens::reach_by_dates(client, last.until.into(), first).await
 }
 

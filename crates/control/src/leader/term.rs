@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lg_mux::{Lane, NetError, Responder};
 use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState, PlacementEdit};
-use lg_types::{NodeId, TableId, Timestamp};
+use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -46,8 +46,6 @@ pub struct Term {
     waiting: Vec<(Responder<Outcome>, Answer)>,
     cold_start: Option<ColdStart>,
     next_review: Instant,
-    /// The cluster's time when it was last looked at for a leap.
-    last_time: Option<(Instant, Timestamp)>,
 }
 
 struct ColdStart {
@@ -67,7 +65,6 @@ impl Term {
             waiting: Vec::new(),
             cold_start: cold.then(|| ColdStart { joins: BTreeMap::new(), last_arrival: Instant::now() }),
             next_review: Instant::now(),
-            last_time: None,
         }
     }
 

@@ -48,6 +48,19 @@ impl Binder<'_> {
         rules.into_iter().map(|(condition, error)| self.true_or(condition, error)).collect()
     }
 
+    pub(super) fn before_cast_to_domain(&mut self, operand: &ast::Expr, domain: Oid) -> Result<()> {
+        match operand {
+            ast::Expr::Param(number @ 1..) => self.infer_domain(number - 1, domain),
+            ast::Expr::Column(name) if self.over_one_row.is_none() => {
+                let column = expr::as_column(&lg_bind::Scope::column(self, name)?);
+                self.casts_to_own_domain =
+                    column.is_some_and(|id| self.stored.get(&id) == Some(&Some(domain)));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// A parameter's first use gives it its type, which may be a domain.
     pub(super) fn infer_domain(&mut self, param: usize, domain: Oid) {
         if self.typer.params.get(param).is_none_or(|ty| *ty == Type::Unknown) {
@@ -59,7 +72,11 @@ impl Binder<'_> {
     pub(super) fn assign(&mut self, table: &Table, position: usize, value: Expr) -> Result<Expr> {
         let column = &table.columns[position];
         if let (&Kind::Param(param), Type::Unknown) = (&value.kind, &value.ty) {
-            column.domain.into_iter().for_each(|domain| self.infer_domain(param, domain));
+            column
+                .domain
+                .filter(|_| !self.returned_params.contains(&param))
+                .into_iter()
+                .for_each(|domain| self.infer_domain(param, domain));
             // Of two columns that it is given to at once, neither has the first say.
             self.param_domains.retain(|&(own, domain)| own != param || column.domain == Some(domain));
         }
@@ -96,9 +113,7 @@ impl Binder<'_> {
         if to.name.bare().is_none() && !self.in_view && !self.is_in_definition() {
             self.type_schemas.push(own.name.schema);
         }
-        // A column that has the domain is not tested again, though an outer join may have made it NULL.
-        let column = expr::as_column(&value).filter(|_| self.over_one_row.is_none());
-        if column.is_some_and(|id| self.stored.get(&id) == Some(&Some(own.oid))) {
+        if std::mem::take(&mut self.casts_to_own_domain) {
             return Ok(value);
         }
         let value = self.typer.round_time(value, own.domain().and_then(|own| own.value.time_precision))?;

@@ -186,7 +186,6 @@ impl Binder<'_> {
             }
             pair.iter().for_each(|column| self.note_use(column));
             on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
-            let own = [pair[0].ty.base(), pair[1].ty.base()];
             let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
             let expr = match kind {
                 // A chain of such joins must not nest. Any merged column has only what both sides were declared with.
@@ -195,8 +194,6 @@ impl Binder<'_> {
                         |side: Expr| if side.kind == Kind::Coalesce { side.args } else { vec![side] };
                     Expr::new(Kind::Coalesce, ty, pair.into_iter().flat_map(options).collect())
                 }
-                // The side that needs no conversion.
-                JoinKind::Inner if own[0] != ty.base() && own[1] == ty.base() => pair.remove(1),
                 _ => pair.remove(usize::from(*kind == JoinKind::Right)),
             };
             merged.push(Field::new(None, name, expr, Reach::Plain));

@@ -96,6 +96,10 @@ struct Binder<'a> {
     /// The type and the fields of each whole row so far.
     whole_rows: Vec<(Type, Vec<Field>)>,
     param_domains: Vec<(usize, Oid)>,
+    /// Those in the present statement's `RETURNING`, which PostgreSQL types before what is assigned, except in an `INSERT`.
+    returned_params: Vec<usize>,
+    /// The cast that is being bound needs no test, though an outer join may have made its column NULL.
+    casts_to_own_domain: bool,
     /// Only while a view is defined.
     notes: Option<Notes>,
     /// Only for [`Namespace::collations`].
@@ -221,6 +225,8 @@ impl<'a> Binder<'a> {
             row_names: Default::default(),
             whole_rows: Vec::new(),
             param_domains: Vec::new(),
+            returned_params: Vec::new(),
+            casts_to_own_domain: false,
             notes: None,
             marks_collations: false,
             marks_casts: false,
@@ -430,10 +436,9 @@ impl Scope for Binder<'_> {
             return Ok(Some(key.clone()));
         }
         if let ast::Expr::Cast(operand, to) = expr
-            && let ast::Expr::Param(number @ 1..) = **operand
             && let Some(own) = to.name.user_type(self.catalog).filter(|own| own.domain().is_some())
         {
-            self.infer_domain(number - 1, own.oid);
+            self.before_cast_to_domain(operand, own.oid)?;
         }
         if let ast::Expr::Collate(operand, name) = expr
             && self.marks_collations

@@ -99,25 +99,19 @@ impl Binder<'_> {
             }
             ast::Data::Modify(own) => {
                 self.with(&own.with, statement)?;
-                let earlier = std::mem::take(&mut self.param_domains);
-                let relation = self.modify(own)?;
-                // In PostgreSQL `RETURNING` types a parameter before `SET` can.
-                let is_returned = |param: usize| {
-                    own.returning.iter().any(|output| {
-                    matches!(output, ast::Output::Expr { expr, .. } if ast::any_expr(expr, |part| *part == ast::Expr::Param(param + 1)))
-                })
-                };
-                self.param_domains.retain(|&(param, _)| !is_returned(param));
-                self.param_domains.extend(earlier);
-                (relation, &own.returning)
+                self.returned_params = params_in(&own.returning);
+                (self.modify(own)?, &own.returning)
             }
             ast::Data::Merge(own) => {
                 // It may make an outer join.
                 ast::Walk::walk(statement, &mut self.row_names);
-                (self.with(&own.with, statement).and_then(|_| self.merge(own))?, &own.returning)
+                self.with(&own.with, statement)?;
+                self.returned_params = params_in(&own.returning);
+                (self.merge(own)?, &own.returning)
             }
         };
         self.ctes.truncate(outer);
+        self.returned_params.clear();
         Ok((relation, !returning.is_empty()))
     }
 
@@ -169,4 +163,17 @@ impl Binder<'_> {
             doubtful,
         })
     }
+}
+
+fn params_in(outputs: &[ast::Output]) -> Vec<usize> {
+    let mut params = Vec::new();
+    for output in outputs {
+        let ast::Output::Expr { expr, .. } = output else { continue };
+        ast::each_expr(expr, |part| {
+            if let ast::Expr::Param(number @ 1..) = part {
+                params.push(number - 1);
+            }
+        });
+    }
+    params
 }

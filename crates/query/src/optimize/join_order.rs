@@ -33,7 +33,10 @@ fn is_inner_join(plan: &Plan) -> bool {
 /// Joins a subquery's value at once to the one part that is tested against it, if another condition may fail on that
 /// part. Its error could show a row that the test hides. The `later` conditions are yet to come.
 fn join_guards(parts: &mut Vec<Plan>, conditions: &mut Vec<Expr>, later: &[Expr], estimator: &mut Estimator) {
-    for ids in Vec::from_iter(parts.iter().filter(|part| part.has_one_row()).map(Plan::ids)) {
+    let mut values = Vec::from_iter(parts.iter().filter(|part| part.has_one_row()).map(Plan::ids));
+    // The innermost test, such as a view's, is listed last and goes first.
+    values.sort_by_cached_key(|ids| conditions.iter().rev().position(|test| expr::reads(test, ids)));
+    for ids in values {
         let (tests, others): (Vec<_>, Vec<_>) =
             conditions.iter().cloned().partition(|test| expr::reads(test, &ids));
         let read = expr::ids(&tests);

@@ -51,7 +51,11 @@ pub fn serve(node: &Arc<Node>) {
 /// Without a floor, the reading is above every commit that was acknowledged, so a restore can go up to it.
 pub(super) async fn read_clock(session: &Session, floor: i64) -> Result<i64> {
     if floor == 0 && session.catalog().is_superuser(&session.role) {
-        session.node.gateway.session("").transaction_snapshot().await?;
+        let meet_owners = async || session.node.gateway.session("").transaction_snapshot().await.map(drop);
+        meet_owners().await?;
+        let reading = raise_clock(session, floor).await?;
+        // Or they could go on committing below it.
+        return meet_owners().await.map(|()| reading);
     }
     raise_clock(session, floor).await
 }

@@ -171,7 +171,7 @@ impl Editor<'_> {
 
     /// Moves a leased table and its indexes to empty storage. `old` is its definition as it is stored.
     pub(super) async fn replace_storage(&mut self, old: &Table, table: &mut Table) -> Result<()> {
-        if table.require_lease {
+        if self.session.requires_lease(table) {
             return Err(needs_lease(table).with_detail("To empty it, first RESET (require_lease)."));
         }
         self.replace_storage_to_fill(old, table).await?;

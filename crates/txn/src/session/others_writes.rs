@@ -162,8 +162,10 @@ impl Session {
         let mut found = HashSet::default();
         if !keys.is_empty() {
             for (key, _) in Box::pin(self.get_all(table, keys, None)).await? {
-                Box::pin(self.check_not_newer(table, &key)).await?;
-                found.insert(key);
+                // A row that has changed since the snapshot is judged under its lease.
+                if Box::pin(self.check_not_newer(table, &key)).await.is_ok() {
+                    found.insert(key);
+                }
             }
         }
         Ok(found)

@@ -88,7 +88,7 @@ impl Editor<'_> {
             // A counter's row runs ahead of it by up to what it has counted, so the same one can seem to be behind.
             let was_set = set_then != set_now.as_ref() || now.abs_diff(from) < then.abs_diff(from) / 2;
             let step = then.checked_sub(now).filter(|_| (present.min..=present.max).contains(&then));
-            if (saved.counter != present.counter || was_set || step.is_none())
+            if (saved.counter != present.counter || was_set)
                 && (is_behind || saved.increment.signum() != present.increment.signum())
             {
                 return Err(error!(

@@ -1,0 +1,8 @@
+# A restore refused its own bounded sequence
+
+- **Found by** a model that tested the fix which brought it in.
+- **Showed:** `archive restore --table` called an untouched `smallint` sequence another.
+- **Cause:** its archived row runs ahead, and so may lie past its end.
+- **Fix:** that alone is no reason to refuse.
+- **Cost:** If the archived row lies just within its end, the restore still moves the live sequence that far.
+- **Test:** `tests/faults/fixed/restore_refuses_its_own_bounded_sequence.py`.

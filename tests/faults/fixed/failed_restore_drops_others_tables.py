@@ -1,0 +1,42 @@
+"""A client makes a table, and saves a row in it, in a schema that a running `restore` has brought back. The restore
+then gets Ctrl-C, and must drop only its own tables. With CONTROL=1 the client's table is in `public`."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+
+from cluster import BIN, cli
+from lib import ask, cluster, connect, verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
+TABLE = "public.today" if CONTROL else "shop.today"
+
+
+async def main(c):
+    conn, where = await connect(c, 1), [f"--url={c.url(1)}", f"{c.root}/backup"]
+    await conn.q("CREATE SCHEMA shop; CREATE TABLE shop.old (id int PRIMARY KEY, note text)")
+    await conn.q("INSERT INTO shop.old SELECT g, md5(g::text) FROM generate_series(1, 200000) g")
+    assert cli("backup", *where)[0] == 0
+    await conn.q("DROP SCHEMA shop CASCADE")
+    restore = subprocess.Popen([BIN, "restore", *where], stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    try:
+        while not await conn.q("SELECT 1 FROM pg_class WHERE relname = 'old'"):
+            assert restore.poll() is None
+        await asyncio.sleep(0.05)
+        # The pause stands for the hours that a large restore takes.
+        restore.send_signal(signal.SIGSTOP)
+        await conn.q(f"CREATE TABLE {TABLE} (id int PRIMARY KEY)")
+        await conn.q(f"INSERT INTO {TABLE} VALUES (1)")
+        restore.send_signal(signal.SIGINT)
+        restore.send_signal(signal.SIGCONT)
+        print("the restore said:", restore.communicate(timeout=60)[0].decode())
+    finally:
+        restore.kill()
+    got = await ask(c, 1, f"TABLE {TABLE}")
+    return verdict([["1"]], got, got == [["1"]])
+
+
+with cluster("--memory-mib 512 --row-cache-mib 16", 6) as c:
+    sys.exit(asyncio.run(asyncio.wait_for(main(c), 150)))
