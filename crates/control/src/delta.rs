@@ -49,12 +49,16 @@ pub struct OldMap(#[serde(with = "MapOfVersion3")] ClusterMap);
 #[serde(remote = "ClusterMap")]
 struct MapOfVersion3 {
     version: u64,
+    #[serde(deserialize_with = "lg_types::cluster::maps::flat")]
     nodes: OrdMap<NodeId, Arc<NodeInfo>>,
     voters: Vec<NodeId>,
+    #[serde(deserialize_with = "lg_types::cluster::maps::nested")]
     tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
     cluster: Option<ClusterId>,
     eras: Vec<Era>,
+    #[serde(deserialize_with = "lg_types::cluster::maps::flat")]
     joined: OrdMap<NodeId, u64>,
+    #[serde(deserialize_with = "lg_types::cluster::maps::flat")]
     closed: OrdMap<TabletId, u64>,
     #[serde(skip)]
     active: Version,
@@ -211,5 +215,12 @@ mod tests {
         let mut map = ClusterMap { version: 5, ..ClusterMap::default() };
         assert!(delta.apply(&mut map));
         assert_eq!((map.voters, map.cluster, map.eras), (vec![NodeId(3)], Some(ClusterId(7)), vec![era]));
+    }
+
+    #[test]
+    fn a_map_that_claims_too_many_nodes_is_refused() {
+        let bytes = postcard::to_allocvec(&(1u64, 1u64 << 60)).unwrap();
+        assert!(postcard::from_bytes::<super::OldMap>(&bytes).is_err());
+        assert!(postcard::from_bytes::<super::ClusterMap>(&bytes).is_err());
     }
 }

@@ -4,6 +4,7 @@
 
 mod encoding;
 mod log_ref;
+pub mod maps;
 mod placement;
 mod timeline;
 
@@ -29,24 +30,30 @@ pub const MIN_NODES: usize = 6;
 #[serde(remote = "Self")]
 pub struct ClusterMap {
     pub version: u64,
+    #[serde(deserialize_with = "maps::flat")]
     pub nodes: OrdMap<NodeId, Arc<NodeInfo>>,
     /// The nodes whose Raft log holds this map.
     pub voters: Vec<NodeId>,
     /// A table's tablets by their first key. Together they cover every key.
+    #[serde(deserialize_with = "maps::nested")]
     pub tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
     /// The first thing that the first leader commits.
     pub cluster: Option<ClusterId>,
     /// The latest, oldest first.
     pub eras: Vec<Era>,
     /// The version that each node first joined. Nodes from before journal format 3 may be missing.
+    #[serde(deserialize_with = "maps::flat")]
     pub joined: OrdMap<NodeId, u64>,
     /// For each tablet that is not open, the version since which it has not been. Older ones may be missing too.
+    #[serde(deserialize_with = "maps::flat")]
     pub closed: OrdMap<TabletId, u64>,
     /// The version of the formats and messages that every node writes. It only rises.
     pub active: Version,
     /// What each node ran when it last joined. Those that have not since 0.3.0 are missing.
+    #[serde(deserialize_with = "maps::flat")]
     pub releases: OrdMap<NodeId, Release>,
     /// The failure domain above the machine, of each node that names one. It changes only with the node's entry.
+    #[serde(deserialize_with = "maps::flat")]
     pub zones: OrdMap<NodeId, String>,
     pub placement: Placement,
     /// `encoding` writes it.

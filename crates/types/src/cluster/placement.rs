@@ -22,8 +22,10 @@ pub struct Placement {
     /// A segment's id picks one of these, and its shards belong on six of that set's nodes.
     pub sets: Sets,
     /// The size of each node's disk, in bytes.
+    #[serde(deserialize_with = "super::maps::flat")]
     pub disks: OrdMap<NodeId, u64>,
     /// Until when each of these nodes may be down without a rebuild.
+    #[serde(deserialize_with = "super::maps::flat")]
     pub maintenance: OrdMap<NodeId, Timestamp>,
     /// An operator has stopped the moves that redundancy does not need.
     pub is_paused: bool,
