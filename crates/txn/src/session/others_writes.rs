@@ -41,7 +41,8 @@ impl Call for Unwritten {
 /// What a gateway knows of a transaction's writes, while its session may be busy.
 #[derive(Default)]
 pub(crate) struct Written {
-    /// See [`digest`].
+    /// See [`digest`]. The latest is kept apart, so that a transaction of one write allocates nothing.
+    latest_key: Option<u64>,
     keys: HashSet<u64>,
     /// Those that it has asked to lock whole. All their keys count.
     tables: HashSet<TableId>,
@@ -81,7 +82,14 @@ impl ShownWrites {
 
     pub fn show_write(&self, table: TableId, key: &Key, stands: bool) {
         let digest = digest(table, key);
-        self.with(|own| if stands { own.keys.insert(digest) } else { own.keys.remove(&digest) });
+        self.with(|own| {
+            if stands {
+                own.keys.extend(own.latest_key.replace(digest));
+            } else {
+                own.latest_key.take_if(|latest| *latest == digest);
+                own.keys.remove(&digest);
+            }
+        });
     }
 
     pub fn show_table_lock(&self, table: TableId) {
@@ -124,7 +132,8 @@ impl Gateway {
             let loads = gateway.written.all().find_map(|all| {
                 let all = all.lock();
                 let own = all.get(&txn).filter(|own| !own.tables.contains(&table))?;
-                keys.retain(|key| !own.keys.contains(&digest(table, key)));
+                let is_written = |digest| own.latest_key == Some(digest) || own.keys.contains(&digest);
+                keys.retain(|key| !is_written(digest(table, key)));
                 Some(Vec::from_iter(own.loads.iter().filter(|load| load.table.id == table).cloned()))
             });
             let Some(loads) = loads else { return responder.reply(&Vec::new()) };
