@@ -76,6 +76,13 @@ impl Footprint {
             || !self.ranges.is_empty() && modes().any(in_range)
     }
 
+    /// A lock on a whole table is recorded as a range for each of its tablets.
+    pub fn holds_every_key(&self) -> bool {
+        let held = self.ranges.iter().filter(|((mode, _), _)| mode.covers(Mode::Shared));
+        let spans = held.map(|(_, (range, _))| Span::Range(range.clone()));
+        normalize(spans.collect()).iter().any(|own| own.covers(&Span::Range(KeyRange::default())))
+    }
+
     fn has_range_over(&self, span: &Span, mode: Mode) -> bool {
         let last = self.ranges.range(..=(mode, span.start().clone())).next_back();
         last.is_some_and(|((own, _), (range, _))| *own == mode && Span::Range(range.clone()).covers(span))
@@ -166,8 +173,7 @@ impl Footprint {
         }
         self.range_rows.clear();
         self.oldest.get_mut().retain(|_, oldest| oldest.token < first);
-        let whole = Span::Range(KeyRange::default());
-        self.locks_table &= self.holds(&whole, Mode::Shared);
+        self.locks_table &= self.holds_every_key();
         if self.keys.is_empty() && self.ranges.is_empty() {
             self.version = None;
         }

@@ -116,11 +116,7 @@ impl Transaction {
 
     /// Call once it has given up leases.
     pub fn hide_ended_table_locks(&self) {
-        let is_locked = |table: &TableId| {
-            self.tables
-                .get(table)
-                .is_some_and(|own| own.holds(&Span::Range(KeyRange::default()), Mode::Shared))
-        };
+        let is_locked = |table: &TableId| self.tables.get(table).is_some_and(|own| own.holds_every_key());
         self.shown.iter().for_each(|shown| shown.with(|own| own.tables.retain(is_locked)));
     }
 }
