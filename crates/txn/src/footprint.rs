@@ -80,7 +80,9 @@ impl Footprint {
     pub fn holds_every_key(&self) -> bool {
         let held = self.ranges.iter().filter(|((mode, _), _)| mode.covers(Mode::Shared));
         let spans = held.map(|(_, (range, _))| Span::Range(range.clone()));
-        normalize(spans.collect()).iter().any(|own| own.covers(&Span::Range(KeyRange::default())))
+        let mut ranges = normalize(spans.collect()).into_iter().map(|span| span.to_range());
+        let follow = |end: Option<Key>, next: KeyRange| (end == Some(next.start)).then_some(next.end);
+        ranges.try_fold(Some(Key::default()), follow) == Some(None)
     }
 
     fn has_range_over(&self, span: &Span, mode: Mode) -> bool {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::{Claimants, Obstacle};
-use lg_types::{HashMap, HashSet, Key, KeyRange, Mode, Result, Span, TableId, TxnId, normalize};
+use lg_types::{HashMap, HashSet, Key, Mode, Result, Span, TableId, TxnId, normalize};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
