@@ -6,3 +6,4 @@
 - **Fix:** both are refused, except in a restore.
 - **Cost:** none.
 - **Test:** `test_generated_definitions.py`, and `test_differential_owners.py`.
+- **Undone in part:** `ALTER SEQUENCE .. OWNER TO` may again part a sequence from its table's owner, which PostgreSQL refuses. It worked in 0.4.0, and `restore_changes_sequence_owner` relies on it.

@@ -48,7 +48,7 @@ ann> DROP DOMAIN s.d ¦ ann> DROP INDEX s.i ¦ REVOKE USAGE ON SCHEMA s FROM ann
 
 a serial column is no domain's, and its sequence is its table's
 CREATE DOMAIN serial AS int CHECK (VALUE > 5) ¦ CREATE TABLE t (id serial) ¦ INSERT INTO t DEFAULT VALUES ¦ TABLE t
-ALTER SEQUENCE t_id_seq OWNER TO ann ¦ ALTER TABLE t OWNER TO ann ¦ ALTER SEQUENCE t_id_seq OWNER TO ann
+ALTER TABLE t OWNER TO ann ¦ ALTER SEQUENCE t_id_seq OWNER TO ann
 
 a refresh needs no right to the schemas that it reads
 CREATE SCHEMA s ¦ CREATE TABLE s.t AS SELECT 1 AS n ¦ CREATE MATERIALIZED VIEW m AS TABLE s.t

@@ -17,7 +17,7 @@ subprocess.run(f"ip link set lo up && ip address add {OUTSIDE} dev lo", shell=Tr
 
 
 def join(c, node, own, theirs):
-    flags = f"--id {node} --machine m{node} --dir {c.dir(node)} --secrets {c.secrets} --local-nodes 8 --listen 0.0.0.0"
+    flags = f"--id {node} --machine m{node} --dir {c.dir(node)} --secrets {c.secrets} --local-nodes 8"
     flags += f" --peers 1={theirs}:{c.port + c.step + 1}"
     for step, port in enumerate(["sql", "peer", "http"]):
         flags += f" --{port}-addr {own}:{c.port + step * c.step + node}"
@@ -25,14 +25,16 @@ def join(c, node, own, theirs):
 
 
 def fate(c, node):
+    deadline = time.monotonic() + 40
     while "joined; SQL at" not in (log := open(f"{c.dir(node)}.log").read()):
         if "init --ids" in log:
             return "refused"
+        assert time.monotonic() < deadline, (node, log)
         time.sleep(0.1)
     return "joined"
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with cluster("--memory-mib 256 --row-cache-mib 16 --listen 0.0.0.0", 6) as c:
     other = "127.0.0.1" if CONTROL else OUTSIDE
     join(c, 7, other, "127.0.0.1")
     join(c, 8, "127.0.0.1", other)

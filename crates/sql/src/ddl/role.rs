@@ -172,10 +172,6 @@ impl Editor<'_> {
 
     pub(super) fn set_owner(&mut self, relation: &FullName, owner: &str) -> Result<()> {
         self.check_may_give_to(owner)?;
-        let table =
-            self.catalog.sequence(relation).and_then(|own| self.catalog.entry(own.owned_by?.0)?.access());
-        let parts = table.is_some_and(|table| table.owner != owner) && !self.session.is_restoring()?;
-        crate::syntax::refuse([(parts, "giving a table's sequence another owner than the table")])?;
         let sequences =
             self.catalog.table(relation).ok().map(|table| self.sequences_of(table, None)).unwrap_or_default();
         for relation in sequences.iter().map(|sequence| &sequence.name).chain([relation]) {
