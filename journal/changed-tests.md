@@ -68,3 +68,6 @@ A model that had written none of them read d565df49, ae63f28a and the tests of 0
 - `concurrent_index_stops_writers` got `NOWAIT` after a failure, which changes its workload. One update there took 6.4 s on an overloaded machine.
 - With a fixed seed, `proptest` draws no new cases in CI.
 - The console's test of a selection passes on any of five tries. `restore_ends_maintenance` does not check the spell's length, which `restore_prolongs_maintenance` does.
+
+Nobody has checked two later changes. `shared_key_outlives_removal` got a deadline, and its cluster now listens on the outside address, without which it hung.
+`test_differential_owners.py` lost one step, with the refusal that it tested.
