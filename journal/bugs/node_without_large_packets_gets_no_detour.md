@@ -8,4 +8,4 @@
 - **Cost.** One stall of 2 s for each link, or of 10 s if the answer to a handshake is what is dropped. A connection keeps its small packets until it ends,
   also if the cause was a cut of 2 to 4 s, or a long pause of its peer.
 - **Test.** `tests/faults/long/node_without_large_packets_gets_no_detour.py`.
-- **What remains:** a model that tested the fix saw no answer within 15 s in one run of 35, and the cause is not known. So the script is in `long/`, unchanged, and the bug is still listed.
+- **What remained:** a model that tested the fix saw no answer within 15 s in one run of 35. That was [the peer's dial](peers_dial_brings_back_large_packets.md).

@@ -48,7 +48,9 @@ pub async fn serve(net: Net, is_live: impl Fn(NodeId) -> bool + Send + 'static) 
     });
     loop {
         match events.recv().await {
-            Ok(PeerEvent { peer, change: PeerChange::Unreachable }) => drop(doubted.lock().insert(peer)),
+            Ok(PeerEvent { peer, change: PeerChange::Unreachable | PeerChange::Refused }) => {
+                doubted.lock().insert(peer);
+            }
             Ok(PeerEvent { peer, .. }) => drop(doubted.lock().remove(&peer)),
             Err(RecvError::Lagged(_)) => {}
             Err(RecvError::Closed) => return,

@@ -9,7 +9,7 @@ use lg_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::tls::Proof;
-use crate::wire::Socket;
+use crate::wire::{Packets, Socket};
 
 pub(crate) struct Connection {
     socket: Socket,
@@ -28,6 +28,10 @@ impl Connection {
 
     pub fn is_nearby(&self) -> bool {
         self.socket.nearby
+    }
+
+    pub fn packets(&self) -> Packets {
+        self.socket.packets
     }
 
     pub fn proof(&self) -> Option<&Proof> {

@@ -38,6 +38,8 @@ const SPARE_STREAMS: Duration = Duration::from_secs(60);
 const RELAPSE: Duration = Duration::from_secs(5);
 /// No test would show that such a way has mended. Trying it costs another stall.
 const SHUN_FOR: Duration = Duration::from_secs(300);
+/// A process that has ended refuses dials as a firewall does, so searches for a way round get this far apart.
+const SLOWEST_SEARCH: Duration = Duration::from_secs(8);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 
 /// Asks for a way to `to`. The node at the far end accepts with an empty message.
@@ -74,8 +76,17 @@ struct State {
     shunned_until: HashMap<NodeId, Instant>,
     /// The nodes whose ways may drop large packets, and until when that is assumed.
     narrow_until: HashMap<NodeId, Instant>,
+    refusals: HashMap<NodeId, Refusals>,
     surveyed: Option<Instant>,
     rng: fastrand::Rng,
+}
+
+/// Those of one node, since it last had a direct connection.
+struct Refusals {
+    since: Instant,
+    next_search: Instant,
+    /// The last search got through, so the node runs, and a firewall refuses for it.
+    has_way_round: bool,
 }
 
 impl Detours {
@@ -86,13 +97,15 @@ impl Detours {
         dialler: Dialler,
         accept: impl Fn(Socket) + Send + 'static,
     ) -> Arc<Detours> {
-        let (addresses, tests, timeouts, shunned_until, narrow_until, surveyed) = Default::default();
+        let (addresses, tests, timeouts, shunned_until, narrow_until, refusals, surveyed) =
+            Default::default();
         let state = Mutex::new(State {
             addresses,
             tests,
             timeouts,
             shunned_until,
             narrow_until,
+            refusals,
             surveyed,
             rng: fastrand::Rng::with_seed(seed),
         });
@@ -133,7 +146,7 @@ impl Detours {
         self.state.lock().narrow_until.remove(&peer);
     }
 
-    fn packets(&self, peer: NodeId) -> Packets {
+    pub fn packets(&self, peer: NodeId) -> Packets {
         let is_narrow =
             self.state.lock().narrow_until.get(&peer).is_some_and(|until| Instant::now() < *until);
         if is_narrow { Packets::Small } else { Packets::Full }
@@ -143,7 +156,7 @@ impl Detours {
         self.state.lock().shunned_until.get(&peer).is_some_and(|until| Instant::now() < *until)
     }
 
-    /// Dials directly, and through a relay if the peer's machine does not answer, or the direct way is shunned.
+    /// Dials directly, and through a relay if the peer's machine does not answer, or the direct way is barred or shunned.
     pub async fn dial(self: Arc<Self>, peer: NodeId) -> io::Result<Socket> {
         if self.is_shunned(peer)
             && let Ok(Some(socket)) = timeout(CONNECT_TIMEOUT, self.find(peer)).await
@@ -157,23 +170,60 @@ impl Detours {
         if !matches!(early, Ok(Ok(_))) {
             self.forget_narrow(peer);
         }
-        let is_final =
-            |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused || address.is_none();
         let answered = match early {
             Ok(answered) => answered,
             Err(_) if address.is_none() => direct.await,
             Err(_) => tokio::select! {
                 biased;
-                answered = direct => return self.secure(peer, packets, answered?).await,
+                answered = direct => match answered {
+                    Err(error) if error.kind() != io::ErrorKind::ConnectionRefused => return Err(error),
+                    answered => answered,
+                },
                 Some(socket) = self.find(peer) => return Ok(socket),
             },
         };
         match answered {
             Ok(connecting) => self.secure(peer, packets, connecting).await,
-            Err(error) if is_final(&error) => Err(error),
+            Err(error) if address.is_none() => Err(error),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                self.go_round_refusal(peer).await.ok_or(error)
+            }
             // As when there is no route to it.
             Err(error) => timeout(CONNECT_TIMEOUT, self.find(peer)).await.ok().flatten().ok_or(error),
         }
+    }
+
+    /// Takeovers wait for the news of a refusal. So a dial fails at once, until a search on the side has got through.
+    async fn go_round_refusal(self: Arc<Self>, peer: NodeId) -> Option<Socket> {
+        let has_way_round = {
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            let first = Refusals { since: now, next_search: now + LOOK_AFTER, has_way_round: false };
+            let refusals = state.refusals.entry(peer).or_insert(first);
+            if !refusals.has_way_round && now < refusals.next_search {
+                return None;
+            }
+            refusals.next_search = now + (now - refusals.since).min(SLOWEST_SEARCH);
+            refusals.has_way_round
+        };
+        let search = async move {
+            let socket = timeout(CONNECT_TIMEOUT, self.find(peer)).await.ok().flatten();
+            let refusals = &mut self.state.lock().refusals;
+            if socket.is_some() {
+                refusals.entry(peer).and_modify(|refusals| refusals.has_way_round = true);
+            } else if has_way_round {
+                refusals.remove(&peer);
+            }
+            socket
+        };
+        if has_way_round {
+            return search.await;
+        }
+        tokio::spawn(search);
+        None
+    }
+
+    pub fn note_direct_connection(&self, peer: NodeId) {
+        self.state.lock().refusals.remove(&peer);
     }
 
     /// A handshake has large packets too.
@@ -341,6 +391,7 @@ impl Detours {
             stream: Box::new(near),
             proof: None,
             nearby: false,
+            packets: Packets::Full,
             via: Some(relay),
             waited: Arc::default(),
         }

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::wire::{
-    CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, UNACKNOWLEDGED_TIMEOUT, Wire,
+    CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Packets, Socket, UNACKNOWLEDGED_TIMEOUT, Wire,
 };
 use crate::{Net, node};
 
@@ -179,6 +179,7 @@ impl MemoryNetwork {
             proof: None,
             stream: Box::new(End { network: self.clone(), id, timer: None }),
             nearby: false,
+            packets: Packets::Full,
             via: None,
             waited: Arc::default(),
         };

@@ -120,7 +120,7 @@ impl Wire for Tcp {
         let (place, displaced) = oneshot::channel();
         self.handshakes.push_back(place);
         Poll::Ready(Box::pin(async move {
-            let peer = stream.peer_addr()?;
+            let (peer, packets) = (stream.peer_addr()?, packets_of(&stream)?);
             let (stream, nearby, waited) = prepare(stream, quick)?;
             let acceptor = TlsAcceptor::from(credentials.server.clone());
             let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
@@ -129,14 +129,14 @@ impl Wire for Tcp {
                 _ = displaced => return Err(io::Error::other("too many handshakes are under way")),
             };
             let proof = Some(credentials.proof_from(peer, stream.get_ref().1)?);
-            Ok(Socket { stream: Box::new(stream), proof, nearby, via: None, waited })
+            Ok(Socket { stream: Box::new(stream), proof, nearby, packets, via: None, waited })
         }))
     }
 }
 
 fn secure(stream: TcpStream, quick: bool, credentials: Credentials) -> Connecting {
     Box::pin(async move {
-        let peer = stream.peer_addr()?;
+        let (peer, packets) = (stream.peer_addr()?, packets_of(&stream)?);
         let (stream, nearby, waited) = prepare(stream, quick)?;
         let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
         let connector = TlsConnector::from(credentials.client.clone());
@@ -144,7 +144,7 @@ fn secure(stream: TcpStream, quick: bool, credentials: Credentials) -> Connectin
             async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
         let stream = aside(secure).await?.map_err(explain)?;
         let proof = Some(credentials.proof_from(peer, stream.get_ref().1)?);
-        Ok(Socket { stream: Box::new(stream), proof, nearby, via: None, waited })
+        Ok(Socket { stream: Box::new(stream), proof, nearby, packets, via: None, waited })
     })
 }
 
@@ -188,6 +188,11 @@ async fn connect_to(address: SocketAddr, packets: Packets) -> io::Result<TcpStre
         SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
     }
     socket.connect(address).await
+}
+
+/// Whichever end dialled.
+fn packets_of(stream: &TcpStream) -> io::Result<Packets> {
+    Ok(if SockRef::from(stream).tcp_mss()? <= SMALL_SEGMENT_BYTES { Packets::Small } else { Packets::Full })
 }
 
 /// The budget does the congestion control, so TCP must not hold bytes in the socket, ahead of renewals.

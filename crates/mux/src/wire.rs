@@ -31,6 +31,7 @@ pub(crate) struct Socket {
     pub proof: Option<Proof>,
     /// The peer is on this machine.
     pub nearby: bool,
+    pub packets: Packets,
     /// The node that relays it, if it is a detour.
     pub via: Option<NodeId>,
     /// How many microseconds the bytes read last had been on this machine.

@@ -1,8 +1,9 @@
 //! How a pair of nodes comes to have exactly one connection, and what happens when it ends.
 //!
 //! A dialler sends no frame until its greeting is accepted, so the loser of a tie loses no message.
-//! When two greetings cross, the lower id's connection wins. Nodes of different clusters decline each other,
-//! and one that has no cluster yet may talk to any. Nodes whose versions do not fit decline each other too.
+//! When two greetings cross, the connection with small packets wins, or else the lower id's.
+//! Nodes of different clusters decline each other, and one that has no cluster yet may talk to any.
+//! Nodes whose versions do not fit decline each other too.
 
 use std::io;
 use std::task::Poll;
@@ -20,7 +21,7 @@ use crate::connection::Connection;
 use crate::frame::{Hello, Violation};
 use crate::link::Closing;
 use crate::tls::Proof;
-use crate::wire::{Connecting, HANDSHAKE_TIMEOUT, Socket};
+use crate::wire::{Connecting, HANDSHAKE_TIMEOUT, Packets, Socket};
 use crate::{Credentials, NetError, PeerChange};
 
 /// The pause after a failed dial. Callers that retry at once are slowed to this pace.
@@ -125,6 +126,13 @@ impl Node {
             _ if self.cluster.zip(hello.cluster).is_some_and(|(own, other)| own != other) => false,
             _ if self.versions.check(hello.versions).is_err() => false,
             _ if hello.to != self.id || id == self.id || id > NodeId::MAX => false,
+            // Only the end that lost large packets knows to avoid them.
+            Some(Phase::Dialling { .. }) if self.detours.packets(id) == Packets::Small => {
+                socket.packets == Packets::Small
+            }
+            Some(Phase::Greeting { connection, .. }) if connection.packets() != socket.packets => {
+                socket.packets == Packets::Small
+            }
             Some(Phase::Greeting { .. }) => id < self.id,
             // A newer dial means that the peer has lost the open connection.
             Some(Phase::Open { hello: open, .. }) => hello.boot != open.boot || hello.dials > open.dials,
@@ -211,6 +219,8 @@ impl Node {
                 "node {id} cannot be reached directly, so the connection goes through node {relay}"
             );
             self.detours.survey();
+        } else {
+            self.detours.note_direct_connection(id);
         }
         self.failed_dials.remove(&id);
         self.strangers.remove(&id);
