@@ -12,6 +12,7 @@ mod inventory;
 mod older;
 mod rows;
 mod spare;
+mod spell;
 mod store;
 mod token_limit;
 mod trust;
@@ -25,6 +26,6 @@ pub use rows::{
     setting_row,
 };
 pub use spare::Spare;
-pub use store::{Known, Store, bar_trust};
+pub use store::{CHECK_TIMEOUT, Known, Store, bar_trust};
 pub use token_limit::TokenLimit;
 pub use trust::TRUST;

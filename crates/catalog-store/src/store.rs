@@ -12,6 +12,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use lg_catalog::{ADMIN, Catalog};
 use lg_txn::{Gateway, Locking, Watched, Watchers};
+use lg_types::warrant::{self, Warrant};
 use lg_types::{KeyRange, Mode, Result, Span, error};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -20,14 +21,19 @@ use crate::changes::{Update, read_since, read_version, save};
 use crate::format::{self, FORMAT};
 use crate::older::Upgrade;
 use crate::rows::{Definitions, Section, TABLE, header, layout, number_in, start_of, version_in};
+use crate::spell::{Spell, rights_differ};
 use crate::trust::Trust;
 
 const RECHECK: Duration = Duration::from_secs(1);
+
+/// How long a statement waits for a catalog that cannot be read.
+pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One version of the catalog, and the plans made from it.
 pub struct Known<Plans> {
     pub catalog: Arc<Catalog>,
     pub plans: Plans,
+    spell: Arc<Spell<Plans>>,
 }
 
 pub struct Store<Plans> {
@@ -44,10 +50,12 @@ pub struct Store<Plans> {
 
 impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
     pub fn start(gateway: Arc<Gateway>, upgrade: Upgrade) -> Arc<Store<Plans>> {
-        let known =
-            ArcSwap::from_pointee(Known { catalog: Arc::new(Catalog::initial()), plans: Plans::default() });
         let ((checked, in_use, marked), trust) = (Default::default(), Trust::none());
-        let store = Arc::new(Store { gateway, upgrade, known, checked, in_use, marked, trust });
+        let store = Arc::new_cyclic(|store| {
+            let (catalog, spell) = (Arc::new(Catalog::initial()), Arc::new(Spell::new(store.clone())));
+            let known = ArcSwap::from_pointee(Known { catalog, plans: Plans::default(), spell });
+            Store { gateway, upgrade, known, checked, in_use, marked, trust }
+        });
         let converter = store.clone();
         tokio::spawn(async move {
             while let Err(error) = converter.convert().await {
@@ -78,7 +86,18 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
     }
 
     pub fn is_trusted(&self) -> bool {
-        self.trust.holds_at(self.trust.now())
+        self.trust.holds_at(self.trust.now()) && self.gateway.host.clock.latest() < self.trust.expiry()
+    }
+
+    /// [`Store::is_trusted`] for a statement that takes its rights from the copy, and so needs a [`warrant`].
+    pub fn rely_on_rights(&self) -> bool {
+        // In this order, so that the warrant is no newer than the trust.
+        let (since, until, is_trusted) =
+            (self.gateway.host.clock.latest(), self.trust.expiry(), self.is_trusted());
+        if is_trusted {
+            warrant::hold(|| Warrant { since, until, grounds: self.known().spell.clone() });
+        }
+        is_trusted
     }
 
     /// The catalog is about to change.
@@ -95,20 +114,41 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
     }
 
     /// Brings the copy up to every change committed before this call.
-    pub async fn refresh(&self) -> Result<Arc<Catalog>> {
-        let asked = Instant::now();
+    pub fn refresh(&self) -> impl Future<Output = Result<Arc<Catalog>>> {
+        // The caller's warrant may be waiting for this.
+        warrant::scope(self.refresh_unwarranted())
+    }
+
+    /// The same, for a statement that cannot do without.
+    pub async fn check(&self) -> Result<()> {
+        match tokio::time::timeout(CHECK_TIMEOUT, self.refresh()).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => self.check_ever_read().and(Err(error!(
+                SYSTEM_ERROR,
+                "this node cannot read the catalog, so it cannot tell what names mean or what a role may do"
+            ))),
+        }
+    }
+
+    async fn refresh_unwarranted(&self) -> Result<Arc<Catalog>> {
+        let (asked, clock) = (Instant::now(), &self.gateway.host.clock);
         let mut checked = self.checked.lock().await;
         if checked.is_none_or(|began| began <= asked) {
-            let (began, check, mut txn) =
-                (Instant::now(), self.trust.begin_check(), self.gateway.session(ADMIN));
+            let (began, time, check, mut txn) =
+                (Instant::now(), clock.now(), self.trust.begin_check(clock), self.gateway.session(ADMIN));
             let Watched { row, may_trust } = self.gateway.watch(TABLE, header("version", 0).0).await?;
             let version =
                 if row.is_some() { version_in(row.as_ref())? } else { read_version(&mut txn).await? };
-            let old = self.known().catalog.clone();
+            let (old, mut spell) = (self.known().catalog.clone(), self.known().spell.clone());
             if version != old.version {
                 let catalog = self.updated(&mut txn, &old).await?;
-                self.known.store(Arc::new(Known { catalog, plans: Plans::default() }));
+                // Until its trust expires, a change commits only once this node has been told.
+                if clock.latest() >= self.trust.expiry() && rights_differ(&old, &catalog) {
+                    spell = Arc::new(spell.next());
+                }
+                self.known.store(Arc::new(Known { catalog, plans: Plans::default(), spell: spell.clone() }));
             }
+            spell.extend_to(time);
             *checked = Some(began);
             if may_trust {
                 self.trust.renew(check);

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, SystemTime};
 
+use lg_types::{Clock, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -19,18 +20,22 @@ pub struct Moment([u64; 2]);
 pub struct Check {
     began: Moment,
     endings: u64,
+    /// The cluster's time at which the trust that it gives ends.
+    expiry: Timestamp,
 }
 
 pub struct Trust {
     started: Instant,
     until: [AtomicU64; 2],
+    /// By the cluster's time, which shows a pause that both other clocks missed. It stays when trust is ended.
+    expiry: AtomicU64,
     /// How often it was ended. Held to write `until`.
     endings: Mutex<u64>,
 }
 
 impl Trust {
     pub fn none() -> Trust {
-        Trust { started: Instant::now(), until: Default::default(), endings: Mutex::new(0) }
+        Trust { started: Instant::now(), until: Default::default(), expiry: 0.into(), endings: Mutex::new(0) }
     }
 
     pub fn now(&self) -> Moment {
@@ -38,14 +43,20 @@ impl Trust {
         Moment([self.started.elapsed(), calendar].map(|time| time.as_millis() as u64))
     }
 
-    pub fn begin_check(&self) -> Check {
-        Check { began: self.now(), endings: *self.endings.lock() }
+    pub fn begin_check(&self, clock: &Clock) -> Check {
+        let expiry = clock.reading_in(TRUST).unwrap_or(Timestamp::MAX);
+        Check { began: self.now(), endings: *self.endings.lock(), expiry }
+    }
+
+    pub fn expiry(&self) -> Timestamp {
+        Timestamp(self.expiry.load(Acquire))
     }
 
     /// For a check that has succeeded.
     pub fn renew(&self, check: Check) {
         let endings = self.endings.lock();
         if *endings == check.endings {
+            self.expiry.store(check.expiry.0, Release);
             for (until, began) in self.until.iter().zip(check.began.0) {
                 until.store(began + TRUST.as_millis() as u64, Release);
             }
@@ -68,10 +79,14 @@ impl Trust {
 mod tests {
     use super::*;
 
+    fn clock() -> Clock {
+        Clock::new(lg_types::NodeId(1))
+    }
+
     #[test]
     fn trust_ends_by_either_clock() {
         let trust = Trust::none();
-        let check = trust.begin_check();
+        let check = trust.begin_check(&clock());
         let began @ Moment([monotonic, calendar]) = check.began;
         assert!(!trust.holds_at(began));
         trust.renew(check);
@@ -83,13 +98,13 @@ mod tests {
     #[test]
     fn a_check_that_began_before_its_end_gives_no_trust() {
         let trust = Trust::none();
-        let (early, late) = (trust.begin_check(), trust.begin_check());
+        let (early, late) = (trust.begin_check(&clock()), trust.begin_check(&clock()));
         let began = late.began;
         trust.renew(early);
         trust.end();
         trust.renew(late);
         assert!(!trust.holds_at(began));
-        trust.renew(trust.begin_check());
+        trust.renew(trust.begin_check(&clock()));
         assert!(trust.holds_at(began));
     }
 }

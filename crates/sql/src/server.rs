@@ -280,7 +280,8 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     node.store.mark_in_use();
     let not_now = |error: Error| error!(CANNOT_CONNECT_NOW, "{}", error.message);
     if name != ADMIN {
-        node.store.try_refresh().await.map_err(not_now)?;
+        // No owner would refuse a password that was replaced while this node stood still.
+        node.store.check().await.map_err(not_now)?;
     }
     let find_role = || node.store.known().catalog.role(name).cloned();
     let access = node.access.load_full();

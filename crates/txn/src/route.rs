@@ -6,6 +6,7 @@
 mod outage;
 mod parting;
 
+use std::future::ready;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use futures::future::{Either, select, try_join_all};
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request, Response, owner_is_full};
 use lg_types::cluster::TabletInfo;
+use lg_types::warrant::{self, WARRANTED};
 use lg_types::{Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Token, error};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -282,16 +284,23 @@ impl Gateway {
     ) -> impl Future<Output = Result<Option<O::Output>>> {
         // Not `async`, since a future keeps room for its arguments until it ends.
         let Route { lane, table, .. } = retry.route;
-        let waited = retry.first_sent.map(|sent| sent.elapsed());
+        // A renewal never waits for the catalog.
+        let (now, warranted_until) =
+            (self.host.clock.now(), warrant::until().filter(|_| lane != Lane::Lease));
+        retry.is_warranted = warranted_until.is_some();
+        let waited = match (retry.first_sent, warranted_until) {
+            (sent, None) => sent.map(|sent| sent.elapsed().max(WARRANTED + Duration::from_nanos(1))),
+            (None, Some(until)) if now < until => Some(WARRANTED),
+            (_, Some(_)) => return Either::Left(ready(Ok(None))),
+        };
         retry.first_sent.get_or_insert_with(Instant::now);
-        let request =
-            Request { layout: table.version, waited, ..Request::to(tablet, self.host.clock.now(), op) };
+        let request = Request { layout: table.version, waited, ..Request::to(tablet, now, op) };
         self.host.meters.owner_requests.add(1);
         let reply = match lane {
             Lane::Lease => Either::Left(Box::pin(self.call_renewal(tablet, request))),
             _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
         };
-        self.answer(tablet, reply, retry)
+        Either::Right(self.answer(tablet, reply, retry))
     }
 
     async fn answer<T>(
@@ -340,6 +349,9 @@ impl Gateway {
             Err(_) => return Ok(None),
         };
         self.host.clock.observe(response.clock);
+        if retry.is_warranted && matches!(response.result, Ok(_) | Err(Refusal::Failed(_))) {
+            warrant::discard();
+        }
         match response.result {
             Ok(answer) => Ok(Some(answer)),
             Err(Refusal::Moved) => Ok(None),
@@ -393,6 +405,9 @@ impl Gateway {
 
     /// Waits until another attempt is worth making, or gives up.
     pub(crate) async fn back_off(&self, retry: &mut Retry) -> Result<()> {
+        if retry.is_warranted {
+            warrant::confirm().await.map_err(|error| retry.unless_saved(error))?;
+        }
         let table = retry.route.table.id;
         let known = || self.control.map().tables.contains_key(&table);
         // The catalog is missing only while the cluster is starting.
@@ -426,12 +441,14 @@ pub(crate) struct Retry {
     since: Option<Instant>,
     backoff: Duration,
     checks: outage::Checks,
+    /// Its last attempt was made under a [`warrant`].
+    is_warranted: bool,
 }
 
 impl Retry {
     pub fn new(route: Route) -> Retry {
         let (sent_to, first_sent, resent, since, backoff, checks) = Default::default();
-        Retry { route, sent_to, first_sent, resent, since, backoff, checks }
+        Retry { route, sent_to, first_sent, resent, since, backoff, checks, is_warranted: false }
     }
 
     /// The tablet has a new owner, or one that was reached, so there is fresh hope.

@@ -89,6 +89,8 @@ pub struct Clock {
     /// Where the pace stops. Zero until the clock has one.
     limit: AtomicI64,
     horizon: AtomicU64,
+    /// A reading from when this node last heard that the catalog had changed.
+    catalog_changed: AtomicU64,
     last: Apart,
 }
 
@@ -99,8 +101,8 @@ struct Apart(AtomicU64);
 
 impl Clock {
     pub fn new(node: NodeId) -> Clock {
-        let (offset, limit, horizon, last) = Default::default();
-        Clock { node, started: Instant::now(), offset, limit, horizon, last }
+        let (offset, limit, horizon, catalog_changed, last) = Default::default();
+        Clock { node, started: Instant::now(), offset, limit, horizon, catalog_changed, last }
     }
 
     /// A value above every one that this clock has issued or observed.
@@ -148,6 +150,19 @@ impl Clock {
     /// What the clock reads, at the least, when the cluster's time is `pace`.
     fn reading_at(&self, pace: Timestamp) -> Timestamp {
         pace.max(Timestamp(pace.0.midpoint(self.horizon().0)))
+    }
+
+    /// What every clock will read after `time`, at the least. `None` without a pace.
+    pub fn reading_in(&self, time: Duration) -> Option<Timestamp> {
+        Some(self.reading_at(self.pace()?.plus(time)))
+    }
+
+    pub fn note_catalog_change(&self) {
+        self.catalog_changed.fetch_max(self.now().0, Relaxed);
+    }
+
+    pub fn predates_catalog(&self, time: Timestamp) -> bool {
+        time.0 < self.catalog_changed.load(Relaxed)
     }
 
     /// The pace at which the leaps so far are worked off.

@@ -14,6 +14,7 @@ mod patience;
 pub mod release;
 mod say;
 mod shrink;
+pub mod warrant;
 
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Broken, Error, Result, SqlState};

@@ -156,7 +156,7 @@ impl Connection {
 
     pub async fn serve(mut self: Box<Self>) {
         self.greet();
-        let ended = self.converse().await;
+        let ended = lg_types::warrant::scope(self.converse()).await;
         Box::pin(self.close(ended)).await;
     }
 
@@ -338,6 +338,7 @@ impl Connection {
             .broken
             .as_ref()
             .and_then(|own| self.session.searched_catalog().only_schema_with(&own.table));
+        lg_types::warrant::discard();
         self.session.txn.statement_failed().await;
         self.session.fail().await;
         self.send_notices();
@@ -361,6 +362,7 @@ impl Connection {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        lg_types::warrant::discard();
         if self.session.txn.leases.has_missed() && !Box::pin(self.client_is_ahead()).await {
             self.session.txn.leases.client_has_heard();
         }

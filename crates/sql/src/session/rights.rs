@@ -2,6 +2,7 @@
 //!
 //! A node trusts its copy of the catalog for [`TRUST`] after each check. A change commits only when no node
 //! trusts its copy any more, and until it is over each statement checks. So all nodes change at the same moment.
+//! A node whose clocks have missed a pause is stopped by its statements' [warrants](lg_types::warrant).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,15 +19,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::Session;
 use crate::server::Node;
 use crate::statement::{Kind, Reliance, Statement};
-use crate::store::{self, TRUST};
+use crate::store::{self, CHECK_TIMEOUT, TRUST};
 
 /// How long a change that only adds names waits for the nodes. One that is late looks a missing name up afresh.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 const TELL_AGAIN: Duration = Duration::from_millis(100);
-
-/// How long a statement waits for a catalog that cannot be read.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long the administrator waits for it, with a statement that can do without.
 pub const BRIEF_CHECK: Duration = Duration::from_millis(250);
@@ -87,8 +85,9 @@ impl Node {
             store.end_trust();
             responder.reply(&());
         });
-        let (store, spare) = (self.store.clone(), self.spare.clone());
+        let (host, store, spare) = (self.host.clone(), self.store.clone(), self.spare.clone());
         self.net.serve(move |_, Changed, responder| {
+            host.clock.note_catalog_change();
             let (store, spare) = (store.clone(), spare.clone());
             tokio::spawn(async move {
                 let (refreshed, ()) = tokio::join!(store.refresh_if_loaded(), spare.note_change());
@@ -132,6 +131,7 @@ impl Node {
 
     /// Tells the live nodes that `new` has been committed in place of `old`.
     pub async fn announce(&self, old: &Catalog, new: &Catalog) {
+        self.host.clock.note_catalog_change();
         // Its own session must not go on with a copy that lacks its temporary tables.
         self.store.end_trust();
         let map = self.control.map();
@@ -146,17 +146,7 @@ impl Node {
 
     /// Checks the copy of the catalog, unless it can still be trusted.
     pub async fn confirm_catalog(&self) -> Result<()> {
-        if self.store.is_trusted() { Ok(()) } else { self.check_catalog().await }
-    }
-
-    async fn check_catalog(&self) -> Result<()> {
-        match timeout(CHECK_TIMEOUT, self.store.refresh()).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => self.store.check_ever_read().and(Err(error!(
-                SYSTEM_ERROR,
-                "this node cannot read the catalog, so it cannot tell what names mean or what a role may do"
-            ))),
-        }
+        if self.store.is_trusted() { Ok(()) } else { self.store.check().await }
     }
 }
 
@@ -174,7 +164,12 @@ impl Session {
     /// Whether [`Session::check_for`] must come before `statement` is described or run.
     pub fn doubts(&self, statement: &Statement) -> bool {
         matches!(&statement.kind, Kind::Planned(planning) if planning.reliance != Reliance::None)
-            && !self.node.store.is_trusted()
+            && !self.relies_on_copy()
+    }
+
+    /// Whether the node trusts its copy of the catalog. If so, what follows runs under a warrant.
+    fn relies_on_copy(&self) -> bool {
+        if self.is_admin { self.node.store.is_trusted() } else { self.node.store.rely_on_rights() }
     }
 
     /// Brings the node's catalog up to date. The administrator can go on without, where tablets check the plan.
@@ -184,7 +179,7 @@ impl Session {
                 let _ = timeout(BRIEF_CHECK, self.node.store.refresh()).await;
                 Ok(())
             }
-            _ => self.node.check_catalog().await,
+            _ => self.node.store.check().await,
         }
     }
 
@@ -203,8 +198,8 @@ impl Session {
 
     /// Call before using a definition that no plan has checked, and that no tablet would refuse.
     pub async fn confirm_catalog(&mut self) -> Result<()> {
-        if !self.node.store.is_trusted() {
-            Box::pin(self.node.check_catalog()).await?;
+        if !self.relies_on_copy() {
+            Box::pin(self.node.store.check()).await?;
             self.check_role(&self.node.store.known().catalog)?;
         }
         self.follow_rights()

@@ -16,7 +16,14 @@ from lib import ask, cluster, verdict
 CONTROL = os.environ.get("CONTROL") == "1"
 MADE = """CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0);
 CREATE USER app PASSWORD 'app'; GRANT ALL ON t TO app"""
-STATEMENTS = ["SELECT n FROM t WHERE id = 1", "UPDATE t SET n = n + 1 WHERE id = 2", "SELECT sum(n) FROM t"]
+STATEMENTS = [
+    "SELECT n FROM t WHERE id = 1",
+    "UPDATE t SET n = n + 1 WHERE id = 2",
+    "SELECT sum(n) FROM t",
+    "SELECT count(*) FROM t a JOIN t b USING (n)",
+    "INSERT INTO t VALUES ((random() * 1e9)::int + 9, 0)",
+    "SELECT lease_try_acquire('t', (random() * -1e9)::int)",
+]
 
 
 def outcome(db):
