@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from cluster import BIN
+from cluster import BIN, cli
 from lib import cluster, verdict
 
 if not os.environ.get("IN_OWN_NETWORK"):
@@ -34,10 +34,15 @@ def fate(c, node):
     return "joined"
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16 --listen 0.0.0.0", 6) as c:
+with cluster("--memory-mib 256 --row-cache-mib 16 --listen 0.0.0.0", 7) as c:
+    assert cli("remove", 7, "--dir", c.dir(1))[0] == 0
+    c.kill(7)
     other = "127.0.0.1" if CONTROL else OUTSIDE
-    join(c, 7, other, "127.0.0.1")
+    join(c, 9, other, "127.0.0.1")
     join(c, 8, "127.0.0.1", other)
-    got, expected = [fate(c, 7), fate(c, 8)], ["joined" if CONTROL else "refused"] * 2
-    c.kill(7, 8)
+    got, expected = [fate(c, 9), fate(c, 8)], ["joined" if CONTROL else "refused"] * 2
+    time.sleep(5)
+    got.append([node["id"] for node in c.status(1)["nodes"] if node["state"] == "up"])
+    expected.append([1, 2, 3, 4, 5, 6] + [8, 9] * CONTROL)
+    c.kill(8, 9)
 sys.exit(verdict(expected, got, got == expected))
