@@ -277,7 +277,8 @@ pub struct Condition {
     pub disk_trouble: Option<String>,
     pub is_disk_full: bool,
     pub has_stalled_reads: bool,
-    /// The stores that it has sent shards to, which no manifest names yet.
+    /// The stores that it has sent shards to, which no manifest names yet. One that is being removed also names
+    /// itself, while other nodes' queries have workers on it.
     pub writing_to: BTreeSet<NodeId>,
 }
 

@@ -11,7 +11,7 @@ use lg_rows::Storage;
 use lg_shard::{Disk, Store};
 use lg_tablet::Tablets;
 use lg_txn::Gateway;
-use lg_types::cluster::Control;
+use lg_types::cluster::{Control, NodePlan};
 use lg_types::{Host, Result, error};
 
 pub struct Config {
@@ -46,11 +46,22 @@ impl Node {
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), config.rows).await?;
         plane.describe_disk(store.boots(), storage.stored_tables(), store.tablets());
         let (logs_disk, rows) = (store.clone(), Arc::downgrade(&storage));
+        let (own, maps) = (host.clone(), control.watch());
+        let holds_up_own_removal = move || {
+            let is_leaving =
+                maps.borrow().nodes.get(&own.node).is_some_and(|node| node.plan == NodePlan::Leave);
+            (is_leaving && own.meters.guest_queries.get() > 0).then_some(own.node)
+        };
         plane.report_condition(move || Condition {
             disk_trouble: logs_disk.trouble(),
             is_disk_full: logs_disk.is_disk_full(),
             has_stalled_reads: rows.upgrade().is_some_and(|rows| rows.has_stalled_reads()),
-            writing_to: rows.upgrade().map(|rows| rows.writing_to()).unwrap_or_default(),
+            writing_to: rows
+                .upgrade()
+                .iter()
+                .flat_map(|rows| rows.writing_to())
+                .chain(holds_up_own_removal())
+                .collect(),
         });
         let (own, rows) = (host.clone(), Arc::downgrade(&storage));
         net.serve(move |_, MayStore { boot, ranges }, responder| {

@@ -91,8 +91,11 @@ impl Engine {
             running: Mutex::default(),
         });
         let own = engine.clone();
-        engine.net.accept(move |_, assign: Assign, reports, orders| {
-            own.detach(|engine| site::serve(engine, assign, reports, orders))
+        engine.net.accept(move |gateway, assign: Assign, reports, orders| {
+            own.detach(async move |engine| {
+                let _guest = engine.host.meters.guest_queries.raise((gateway != engine.host.node).into());
+                site::serve(engine.clone(), assign, reports, orders).await
+            })
         });
         let own = engine.clone();
         engine.net.accept(move |from, Channel { site, exchange, sorter }, receipt, stream| {

@@ -41,6 +41,8 @@ pub struct Meters {
     pub journal_writes: Latencies,
     /// What the compactions that run or wait for a turn have to rewrite, parity included.
     pub bytes_to_compact: Gauge,
+    /// Queries of other gateways that have workers here.
+    pub guest_queries: Gauge,
     scrub: Mutex<Option<Scrub>>,
 }
 

@@ -57,6 +57,11 @@ impl Census {
         self.answers.get(&tablet.owner.node)?.tablets.get(&tablet.id)
     }
 
+    /// Whether the node says that queries or jobs that run there have a use for it.
+    pub fn is_at_work(&self, node: NodeId) -> bool {
+        self.answers.get(&node).is_some_and(|answer| answer.condition.writing_to.contains(&node))
+    }
+
     /// The live nodes that did not answer.
     pub fn silent(&self) -> impl Iterator<Item = NodeId> {
         let live = self.map.nodes.values().filter(|node| node.state.is_live());

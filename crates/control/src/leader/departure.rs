@@ -5,6 +5,8 @@
 //! that wrote to it earlier. Then every tablet is open, and names it in no manifest. Nothing of this is saved:
 //! a new leader starts the proof again. So does a spell with too few nodes to do without the one that is leaving.
 //!
+//! The node itself holds up both steps while it has workers of other nodes' queries.
+//!
 //! No tablet is asked twice, so it relies on two rules of owners: they adopt no load that has a shard on such a node,
 //! and they report every store that a successor could find in their log.
 //!
@@ -73,6 +75,8 @@ impl Proof {
     fn advance(&mut self, census: &Census, unrelated: &BTreeSet<TabletId>) {
         let (id, map) = (self.node.id, &census.map);
         let writers = self.writers.get_or_insert_with(|| map.nodes.keys().copied().collect());
+        // A query that was planned by an older map may bring it workers at any time.
+        writers.extend(census.is_at_work(id).then_some(id));
         if !writers.is_empty() {
             // A writer that is down is excused once it has lost its tablets, and with them its jobs.
             let owners = BTreeSet::from_iter(

@@ -157,7 +157,8 @@ impl Leader {
 /// A note on each node that would be free to go but for long readers.
 fn held_by_snapshots(census: &Census) -> impl Iterator<Item = String> {
     let reports = census.map.tablets().filter_map(|tablet| census.report(tablet));
-    let held = BTreeSet::from_iter(reports.flat_map(|report| &report.stores_of_snapshots));
+    let at_work = census.answers.keys().filter(|node| census.is_at_work(**node));
+    let held = BTreeSet::from_iter(reports.flat_map(|report| &report.stores_of_snapshots).chain(at_work));
     let is_leaving = |id: &&NodeId| {
         let node = census.map.nodes.get(*id).filter(|node| node.state != NodeState::Removed);
         node.is_some_and(|node| matches!(node.plan, NodePlan::Drain | NodePlan::Leave))

@@ -1,5 +1,5 @@
-"""`remove` is to wait for the cursors whose snapshots read segments on that node. It now ends beside an open cursor,
-whose next FETCH then fails with 58000, since its workers were on that node. In the control no node is removed."""
+"""`remove` must wait for a cursor that has workers on that node, or the next FETCH fails with 58000. It must say so,
+and end once the cursor has. In the control no node is removed."""
 
 import asyncio
 import os
@@ -19,16 +19,21 @@ async def main(c):
     await reader.q(f"INSERT INTO t SELECT g, {body} FROM generate_series(1, {ROWS}) g")
     rows = await reader.q("BEGIN; DECLARE export CURSOR FOR SELECT * FROM t; FETCH 1000 FROM export")
     await asyncio.sleep(4)  # Until its snapshot is kept.
+    status = 0
     for node in [] if os.environ.get("CONTROL") else [8, 7]:
         status, said = cli("remove", node, "--dir", c.dir(1), timeout=20)
         print(said.strip())
         if status:
+            assert any(f"node {node} has workers" in note for note in c.status(1)["notes"])
             break
         c.kill(node)
     try:
         got = len(rows + await reader.q("FETCH ALL FROM export"))
     except PgError as error:
         got = str(error)
+    if status:
+        await reader.q("ROLLBACK")
+        assert cli("remove", node, "--dir", c.dir(1))[0] == 0
     return verdict(ROWS, got, got == ROWS)
 
 
