@@ -24,5 +24,4 @@ of those. It is now answered ahead of the loop ([renewals_past_the_peak](renewal
 at a load average over 100 gave 159 to 191. The control has about 80.
 
 A renewal during a move still takes three or four round trips, against two, so round trips of over about 45 ms miss 200 ms then.
-At 60 ms, three runs had 335 to 449 ms, and two controls 131 and 146 (`tests/faults/open/renewals_late_during_move_on_long_links.py`). Asking the voters directly, and not
-through the leader, would save one trip. That is a new rule for authority, and was not tried.
+At 60 ms, three runs had 335 to 449 ms, and two controls 131 and 146. [Asking the voters directly](renewals_late_during_move_on_long_links.md) has since mended that.

@@ -39,6 +39,8 @@ pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// How long a node that has handed everything over stays for its successors.
 const LAST_QUESTIONS: Duration = Duration::from_millis(250);
+/// Over shorter round trips, saving one is not worth a message to every voter.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
@@ -385,6 +387,19 @@ impl Control for Plane {
 
     async fn refresh(&self) -> Result<(), ControlUnavailable> {
         self.ask(Request::Refresh).await.map(drop)
+    }
+
+    async fn catch_up(&self) -> Result<(), ControlUnavailable> {
+        let by_roll_call = async {
+            let (leader, version) = self.voter.call_roll().await?;
+            self.feed.reach([leader; 2], version).await;
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            Some(()) = by_roll_call, if self.net.round_trip() >= LONG_ROUND_TRIP => Ok(()),
+            refreshed = self.refresh() => refreshed,
+        }
     }
 
     async fn propose(&self, command: Command) -> Result<(), ControlUnavailable> {

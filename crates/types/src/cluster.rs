@@ -281,6 +281,11 @@ pub trait Control: Send + Sync + 'static {
     /// Brings the cached map up to every change committed before this call.
     async fn refresh(&self) -> Result<(), ControlUnavailable>;
 
+    /// Brings it up to every map that any node had before this call. That may be quicker, and take more messages.
+    async fn catch_up(&self) -> Result<(), ControlUnavailable> {
+        self.refresh().await
+    }
+
     /// Returns once the cached map shows what came of `command`, so the caller reads its fate there.
     /// Sending a command twice is harmless. No log that it names may be used before this has succeeded.
     async fn propose(&self, command: Command) -> Result<(), ControlUnavailable>;
@@ -473,8 +478,9 @@ impl Health {
     /// The note which says that a drain cannot finish by itself.
     pub fn awaits_snapshots(node: NodeId) -> String {
         format!(
-            "node {node} has rows that only old snapshots still read, so it waits for their transactions, cursors or \
-             backups to end; `pg_stat_activity` lists the sessions, and `pg_terminate_backend` ends one"
+            "node {node} has workers of queries, or rows that only old snapshots still read, so it waits for their \
+             transactions, cursors or backups to end; \
+             `pg_stat_activity` lists the sessions, and `pg_terminate_backend` ends one"
         )
     }
 }

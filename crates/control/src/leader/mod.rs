@@ -179,6 +179,7 @@ impl Leader {
         let others = Vec::from_iter(others.map(|node| node.id));
         self.feed.time.recall(|| self.raft.voter_ids().chain(others.clone()).collect()).await;
         self.feed.install(&map);
+        self.voter.note_lead(self.vote);
         self.feed.learn(self.reign());
         self.feed.spread(self.reign(), Arc::new(Delta { base: map.version, ..Delta::default() }));
         tokio::select! {

@@ -12,6 +12,7 @@ mod network;
 mod recovery;
 mod refound;
 mod relocation;
+mod roll_call;
 mod storage;
 mod twin;
 
@@ -86,6 +87,8 @@ pub struct Voter {
     news: Mutex<election::News>,
     /// Who last sent entries or a beat as the leader, and when.
     last_beat: Mutex<Option<(NodeId, Instant)>>,
+    /// The vote by which this run last gave out maps.
+    led_by: Mutex<Option<Vote>>,
     recovery: Mutex<recovery::Progress>,
 }
 
@@ -120,6 +123,7 @@ impl Voter {
             started: watch::Sender::default(),
             news: Mutex::new(election::News::Heard(Instant::now())),
             last_beat: Mutex::default(),
+            led_by: Mutex::default(),
             recovery: Mutex::default(),
         });
         let remembered = voter.journal.read(|saved| saved.contacts.clone());

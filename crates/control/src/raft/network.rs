@@ -100,6 +100,7 @@ pub fn serve(voter: &Arc<Voter>) {
         raft.handle_transfer_leader(request).await.ok()
     });
     voter.serve_twins();
+    voter.serve_roll_calls();
     let this = voter.clone();
     voter.net.serve::<PreVote>(move |_, request, responder| responder.reply(&this.would_vote(request)));
     let this = voter.clone();

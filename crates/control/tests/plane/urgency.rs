@@ -37,3 +37,19 @@ async fn a_change_of_the_map_passes_large_writes() {
     sleep(ms(3)).await;
     assert!(plane.map().tables.contains_key(&TableId(77)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn catching_up_takes_one_long_round_trip_and_needs_the_present_leader() {
+    let cluster = Cluster::start(8).await;
+    cluster.network.set_delay(ms(30), ms(30));
+    sleep(ms(150_000)).await;
+    let (leader, plane) = (cluster.leader().await, cluster.plane(8));
+    // The first has voters to dial.
+    plane.catch_up().await.unwrap();
+    sleep(ms(500)).await;
+    assert!(matches!(timeout(ms(70), plane.catch_up()).await, Ok(Ok(()))));
+
+    let (few, rest): (Vec<_>, Vec<_>) = (1..=8).partition(|node| [leader, leader % 5 + 1, 8].contains(node));
+    cluster.network.partition(&ids(&few), &ids(&rest));
+    assert!(plane.catch_up().await.is_err());
+}

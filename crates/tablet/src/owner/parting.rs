@@ -115,7 +115,7 @@ async fn confirm_until_succeeded(
         now.and_then(|now| now.log.as_ref()).is_some_and(|log| log.epoch == info.epoch)
     };
     let confirm = async |batch: Vec<Answer>| {
-        let has_authority = control.refresh().await.is_ok() && is_named(&control.map());
+        let has_authority = control.catch_up().await.is_ok() && is_named(&control.map());
         batch.into_iter().for_each(|answer| answer(has_authority));
     };
     let (mut maps, mut asked) = (control.watch(), FuturesUnordered::new());

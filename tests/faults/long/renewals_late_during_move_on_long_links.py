@@ -1,6 +1,6 @@
-"""A renewal takes three or four round trips while its tablet moves, against two otherwise. Where those take 60 ms,
-draining a healthy owner takes their p99 past 200 ms. The control drains nothing, and needs an idle machine. Needs root,
-for `leasegrid lab`."""
+"""A renewal takes two round trips, and may take no more than three while its tablet moves. Where those take 60 ms,
+draining a healthy owner must keep their p99 under 200 ms. The control drains nothing, and needs an idle machine.
+Needs root, for `leasegrid lab`."""
 
 import asyncio
 import sys
