@@ -148,9 +148,7 @@ impl Session {
     /// Call before the transaction's first read.
     pub fn set_isolation(&mut self, isolation: Isolation) {
         self.txn.isolation = isolation;
-        if isolation == Isolation::Serializable {
-            self.txn.whole_at = self.gateway.host.clock.now();
-        }
+        self.txn.whole_at = self.gateway.host.clock.now();
     }
 
     /// Lets a transaction that has its level take a look at another, on which nothing that it does will rely.

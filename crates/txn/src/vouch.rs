@@ -2,9 +2,9 @@
 //!
 //! A lease can be lost unnoticed, and the commit would find that out too late for three kinds of answer.
 //!
-//! - A SERIALIZABLE transaction's reads agree because it leases what it reads. Whoever writes those keys after a loss
-//!   does so at a time above the last at which the leases were known to be whole. So older rows are safe to show, and
-//!   a newer one is shown only after the owners have vouched for every lease again.
+//! - Locking reads, and all of a SERIALIZABLE transaction's, agree because of their leases. Whoever writes those keys
+//!   after a loss does so at a time above the last at which the leases were known to be whole. So older rows are safe
+//!   to show, and a newer one is shown only after the owners have vouched for every lease again.
 //! - At any level, an error that was computed from a leased row never reaches the commit.
 //! - At any level, its own rows and entries fit the saved index only while nobody else has written those rows.
 
@@ -23,8 +23,12 @@ impl Session {
     /// Call before showing rows that were last written at or below `newest`, or that came with an earlier grant.
     /// Those are kept even if their statement failed here.
     pub(crate) async fn vouch_for(&mut self, newest: Timestamp) -> Result<()> {
-        let granted = self.txn.tables.values().map(|footprint| footprint.newest);
-        if granted.fold(newest, Timestamp::max) > self.txn.whole_at { self.vouch().await } else { Ok(()) }
+        if newest > self.txn.whole_at || self.has_unvouched_rows() { self.vouch().await } else { Ok(()) }
+    }
+
+    /// Whether it must [vouch](Session::vouch) before its client is shown what it has leased.
+    pub fn has_unvouched_rows(&self) -> bool {
+        self.txn.tables.values().any(|footprint| footprint.newest > self.txn.whole_at)
     }
 
     /// Call after reading entries of an index of `table`, and before showing their rows.

@@ -201,6 +201,14 @@ impl Executor<'_> {
         if alone && !self.session.transaction.deferred.is_empty() {
             Box::pin(self.check_deferred(true)).await?;
         }
+        // A lone statement's commit does that, unless rows are sent before it.
+        if (!alone || output.more.is_some())
+            && self.session.txn.has_unvouched_rows()
+            && (matches!(output.count, Count::Returned) || !output.rows.is_empty())
+            && (program.write_command.is_some() || !program.sources.is_empty())
+        {
+            Box::pin(self.session.txn.vouch()).await?;
+        }
         if planning.reads_views() && program.bodies().any(may_meet_later_rows) {
             Box::pin(self.session.confirm_views(meanings.as_deref())).await?;
         }
