@@ -17,6 +17,8 @@ and asks (`KeyWrites`) only about the rows that differ. Its lease keeps the answ
 - **Not in the row,** which would change the log and the segments.
 - **If the owner cannot tell,** because it is new, has forgotten, or version 5 is not active yet, a statement starts again with its leases. A cursor cannot, and fails with `40001`. Showing the latest row there gave [half a transfer](bugs/skipping_key_share_cursor_sees_half_after_move.md).
 - **A move or split** passes on only the time of the last such write. A cursor that is older than that still fails with `40001` for an updated row, as any locking cursor does.
-- **A change of a unique key that nothing refers to** counts as a plain update. Following it without holding it up [showed half of it](bugs/key_share_sees_half_a_change_of_unique_column.md). Having it keep key shares out [made a deadlock](bugs/change_of_unique_column_deadlocks_with_child.md).
+- **A change of any key that could be referred to** keeps key shares out, as in PostgreSQL. Following it without holding it up [showed half of it](bugs/key_share_sees_half_a_change_of_unique_column.md).
+  Waiting with the row in hand [made a deadlock](bugs/change_of_unique_column_deadlocks_with_child.md), so a writer [looks first](bugs/key_share_misses_change_of_unique_column.md).
+- **A lease can be stronger than its write needed,** which [showed half a transfer](bugs/key_share_sees_half_behind_idle_delete.md). The gateway weakens those just before the commit.
 
 **Cost:** a round for the snapshot unless it names one row, and another for each batch in which a row has changed. An owner looks at two nearly always empty trees for each row that it writes.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Entry, Oid, Table};
+use crate::{Catalog, Entry, Index, Oid, Table};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -89,6 +89,14 @@ impl ForeignKey {
     /// `None` once that table, or its key, has been dropped.
     pub fn parent_in<'a>(&self, catalog: &'a Catalog) -> Option<&'a Arc<Table>> {
         catalog.entry_with(self.parent_key)?.table()
+    }
+}
+
+impl Table {
+    /// The columns of all keys that a foreign key could refer to. A key share keeps them from changing.
+    pub fn referable_columns(&self) -> Vec<usize> {
+        let unique = self.indexes.iter().filter(|index| index.is_unique());
+        self.key.iter().copied().chain(unique.filter_map(Index::plain_columns).flatten()).collect()
     }
 }
 

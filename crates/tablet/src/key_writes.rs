@@ -1,10 +1,10 @@
 //! Remembers the writes that kept key shares out, since their rows look like those of any update.
 
-use lg_lease::Holder;
-use lg_types::{Key, Mode, Span, Timestamp};
+use lg_lease::{Holder, Term};
+use lg_types::{Key, Mode, Span, Timestamp, normalize};
 
 use crate::job::{After, Progress, Serve, Step};
-use crate::protocol::KeyWrites;
+use crate::protocol::{AdmitSharers, KeyWrites};
 use crate::tablet::Tablet;
 
 impl Tablet {
@@ -34,5 +34,19 @@ impl Serve for KeyWrites {
             (is_written || known.complete_after <= self.since).then_some(is_written)
         };
         Ok((self.keys.iter().map(answer).collect(), After::Confirmed))
+    }
+}
+
+impl Serve for AdmitSharers {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        let holder = Holder::Txn(self.txn);
+        if let Some((_, Term::Until(_))) = tablet.locks.status(holder) {
+            let spans = normalize(self.keys.iter().cloned().map(Span::Key).collect());
+            tablet.locks.admit_sharers(holder, spans.into_iter());
+            tablet.wake_granted(false);
+        }
+        Ok(((), After::Confirmed))
     }
 }

@@ -158,6 +158,7 @@ ops! {
     0x48a GiveUp => (),
     0x4b0 KeyWrites => Vec<Option<bool>>,
     0x4b1 Claimants => Vec<Vec<Obstacle>>,
+    0x4b8 AdmitSharers => (),
     0x439 Obstacles => Vec<Obstacle>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
@@ -311,6 +312,13 @@ pub struct KeyWrites {
 
 impl KeyWrites {
     pub const SINCE: lg_types::release::Version = 5;
+}
+
+/// Weakens a transaction's leases on these keys, so that its writes to them are no [`KeyWrites`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdmitSharers {
+    pub txn: TxnId,
+    pub keys: Vec<Key>,
 }
 
 /// Keeps a place in line for a [`Lock`] of this span that is still at an earlier tablet. [`Unlock`] gives it up.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::claim::Owed;
 use crate::few::FewMap;
+use crate::key_writes::Intent;
 use crate::load::Staged;
 use crate::{Table, Unsaved};
 
@@ -30,6 +31,8 @@ pub(crate) struct Footprint {
     pub layout: Option<Box<Layout>>,
     /// See [`crate::Session::escalate`].
     pub escalates: bool,
+    /// Some of `keys` may have a [`HeldKey::intent`].
+    pub has_intents: bool,
     pub rekeys: bool,
     pub refills: Vec<Key>,
     pub locks_table: bool,
@@ -63,6 +66,8 @@ pub(crate) struct HeldKey {
     /// The saved row or its absence, if the grant brought it and the transaction may rely on it. Under
     /// [`Mode::KeyShare`], only the keys of a row are sure to last.
     pub saved: Option<Option<Row>>,
+    /// If it has been granted in a mode that keeps key shares out.
+    pub intent: Option<Intent>,
 }
 
 fn modes() -> impl Iterator<Item = Mode> {
@@ -112,7 +117,16 @@ impl Footprint {
                     replaced
                         .push((token, Replaced::Key(key.clone(), self.keys.get(&key).map(|held| held.mode))));
                 }
-                let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });
+                let held = self.keys.or_insert_with(key, || HeldKey {
+                    mode,
+                    since: token,
+                    saved: None,
+                    intent: None,
+                });
+                if mode.conflicts_with(Mode::KeyShare) {
+                    held.intent.get_or_insert(Intent::Idle);
+                    self.has_intents = true;
+                }
                 if !held.mode.keeps_row() {
                     (held.mode, held.saved) = (mode, None);
                 } else if mode.covers(held.mode) {

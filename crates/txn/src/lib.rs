@@ -30,6 +30,7 @@ mod hedge;
 mod hidden;
 mod holder;
 mod key_share;
+mod key_writes;
 mod leases;
 mod load;
 mod local;

@@ -16,6 +16,7 @@ use crate::few::FewMap;
 use crate::footprint::Footprint;
 use crate::giving_way::GivesWay;
 use crate::holder::Holder;
+use crate::key_writes::Intent;
 use crate::leases::{Asker, Leases};
 use crate::load::Staged;
 use crate::read::concurrent_update;
@@ -99,6 +100,7 @@ pub(crate) struct Transaction {
 enum Undo {
     Write(TableId, Key, Option<Option<Row>>),
     Layout(TableId, Option<Box<Layout>>),
+    Intent(TableId, Key, Intent),
     Release(Token),
     Load(TableId),
     AdvisoryLock,
@@ -171,7 +173,11 @@ impl Session {
         let txn = &mut self.txn;
         txn.grow(key.len() + size(&row))?;
         txn.shown.iter().for_each(|shown| shown.show_write(table, &key, true));
-        let before = txn.footprint(table).writes.insert(key.clone(), row);
+        let own = txn.footprint(table);
+        let before = own.writes.insert(key.clone(), row);
+        if own.intent(&key).is_some_and(|intent| *intent == Intent::ForUpdate) {
+            txn.raise_intent(table, &key, Intent::KeyWrite);
+        }
         match (&mut txn.undo, before) {
             (Some(undo), before) => undo.push(Undo::Write(table, key, before)),
             (None, Some(before)) => txn.bytes -= ENTRY_BYTES + key.len() + size(&before),
@@ -283,6 +289,10 @@ impl Session {
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout
                 }
+                Undo::Intent(table, key, before) => {
+                    let intent = tables.get_mut(&table).and_then(|own| own.intent(&key));
+                    intent.into_iter().for_each(|intent| *intent = before)
+                }
                 Undo::Load(table) => drop(tables.or_insert_with(table, Footprint::default).loads.pop()),
                 Undo::Release(token) => self.leases.undo_deferred(token),
                 Undo::AdvisoryLock => _ = self.locks.as_deref().map(Locks::undo_last),
@@ -310,6 +320,9 @@ impl Session {
     }
 
     pub(crate) async fn save(&mut self) -> Result<()> {
+        if self.txn.tables.values().any(|own| own.has_intents) {
+            Box::pin(self.admit_sharers_to_plain_writes()).await?;
+        }
         let txn = &self.txn;
         txn.keep_entries()?;
         txn.holder.iter().try_for_each(Holder::stop_giving_way)?;
@@ -391,6 +404,14 @@ impl Transaction {
         self.footprint(table).loads.push(staged);
         self.show_loads();
         self.undo.iter_mut().for_each(|undo| undo.push(Undo::Load(table)));
+    }
+
+    pub fn raise_intent(&mut self, table: TableId, key: &Key, to: Intent) {
+        let intent = self.tables.get_mut(&table).and_then(|own| own.intent(key));
+        if let Some(intent) = intent.filter(|intent| **intent < to) {
+            let before = std::mem::replace(intent, to);
+            self.undo.iter_mut().for_each(|undo| undo.push(Undo::Intent(table, key.clone(), before)));
+        }
     }
 
     pub fn note_release(&mut self, token: Token) {

@@ -148,9 +148,6 @@ class Referee:
                 return False
         if "lease_acquire" in turn.sql:
             return block and block.words == {"BEGIN"} and are_saved
-        if "FOR UPDATE" in turn.sql and block and block.words & {"UPDATE", "MERGE", "INSERT", "DELETE"}:
-            # To a key share, its earlier writes would then count as made under that lock.
-            return False
         if word == "INSERT" and set(turn.ids) & set(IDS):
             if "CONFLICT" not in turn.sql and others:
                 # A duplicate waits for a row that is only locked.

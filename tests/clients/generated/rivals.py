@@ -106,12 +106,7 @@ class Author:
 
     def update(self):
         table, ids = self.rows()
-        # Only in PostgreSQL does a key share hold up a change of a unique key that nothing refers to.
-        code = (
-            self.pick("code" + " + 10" * (self.referred_to == "code"), "code")
-            if table == "p"
-            else self.pick(*IDS, "NULL")
-        )
+        code = self.pick("code + 10", "code") if table == "p" else self.pick(*IDS, "NULL")
         change, where = self.pick("n = n + 1", "n = n + 1", f"code = {code}"), self.pick("{rows}", "{rows}", "n < 3")
         return Turn(f"UPDATE {table} SET {change} WHERE {where}", table, ids)
 

@@ -253,6 +253,23 @@ impl LockTable {
         self.advance(loose);
     }
 
+    /// Makes a live holder's claims on just these spans let key shares in. They keep their tokens.
+    pub fn admit_sharers(&mut self, holder: Holder, spans: impl Iterator<Item = Span>) {
+        let (holding, mut loose, mut strong) = (self.live[&holder], Loose::new(), Vec::new());
+        for span in spans {
+            let is_own = |&id: &usize| self.claims[id].holding == holding && self.claims[id].span == span;
+            strong.extend(self.held.conflicting(&span, Mode::KeyShare).filter(is_own));
+        }
+        for &id in &strong {
+            let Claim { ref span, mode, token: Some(token), .. } = self.claims[id] else { continue };
+            let mode = if mode.keeps_row() { Mode::Exclusive } else { Mode::KeyShare };
+            self.restore(holder, Grant { span: span.clone(), mode, token });
+        }
+        strong.into_iter().for_each(|claim| self.free(claim, &mut loose));
+        self.holdings[holding].held.retain(|claim| self.claims.contains(*claim));
+        self.advance(loose);
+    }
+
     /// Frees a live holder's claims that have such a token, and whose spans are `named`. It looks back only as far as its
     /// first older claim. `false` if there are too many for one call.
     ///

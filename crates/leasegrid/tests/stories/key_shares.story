@@ -134,13 +134,15 @@ b> BEGIN; SAVEPOINT s; SELECT n FROM items WHERE id = 6 FOR UPDATE; ROLLBACK TO 
 a> FETCH ALL FROM c
 2|1
 3|8
-5|0
+5|5
 6|0
 7|0
 
-# It does not keep a unique key that nothing refers to.
+# It also keeps a unique key that nothing refers to.
 b> UPDATE items SET code = 10 WHERE id = 1
+WAITS
 a> COMMIT
+b resumes
 
 # A FOR UPDATE that rejects a written row does not count, nor a MERGE that might have deleted it.
 a> UPDATE items SET n = 0

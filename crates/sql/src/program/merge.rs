@@ -17,7 +17,11 @@ pub struct Merge {
 
 impl Merge {
     pub fn step_for(&self, row: &[Value]) -> &MergeStep {
-        &self.steps[row[self.choice].as_int().expect("rows without a step are filtered out") as usize]
+        &self.steps[self.place_for(row)]
+    }
+
+    pub fn place_for(&self, row: &[Value]) -> usize {
+        row[self.choice].as_int().expect("rows without a step are filtered out") as usize
     }
 }
 
@@ -45,6 +49,9 @@ impl Layer<'_> {
         }
         let choice = expr::as_column(&expr::positioned(&choice, &laid.row)?)
             .ok_or_else(|| Error::internal("a choice is no column"))?;
-        Ok((laid, Merge { target: Target { stored, lock, start: 0, watched }, choice, steps }))
+        Ok((
+            laid,
+            Merge { target: Target { stored, lock, start: 0, watched, new_keys: Vec::new() }, choice, steps },
+        ))
     }
 }

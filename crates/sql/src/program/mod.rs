@@ -146,6 +146,8 @@ pub struct Target {
     pub start: usize,
     /// The positions in the table that the recheck reads. A lock that keeps no row also watches all that it shows.
     pub watched: Vec<usize>,
+    /// The [`Writing::new_keys`] of the `UPDATE` that it leases for.
+    pub new_keys: Vec<(usize, Expr)>,
 }
 
 pub enum Recheck {

@@ -187,7 +187,7 @@ impl Layer<'_> {
             let is_watched = |at: &usize| read.iter().chain(shown).any(|own| own.id == whole[*at].id);
             let watched = Vec::from_iter((0..whole.len()).filter(is_watched));
             needed.extend(stored.table.key.iter().chain(&watched).map(|&at| whole[at].clone()));
-            targets.push(Target { stored, lock: *lock, start: row.len(), watched });
+            targets.push(Target { stored, lock: *lock, start: row.len(), watched, new_keys: Vec::new() });
             row.extend(whole);
         }
         let mut others = with_read(&[wanted, &read].concat(), []);

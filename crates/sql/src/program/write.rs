@@ -9,7 +9,7 @@ use lg_types::Result;
 use lg_value::{Action, ChangePlan, Conflict, Constraint, Context, Expr, Inputs, Kind, Update, Value};
 
 use super::lay::{Laid, Layer, whole_row, with_read};
-use super::{Body, Columns, Insert, Modify, Pipeline, Program, Stored, Writing, asks_session};
+use super::{Body, Columns, Insert, Modify, Pipeline, Program, Step, Stored, Writing, asks_session};
 use crate::call;
 
 /// The owner weighs only values of no fixed size.
@@ -86,11 +86,15 @@ impl Layer<'_> {
             }
         };
         let read = set.iter().flatten().map(|(_, value)| value).chain(returning.iter().flatten());
-        let Laid { pipeline: source, row } = self.lay(input, &with_read(&[], read))?;
+        let Laid { pipeline: mut source, row } = self.lay(input, &with_read(&[], read))?;
         for (_, value) in set.iter_mut().flatten() {
             *value = expr::positioned(value, &row)?;
         }
-        Ok(Body::Modify(Box::new(Modify { writing: writing(&row)?, source, set, merge: None })))
+        let writing = writing(&row)?;
+        if let (Some(set), Some(Step::Lock(lock))) = (&set, source.steps.last_mut()) {
+            lock.targets[0].new_keys = writing.new_keys(set);
+        }
+        Ok(Body::Modify(Box::new(Modify { writing, source, set, merge: None })))
     }
 }
 
@@ -169,6 +173,17 @@ impl Writing {
             at_owner: None,
             makes_keys: false,
         })
+    }
+
+    /// The part of `set` that is about [`Table::referable_columns`], with the generated ones spelt out.
+    pub fn new_keys(&self, set: &[(usize, Expr)]) -> Vec<(usize, Expr)> {
+        let find = |all: &[(usize, Expr)], at| Some(all.iter().find(|(own, _)| *own == at)?.1.clone());
+        let new_value = |column| {
+            let (given, mut generated) = (find(set, column)?, find(&self.generated, column));
+            generated.iter_mut().for_each(|value| expr::substitute(value, |input| find(set, input)));
+            Some((column, generated.unwrap_or(given)))
+        };
+        self.stored.table.referable_columns().into_iter().filter_map(new_value).collect()
     }
 
     /// Completes a new row, once its other columns have their values. Nothing may read it before.

@@ -8,6 +8,7 @@ use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 use super::eval::is_whole_row;
 use super::modify::{Written, written_twice};
 use super::stream::Stream;
+use super::strength::Outlook;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Loads, Output, Values, index};
 use crate::call;
 use crate::driver::{Executor, Later};
@@ -278,7 +279,7 @@ impl Executor<'_> {
             let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), keys)).await?;
             rows.retain(|row| locked.is_empty() || !locked.contains(&stored.layout.key_of(row)));
         }
-        self.lease_likely_rows(writing, on_conflict, &rows, locking).await?;
+        self.lease_likely_rows((writing, on_conflict), &rows, locking, arguments).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
             let keys = rows.iter().map(|row| claim(writing, arbiter, row)).collect::<Result<Vec<_>>>()?;
@@ -371,30 +372,43 @@ impl Executor<'_> {
     /// with them. It first looks which rows it is going to write.
     async fn lease_likely_rows(
         &mut self,
-        Writing { stored, indexes, .. }: &Writing,
-        on_conflict: &OnConflict,
+        (writing, on_conflict): (&Writing, &OnConflict),
         rows: &[Values],
-        locking: Locking,
+        mut locking: Locking,
+        arguments: &Arguments,
     ) -> Result<()> {
-        let Some(&Some(arbiter)) = on_conflict.arbiters.first() else { return Ok(()) };
-        // There the look would itself lease the entries.
-        if self.session.transaction.isolation() == Isolation::Serializable {
-            return Ok(());
-        }
-        let index = &indexes[arbiter];
-        let wanted = rows.iter().map(|row| index.unique_key(row)).collect::<Result<Vec<_>>>()?;
-        let keys = wanted.iter().flatten().cloned().collect();
-        let found: HashMap<_, _> =
-            self.session.txn.get_all(index::storage(index.id), keys, None).await?.into_iter().collect();
+        let (stored, update) = (&writing.stored, on_conflict.update.as_ref());
+        let mut new_keys = update.map(|update| writing.new_keys(&update.set)).unwrap_or_default();
+        new_keys.retain(|_| self.may_be_shared(stored));
         let mut likely = Vec::new();
-        for (row, wanted) in rows.iter().zip(&wanted) {
-            match wanted.as_ref().and_then(|key| found.get(key)) {
-                Some(entry) if on_conflict.update.is_some() => likely.push(index.row_key(entry)?),
-                Some(_) => {}
-                None => likely.push(stored.layout.key_of(row)),
+        match on_conflict.arbiters.first() {
+            // There the look would itself lease the entries.
+            Some(Some(_)) if self.session.transaction.isolation() == Isolation::Serializable => {}
+            Some(&Some(arbiter)) => {
+                let index = &writing.indexes[arbiter];
+                let wanted = rows.iter().map(|row| index.unique_key(row)).collect::<Result<Vec<_>>>()?;
+                let keys = wanted.iter().flatten().cloned().collect();
+                let found =
+                    HashMap::from_iter(self.session.txn.get_all(index::storage(index.id), keys, None).await?);
+                for (row, wanted) in rows.iter().zip(&wanted) {
+                    match wanted.as_ref().and_then(|key| found.get(key)) {
+                        Some(entry) if update.is_some() => likely.push((index.row_key(entry)?, row)),
+                        Some(_) => {}
+                        None => likely.push((stored.layout.key_of(row), row)),
+                    }
+                }
             }
+            _ if new_keys.is_empty() => {}
+            _ => likely.extend(rows.iter().map(|row| (stored.layout.key_of(row), row))),
         }
-        self.lease_keys(stored.storage(), likely.iter(), locking).await.map(drop)
+        if !new_keys.is_empty() {
+            let filter = update.and_then(|update| update.filter.as_ref());
+            let outlook = |beside| Some(Outlook { new_keys: &new_keys, filter, beside });
+            let rows = Vec::from_iter(likely.iter().map(|(key, row)| (key.clone(), outlook(row))));
+            locking.mode = Box::pin(self.mode_for_rows(stored, rows, locking, arguments)).await?;
+        }
+        let keys = Vec::from_iter(likely.into_iter().map(|(key, _)| key));
+        self.lease_keys(stored.storage(), keys.iter(), locking).await.map(drop)
     }
 
     /// The key of a row that `proposed` clashes with.

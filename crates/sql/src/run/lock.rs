@@ -14,9 +14,10 @@ use lg_value::{Row, Value};
 
 use super::lookup::find;
 use super::query::Seen;
+use super::strength::Outlook;
 use super::{ALL, Execution, Values};
 use crate::driver::Executor;
-use crate::program::{Ask, Lock, Lookup, Merge, Recheck, Target};
+use crate::program::{Ask, Lock, Lookup, Merge, Recheck, Target, Writing};
 
 /// Rows are known only by their keys, so one that has moved can be found only by a new search.
 fn row_may_have_moved() -> Error {
@@ -89,14 +90,24 @@ impl Executor<'_> {
                 _ => kept.push(row),
             }
         }
+        self.note_accepted(lock, &kept);
         Ok(kept)
+    }
+
+    /// Call for the rows that have passed a lock.
+    pub(super) fn note_accepted(&mut self, lock: &Lock, rows: &[Values]) {
+        for Target { stored, start, .. } in lock.targets.iter().filter(|own| own.lock.mode == Mode::Total) {
+            for row in rows {
+                self.session.txn.note_for_update(stored.table.id, &stored.layout.key_of(&row[*start..]));
+            }
+        }
     }
 
     /// Leases the rows that a `MERGE` updates or deletes. One that has changed may call for another step, or for none, so
     /// the statement then starts again.
     pub(super) async fn lease_matched(
         &mut self,
-        merge: &Merge,
+        (merge, writing): (&Merge, &Writing),
         rows: Vec<Values>,
         execution: &Execution,
     ) -> Result<Vec<Values>> {
@@ -108,12 +119,17 @@ impl Executor<'_> {
             return Err(super::modify::written_twice("MERGE"));
         }
         let mut lock = merge.target.lock;
-        if lock.mode == Mode::Total {
-            let keys =
-                matched.iter().map(|row| (stored.layout.key_of(row), merge.step_for(row).set.is_none()));
-            let (keys, locking) = (Vec::from_iter(keys), self.locking(lock));
-            if Box::pin(self.lease_some_totally(stored.storage(), keys, locking)).await?.is_some() {
-                lock.mode = Mode::Exclusive;
+        if self.may_be_shared(stored) {
+            let new_keys =
+                Vec::from_iter(merge.steps.iter().map(|step| Some(writing.new_keys(step.set.as_ref()?))));
+            if new_keys.iter().any(|own| own.as_ref().is_none_or(|set| !set.is_empty())) {
+                let width = stored.table.columns.len();
+                let rows = matched.iter().map(|row| {
+                    let outlook = |new_keys| Outlook { new_keys, filter: None, beside: &row[width..] };
+                    (stored.layout.key_of(row), new_keys[merge.place_for(row)].as_deref().map(outlook))
+                });
+                let (rows, locking) = (Vec::from_iter(rows), self.locking(lock));
+                lock.mode = Box::pin(self.mode_for_rows(stored, rows, locking, &execution.arguments)).await?;
             }
         }
         let target = Target {
@@ -121,6 +137,7 @@ impl Executor<'_> {
             lock,
             start: merge.target.start,
             watched: merge.target.watched.clone(),
+            new_keys: Vec::new(),
         };
         let matched = matched.into_iter().map(|row| (row, None)).collect();
         let leased = self.lock_target(&target, matched, execution, execution.began).await?;
@@ -181,13 +198,20 @@ impl Executor<'_> {
 
     async fn lock_target(
         &mut self,
-        Target { stored, lock, start, watched }: &Target,
+        Target { stored, lock, start, watched, new_keys }: &Target,
         rows: Vec<LeasedRow>,
         execution: &Execution,
         snapshot: Timestamp,
     ) -> Result<Vec<LeasedRow>> {
         let keys: Vec<_> = rows.iter().map(|(row, _)| stored.layout.key_of(&row[*start..])).collect();
-        let leased = self.lease_keys(stored.storage(), keys.iter(), self.locking(*lock)).await?;
+        let mut locking = self.locking(*lock);
+        if !new_keys.is_empty() && self.may_be_shared(stored) {
+            let besides = rows.iter().map(|(row, _)| &row[stored.table.columns.len()..]);
+            let outlooks = besides.map(|beside| Some(Outlook { new_keys, filter: None, beside }));
+            let rows = Vec::from_iter(keys.iter().cloned().zip(outlooks));
+            locking.mode = Box::pin(self.mode_for_rows(stored, rows, locking, &execution.arguments)).await?;
+        }
+        let leased = self.lease_keys(stored.storage(), keys.iter(), locking).await?;
         self.session.venue.heavy_if_page(&leased).await;
         // `SKIP LOCKED` promises nothing of a row that someone else has held.
         let mut keys_moved =

@@ -2,15 +2,15 @@
 
 use std::vec;
 
-use lg_query::plan::{Reach, RowLock};
+use lg_query::plan::Reach;
 use lg_txn::{Locked, Locking, Reading, Scan};
-use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, Timestamp};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, normalize};
 use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
 use super::{ALL, Arguments, Execution, Held, Values};
 use crate::driver::Executor;
-use crate::program::{Lock, Lookup};
+use crate::program::{Lock, Lookup, Target};
 
 /// More are read a page at a time.
 const MAX_GATHERED_KEYS: usize = 4096;
@@ -125,29 +125,30 @@ impl Executor<'_> {
     pub(super) async fn lease_outright(
         &mut self,
         lookup: &Lookup,
-        lock: RowLock,
+        &Target { lock, ref new_keys, .. }: &Target,
         arguments: &Arguments,
     ) -> Result<Cursor> {
-        let spans = lookup.access.spans(&arguments.over(&[]))?;
+        let mut spans = lookup.access.spans(&arguments.over(&[]))?;
+        let may_be_total =
+            lock.mode == Mode::Total || !new_keys.is_empty() && self.may_be_shared(&lookup.stored);
+        if may_be_total {
+            spans = self.session.txn.set_writes_apart(lookup.stored.table.id, normalize(spans));
+        }
         self.session.venue.heavy_if_rows(spans.len()).await;
         let ranges = Vec::from_iter(spans.iter().filter(|span| matches!(span, Span::Range(_))).cloned());
-        let locking = Locking {
+        let mut locking = Locking {
             descending: lookup.access.reverse && lock.keeps_order(),
             may_leave_rest: !lookup.access.reverse
                 && !self.session.txn.hides_writes()
                 && ranges.len() == spans.len(),
             ..self.locking(lock)
         };
-        let is_steady = |filter| !lg_query::plan::expr::is_volatile(filter);
-        let may_spare =
-            locking.mode == Mode::Total && ranges.is_empty() && lookup.filter.as_ref().is_some_and(is_steady);
-        let Locked { mut rows, rest, .. } = if may_spare
-            && let Some(rows) = Box::pin(self.lease_by_filter(lookup, &spans, locking, arguments)).await?
-        {
-            Locked { rows, ..Locked::default() }
-        } else {
-            self.session.txn.lock(lookup.stored.storage(), spans, locking).await?
-        };
+        if may_be_total {
+            locking.mode =
+                Box::pin(self.mode_for_lookup((lookup, &spans), new_keys, locking, arguments)).await?;
+        }
+        let Locked { mut rows, rest, .. } =
+            self.session.txn.lock(lookup.stored.storage(), spans, locking).await?;
         if lookup.access.reverse {
             rows.reverse();
         }

@@ -24,6 +24,7 @@ mod shortcut;
 mod skip;
 mod stages;
 mod stream;
+mod strength;
 mod sweep;
 mod trial;
 mod walk;

@@ -59,7 +59,7 @@ impl Executor<'_> {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
             let (is_last, mut rows) = (rows.is_none(), rows.unwrap_or_default());
             if let Some(merge) = merge {
-                rows = Box::pin(self.lease_matched(merge, rows, execution)).await?;
+                rows = Box::pin(self.lease_matched((merge, writing), rows, execution)).await?;
             }
             let settled = SmallVec::<[_; 8]>::from_iter(
                 set.iter()

@@ -1,7 +1,7 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_types::{Error, Key, Result, Token, error};
+use lg_types::{Error, Key, Mode, Result, Token, error};
 use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
@@ -92,6 +92,9 @@ impl Executor<'_> {
                 self.session.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?
             }
         };
+        if row.is_some() && lock.is_some_and(|lock| lock.mode == Mode::Total) {
+            self.session.txn.note_for_update(lookup.stored.table.id, &key);
+        }
         self.confirm_meanings().await?;
         let found = row.map(|row| (key, row));
         self.session.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;

@@ -98,7 +98,7 @@ impl Executor<'_> {
     pub(super) async fn lease_first(
         &mut self,
         pipeline: &Pipeline,
-        Target { stored, lock, start, watched }: &Target,
+        Target { stored, lock, start, watched, .. }: &Target,
         candidates: &mut Vec<Values>,
         wanted: usize,
     ) -> Result<Vec<Values>> {

@@ -238,10 +238,10 @@ impl Executor<'_> {
                     .then(|| Claim::of(self, pipeline, lookup, demand, execution))
                     .flatten();
                 progress.met = claim.as_ref().filter(|claim| claim.is_checked).map(|_| HashSet::default());
-                progress.origin = match (outright, claim) {
-                    (Some((_, lock)), _) => {
-                        Origin::Lookup(self.lease_outright(lookup, lock, &execution.arguments).await?)
-                    }
+                progress.origin = match (outright.and(pipeline.lock()), claim) {
+                    (Some(lock), _) => Origin::Lookup(
+                        self.lease_outright(lookup, &lock.targets[0], &execution.arguments).await?,
+                    ),
                     (_, Some(claim)) => Box::pin(self.claim_or_rival(lookup, claim, execution)).await?,
                     _ if let Some(found) = self.by_rival(lookup, execution).await? => found,
                     _ => {
@@ -470,7 +470,7 @@ impl Executor<'_> {
                     .iter_mut()
                     .filter(|(own, _)| *own == place)
                     .for_each(|(_, window)| window.cut(&mut rows)),
-                Step::Lock(_) if progress.leased => {}
+                Step::Lock(lock) if progress.leased => self.note_accepted(lock, &rows),
                 Step::Lock(lock) => {
                     for (target, earlier) in lock.targets.iter().zip(progress.earlier_writes.iter().flatten())
                     {

@@ -105,7 +105,7 @@ impl Node {
         serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Vouch);
         serve!(Unpin Count CountOnce AcquireRow FindNamed LockNamed AreLive RenewAll ReleaseLocal Convert GiveUp);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst GiveBack Watch BarWatchers KeyWrites Claimants);
-        serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure);
+        serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure AdmitSharers);
         serve!(NodeNow FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {

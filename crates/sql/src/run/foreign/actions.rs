@@ -113,7 +113,8 @@ impl Executor<'_> {
         let (catalog, mut rows) = (self.session.catalog(), BTreeMap::new());
         for rule @ Rule { link, duty, .. } in rules {
             if !rule.only_checks() {
-                let lock = if rule.deletes() {
+                let sets_key = link.child.referable_columns().iter().any(|at| rule.columns().contains(at));
+                let lock = if rule.deletes() || sets_key {
                     RowLock::to_delete(&link.child, &catalog)
                 } else {
                     RowLock::TO_WRITE

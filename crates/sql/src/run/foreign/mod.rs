@@ -221,12 +221,10 @@ impl Executor<'_> {
         if foreign_keys.is_empty() {
             return;
         }
-        let mut changed = Vec::new();
+        let (mut changed, referable) = (Vec::new(), table.referable_columns());
         for (position, edit) in edits.iter().enumerate() {
             let Some((key, old)) = &edit.old else { continue };
-            let mut is_changed = edit.replaces(&table.key);
             for foreign in foreign_keys.iter().filter(|foreign| edit.replaces(&foreign.parent_columns)) {
-                is_changed = true;
                 let old = pick(old, &foreign.parent_columns);
                 let (event, new) = match &edit.new {
                     Some(new) => (Event::ParentUpdated, pick(new, &foreign.parent_columns)),
@@ -236,7 +234,7 @@ impl Executor<'_> {
                     duties.add(foreign.oid, table, event, position, [old, new]);
                 }
             }
-            changed.extend(is_changed.then(|| key.clone()));
+            changed.extend(edit.replaces(&referable).then(|| key.clone()));
         }
         duties.changed.push((stored.storage(), changed));
     }
@@ -325,7 +323,9 @@ impl Executor<'_> {
         self.take_owed_leases().await?;
         self.session.txn.note_entries(table.id);
         let locking = Locking { wait: self.session.patience(), ..Locking::without_rows(Mode::KeyChange) };
-        self.lease_keys(table, keys.iter(), locking).await.map(drop)
+        self.lease_keys(table, keys.iter(), locking).await?;
+        keys.iter().for_each(|key| self.session.txn.note_key_write(table.id, key));
+        Ok(())
     }
 
     async fn take_owed_leases(&mut self) -> Result<()> {
