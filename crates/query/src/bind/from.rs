@@ -11,6 +11,7 @@ use super::query::rename;
 use super::select::MAX_OUTPUTS;
 use super::whole_row::InRow;
 use super::{Binder, Clause, Effort, Field, Reach, branch, find_unqualified, refuse, steps};
+use crate::optimize::fence;
 use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
 
 /// The key of a table that has no primary key. A query may name it, though `*` leaves it out.
@@ -186,6 +187,7 @@ impl Binder<'_> {
             }
             pair.iter().for_each(|column| self.note_use(column));
             on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
+            let given = [0, 1].map(|side| self.declared_type(&pair[side], &sides[side].plan));
             let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
             let expr = match kind {
                 // A chain of such joins must not nest. Any merged column has only what both sides were declared with.
@@ -194,11 +196,25 @@ impl Binder<'_> {
                         |side: Expr| if side.kind == Kind::Coalesce { side.args } else { vec![side] };
                     Expr::new(Kind::Coalesce, ty, pair.into_iter().flat_map(options).collect())
                 }
+                // Only the right side needs no conversion.
+                JoinKind::Inner if given[0] != given[1] && given[1] == ty.unlimited() => {
+                    self.level().merged.push([pair[1].clone(), pair[0].clone()]);
+                    pair.remove(1)
+                }
                 _ => pair.remove(usize::from(*kind == JoinKind::Right)),
             };
             merged.push(Field::new(None, name, expr, Reach::Plain));
         }
         Ok((merged, on))
+    }
+
+    /// Without a precision that was only inferred, as a literal's is.
+    fn declared_type(&self, value: &Expr, plan: &Plan) -> Type {
+        let is_declared = |id| super::types::declared_columns(plan, &self.shared).contains(&id);
+        match value.ty.modifier() != -1 && expr::as_column(value).is_some_and(is_declared) {
+            true => value.ty.clone(),
+            false => value.ty.unlimited(),
+        }
     }
 
     fn item(&mut self, ast::FromItem { source, alias, .. }: &ast::FromItem) -> Result<Item> {
@@ -408,7 +424,8 @@ impl Binder<'_> {
         let bound = self.settled_query(&query);
         (self.typer.as_before, self.typer.has_narrowed) = rules;
         (self.levels, self.ctes, self.in_view) = around;
-        let (_, rooted) = bound?;
+        let (_, mut rooted) = bound?;
+        rooted.plan = fence::around(rooted.plan);
         self.origins.extend(rooted.columns.iter().zip(1..).map(|(own, number)| (own.id, (view.oid, number))));
         Ok((view.columns.iter().map(|(name, _)| name.clone()).collect(), rooted))
     }

@@ -179,6 +179,16 @@ impl Binder<'_> {
         let mut rewrite = |expr: &mut Expr| {
             // Those that are left have not become keys.
             expr::inline(expr, &stand_ins);
+            // Up to 0.4.0 these were the left side's, and views of then may group by that.
+            for [right, left] in level.merged.iter().rev() {
+                if regroup(&mut expr.clone(), &keys, &ungrouped, &self.names).is_err() {
+                    expr.rewrite(&mut |part| {
+                        if part == right {
+                            part.clone_from(left)
+                        }
+                    });
+                }
+            }
             outcome = outcome.clone().and(regroup(expr, &keys, &ungrouped, &self.names))
         };
         later.into_iter().chain(&mut level.fractions).for_each(&mut rewrite);
@@ -312,6 +322,11 @@ fn add_determined_columns(sets: &mut Sets, level: &Level, later: &[&mut Expr], n
     used.extend([&level.steps, &level.windows, level.expand.as_slice()].into_iter().flat_map(steps::reads));
     let stood_for = level.stand_ins.iter().filter(|(stand_in, _)| used.contains(&stand_in.id));
     used.extend(expr::ids(stood_for.map(|(_, column)| column)));
+    for [right, left] in level.merged.iter().rev() {
+        if expr::reads(right, &used) && !sets.iter().any(|set| set.contains(right)) {
+            used.extend(expr::ids([left]));
+        }
+    }
     for (key, columns) in &level.keys {
         let has = |set: &[Expr], id| set.iter().any(|expr| expr::as_column(expr) == Some(id));
         if sets.iter().all(|set| key.iter().all(|&id| has(set, id))) {

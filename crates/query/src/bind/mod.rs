@@ -122,6 +122,8 @@ struct Level {
     fields: Vec<Field>,
     /// Each table's primary key, and the columns that it determines.
     keys: Vec<(Vec<Id>, Vec<Column>)>,
+    /// The `USING` columns of inner joins that are their right side's, each with its left side.
+    merged: Vec<[Expr; 2]>,
     clause: Clause,
     /// See [`Scope::guards`].
     guards: Vec<Expr>,

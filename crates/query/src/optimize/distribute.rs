@@ -9,6 +9,7 @@ use lg_types::shrunk;
 use lg_value::{Expr, Type};
 
 use self::distinct::Deduplication;
+pub use self::distinct::part_from_lists;
 use super::Estimator;
 use crate::plan::{Aggregate, Call, Column, Hot, JoinKind, Names, Op, Plan, Route, expr};
 

@@ -8,6 +8,7 @@ mod decorrelate;
 mod distribute;
 mod doubt;
 mod estimate;
+pub mod fence;
 mod join_order;
 mod lower;
 mod predicate;
@@ -53,6 +54,7 @@ pub fn simplify(
     lower::lower_subqueries(&mut plan, &cleared);
     plan = push(plan, Vec::new());
     drop_idle_raising(&mut plan);
+    fence::remove_idle(&mut plan, false);
     plan.each_node(&mut |node| {
         // Workers would begin on the input, and report its errors.
         if rows_read(&node.op) == Some(0) {
@@ -62,6 +64,7 @@ pub fn simplify(
             scan.ranges =
                 scan.by_key(&tables[scan.table]).ranges(&Inputs { row: &[], params, context: &eval.context });
         }
+        distribute::part_from_lists(node, names);
         limit_early(node);
         keep_first_rows(node);
         if let Some(series) = known_series(node) {
@@ -74,6 +77,7 @@ pub fn simplify(
 
 pub fn arrange(root: Rooted, estimator: &mut Estimator, width: Width, names: &mut Names) -> Rooted {
     let mut plan = join_order::order(root.plan, estimator);
+    fence::remove_all(&mut plan);
     prune::prune(&mut plan, &root.columns);
     plan = distribute::distribute(plan, estimator, width, names);
     prune::prune(&mut plan, &root.columns);

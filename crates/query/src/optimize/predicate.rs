@@ -95,6 +95,9 @@ fn branches(condition: &Expr) -> Vec<Vec<Expr>> {
 /// What alternatives over both sides of a join demand of the side that has the columns `own`.
 /// `answers` are the columns in which the join may give a subquery's answer.
 pub fn weakened(condition: &Expr, own: &Ids, answers: &Ids) -> Option<Expr> {
+    if let Some(test) = expr::without_passing_failures(condition) {
+        return weakened(test, own, answers).map(expr::passing_failures);
+    }
     let narrow = |mut branch: Vec<Expr>| {
         let mut follows_subquery = false;
         branch.retain(|part| {
@@ -140,20 +143,31 @@ pub fn plain_if_safe(condition: Expr) -> Expr {
 }
 
 /// Takes out the conditions on `plan` that follow a guard and may fail, since their errors would show rows that the
-/// guard hides. Each leaves a copy that cannot fail, which may go ahead of the guard.
+/// guard hides.
 pub fn take_guarded(conditions: &mut Vec<Expr>, plan: &Plan, is_guard: impl Fn(&Expr) -> bool) -> Vec<Expr> {
     let Some(guard) = conditions.iter().position(is_guard) else { return Vec::new() };
     let sources: Vec<Ids> =
         plan.ops().into_iter().map(|op| op.defined().iter().map(|column| column.id).collect()).collect();
+    // One that spans tables may be a join's key. It is tested there, after the guards of each table.
+    take_failing(conditions, guard + 1, plan, |read| sources.iter().any(|own| read.is_subset(own)))
+}
+
+/// Takes out the conditions from the `first` on that may fail, if they read columns that are `guarded`. Each leaves a
+/// copy that cannot fail, which may move further down.
+pub fn take_failing(
+    conditions: &mut Vec<Expr>,
+    first: usize,
+    plan: &Plan,
+    guarded: impl Fn(&Ids) -> bool,
+) -> Vec<Expr> {
     let may_show_row = |condition: &mut Expr| {
         let read = expr::ids([&*condition]);
-        // One that spans tables may be a join's key. It is tested there, after the guards of each table.
-        sources.iter().any(|own| read.is_subset(own))
+        guarded(&read)
             && expr::without_passing_failures(condition).is_none()
             && (condition.any(&mut |part| computes(part) && expr::reads(part, &read))
                 || is_computed(&read, plan))
     };
-    let guarded = Vec::from_iter(conditions.extract_if(guard + 1.., may_show_row));
+    let guarded = Vec::from_iter(conditions.extract_if(first.., may_show_row));
     conditions
         .extend(guarded.iter().filter(|own| !expr::is_volatile(own)).cloned().map(expr::passing_failures));
     guarded
@@ -177,6 +191,7 @@ fn is_computed(ids: &Ids, plan: &Plan) -> bool {
 /// The condition cannot pass a row in which all these columns are NULL.
 pub fn rejects_nulls(condition: &Expr, ids: &Ids) -> bool {
     match &condition.kind {
+        _ if let Some(test) = expr::without_passing_failures(condition) => rejects_nulls(test, ids),
         Kind::And => condition.args.iter().any(|arg| rejects_nulls(arg, ids)),
         Kind::Or => condition.args.iter().all(|arg| rejects_nulls(arg, ids)),
         Kind::Quantified { any: true, .. } => is_null_with(&condition.args[0], ids),

@@ -8,6 +8,7 @@ pub fn prune(plan: &mut Plan, result: &[Column]) {
 
 fn keep(plan: &mut Plan, needed: &Ids) {
     let is_needed = |column: &Column| needed.contains(&column.id);
+    let is_fence = plan.op.is_fence();
     match &mut plan.op {
         Op::Scan(scan) => {
             let tested = expr::ids(&scan.filter);
@@ -30,7 +31,7 @@ fn keep(plan: &mut Plan, needed: &Ids) {
         _ => {}
     }
     let idle = match &plan.op {
-        Op::Compute(columns) => columns.is_empty(),
+        Op::Compute(columns) => columns.is_empty() && !is_fence,
         Op::Window(window) => window.calls.is_empty(),
         Op::Apply { kind: JoinKind::Try(failure), .. } => !is_needed(failure),
         _ => false,

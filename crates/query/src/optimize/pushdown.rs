@@ -2,7 +2,9 @@
 
 use lg_value::{Expr, Type};
 
-use super::predicate::{add, carried_over, plain_if_safe, rejects_nulls, split, take_guarded, weakened};
+use super::predicate::{
+    add, carried_over, plain_if_safe, rejects_nulls, split, take_failing, take_guarded, weakened,
+};
 use crate::plan::{Column, Ids, Join, JoinKind, Op, Plan, expr};
 
 /// `plan` filtered by `conditions`.
@@ -10,7 +12,10 @@ pub fn push(plan: Plan, conditions: Vec<Expr>) -> Plan {
     let mut conditions = split(conditions);
     let answers = if conditions.len() > 1 { subquery_answers(&plan) } else { Ids::default() };
     let stays = |condition: &Expr| expr::needs_gateway(condition) || expr::reads(condition, &answers);
-    let guarded = take_guarded(&mut conditions, &plan, stays);
+    let guarded = match plan.op.is_fence() {
+        true => take_failing(&mut conditions, 0, &plan, |_| true),
+        false => take_guarded(&mut conditions, &plan, stays),
+    };
     push_in_any_order(plan, conditions).filter(guarded)
 }
 

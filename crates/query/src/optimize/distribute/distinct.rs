@@ -3,7 +3,7 @@
 use lg_value::{Comparison, Expr, Type};
 
 use super::{merging, passed_on};
-use crate::plan::{Aggregate, Call, Column, Names, Op, SetCall, expr};
+use crate::plan::{Aggregate, Call, Column, JoinKind, Names, Op, Plan, Reduce, SetCall, expr};
 
 /// What runs before an aggregate, so that it needs no `DISTINCT`.
 pub struct Deduplication {
@@ -76,6 +76,28 @@ impl Deduplication {
         (aggregate.keys, aggregate.calls) = (passed_on(&keys), second);
         keys.extend(values);
         Some(Deduplication { copying, first: Aggregate { keys, calls: first, partial: false } })
+    }
+}
+
+/// A list without `DISTINCT` needs its repeats and their order, so it cannot pass through a [`Deduplication`]. In a
+/// total, which has no groups to spill by, such lists get a run of the input to themselves.
+pub fn part_from_lists(plan: &mut Plan, names: &mut Names) {
+    let Op::Aggregate(Aggregate { keys, calls, .. }) = &mut plan.op else { return };
+    let is_plain_list = |(_, call): &(Column, Call)| !call.distinct && call.merge().is_none();
+    let input = &mut plan.inputs[0];
+    if keys.is_empty()
+        && calls.iter().any(is_plain_list)
+        && calls.iter().any(|(_, call)| distinct_argument(call).is_some())
+        && !input.any_expr(Expr::is_volatile)
+        && !input.depends_on_order()
+    {
+        let move_down = |(column, call): &mut (Column, Call)| {
+            let part = names.column("total", column.ty.clone());
+            (part.clone(), std::mem::replace(call, Call::new(Reduce::Any, vec![part.expr()])))
+        };
+        let (lists, others) = calls.iter_mut().map(move_down).partition(is_plain_list);
+        let [lists, others] = [lists, others].map(|calls| input.clone().aggregate(Vec::new(), calls));
+        *input = lists.join(JoinKind::Inner, others, Vec::new());
     }
 }
 
