@@ -21,4 +21,4 @@ Of those accepted, seven do what they say (`WITH RECURSIVE` before `MERGE`, a lo
 a row of `bigint` against one of `integer`), one is the documented blank line in `COPY`, one is `UNLOGGED` in `pg_temp`, and one casts a missing table's name to
 `regclass` in a condition that no row reaches. Two repeat the name of a `NOT NULL`. One ignored a column list after `pg_get_keywords()`.
 
-None gives a wrong row. `tests/faults/open/some_statements_fail_otherwise.py` has the misleading code and a repeated name.
+None gives a wrong row. `tests/faults/fixed/some_statements_fail_otherwise.py` has the misleading code and a repeated name.

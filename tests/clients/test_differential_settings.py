@@ -40,6 +40,9 @@ def rows(url, sql):
         f"SELECT * FROM (SELECT {TOKYO}, {LATEST}) x, cfg",
         f"SELECT {TOKYO}, x.h, {LATEST} FROM cfg, LATERAL (SELECT max(o.n) h FROM cfg o WHERE o.n <= cfg.n) x",
         f"SELECT {TOKYO}, {LATEST} FROM cfg WHERE n IN (SELECT n FROM cfg)",
+        f"SELECT {TOKYO}, {LATEST} FROM cfg ORDER BY n DESC",
+        f"SELECT {MARK}, {MARKED} FROM cfg WHERE s <> '' ORDER BY n",
+        f"SELECT {TOKYO}, {LATEST} FROM cfg ORDER BY s",
         f"INSERT INTO cfg VALUES (3, {TOKYO} || {LATEST}) RETURNING s",
         f"INSERT INTO cfg SELECT n + 2, {TOKYO} || {LATEST} FROM cfg RETURNING s",
     ],
@@ -51,6 +54,7 @@ def test_a_subquery_sees_a_set_config_before_it(url, postgres_url, sql):
 # The session cannot run the call before the subquery in these.
 LATE_CALLS = [
     "SELECT {} || {} FROM cfg LIMIT 1",
+    "SELECT {}, {} FROM cfg ORDER BY n LIMIT 1",
     "SELECT {}, {} FROM cfg WHERE n = 1 FOR UPDATE",
     "SELECT {}, {}, count(*) OVER () FROM cfg",
     "SELECT CASE WHEN n > 0 THEN {} END, {} FROM cfg",

@@ -9,7 +9,7 @@ use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 use crate::acl::default_grants;
 use crate::objects::*;
 use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
-use crate::{Sizes, comments, privileges, sizes, user_types};
+use crate::{Sizes, comments, privileges, sizes, usage, user_types};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
 pub const FIRST_ID: usize = 1000;
@@ -158,6 +158,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("to_regrole", "text", Type::Reference, |c| Ok(c.by_name("regrole").into())),
     (FIELD_OF_IDENTITY, "oid oid int4 text", Type::Text, identify),
     (CAST, "text text", Type::Reference, cast),
+    (usage::CHECKED_NAME, "text", Type::Text, usage::checked_name),
 ];
 
 /// Takes the text of a name or number, and the type to cast it to. No identifier is spelt like this.
@@ -181,6 +182,7 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
     if !(required..=types.len()).contains(&args.len()) || args.iter().any(|arg| arg.name.is_some()) {
         return Err(lg_value::missing::function(name, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty))));
     }
+    usage::check_computed_name(typer, name, args)?;
     let args = args.drain(..).zip(&types).map(|(arg, ty)| typer.coerce(arg.value, ty, Coercion::Assignment));
     let ty = match name {
         "current_schemas" => Type::Name.array(),

@@ -20,6 +20,7 @@ mod script;
 mod sizes;
 mod standard;
 mod syntax;
+mod usage;
 mod user_types;
 
 use lg_catalog::Catalog;

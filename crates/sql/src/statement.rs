@@ -513,13 +513,13 @@ impl Session {
         if !self.is_restoring()? {
             return Insert::of_given(namespace, stored, columns);
         }
-        // And the values of generated columns, which their expressions may no longer give.
+        // And the values of generated columns, which their expressions may no longer give, and NULLs that no domain saw.
         let mut plain = lg_catalog::Table::clone(stored);
         plain
             .columns
             .iter_mut()
             .filter(|own| columns.contains(&own.name))
-            .for_each(|own| own.generated = None);
+            .for_each(|own| (own.generated, own.domain) = (None, None));
         Insert::of_given(namespace, &plain.into(), columns)
     }
 

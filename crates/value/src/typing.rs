@@ -394,7 +394,7 @@ impl Typer {
 
     fn comparable(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Vec<Expr>> {
         let (left, right) = (self.refreshed(left)?, self.refreshed(right)?);
-        let (a, b) = operand_types(op.symbol(), &left.ty, &right.ty)?;
+        let (a, b) = compared_types(op.symbol(), &left, &right, &right.ty)?;
         let operands = vec![self.operand(left, &a)?, self.operand(right, &b)?];
         self.compared(op, operands)
     }
@@ -483,7 +483,7 @@ impl Typer {
 
     /// The result has the type that the first argument is compared as.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
-        let (a, b) = operand_types("=", &left.ty, &right.ty)?;
+        let (a, b) = compared_types("=", &left, &right, &right.ty)?;
         let left = match (&left.ty, &a) {
             // Trailing spaces do not count in the comparison, but stay in the result.
             (Type::Varchar(_) | Type::Unknown, Type::Char(_)) => {
@@ -518,7 +518,7 @@ impl Typer {
                 ));
             }
         };
-        let (a, b) = operand_types(op.symbol(), &left.ty, element)?;
+        let (a, b) = compared_types(op.symbol(), &left, &array, element)?;
         let operands = vec![self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Assignment)?];
         Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, self.compared(op, operands)?))
     }
@@ -621,6 +621,22 @@ fn are_read_alike(a: &Type, b: &Type) -> bool {
 
 fn are_numbers(a: &Type, b: &Type) -> bool {
     (a.is_number() || b.is_number()) && [a, b].iter().all(|ty| ty.is_number() || **ty == Type::Unknown)
+}
+
+/// As [`operand_types`]. `item` is the type of `right`, or of its items.
+///
+/// What is compared with a `cidr` is an `inet`. A literal that spells a network has the same value as either, and
+/// stays a `cidr` for the sake of views of 0.4.0, which may abbreviate it.
+fn compared_types(symbol: &str, left: &Expr, right: &Expr, item: &Type) -> Result<(Type, Type)> {
+    let spells_networks = |value: &Expr| {
+        let reads_as = |text, ty| Value::parse(text, &ty, &Context::default()).is_ok();
+        matches!(&value.kind, Kind::Const(own) if own.as_str().is_none_or(|text| reads_as(text, Type::Cidr) || reads_as(text, Type::Cidr.array())))
+    };
+    match (&left.ty, item) {
+        (Type::Cidr, Type::Unknown) if !spells_networks(right) => Ok((Type::Inet, Type::Inet)),
+        (Type::Unknown, Type::Cidr) if !spells_networks(left) => Ok((Type::Inet, Type::Inet)),
+        (left, item) => operand_types(symbol, left, item),
+    }
 }
 
 /// The types that the operands of a comparison, or of arithmetic on numbers, take.

@@ -101,7 +101,7 @@ impl Binder<'_> {
     }
 
     /// True unless `condition` is false, when it fails.
-    fn true_or(&mut self, condition: Expr, Error { state, message, .. }: Error) -> Result<Expr> {
+    pub(super) fn true_or(&mut self, condition: Expr, Error { state, message, .. }: Error) -> Result<Expr> {
         let failure = Expr::constant(format!("{}{message}", state.as_str()), Type::Text);
         self.typer.call("domain_check", vec![condition, failure])
     }

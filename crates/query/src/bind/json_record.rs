@@ -6,6 +6,7 @@ use lg_value::{Coercion, Comparison, Expr, Kind, Type, Value};
 
 use super::sets::json_function;
 use super::{Binder, refuse};
+use crate::plan::expr;
 
 /// A call that gives the object for each row.
 pub fn objects_of(call: &ast::Call) -> Result<ast::Call> {
@@ -57,7 +58,13 @@ impl Binder<'_> {
         } else {
             self.typer.call("json_item_texts", vec![member.copy()?])?
         };
-        let kind = self.typer.call(&format!("{}_typeof", member.ty), vec![member.copy()?])?;
+        let type_of = format!("{}_typeof", member.ty);
+        let first = self.typer.call("->", vec![member.copy()?, Expr::constant(0, Type::Int4)])?;
+        let first_kind = self.typer.call(&type_of, vec![first])?;
+        let is_flat = self.typer.compare(Comparison::Ne, first_kind, text("array"))?;
+        let listed =
+            expr::only_if(self.true_or(is_flat, Error::unsupported("a multidimensional array"))?, listed);
+        let kind = self.typer.call(&type_of, vec![member.copy()?])?;
         let is_string = self.typer.compare(Comparison::Eq, kind, text("string"))?;
         let spelt = self.json_text(member)?;
         let spelt = self.typer.coerce(spelt, &texts, Coercion::Explicit)?;

@@ -48,20 +48,35 @@ impl Binder<'_> {
             let outcome = self.names.column("outcome", attempt.ty.clone());
             plan = plan.compute(vec![(outcome.clone(), attempt)]).filter(vec![outcome.expr()]);
         }
-        // Under a sort PostgreSQL too runs the subqueries first.
-        if query.order.is_empty() && select.distinct.is_none() {
+        // Where PostgreSQL must sort, it too runs the subqueries first.
+        if select.distinct.is_none()
+            && (query.order.is_empty()
+                || late.iter().any(|(_, value)| self.configures(value)) && self.index_gives_order(&plan))
+        {
+            let rows = if query.order.is_empty() { &mut plan } else { &mut plan.inputs[0] };
             let mut computed = late.iter_mut().peekable();
             let list = outputs.iter_mut().map(|(_, output)| {
                 computed.next_if(|(column, _)| column.expr() == *output).map_or(output, |(_, value)| value)
             });
             // No call may be made for a row that is not returned.
             match locked.is_empty() && query.limit.is_none() {
-                true => self.configure_before_subqueries(&mut plan, list),
-                false => self.name_missed_settings(&plan, list),
+                true => self.configure_before_subqueries(rows, list),
+                false => self.name_missed_settings(rows, list),
             }
         }
         let plan = if locked.is_empty() { plan } else { plan.then(Op::Lock(locked)) };
         Ok(Relation { plan, outputs })
+    }
+
+    /// Whether it sorts the rows of one table by its key or by an index.
+    fn index_gives_order(&self, plan: &Plan) -> bool {
+        let Op::Sort { keys, .. } = &plan.op else { return false };
+        let mut rows = &plan.inputs[0];
+        while matches!(rows.op, Op::Filter(_) | Op::Compute(_) | Op::Apply { .. }) {
+            rows = &rows.inputs[0];
+        }
+        let Op::Scan(scan) = &rows.op else { return false };
+        scan.candidates(&self.tables[scan.table], keys, &[]).iter().any(|way| way.sorted == keys.len())
     }
 
     /// PostgreSQL also computes the rows that `OFFSET` skips. But nobody would hear of a lease acquired for one.

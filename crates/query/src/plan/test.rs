@@ -50,6 +50,7 @@ fn bare(expr: &Expr) -> &Expr {
         | (Int2, Int4)
         | (Int2 | Int4, Int8)
         | (Float4, Float8)
+        | (Cidr, Inet)
         | (Numeric(_), Numeric(None)) => bare(inner),
         _ => expr,
     }

@@ -175,6 +175,10 @@ impl Editor<'_> {
 
     async fn add_column(&mut self, table: &mut Table, definition: &ast::ColumnDefinition) -> Result<()> {
         let (old, position) = (table.clone(), table.columns.len());
+        definition
+            .not_null_name
+            .iter()
+            .try_for_each(|name| super::constraint::check_not_implied(table, name))?;
         self.define_column(table, definition)?;
         self.define_generated(table, definition)?;
         let default = self.default_of(table, position)?;

@@ -292,12 +292,22 @@ impl Editor<'_> {
 /// No constraint of any kind has this name.
 pub(super) fn check_unused(table: &Table, name: &str) -> Result<()> {
     if table.constraint_names().any(|own| own.1 == name) || table.not_null_named(name).is_some() {
-        return Err(error!(
-            DUPLICATE_OBJECT,
-            "constraint \"{name}\" for relation \"{}\" already exists", table.name
-        ));
+        return Err(name_is_taken(table, name));
     }
     check_name(name)
+}
+
+/// No `NOT NULL` that was given no name has this one by default.
+pub(super) fn check_not_implied(table: &Table, name: &str) -> Result<()> {
+    let mut unnamed = table.visible().filter(|(_, column)| column.not_null && column.not_null_name.is_none());
+    match unnamed.any(|(_, column)| name == format!("{}_{}_not_null", table.name.local, column.name)) {
+        true => Err(name_is_taken(table, name)),
+        false => Ok(()),
+    }
+}
+
+fn name_is_taken(table: &Table, name: &str) -> lg_types::Error {
+    error!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name)
 }
 
 fn has_key_named(table: &Table, name: &str) -> bool {

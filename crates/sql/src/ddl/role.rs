@@ -1,7 +1,7 @@
 //! Roles, ownership, `GRANT` and `REVOKE`. None of these waits for a table's leases.
 
 use lg_catalog::{Access, Class, Entry, FullName, Oid, PUBLIC, Privilege, Role, no_such_relation};
-use lg_syntax::ast::Name;
+use lg_syntax::ast::{Name, RelationKind};
 use lg_types::{Error, Result, SqlState, error};
 use std::sync::Arc;
 
@@ -180,6 +180,18 @@ impl Editor<'_> {
         Ok(())
     }
 
+    fn relation_of(&self, class: Class, written: &Name) -> Result<FullName> {
+        let name = written.relation(&self.catalog)?;
+        if class == Class::Sequences
+            && self.catalog.has_relation(&name)
+            && self.catalog.sequence(&name).is_none()
+        {
+            self.catalog.check_schema(&self.session.role, name.schema, Privilege::Usage)?;
+            return Err(RelationKind::Sequence.mismatch(&name));
+        }
+        Ok(name)
+    }
+
     fn all_in(&self, class: Class, schemas: &[String]) -> Result<Vec<FullName>> {
         let fits = |entry: &&Entry| {
             matches!(
@@ -242,8 +254,8 @@ impl Editor<'_> {
                 return Err(no_such_role(grantee));
             }
             let (relations, privileges): (Vec<_>, &[Privilege]) = match on {
-                GrantOn::Relations(names, privileges) => (
-                    names.iter().map(|name| name.relation(&self.catalog)).collect::<Result<_>>()?,
+                GrantOn::Relations(class, names, privileges) => (
+                    names.iter().map(|name| self.relation_of(*class, name)).collect::<Result<_>>()?,
                     privileges,
                 ),
                 GrantOn::All(class, schemas, privileges) => (self.all_in(*class, schemas)?, privileges),

@@ -57,7 +57,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn is_private_grant(&self, admin: &Admin) -> bool {
-        matches!(admin, Admin::Grant(Grant { on: GrantOn::Relations(names, _), .. })
+        matches!(admin, Admin::Grant(Grant { on: GrantOn::Relations(_, names, _), .. })
             if names.iter().all(|name| self.are_temporary_relations(from_ref(name))))
     }
 

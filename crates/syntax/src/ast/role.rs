@@ -39,7 +39,8 @@ pub struct Grant {
 #[derive(Debug, PartialEq)]
 pub enum GrantOn {
     Roles(Vec<String>),
-    Relations(Vec<Name>, Vec<Privilege>),
+    /// Tables stand for relations of any kind.
+    Relations(Class, Vec<Name>, Vec<Privilege>),
     /// The tables or sequences that are in these schemas now.
     All(Class, Vec<String>, Vec<Privilege>),
     /// Schemas or databases.

@@ -178,17 +178,22 @@ impl Parser<'_> {
     }
 
     fn granted_on(&mut self, names: &Named) -> Result<GrantOn> {
-        let relations = |parser: &mut Self| {
-            Ok(GrantOn::Relations(parser.list(Self::qualified_name)?, privileges(names, OF_RELATIONS)?))
+        let relations = |parser: &mut Self, class| {
+            Ok(GrantOn::Relations(
+                class,
+                parser.list(Self::qualified_name)?,
+                privileges(names, OF_RELATIONS)?,
+            ))
         };
         if !self.sees("table") && matches!(self.ahead(1).text, "to" | "from" | "," | ".") {
-            return relations(self);
+            return relations(self, Class::Tables);
         }
         self.refuse_any("a privilege on", OTHER_OBJECTS)?;
         let kinds =
             ["table", "sequence", "database", "schema", "all tables in schema", "all sequences in schema"];
         let kind = match self.eat_any(&kinds) {
-            Some("table" | "sequence") | None => return relations(self),
+            Some("table") | None => return relations(self, Class::Tables),
+            Some("sequence") => return relations(self, Class::Sequences),
             Some(kind) => kind,
         };
         let objects = self.list(Self::name)?;

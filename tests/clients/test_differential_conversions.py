@@ -1,0 +1,65 @@
+"""What becomes of a value that meets another type, or that names an object, is as in PostgreSQL."""
+
+from twins import assert_alike, connect, new_database, scripts
+
+
+@scripts("""
+which side USING takes
+CREATE TABLE i (k int PRIMARY KEY, x int) ¦ CREATE TABLE n (x numeric) ¦ CREATE TABLE p (x numeric(5, 1))
+CREATE TABLE b (x bigint) ¦ INSERT INTO i VALUES (7, 1) ¦ INSERT INTO n VALUES (1.00) ¦ INSERT INTO p VALUES (1)
+INSERT INTO b VALUES (1)
+SELECT x::text FROM i JOIN n USING (x) ¦ SELECT x::text FROM n NATURAL JOIN i ¦ SELECT x::text FROM i JOIN p USING (x)
+SELECT x::text FROM p JOIN n USING (x) ¦ SELECT x::text FROM n JOIN p USING (x)
+SELECT x::text FROM i LEFT JOIN n USING (x) ¦ SELECT x::text FROM i JOIN b USING (x) JOIN n USING (x)
+SELECT x::text FROM (SELECT 1.0 x) a JOIN n USING (x) ¦ SELECT x::text FROM p JOIN (SELECT 1.000 x) a USING (x)
+SELECT x FROM i JOIN b USING (x) GROUP BY b.x ¦ SELECT x + 1 FROM i JOIN b USING (x) GROUP BY x + 1
+SELECT x FROM i JOIN b USING (x) GROUP BY ROLLUP (i.x, b.x) ORDER BY 1 ¦ SELECT x, count(*) FROM i JOIN b USING (x)
+
+a cidr is compared as an inet
+CREATE TABLE t (c cidr PRIMARY KEY) ¦ INSERT INTO t VALUES ('10.0.0.0/8'), ('11.0.0.0/8')
+SELECT c::text, c = '10.0.0.1/8', '10.0.0.1/8' > c, c = ANY ('{10.0.0.1/8, 11.0.0.0/8}'), c IN ('10.0.0.1/8'),
+  c IS DISTINCT FROM '10.0.0.1/8', nullif(c, '10.0.0.1/8')::text, CASE c WHEN '10.0.0.1/8' THEN 1 END FROM t ORDER BY 1
+SELECT c::text FROM t WHERE c > '10.0.0.1/8' ¦ SELECT c::text FROM t WHERE c = '10.0.0.1/8'
+PREPARE q AS SELECT c::text, pg_typeof($1)::text FROM (SELECT * FROM t WHERE c <= $1) s ¦ EXECUTE q('10.0.0.1/8')
+PREPARE d AS DELETE FROM t WHERE c = $1 RETURNING c::text ¦ EXECUTE d('10.0.0.1/8') ¦ EXECUTE d('10.0.0.0/8')
+
+a copy keeps a domain that rejects NULL
+CREATE DOMAIN given AS int NOT NULL ¦ CREATE TABLE t (n given) ¦ INSERT INTO t VALUES (1)
+CREATE TABLE copy AS SELECT 1 AS id, 0 AS v, b.n FROM t a LEFT JOIN t b ON false ¦ ALTER TABLE copy ADD PRIMARY KEY (id)
+INSERT INTO copy VALUES (2, 0, NULL) ¦ INSERT INTO copy SELECT 2, v, n FROM copy ¦ UPDATE copy SET v = 1
+INSERT INTO copy SELECT 3, v, n + 0 FROM copy ¦ INSERT INTO copy VALUES (1, 2, 3) ON CONFLICT (id) DO UPDATE SET v = 2
+INSERT INTO copy VALUES (2, 2, 3), (3, 3, 3) ON CONFLICT (id) DO UPDATE SET v = 3
+UPDATE copy SET n = NULL WHERE id = 3
+MERGE INTO copy USING t ON id = t.n WHEN MATCHED THEN UPDATE SET v = 9 ¦ ALTER TABLE copy ALTER v TYPE bigint
+SELECT * FROM copy ORDER BY id
+
+a computed name needs USAGE
+CREATE SCHEMA shut ¦ CREATE TABLE shut.t (id serial) ¦ CREATE TYPE shut.e AS ENUM ('a') ¦ CREATE TABLE open (id int)
+CREATE VIEW stored AS SELECT 'shut.t'::regclass::text AS name, pg_table_size('shut.t') >= 0 AS has_size
+GRANT SELECT ON stored TO ann ¦ ann> TABLE stored ¦ ann> CREATE TEMP TABLE own (id int)
+ann> PREPARE q AS SELECT $1::regclass::text ¦ ann> EXECUTE q('shut.t') ¦ ann> EXECUTE q('shut.none')
+ann> EXECUTE q('public.open') ¦ ann> EXECUTE q('pg_catalog.pg_class') ¦ ann> EXECUTE q('pg_temp.own')
+ann> SELECT 'shut.t'::text::regclass ¦ ann> SELECT to_regclass('shut.' || 't')
+ann> SELECT to_regtype('shut.e' || '[]')
+ann> SELECT has_table_privilege('shut.' || 't', 'SELECT') ¦ ann> SELECT pg_get_serial_sequence('shut.' || 't', 'id')
+ann> SELECT pg_table_size('shut.' || 't') ¦ ann> SELECT ('shut.' || 'e')::regtype
+ann> SELECT oid::regclass::text, pg_table_size(oid::regclass) >= 0, has_table_privilege(oid, 'SELECT') FROM pg_class
+  WHERE relname = 't'
+GRANT USAGE ON SCHEMA shut TO ann ¦ ann> EXECUTE q('shut.t')
+
+only a sequence is one
+CREATE TABLE t (id serial) ¦ CREATE VIEW v AS TABLE t ¦ GRANT SELECT ON SEQUENCE t TO ann ¦ ann> TABLE t
+REVOKE ALL ON SEQUENCE t_id_seq, v FROM ann ¦ GRANT SELECT ON SEQUENCE none TO ann
+GRANT SELECT ON TABLE t_id_seq TO ann ¦ GRANT USAGE ON SEQUENCE t_id_seq TO ann ¦ ann> SELECT nextval('t_id_seq')
+""")
+def test_conversions(script, url, postgres_url):
+    assert_alike(script, url, postgres_url)
+
+
+def test_what_a_view_of_0_4_0_may_say_still_binds(url):
+    with new_database(url) as own, connect(own) as db:
+        db.execute("CREATE TABLE a (k int PRIMARY KEY, x int); INSERT INTO a VALUES (7, 1)")
+        joined = "a JOIN (SELECT 1::bigint x) b USING (x) JOIN (SELECT 1.0 x) c USING (x)"
+        for key in "a.x", "a.k":
+            assert db.execute(f"SELECT x, (SELECT x + 1) FROM {joined} GROUP BY {key}").fetchall() == [(1, 2)]
+        assert db.execute("SELECT cidr '10.1.0.0/16' = '10.1'").fetchall() == [(True,)]
