@@ -6,6 +6,6 @@
 - **Cause:** a transaction that has only loads silently starts its commit again. That drops its anchor, the lease that keeps `LOCK TABLE` out, and nothing asked whether one had come between.
 - **Fix:** it takes the anchor again, and fails with `40001` if the owner has seen a table lock end since the load began. It looks for a lost anchor before the commit checks its reads, so that check also hears of a new owner.
   A new owner took every prepare, and every load's gaps, for a possible table lock, which would now fail other loads. It counts only those who hold all of the tablet, and not by gaps.
-- **What remains,** by reading: if the owner dies again after the lock, only a lock that changed a table which the transaction had read is noticed.
+- **What was left:** [an owner that dies after the lock](load_passes_lock_table_that_owner_forgot.md).
 - **Cost:** one more round trip in a load's commit.
 - **Test:** `tests/faults/fixed/load_passes_lock_table_after_takeover.py`, and `a_load_that_lost_its_anchor_fails_only_if_a_table_lock_came_between` in `crates/tablet/tests/owner/loads.rs`.

@@ -1,6 +1,8 @@
-# Moves prolong a dead gateway's locks (open)
+# Moves prolonged a dead gateway's locks
 
 - **Found by** a model that tested locks.
-- **Shows:** a row stays locked for as long as its tablet moves every few seconds.
-- **Cause:** each new owner gives a transaction a full term.
-- **Test:** `tests/faults/open/moves_prolong_dead_gateways_locks.py`.
+- **Showed:** a row stayed locked for as long as its tablet moved every few seconds.
+- **Cause:** each heir of a move or a split gave a transaction a full term. It also began the wait for a prepare's gateway afresh.
+- **Fix:** what is left of both passes on, with the terms of explicit leases.
+- **Cost:** a renewal that a move loses is no longer made up for. The next comes half a second later.
+- **Test:** `tests/faults/fixed/moves_prolong_dead_gateways_locks.py`, and `moves_do_not_prolong_the_wait_for_a_silent_gateway` in `crates/tablet/tests/owner/prepares.rs`.

@@ -4,5 +4,5 @@
 - **Showed:** a statement with a write in `WITH` waited behind a migration, and committed an old price.
 - **Cause:** it started again on the same snapshot, and its reads were dated by that second start.
 - **Fix:** at that level a statement that has written fails with `40001`.
-- **What is left:** one that has not written yet still starts again: `tests/faults/open/repeatable_read_insert_passes_lock_table.py`. A fix would date its reads by the snapshot.
+- **What was left:** [one that had not written yet](repeatable_read_insert_passes_lock_table.md).
 - **Test:** `tests/faults/fixed/repeatable_read_write_passes_lock_table.py`.

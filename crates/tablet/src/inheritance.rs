@@ -11,7 +11,7 @@ use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 use crate::ledger::Ledger;
 use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::TRANSACTION_TERM;
-use crate::record::{EXACT_LEASES, Entry, Record, Terms, TxnLeases};
+use crate::record::{EXACT_LEASES, Entry, Record, Terms, TxnLeases, term_key};
 use crate::snapshots::Snapshots;
 use crate::tablet::SLICE;
 
@@ -25,9 +25,9 @@ pub struct Inheritance {
     pub txns: Vec<TxnLeases>,
     pub loaders: Vec<TxnId>,
     pub batches: Vec<(TxnId, Token)>,
-    /// As [`Entry::TableUnlocked`], if the last owner could tell.
-    pub table_unlocked: Option<(Timestamp, bool)>,
-    /// Likewise [`Entry::LastKeyWrite`].
+    /// As [`Entry::TableUnlocked`].
+    pub table_unlocked: (Timestamp, bool),
+    /// As [`Entry::LastKeyWrite`], if the last owner could tell.
     pub last_key_write: Option<Timestamp>,
     pub terms: Terms,
     pub snapshots: Snapshots,
@@ -75,18 +75,21 @@ impl Inheritance {
             locks.begin(holder, since, term);
             grants.for_each(|grant| locks.restore(holder, grant));
         };
+        let left_of = |token, full| terms.get(&token).map_or(full, |left| left.saturating_add(REROUTE));
         for TxnLeases { txn, since, grants } in std::mem::take(&mut self.txns) {
-            restore(Holder::Txn(txn), since, Term::Until(TRANSACTION_TERM), &mut grants.into_iter());
+            let left = left_of(term_key(txn), TRANSACTION_TERM);
+            restore(Holder::Txn(txn), since, Term::Until(left), &mut grants.into_iter());
         }
         for (&token, lease) in &self.ledger.leases {
             let grant = lease.span.clip(&self.range).map(|span| Grant { span, mode: lease.mode, token });
-            let left = terms.get(&token).map_or(lease.ttl, |&left| left.saturating_add(REROUTE));
+            let left = left_of(token, lease.ttl);
             restore(Holder::Lease(token), token, Term::Until(left), &mut grant.into_iter());
         }
         // An older owner's prepare does not say which of its rows lose their keys, so any may.
         let mode = if active < EXACT_LEASES { Mode::Total } else { Mode::Exclusive };
         for prepared in self.ledger.prepared.values_mut() {
-            (prepared.resolve_at, prepared.undecided_at) = (GATEWAY_PATIENCE, Duration::ZERO);
+            prepared.resolve_at = left_of(term_key(prepared.txn), GATEWAY_PATIENCE);
+            prepared.undecided_at = Duration::ZERO;
             // Its fences are on the stores already, so any token will do.
             let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
             let row = |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode, token };

@@ -32,12 +32,17 @@ pub fn bytes_of((key, row): &Written) -> usize {
     8 + key.len() + row.as_ref().map_or(0, |row| row.0.len())
 }
 
-/// What is left of each explicit lease's term.
+/// What is left of each explicit lease's term, and of the wait for word from each transaction's gateway.
 pub type Terms = HashMap<Token, Duration>;
+
+/// Stands for `txn` in [`Terms`]. No clock gives a time twice, so no lease has this token.
+pub fn term_key(txn: TxnId) -> Token {
+    Token(txn.0.0)
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
-    /// Alone in its record, but for a [`Entry::Keep`] for each kept snapshot, and its loads. The first of a log brings the versions
+    /// Alone in its record, but for a [`Entry::Keep`] for each kept snapshot, its loads and its last table lock. The first of a log brings the versions
     /// that no segment has: the latest of each row, and those that kept snapshots see.
     Checkpoint {
         ledger: Cow<'a, Ledger>,
@@ -81,7 +86,8 @@ pub enum Entry<'a> {
     Loaders(Vec<TxnId>),
     /// Likewise those that hold the rest of a batch, each with a token that the floor must not pass.
     Batches(Vec<(TxnId, Token)>),
-    /// Likewise its [`table_unlocked`](crate::protocol::Locked::table_unlocked), and whether that is more than an assumption.
+    /// When a table lock last ended, and whether that is more than an assumption. The highest time means that one is held,
+    /// which may end with this owner.
     TableUnlocked(Timestamp, bool),
     /// Part of the manifest before it.
     Stamps(Arc<Stamps>),

@@ -22,7 +22,7 @@ use crate::load::Load;
 use crate::ops::{Counter, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::recent_keys::RecentKeys;
-use crate::record::{EXACT_LEASES, Entry, Terms, TxnLeases};
+use crate::record::{EXACT_LEASES, Entry, Terms, TxnLeases, term_key};
 use crate::refills::Refills;
 use crate::saving::{Effect, Saving};
 use crate::snapshots::Snapshots;
@@ -148,14 +148,13 @@ impl Tablet {
         };
         let table_lockers = locks.holders().filter(may_lock_table).map(|(holder, ..)| holder).collect();
         let prepared_loads = from.ledger.prepared.values().filter(|open| !open.loads.is_empty());
-        let (table_unlocked, has_seen_table_lock) =
-            from.table_unlocked.unwrap_or_else(|| (host.clock.now(), false));
+        let (table_unlocked, has_seen_table_lock) = from.table_unlocked;
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             refills: Refills::default(),
             key_writes: RecentKeys::after(from.last_key_write.unwrap_or_else(|| host.clock.now())),
-            table_unlocked,
+            table_unlocked: table_unlocked.min(host.clock.now()),
             has_seen_table_lock,
             table_lockers,
             loaders: prepared_loads.map(|open| open.txn).chain(from.loaders).map(Holder::Txn).collect(),
@@ -196,6 +195,7 @@ impl Tablet {
             last_tick: Instant::now(),
             last_written: Instant::now(),
         };
+        tablet.log_table_locks();
         tablet.saving.append(None);
         // Set after the leap above, so that the clock is under it.
         tablet.raise_ceiling(tablet.host.clock.now());
@@ -370,6 +370,7 @@ impl Tablet {
         let (ledger, manifest) = (Cow::Borrowed(&self.ledger), self.rows.manifest());
         self.saving.push(&Entry::Checkpoint { ledger, manifest, rows: Vec::new() });
         self.snapshots.entries().chain(self.ledger.load_entries()).for_each(|entry| self.saving.push(&entry));
+        self.log_table_locks();
         self.logged_rows.before_checkpoint = self.logged_rows.applied;
         self.append_with_floor(None);
         before
@@ -399,7 +400,7 @@ impl Tablet {
         if self.host.active_version() >= EXACT_LEASES {
             self.log(Entry::Loaders(self.loading_txns()));
             self.log(Entry::Batches(self.batches.clone()));
-            self.log(Entry::TableUnlocked(self.table_unlocked, self.has_seen_table_lock));
+            self.log_table_locks();
             self.log(Entry::LastKeyWrite(self.key_writes.latest()));
         }
     }
@@ -416,7 +417,16 @@ impl Tablet {
             (_, Term::Until(end)) => Some((token, end.saturating_sub(self.uptime.now()))),
             _ => None,
         };
-        ledger.leases.keys().filter_map(left).collect()
+        let mut terms = Terms::from_iter(ledger.leases.keys().filter_map(left));
+        if self.host.active_version() >= EXACT_LEASES {
+            let running = self.locks.holders().filter_map(|holder| match holder {
+                (Holder::Txn(txn), _, Term::Until(end)) => Some((txn, end)),
+                _ => None,
+            });
+            let all = running.chain(ledger.prepared.values().map(|open| (open.txn, open.resolve_at)));
+            terms.extend(all.map(|(txn, end)| (term_key(txn), end.saturating_sub(self.uptime.now()))));
+        }
+        terms
     }
 
     /// The leases of transactions that are neither saving nor prepared.
@@ -447,7 +457,7 @@ impl Tablet {
         }
         self.refills.end(holder, || self.host.clock.now());
         if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
-            (self.table_unlocked, self.has_seen_table_lock) = (self.host.clock.now(), true);
+            self.note_table_unlocked();
         }
         if self.loaders.extract_if(.., |other| *other == holder).count() > 0 {
             self.note_if_key_load(holder);

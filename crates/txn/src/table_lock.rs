@@ -15,7 +15,7 @@ use lg_types::{HashSet, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, T
 use crate::footprint::Footprint;
 use crate::holder::Holder;
 use crate::route::Route;
-use crate::{Locking, Session, Table};
+use crate::{Locking, Session, Snapshot, Table};
 
 impl Session {
     /// Leases all of `table`. An exclusive lease also waits for those who share its keys.
@@ -46,6 +46,16 @@ impl Session {
 
     pub fn relies_since(&self) -> Option<Timestamp> {
         self.relies_since
+    }
+
+    /// All that was written up to this time shows in a read that began at `start`.
+    pub fn date_of_read(&self, start: Timestamp) -> Timestamp {
+        self.txn.snapshot.as_ref().map_or(start, Snapshot::at)
+    }
+
+    /// Its client must not have seen anything of that snapshot.
+    pub fn forget_snapshot(&mut self) {
+        self.txn.snapshot = None;
     }
 
     /// The transaction has lost a lease, and starts again with the sequence values that it had. The change of owner

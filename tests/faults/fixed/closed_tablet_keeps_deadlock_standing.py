@@ -1,5 +1,6 @@
 """Two transactions deadlock on rows whose owner is well. One of them also holds a row of a tablet that cannot open, as three
-of its nodes are paused. The deadlock must be broken within seconds all the same. CONTROL=1 leaves that row alone."""
+of its nodes are paused. The deadlock must be broken within seconds all the same, also if it leads through an advisory lock.
+CONTROL=1 leaves that row alone."""
 
 import asyncio
 import itertools
@@ -37,21 +38,22 @@ async def main():
         rows = await admin.q("SELECT table_name, owner, stores FROM leasegrid.tablets")
         tablets = [(table, int(owner), set(map(int, re.findall(r"\d+", stores)))) for table, owner, stores in rows]
         closed, paused, well = choose(tablets, voters)
-        pairs = [[await connect(c, min(voters - paused)) for _ in range(2)] for _ in range(2)]
+        pairs = [[await connect(c, min(voters - paused)) for _ in range(2)] for _ in range(3)]
         for one, _ in [] if os.environ.get("CONTROL") else pairs:
             await one.q(f"BEGIN; SELECT FROM {closed} WHERE id = 1 FOR SHARE")
         for node in paused:
             c.signal(node, signal.SIGSTOP)
         ends = []
         for key, (one, other) in enumerate(pairs, 1):
-            await one.q(f"BEGIN; INSERT INTO {well} VALUES ({key})")
+            first = f"INSERT INTO {well} VALUES ({key})" if key < 3 else "SELECT pg_advisory_lock(1)"
+            await one.q(f"BEGIN; {first}")
             await other.q(f"BEGIN; INSERT INTO {well} VALUES ({-key})")
             began = time.monotonic()
-            waits = one.q(f"INSERT INTO {well} VALUES ({-key})"), other.q(f"INSERT INTO {well} VALUES ({key})")
+            waits = one.q(f"INSERT INTO {well} VALUES ({-key})"), other.q(first)
             answers = await asyncio.wait_for(asyncio.gather(*waits, return_exceptions=True), 90)
             ends.append(([answer.code for answer in answers if answer], round(time.monotonic() - began, 1)))
         return verdict(
-            "one 40P01 within 8 s, twice", ends, all(codes == ["40P01"] and took < 8 for codes, took in ends)
+            "one 40P01 within 8 s, thrice", ends, all(codes == ["40P01"] and took < 8 for codes, took in ends)
         )
 
 

@@ -72,6 +72,19 @@ impl LockTable {
         }
     }
 
+    /// Frees a live holder's claim whose turn has come, and that it has not collected.
+    pub fn forgo(&mut self, holder: Holder, span: &Span, mode: Mode) {
+        let holding = self.live[&holder];
+        let is_meant = |claim: &Claim| claim.token.is_none() && claim.mode == mode && claim.span == *span;
+        if let Some(id) = self.holdings[holding].held.last().copied().filter(|&id| is_meant(&self.claims[id]))
+        {
+            self.holdings[holding].held.pop();
+            let mut loose = Loose::new();
+            self.free(id, &mut loose);
+            self.advance(loose);
+        }
+    }
+
     /// Sends the reservations that a new grant conflicts with back into the line, behind it.
     pub(super) fn displace_reservations(&mut self, granted: usize) {
         let Claim { holding, ref span, mode, .. } = self.claims[granted];

@@ -23,6 +23,34 @@ a resumes
 c> SELECT note, to_regclass('typed'), nextval('later') FROM notes
 NULL|NULL|1
 
+# Objects that it makes afterwards get numbers of their own.
+b> BEGIN; INSERT INTO offers SELECT n FROM rate
+a> BEGIN; CREATE TABLE a1 (id serial); SAVEPOINT s; CREATE TABLE a2 (id serial); CREATE OR REPLACE VIEW rate AS SELECT 2 + 0 AS n
+WAITS
+c> CREATE TEMPORARY TABLE c1 ()
+b> CREATE TABLE b1 (id serial); COMMIT
+a resumes
+a> CREATE TABLE a3 (id serial); ROLLBACK TO s; CREATE TABLE a4 (id serial); COMMIT
+b> CREATE TABLE b2 (id serial); SELECT count(*), count(DISTINCT oid) FROM pg_class WHERE relname ~ '^[ab][0-9](_id_seq)?$'
+8|8
+
+# It also steps aside after it has changed a role, and fails if their memberships form a cycle.
+a> CREATE ROLE red; CREATE ROLE green; CREATE ROLE blue
+b> BEGIN; INSERT INTO offers SELECT n FROM rate
+a> BEGIN; GRANT red TO green; ALTER ROLE green CREATEDB; CREATE OR REPLACE VIEW rate AS SELECT 2 AS n; COMMIT
+WAITS
+b> CREATE TABLE beside_roles (); COMMIT
+a resumes
+c> SELECT (SELECT rolcreatedb FROM pg_roles WHERE rolname = 'green'), count(*) FROM beside_roles
+t|0
+b> BEGIN; INSERT INTO offers SELECT n FROM rate
+a> BEGIN; GRANT green TO blue; DROP VIEW rate
+WAITS
+b> GRANT blue TO red; COMMIT
+a resumes
+ERROR 40001
+a> ROLLBACK
+
 # It fails if they take one name, or the writer drops its schema, or changes a view that it may have read.
 b> BEGIN; INSERT INTO offers SELECT n FROM rate
 a> BEGIN; CREATE TABLE twice (a int); DROP VIEW rate

@@ -232,6 +232,38 @@ ERROR 40001
 d> SELECT lease_release()
 1
 
+# At REPEATABLE READ every read counts as of the snapshot: in a write of that table or another, and after a lease there.
+a> CREATE TABLE fees (id int PRIMARY KEY, n int); INSERT INTO fees VALUES (1, 5), (2, 0), (3, 0)
+b> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM other WHERE false
+c> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM other WHERE false
+d> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM other WHERE false
+a> BEGIN; LOCK TABLE fees, totals; UPDATE fees SET n = n * 100 WHERE id = 1
+b> INSERT INTO fees SELECT 4, n FROM fees WHERE id = 1; COMMIT
+WAITS
+a> COMMIT
+b resumes
+ERROR 40001
+c> UPDATE fees SET n = (SELECT max(n) FROM fees) WHERE id = 2; COMMIT
+ERROR 40001
+d> UPDATE fees SET n = 0 WHERE id = 3; SELECT n FROM fees WHERE id = 1; INSERT INTO totals VALUES (5); COMMIT
+ERROR 40001
+
+# A write that reads only the rows that it changes goes on. So does a first statement, on a new snapshot.
+b> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM other WHERE false
+d> SET default_transaction_isolation = 'repeatable read'
+a> BEGIN; LOCK TABLE fees; UPDATE fees SET n = n + 1 WHERE id = 1
+c> BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO fees SELECT 4, max(n) FROM fees; COMMIT
+WAITS
+d> INSERT INTO fees SELECT 5, max(n) FROM fees RETURNING n
+WAITS
+a> COMMIT
+c resumes
+d resumes
+501
+b> UPDATE fees SET n = n + 1 WHERE n = 0; DELETE FROM fees WHERE id = 3; INSERT INTO fees VALUES (6, 6); COMMIT
+d> RESET default_transaction_isolation; SELECT string_agg(n::text, ',' ORDER BY id) FROM fees
+501,1,501,501,6
+
 # A change of definition takes that lock too.
 b> BEGIN; SELECT n FROM prices WHERE id = 1
 1

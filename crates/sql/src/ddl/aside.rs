@@ -37,11 +37,11 @@ impl Editor<'_> {
     }
 }
 
-/// Memberships that are sound apart can form a cycle together.
+/// What others grant meanwhile to a role that it has dropped could pass to a new one of that name.
 fn may_step_aside(Session { transaction, txn, .. }: &Session) -> bool {
     let suits = |Draft { base, current, lease, .. }: &Draft| {
         *lease == Lease::Definitions
-            && !base.edits(current).any(|edit| matches!(edit.old, Some(Entry::Role(_))))
+            && !base.edits(current).any(|edit| matches!((edit.old, edit.new), (Some(Entry::Role(_)), None)))
     };
     transaction.isolation() == Isolation::ReadCommitted
         && txn.may_give_up()

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Change, Entry, FullName, Space};
+use lg_catalog::{Catalog, Change, Entry, FullName, Role, Space};
 use lg_types::{Error, Result, error};
 
 use super::{Draft, Lease};
@@ -63,6 +63,11 @@ fn lacks_place(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
 
 fn names_role(catalog: &Catalog, role: &str) -> bool {
     catalog.relation_naming(role).is_some() || catalog.roles().any(|member| member.member_of.contains(role))
+}
+
+/// Memberships that are sound apart can form a cycle together.
+fn is_own_member(catalog: &Catalog, role: &Role) -> bool {
+    role.member_of.iter().any(|group| catalog.is_member(group, &role.name))
 }
 
 impl Draft {
@@ -130,13 +135,18 @@ impl Draft {
         }
         let dropped =
             base.changes(latest).chain(base.changes(&self.current)).filter(|change| change.new.is_none());
-        let is_gone = |role: &&Arc<lg_catalog::Role>| {
-            latest.entry(role.oid).is_none() || own.role(&role.name).is_none()
-        };
+        let is_gone = |role: &&Arc<Role>| latest.entry(role.oid).is_none() || own.role(&role.name).is_none();
         if dropped
             .filter_map(|change| change.old?.role())
             .filter(is_gone)
             .any(|role| names_role(&own, &role.name))
+        {
+            return Err(concurrent_change());
+        }
+        if base
+            .changes(&self.current)
+            .filter_map(|change| change.new?.role())
+            .any(|role| is_own_member(&own, role))
         {
             return Err(concurrent_change());
         }

@@ -156,7 +156,12 @@ impl Retries {
         }
         match (cause, &catalog) {
             (Restart::LostLease, _) if undo == Undo::Transaction => session.txn.note_second_try(),
-            (Restart::TableLocked, _) => session.sequences.draw_afresh(),
+            (Restart::TableLocked, _) => {
+                session.sequences.draw_afresh();
+                if is_first && self.unit == Unit::Statement {
+                    session.txn.forget_snapshot();
+                }
+            }
             (Restart::StalePlan, planned) => {
                 planned
                     .iter()

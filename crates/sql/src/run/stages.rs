@@ -103,6 +103,7 @@ impl Executor<'_> {
         self.session.txn.impatient_in.clear();
         if result.is_ok() && !self.attempt.alone {
             self.session.note_reads(&program.sources, execution.began);
+            self.session.note_read_targets(program, execution.began);
         }
         if let (Some(lookups), Some(unstaged), Ok(output)) =
             (self.attempt.lookups.take(), unstaged, &mut result)

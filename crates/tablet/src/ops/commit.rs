@@ -122,7 +122,9 @@ impl Tablet {
         self.locks.set_term(holder, Term::Pinned { at, prepared });
         self.rekeying.extend(writes.rekeys.then_some(holder));
         self.refills.expect(holder, std::mem::take(&mut writes.refills));
-        self.table_lockers.extend(writes.locks_table.then_some(holder));
+        if writes.locks_table {
+            self.note_table_locker(holder);
+        }
         if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {
             progress.fences = self.widen(holder, &writes.rows, Token(at.0));
         }
@@ -297,7 +299,7 @@ impl Serve for Commit {
         if only_confirms {
             tablet.free(holder, false);
             progress.ticket = None;
-            return Ok((at, After::Confirmed));
+            return Ok((at, if self.writes.locks_table { After::Settled } else { After::Confirmed }));
         }
         progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         tablet.write(holder, Entry::Write(batch));

@@ -129,7 +129,7 @@ impl Serve for GiveUp {
         let holder = Holder::Txn(self.txn);
         if let Some((_, Term::Until(_))) = tablet.locks.status(holder) {
             if tablet.table_lockers.contains(&holder) {
-                (tablet.table_unlocked, tablet.has_seen_table_lock) = (tablet.host.clock.now(), true);
+                tablet.note_table_unlocked();
             }
             let is_named = |span: &Span| match (&self.keys, span) {
                 (Some(keys), Span::Key(key)) => keys.binary_search(key).is_ok(),
@@ -199,11 +199,16 @@ impl Tablet {
     /// A load marks the range of the unique values that it frees, and needs their entries to commit. A reader would
     /// keep one while it waits for its row, so it first waits for that mark.
     fn pass_freed_values(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<bool> {
-        let is_marked = want.mode == Mode::Shared
-            && self.locks.claims_against(span, Mode::KeyShare).any(|claim| {
-                claim.holder != Holder::Txn(want.txn)
-                    && matches!((claim.mode, claim.span), (Mode::KeyChange, Span::Range(_)))
-            });
+        if want.mode != Mode::Shared {
+            return Ok(true);
+        }
+        // That share has served only to wait, and would hold up the next mark.
+        self.locks.forgo(Holder::Txn(want.txn), span, Mode::KeyShare);
+        self.wake_granted(false);
+        let is_marked = self.locks.claims_against(span, Mode::KeyShare).any(|claim| {
+            claim.holder != Holder::Txn(want.txn)
+                && matches!((claim.mode, claim.span), (Mode::KeyChange, Span::Range(_)))
+        });
         Ok(!is_marked || self.take(Want { mode: Mode::KeyShare, ..want }, span, progress)?)
     }
 

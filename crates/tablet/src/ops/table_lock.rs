@@ -1,10 +1,11 @@
 //! What a lock on a whole table needs beyond its leases.
 
 use lg_lease::{Grant, Holder};
-use lg_types::{Key, KeyRange, Mode, Span, Token, TxnId};
+use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock};
+use crate::record::{EXACT_LEASES, Entry};
 use crate::tablet::Tablet;
 
 /// A range that has only `key`. A claim on it says that its readers are barred, and follows the tablet as any claim does.
@@ -14,6 +15,34 @@ pub(super) fn bar(key: &Key) -> Span {
 }
 
 impl Tablet {
+    /// The end of `holder` will be that of a table lock. Whatever lasts of that lock must wait until this is saved.
+    pub(super) fn note_table_locker(&mut self, holder: Holder) {
+        if !self.table_lockers.contains(&holder) {
+            self.table_lockers.push(holder);
+            self.log_table_locks();
+        }
+    }
+
+    pub fn note_table_unlocked(&mut self) {
+        (self.table_unlocked, self.has_seen_table_lock) = (self.host.clock.now(), true);
+        self.log_table_locks();
+    }
+
+    /// As [`Entry::TableUnlocked`].
+    pub fn last_table_lock(&self) -> (Timestamp, bool) {
+        match self.table_lockers.is_empty() {
+            true => (self.table_unlocked, self.has_seen_table_lock),
+            false => (Timestamp::MAX, true),
+        }
+    }
+
+    pub fn log_table_locks(&mut self) {
+        if self.host.active_version() >= EXACT_LEASES {
+            let (at, is_seen) = self.last_table_lock();
+            self.log(Entry::TableUnlocked(at, is_seen));
+        }
+    }
+
     /// `false` if `holder` has no exclusive lease on `key`.
     pub(super) fn set_bar(&mut self, holder: Holder, key: &Key) -> bool {
         self.set_bar_with(holder, key, None)
@@ -83,8 +112,11 @@ impl Serve for NoteTableLock {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
-        let (vouched, holder) = (self.0.step(tablet, progress)?, Holder::Txn(self.0.txn));
-        tablet.table_lockers.extend(tablet.locks.status(holder).map(|_| holder));
-        Ok(vouched)
+        self.0.step(tablet, progress)?;
+        let holder = Holder::Txn(self.0.txn);
+        if tablet.locks.status(holder).is_some() {
+            tablet.note_table_locker(holder);
+        }
+        Ok(((), After::Settled))
     }
 }

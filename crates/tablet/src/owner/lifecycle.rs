@@ -9,8 +9,8 @@ use std::time::Duration;
 use lg_log::{Delay, Health};
 use lg_rows::Rows;
 use lg_shard::coding::SHARDS;
-use lg_types::NodeId;
 use lg_types::cluster::{Command, Heir, Loss, TabletInfo};
+use lg_types::{NodeId, Timestamp};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::recut::recut;
@@ -200,7 +200,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
             tokio::task::yield_now().await;
         }
     }
-    let has_terms = !replayed.terms.is_empty();
+    let has_terms = replayed.terms.keys().any(|token| replayed.ledger.leases.contains_key(token));
     let inheritance = Inheritance {
         range: info.range.clone(),
         ledger: replayed.ledger,
@@ -208,7 +208,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         txns: replayed.txns,
         loaders: replayed.loaders,
         batches: replayed.batches,
-        table_unlocked: replayed.table_unlocked,
+        table_unlocked: replayed.table_unlocked.unwrap_or((Timestamp::MAX, false)),
         last_key_write: replayed.last_key_write,
         terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.kept, replayed.snapshots, open_rows),

@@ -141,7 +141,7 @@ impl Tablet {
             txns: self.txn_leases().into_iter().map(part).filter(|txn| !txn.grants.is_empty()).collect(),
             loaders: self.loading_txns(),
             batches: self.batches.clone(),
-            table_unlocked: Some((self.table_unlocked, self.has_seen_table_lock)),
+            table_unlocked: self.last_table_lock(),
             last_key_write: Some(self.key_writes.latest()),
             snapshots: self.snapshots.part(&range),
             // A batch's tokens may be on their way for as long as the split takes.
@@ -163,11 +163,12 @@ impl Inheritance {
             whole.range.end = next.range.end;
             whole.ledger.absorb(next.ledger);
             whole.terms.extend(next.terms);
+            let ((at, is_seen), next_lock) = (whole.table_unlocked, next.table_unlocked);
+            whole.table_unlocked = (at.max(next_lock.0), is_seen || next_lock.1);
             whole.snapshots.absorb(next.snapshots);
             whole.requests_per_second += next.requests_per_second;
             rows.push(next.rows);
         }
-        // One of those transactions may have locked the table.
-        Inheritance { rows: Rows::join(rows), table_unlocked: None, last_key_write: None, ..whole }
+        Inheritance { rows: Rows::join(rows), last_key_write: None, ..whole }
     }
 }

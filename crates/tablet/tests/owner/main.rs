@@ -25,5 +25,6 @@ mod removal;
 mod spreading;
 mod stamps;
 mod strays;
+mod table_locks;
 mod takeover;
 mod waits;

@@ -7,6 +7,7 @@ use lg_types::{KeyRange, NodeId, RequestId, SqlState, TableId, Timestamp, TxnId}
 use tokio::time::sleep;
 
 use crate::cluster::*;
+use crate::inheritance::{Change, undergo};
 
 /// Locks row 1 of both tables, and returns the prepares that would set it to 5.
 async fn begin(c: &Cluster) -> [Prepare; 2] {
@@ -45,6 +46,19 @@ async fn with_all_votes_saved_it_commits_at_the_highest_even_if_both_owners_die(
         assert!(c.ask(table, 1, read(1, Some(Timestamp(at.0 - 1)))).await.unwrap().rows.is_empty());
         assert_eq!(c.ask(table, 1, read(1, Some(at))).await.unwrap().rows.len(), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_do_not_prolong_the_wait_for_a_silent_gateway() {
+    let c = Cluster::start().await;
+    c.finalize();
+    let [first, _] = begin(&c).await;
+    vote(&c, TABLE, &first).await;
+    for _ in 0..4 {
+        sleep(SECOND).await;
+        undergo(&c, Change::Move).await;
+    }
+    assert_eq!(c.ask(TABLE, 1, OpenPrepares).await.unwrap(), []);
 }
 
 /// The reader's own clock is far behind.

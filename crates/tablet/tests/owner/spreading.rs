@@ -152,14 +152,14 @@ async fn a_range_is_not_granted_once_part_of_it_has_run_out() {
 }
 
 /// Cuts the tablet that has the first of `ids` before each of them.
-async fn cut(c: &Cluster, ids: &[i64]) {
+pub async fn cut(c: &Cluster, ids: &[i64]) {
     let tablet = c.tablet(TABLE, ids[0]);
     c.control.wish(tablet.owner.node, Wish::Cut(tablet.id, ids.iter().copied().map(key).collect()));
     sleep(SECOND / 10).await;
 }
 
 /// Gathers all tablets on one node and asks it to merge them, as the leader would for this long.
-async fn merge_all(c: &Cluster, time: Duration) {
+pub async fn merge_all(c: &Cluster, time: Duration) {
     let until = Instant::now() + time;
     while c.tablets().len() > 1 && Instant::now() < until {
         let (tablets, owner) = (c.tablets(), c.tablet(TABLE, 0).owner.node);

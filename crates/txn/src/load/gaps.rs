@@ -45,7 +45,8 @@ impl Session {
                 .gateway
                 .ask(route, anchor, |_| holder.lock(Vec::new(), Mode::Exclusive, Wait::Forever))
                 .await?;
-            if heard.has_seen_table_lock && heard.table_unlocked > staged.notice.given_at {
+            let began = staged.notice.anchored_at.unwrap_or(staged.notice.given_at);
+            if heard.has_seen_table_lock && heard.table_unlocked > began {
                 self.txn.has_only_loads = false;
                 return Err(error!(SERIALIZATION_FAILURE, "{}", table_was_locked().message));
             }

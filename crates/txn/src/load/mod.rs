@@ -13,7 +13,7 @@ mod overlay;
 use std::sync::Arc;
 
 use lg_rows::{Load, Loaded, Phase, RowNumber, Sorter};
-use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp};
 use lg_value::Row;
 
 use self::check::Checked;
@@ -64,13 +64,15 @@ impl Session {
         rivalry: Option<Rivalry>,
     ) -> Result<Loading> {
         let mut marker = Session { number: self.number, ..self.gateway.session("") };
+        let mut anchored_at = None;
         if let Some(Rivalry { anchor, gate }) = &rivalry {
             let own = Key::from(&[gate, &self.gateway.host.random().to_be_bytes()[..]].concat()[..]);
             let locking = Locking { wait: Wait::Skip, ..Locking::without_rows(Mode::Exclusive) };
             marker.lock(Table::system(TableId::CATALOG), vec![Span::Key(own)], locking).await?;
             self.lock(table, vec![Span::Key(anchor.clone())], Locking::without_rows(Mode::Exclusive)).await?;
+            anchored_at = self.txn.footprint(table.id).keys.get(anchor).map(|held| Timestamp(held.since.0));
         }
-        let notice = Arc::new(Notice::give(&self.gateway, load.clone(), marker).await?);
+        let notice = Arc::new(Notice::give(&self.gateway, load.clone(), marker, anchored_at).await?);
         Ok(Loading { sorter: Sorter::new(load), table, rivalry, notice })
     }
 

@@ -18,19 +18,27 @@ pub(crate) struct Notice {
     pub load: Arc<Load>,
     /// Every tablet had it by then, and nothing was written before.
     pub given_at: Timestamp,
+    /// When its transaction was granted the [anchor](super::Rivalry::anchor).
+    pub anchored_at: Option<Timestamp>,
     _ends_when_dropped: oneshot::Sender<()>,
     /// See [`Session::await_loads`].
     _marker: Option<Holder>,
 }
 
 impl Notice {
-    pub async fn give(gateway: &Arc<Gateway>, load: Arc<Load>, marker: Session) -> Result<Notice> {
+    pub async fn give(
+        gateway: &Arc<Gateway>,
+        load: Arc<Load>,
+        marker: Session,
+        anchored_at: Option<Timestamp>,
+    ) -> Result<Notice> {
         let (_ends_when_dropped, ended) = oneshot::channel();
         gateway.runtime.spawn(renew(gateway.clone(), load.clone(), ended));
         gateway.ask_each(Table::system(load.table), &KeyRange::default(), |_| Expect(load.id)).await?;
         Ok(Notice {
             load,
             given_at: gateway.host.clock.now(),
+            anchored_at,
             _ends_when_dropped,
             _marker: marker.txn.holder,
         })

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
-use lg_tablet::protocol::{Claimants, Obstacle};
+use lg_tablet::protocol::{Claimants, Obstacle, Wait};
 use lg_types::{HashMap, HashSet, Key, Mode, Result, Span, TableId, TxnId, normalize};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::load::{Staged, find_among};
 use crate::local::{PerThread, Thread};
@@ -22,10 +22,13 @@ use crate::{Gateway, Isolation, Session, Table};
 
 /// Without an answer by then, a key counts as written, and its lease is waited for.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// However short the limit on waits for leases is, a row that is only locked should be skipped.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 /// Most waits are for a write that is being saved, and are over by then.
 const BRIEF_WAIT: Duration = Duration::from_millis(20);
 
-/// Asks a gateway which of these sorted keys its transaction has surely not written.
+/// Asks a gateway which of these sorted keys its transaction has surely not written, and for its last
+/// [`Staged::beacon`] in the table.
 #[derive(Serialize, Deserialize)]
 struct Unwritten {
     txn: TxnId,
@@ -35,7 +38,7 @@ struct Unwritten {
 
 impl Call for Unwritten {
     const METHOD: u16 = 0x5b0;
-    type Reply = Vec<Key>;
+    type Reply = (Vec<Key>, Option<Key>);
 }
 
 /// What a gateway knows of a transaction's writes, while its session may be busy.
@@ -53,11 +56,37 @@ fn digest(table: TableId, key: &Key) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((table, key))
 }
 
+/// The time for a question that comes before a wait for a lease.
+pub(crate) struct Asking {
+    began: Instant,
+    until: Instant,
+}
+
+impl Asking {
+    pub fn before(wait: Wait) -> Asking {
+        let limit = if let Wait::For(limit) = wait { limit } else { PATIENCE };
+        let began = Instant::now();
+        Asking { began, until: began + limit.clamp(LEAST_PATIENCE, PATIENCE) }
+    }
+
+    /// A question that went unanswered was part of the wait.
+    pub fn count_against(self, wait: &mut Wait) {
+        if let Wait::For(limit) = wait
+            && self.until <= Instant::now()
+        {
+            // With no time at all it would be a `NOWAIT`, which sits out loads and takeovers.
+            *limit = limit.saturating_sub(self.began.elapsed()).max(Duration::from_millis(1));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct HeldKeys {
     pub all: Vec<Key>,
     /// Those that may have been.
     pub written: HashSet<Key>,
+    /// For those of them whose writers have a [`Staged::beacon`].
+    pub beacons: HashMap<Key, Key>,
 }
 
 pub(crate) type AllWritten = PerThread<HashMap<TxnId, Written>>;
@@ -132,9 +161,10 @@ impl Gateway {
                 keys.retain(|key| !is_written(digest(table, key)));
                 Some(Vec::from_iter(own.loads.iter().filter(|load| load.table.id == table).cloned()))
             });
-            let Some(loads) = loads else { return responder.reply(&Vec::new()) };
+            let Some(loads) = loads else { return responder.reply(&(Vec::new(), None)) };
             gateway.runtime.spawn(async move {
-                responder.reply(&find_among(&loads, keys).await.map(|(_, rest)| rest).unwrap_or_default())
+                let unwritten = find_among(&loads, keys).await.map(|(_, rest)| rest).unwrap_or_default();
+                responder.reply(&(unwritten, loads.iter().rev().find_map(Staged::beacon)))
             });
         });
     }
@@ -161,8 +191,9 @@ impl Session {
         if keys.is_empty() || !may_ask {
             return Ok(HashSet::default());
         }
-        let held = timeout(PATIENCE, self.held_by_others(table, keys, Mode::Exclusive)).await;
-        let HeldKeys { all: mut keys, written } = held.ok().transpose()?.unwrap_or_default();
+        let asking = Asking::before(self.patience);
+        let held = timeout_at(asking.until, self.held_by_others(table, keys, Mode::Exclusive, &asking)).await;
+        let HeldKeys { all: mut keys, written, .. } = held.ok().transpose()?.unwrap_or_default();
         keys.retain(|key| !written.contains(key));
         let mut found = HashSet::default();
         if !keys.is_empty() {
@@ -177,7 +208,13 @@ impl Session {
     }
 
     /// Those of `keys` on which others have leases that conflict with `mode`.
-    pub(crate) async fn held_by_others(&self, table: Table, keys: Vec<Key>, mode: Mode) -> Result<HeldKeys> {
+    pub(crate) async fn held_by_others(
+        &self,
+        table: Table,
+        keys: Vec<Key>,
+        mode: Mode,
+        asking: &Asking,
+    ) -> Result<HeldKeys> {
         let (gateway, spans) = (&self.gateway, normalize(keys.into_iter().map(Span::Key).collect()));
         let keys_of = |leg: &Leg<Span>| Vec::from_iter(leg.items.iter().map(Span::start).cloned());
         let (route, request) = (Route::reading(Table::system(table.id)), |leg: &Leg<Span>| Claimants {
@@ -201,13 +238,16 @@ impl Session {
         let ask = |(txn, mut keys): (TxnId, Vec<Key>)| async move {
             keys.dedup();
             let question = Unwritten { txn, table: table.id, keys: keys.clone() };
-            let answer = timeout(PATIENCE, gateway.net.call(txn.0.issuer(), Lane::Commit, &question)).await;
-            if let Ok(Ok(unwritten)) = answer {
-                keys.retain(|key| unwritten.binary_search(key).is_err());
-            }
-            keys
+            let answer =
+                timeout_at(asking.until, gateway.net.call(txn.0.issuer(), Lane::Commit, &question)).await;
+            let (unwritten, beacon) = answer.ok().and_then(Result::ok).unwrap_or_default();
+            keys.retain(|key| unwritten.binary_search(key).is_err());
+            (keys, beacon)
         };
-        held.written.extend(join_all(Vec::from_iter(by_txn.into_iter().map(ask))).await.concat());
+        for (keys, beacon) in join_all(Vec::from_iter(by_txn.into_iter().map(ask))).await {
+            held.beacons.extend(keys.iter().filter_map(|key| Some((key.clone(), beacon.clone()?))));
+            held.written.extend(keys);
+        }
         Ok(held)
     }
 }
