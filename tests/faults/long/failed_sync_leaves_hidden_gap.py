@@ -61,13 +61,20 @@ async def main():
                             sh(f"fallocate -p -o {(at + first - low) * 4096} -l {(high - first + 1) * 4096} {pool}/{i}")
             subprocess.run(f"cat /dev/zero > {pool}/filler", shell=True, capture_output=True)
             await ask(c, 1, "INSERT INTO t VALUES (0)", 2)
+            # They exit once the device has room again.
+            os.remove(f"{pool}/filler")
+            for _ in range(300):
+                await asyncio.sleep(0.1)
+                c.reap()
+                if c.exits:
+                    break
+            await asyncio.sleep(3)
             c.reap()
             print(
                 "nodes that exited:",
                 [i for i, _, _ in c.exits],
                 c.exits[0][2].strip().splitlines()[-1].replace(c.root, ""),
             )
-            os.remove(f"{pool}/filler")
             for i in THIN:
                 c.start(i)
             await asyncio.sleep(1)
