@@ -204,6 +204,11 @@ impl Node {
             reply(Err(Refusal::Failed(error)));
             return None;
         }
+        let is_warranted = request.waited.take_if(|waited| *waited == lg_types::warrant::WARRANTED).is_some();
+        if is_warranted && self.host.clock.predates_catalog(request.clock) {
+            reply(Err(Refusal::Unserved));
+            return None;
+        }
         Some((request, reply))
     }
 
