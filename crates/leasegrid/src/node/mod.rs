@@ -7,11 +7,11 @@ mod addresses;
 pub mod allocator;
 mod config;
 pub mod directory;
+mod log;
 mod memory;
 mod reload;
 mod resident;
 
-use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -27,7 +27,6 @@ use lg_types::Host;
 use lg_types::cluster::Control;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use self::config::Config;
 pub use self::config::{NodeArgs, host_name};
@@ -48,10 +47,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     memory::avoid_huge_pages();
     allocator::keep_priorities_apart()?;
     let config = args.resolve()?;
-    let filter = std::env::var("LEASEGRID_LOG").unwrap_or("info".into());
-    let filter = EnvFilter::try_new(format!("openraft=off,{filter}")).context("bad LEASEGRID_LOG")?;
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+    log::start()?;
     abort_on_panic();
     resident::watch(config.memory)?;
     if config.seat && config.threads.threads > 1 {
@@ -59,7 +55,9 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     }
 
     let host = Host::real(config.id);
-    lg_threads::busy::run(config.threads, |home| serve(config, host, home))?
+    let ended = lg_threads::busy::run(config.threads, |home| serve(config, host, home));
+    log::flush();
+    ended?
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a

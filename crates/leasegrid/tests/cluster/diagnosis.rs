@@ -72,6 +72,8 @@ async fn slow_statements_are_logged_as_text_and_portals_count_once() {
         .unwrap();
     client.batch_execute("WITH users AS (SELECT 1 AS password) SELECT 'whole'").await.unwrap();
     client.batch_execute("SET log_min_duration_statement = '1h'; SELECT 'brief'").await.unwrap();
+    client.batch_execute("SET log_min_duration_statement = 0; SELECT 'last'").await.unwrap();
+    cluster.wait_for("the last line", |_| cluster.log(1).contains("'last'"));
     let log = cluster.log(1);
     assert!(log.contains(r#"statement="SELECT pg_sleep(0.03), 'two\nlines'""#), "{log}");
     assert!(log.contains("'whole'"), "{log}");
