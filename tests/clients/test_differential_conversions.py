@@ -33,6 +33,17 @@ UPDATE copy SET n = NULL WHERE id = 3
 MERGE INTO copy USING t ON id = t.n WHEN MATCHED THEN UPDATE SET v = 9 ¦ ALTER TABLE copy ALTER v TYPE bigint
 SELECT * FROM copy ORDER BY id
 
+a generated column reads an abbreviation as its writer does
+CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1)
+CREATE TABLE t (id int PRIMARY KEY, p int REFERENCES p ON UPDATE CASCADE, at timestamptz,
+  wall timestamp GENERATED ALWAYS AS (at AT TIME ZONE 'CST') STORED)
+INSERT INTO t SELECT g, 1, '2020-01-01 0:0+0' FROM generate_series(1, 5) g ¦ SET TimeZone = 'Asia/Shanghai'
+UPDATE t SET at = at WHERE id = 1 ¦ INSERT INTO t VALUES (2), (6) ON CONFLICT (id) DO UPDATE SET p = 1
+INSERT INTO t VALUES (3, 1, '2020-02-02'), (7, 1, '2020-02-02') ON CONFLICT (id) DO UPDATE SET at = excluded.at
+MERGE INTO t USING (VALUES (4), (8)) s (n) ON id = n WHEN MATCHED THEN UPDATE SET p = 1
+  WHEN NOT MATCHED THEN INSERT VALUES (n, 1, '2020-03-03')
+UPDATE p SET id = 2 ¦ SELECT id, wall FROM t ORDER BY id
+
 a computed name needs USAGE
 CREATE SCHEMA shut ¦ CREATE TABLE shut.t (id serial) ¦ CREATE TYPE shut.e AS ENUM ('a') ¦ CREATE TABLE open (id int)
 CREATE VIEW stored AS SELECT 'shut.t'::regclass::text AS name, pg_table_size('shut.t') >= 0 AS has_size

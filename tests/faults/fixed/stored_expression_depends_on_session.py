@@ -1,5 +1,5 @@
 """An index gives the rows that a scan does, in every session, also if a backup brought it with a call that is not
-immutable. A generated column is the same whoever writes it."""
+immutable. A generated column reads an abbreviation as its writer does, as in PostgreSQL 18."""
 
 import asyncio
 import sys
@@ -33,7 +33,7 @@ async def main(c):
     await db.q("DROP INDEX by_day, recent, unfinished")
     got.append(await db.one("UPDATE t SET at = '2026-03-01 02:00+00' WHERE id = 1 RETURNING day"))
     await db.q("DROP TYPE stage CASCADE")
-    expected = [True, False, "1", "1", [["1"]], "2026-02-28"]
+    expected = [True, False, "1", "1", [["1"]], "2026-03-01"]
     return verdict(expected, got, got == expected)
 
 

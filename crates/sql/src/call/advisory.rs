@@ -52,13 +52,19 @@ impl AdvisoryKey {
     }
 }
 
+impl Advisory {
+    pub(super) fn ends_with_transaction(self) -> bool {
+        matches!(
+            self,
+            Advisory::Lock(LockScope::Transaction, _) | Advisory::TryLock(LockScope::Transaction, _)
+        )
+    }
+}
+
 impl Executor<'_> {
     pub(super) async fn call_advisory(&mut self, call: Advisory, args: &[Value]) -> Result<Value> {
         let void = |()| Value::Text(String::new());
-        self.attempt.acted |= !matches!(
-            call,
-            Advisory::Lock(LockScope::Transaction, _) | Advisory::TryLock(LockScope::Transaction, _)
-        );
+        self.attempt.acted |= !call.ends_with_transaction();
         match call {
             Advisory::Lock(scope, mode) => {
                 self.take_lock(args, mode, scope, self.session.patience()).await.map(void)

@@ -119,6 +119,17 @@ pub fn needs_transaction(expr: &Expr) -> bool {
     )
 }
 
+/// Whether its calls change nothing that the statement reads, and do no harm if that starts again.
+pub fn may_be_repeated(expr: &Expr) -> bool {
+    use Call::*;
+    let is_harmless = |call: Call| match call {
+        Advisory(own) => own.ends_with_transaction(),
+        NextValue | CurrentValue | LastValue | RowId | Sleep => true,
+        _ => call.effect() == Effect::None,
+    };
+    !expr.any(&mut |part| matches!(part.kind, Kind::External(id) if !signature::call_numbered(id).is_none_or(is_harmless)))
+}
+
 /// Whether `expr` calls `set_config`.
 pub fn configures(expr: &Expr) -> bool {
     expr.any(&mut |part| matches!(part.kind, Kind::External(id) if effect_of_call(id) == Effect::Configures))

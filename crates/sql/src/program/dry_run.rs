@@ -34,7 +34,7 @@ impl DryPlans {
         let has_branch = firsts.iter().any(|(_, yields)| *yields == Yields::Failure)
             || all().flat_map(Plan::ops).any(reads_in_branch);
         // If the real run meets other rows it must start again, which it cannot after such a call.
-        let acts = || all().any(|plan| plan.any_expr(call::needs_transaction));
+        let acts = || all().any(|plan| plan.any_expr(|own| !call::may_be_repeated(own)));
         if !has_branch || acts() || shared.iter().any(|rooted| rooted.plan.any_expr(varies)) {
             return None;
         }

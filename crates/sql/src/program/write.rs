@@ -187,9 +187,17 @@ impl Writing {
     }
 
     /// Completes a new row, once its other columns have their values. Nothing may read it before.
-    pub fn generate(&self, row: &mut [Value]) -> Result<()> {
+    pub fn generate(&self, row: &mut [Value], old: Option<&[Value]>, session: &Context) -> Result<()> {
         for (position, value) in &self.generated {
-            row[*position] = value.eval(&Inputs { row, params: &[], context: &Context::default() })?;
+            let is_untouched =
+                |old: &[Value]| expr::ids([value]).iter().chain([position]).all(|&at| old[at] == row[at]);
+            // A backup may have brought one that is not immutable, which follows no session.
+            let context = match value.may_abbreviate_zone() && value.is_immutable() {
+                true if old.is_some_and(is_untouched) => continue,
+                true => session,
+                false => &Context::default(),
+            };
+            row[*position] = value.eval(&Inputs { row, params: &[], context })?;
         }
         Ok(())
     }

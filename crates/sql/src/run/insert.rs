@@ -197,7 +197,7 @@ impl Executor<'_> {
                 .await?;
             }
         }
-        rows.iter_mut().try_for_each(|row| writing.generate(row))?;
+        rows.iter_mut().try_for_each(|row| writing.generate(row, None, &arguments.context))?;
         Ok(rows)
     }
 
@@ -324,7 +324,7 @@ impl Executor<'_> {
                     }
                     let mut new = self.updated(&update.set, &both, arguments, 1).await?;
                     new.truncate(old.len());
-                    writing.generate(&mut new)?;
+                    writing.generate(&mut new, Some(&old), &arguments.context)?;
                     (Some((key, old)), new)
                 }
             };
