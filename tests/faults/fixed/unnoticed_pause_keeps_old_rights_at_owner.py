@@ -23,6 +23,7 @@ STATEMENTS = [
     "SELECT count(*) FROM t a FULL JOIN t b USING (n)",
     "INSERT INTO t VALUES ((random() * 1e9)::int + 9, 0)",
     "SELECT lease_try_acquire('t', (random() * -1e9)::int)",
+    "SELECT count(*) FROM t a FULL JOIN t b USING (id)",
 ]
 
 
@@ -49,6 +50,7 @@ with cluster("--memory-mib 256 --row-cache-mib 16") as c, ThreadPoolExecutor(8) 
         return psycopg.connect(c.url(8), user="app", password="app", autocommit=True)
 
     apps = [log_in() for _ in STATEMENTS]
+    apps[-1].execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     for db, sql in zip(apps, STATEMENTS, strict=True):
         db.execute(sql)
     c.signal(8, signal.SIGSTOP)

@@ -102,6 +102,8 @@ impl Executor<'_> {
             let execution = Execution { seen: Some(seen.clone()), ..execution.into_owned() };
             query = Box::pin(self.after_pieces(pieces, execution)).await?.unwrap_or(query);
         }
+        // The engine's tasks hold no warrant. One is left only if no owner was asked for the snapshot.
+        lg_types::warrant::confirm().await?;
         Ok(Route::Engine(Box::new(query), seen))
     }
 
@@ -120,6 +122,7 @@ impl Executor<'_> {
         execution: &Execution,
     ) -> Result<(Rows, Arc<Seen>)> {
         let (query, seen) = self.plan_query(part, execution).await?;
+        lg_types::warrant::confirm().await?;
         Ok((self.session.node.engine.run(query, seen.clone()), seen))
     }
 
