@@ -16,7 +16,7 @@ and asks (`KeyWrites`) only about the rows that differ. Its lease keeps the answ
 - **Not in the grant,** since a key may have been leased by an earlier batch or statement, and every other grant would pay for the field.
 - **Not in the row,** which would change the log and the segments.
 - **If the owner cannot tell,** because it is new, has forgotten, or version 5 is not active yet, a statement starts again with its leases. A cursor cannot, and fails with `40001`. Showing the latest row there gave [half a transfer](bugs/skipping_key_share_cursor_sees_half_after_move.md).
-- **A move or split** passes on only the time of the last such write. A cursor that is older than that still fails with `40001` for an updated row, as any locking cursor does.
+- **A move, split or merge** [passes on](bugs/move_fails_locking_cursor.md) about the last thousand such writes.
 - **A change of any key that could be referred to** keeps key shares out, as in PostgreSQL. Following it without holding it up [showed half of it](bugs/key_share_sees_half_a_change_of_unique_column.md).
   Waiting with the row in hand [made a deadlock](bugs/change_of_unique_column_deadlocks_with_child.md), so a writer [looks first](bugs/key_share_misses_change_of_unique_column.md).
 - **A lease can be stronger than its write needed,** which [showed half a transfer](bugs/key_share_sees_half_behind_idle_delete.md). The gateway weakens those just before the commit.

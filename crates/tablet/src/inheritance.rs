@@ -8,6 +8,7 @@ use lg_rows::Rows;
 use lg_types::release::Version;
 use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
+use crate::key_history::KeyHistory;
 use crate::ledger::Ledger;
 use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::TRANSACTION_TERM;
@@ -27,8 +28,8 @@ pub struct Inheritance {
     pub batches: Vec<(TxnId, Token)>,
     /// As [`Entry::TableUnlocked`].
     pub table_unlocked: (Timestamp, bool),
-    /// As [`Entry::LastKeyWrite`], if the last owner could tell.
-    pub last_key_write: Option<Timestamp>,
+    /// As [`Entry::KeyHistory`], if the last owner could tell.
+    pub key_history: Option<KeyHistory>,
     pub terms: Terms,
     pub snapshots: Snapshots,
     pub requests_per_second: f32,

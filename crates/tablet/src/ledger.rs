@@ -156,7 +156,7 @@ impl Ledger {
             Entry::Checkpoint { ledger, .. } => *self = ledger.into_owned(),
             Entry::Segments { .. } | Entry::History(_) | Entry::Rows(_) => {}
             Entry::Keep(..) | Entry::Forget(_) | Entry::Loaders(_) | Entry::Batches(_) => {}
-            Entry::TableUnlocked(..) | Entry::Stamps(_) | Entry::LastKeyWrite(_) => {}
+            Entry::TableUnlocked(..) | Entry::Stamps(_) | Entry::KeyHistory(_) => {}
             Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
             Entry::Outcome(id, outcome) => self.remember(id, outcome),
             Entry::Write(batch) => return Some(self.commit(batch)),

@@ -19,6 +19,7 @@ mod doubts;
 mod guests;
 mod inheritance;
 mod job;
+mod key_history;
 mod key_writes;
 mod ledger;
 mod load;

@@ -13,6 +13,7 @@ use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
+use crate::key_history::KeyHistory;
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
 use crate::snapshots::{Carried, Kept};
 
@@ -91,8 +92,8 @@ pub enum Entry<'a> {
     TableUnlocked(Timestamp, bool),
     /// Part of the manifest before it.
     Stamps(Arc<Stamps>),
-    /// It follows a handover. There were no [`KeyWrites`](crate::protocol::KeyWrites) after this.
-    LastKeyWrite(Timestamp),
+    /// Part of the handover before it.
+    KeyHistory(KeyHistory),
 }
 
 impl Entry<'_> {
@@ -174,7 +175,7 @@ pub struct Replayed {
     pub loaders: Vec<TxnId>,
     pub batches: Vec<(TxnId, Token)>,
     pub table_unlocked: Option<(Timestamp, bool)>,
-    pub last_key_write: Option<Timestamp>,
+    pub key_history: Option<KeyHistory>,
     pub terms: Terms,
     pub kept: Kept,
     pub snapshots: Vec<Carried>,
@@ -229,7 +230,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                 Entry::Loaders(loaders) => state.loaders = std::mem::take(loaders),
                 Entry::Batches(batches) => state.batches = std::mem::take(batches),
                 Entry::TableUnlocked(at, is_seen) => state.table_unlocked = Some((*at, *is_seen)),
-                Entry::LastKeyWrite(at) => state.last_key_write = Some(*at),
+                Entry::KeyHistory(history) => state.key_history = Some(history.clone()),
                 Entry::Keep(at, term, manifest) => drop(state.kept.insert(*at, (*term, manifest.take()))),
                 Entry::Forget(at) => drop(state.kept.remove(at)),
                 _ => {}

@@ -6,14 +6,21 @@ use lg_types::{Key, Timestamp};
 
 use crate::recent_keys::RecentKeys;
 
-#[derive(Default)]
 pub struct Refills {
     /// Of writers that are undecided or unsaved.
     coming: Vec<(Holder, Vec<Key>)>,
-    visible: RecentKeys,
+    pub visible: RecentKeys,
 }
 
 impl Refills {
+    pub fn new(visible: RecentKeys) -> Refills {
+        Refills { coming: Vec::new(), visible }
+    }
+
+    pub fn expects(&self, holder: Holder) -> bool {
+        self.coming.iter().any(|(other, _)| *other == holder)
+    }
+
     pub fn expect(&mut self, holder: Holder, keys: Vec<Key>) {
         self.coming.extend((!keys.is_empty()).then_some((holder, keys)));
     }
@@ -24,10 +31,5 @@ impl Refills {
             let now = now();
             keys.into_iter().for_each(|key| self.visible.note(key, now));
         }
-    }
-
-    /// At or after the last refill of `key`.
-    pub fn last(&self, key: &Key) -> Timestamp {
-        self.visible.last(key).unwrap_or(self.visible.complete_after)
     }
 }

@@ -17,6 +17,7 @@ use crate::arrivals::LoggedRows;
 use crate::guests::LeaseRoom;
 use crate::inheritance::Unpacked;
 use crate::job::{Need, Parked, Step};
+use crate::key_history::KeyHistory;
 use crate::ledger::{Batch, Ledger, Prepared};
 use crate::load::Load;
 use crate::ops::{Counter, Ride};
@@ -92,12 +93,15 @@ pub struct Tablet {
     first_floor: Option<Token>,
     /// Transactions that hold the rest of a batch, each with a token under all that its parts will bring.
     pub batches: Vec<(TxnId, Token)>,
-    /// See [`Locked::rekeyed`](crate::protocol::Locked::rekeyed). It is not logged, so a new owner assumes the worst.
+    /// See [`Locked::rekeyed`](crate::protocol::Locked::rekeyed), and [`KeyHistory`].
     pub rekeyed: Timestamp,
     /// The undecided or unsaved writers that may change a row's key.
     pub rekeying: Vec<Holder>,
     pub refills: Refills,
-    /// See [`KeyWrites`](crate::protocol::KeyWrites). A handover logs only the time of the last.
+    /// A new log starts without the versions that tell of them.
+    pub deletes: RecentKeys<512>,
+    pub opened_at: Timestamp,
+    /// See [`KeyWrites`](crate::protocol::KeyWrites).
     pub key_writes: RecentKeys,
     /// See [`Locked::table_unlocked`](crate::protocol::Locked::table_unlocked).
     pub table_unlocked: Timestamp,
@@ -149,11 +153,15 @@ impl Tablet {
         let table_lockers = locks.holders().filter(may_lock_table).map(|(holder, ..)| holder).collect();
         let prepared_loads = from.ledger.prepared.values().filter(|open| !open.loads.is_empty());
         let (table_unlocked, has_seen_table_lock) = from.table_unlocked;
+        let opened_at = host.clock.now();
+        let history = from.key_history.unwrap_or_else(|| KeyHistory::unknown(&from.ledger, opened_at));
         let mut tablet = Tablet {
-            rekeyed: host.clock.now(),
-            rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
-            refills: Refills::default(),
-            key_writes: RecentKeys::after(from.last_key_write.unwrap_or_else(|| host.clock.now())),
+            rekeyed: history.rekeyed,
+            rekeying: history.rekeying.into_iter().map(Holder::Txn).collect(),
+            refills: Refills::new(history.refills.into()),
+            deletes: history.deletes.into(),
+            opened_at,
+            key_writes: history.key_writes.into(),
             table_unlocked: table_unlocked.min(host.clock.now()),
             has_seen_table_lock,
             table_lockers,
@@ -401,7 +409,7 @@ impl Tablet {
             self.log(Entry::Loaders(self.loading_txns()));
             self.log(Entry::Batches(self.batches.clone()));
             self.log_table_locks();
-            self.log(Entry::LastKeyWrite(self.key_writes.latest()));
+            self.log(Entry::KeyHistory(self.key_history(&self.range)));
         }
     }
 
@@ -516,6 +524,9 @@ impl Tablet {
         self.last_written = self.uptime.instant();
         for (key, row) in rows {
             self.note_if_key_write(&key, at);
+            if row.is_none() {
+                self.deletes.note(key.clone(), at);
+            }
             self.logged_rows.add(row.is_none());
             self.rows.put(key, at, row);
         }

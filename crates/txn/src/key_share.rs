@@ -22,7 +22,8 @@ impl Session {
         let (own, mut rows) = (self.txn.tables.get(&table.id), Vec::new());
         keys.retain(|key| {
             let granted = || {
-                own.filter(|own| own.loads.is_empty())?
+                // A new definition may have keys that its shares did not keep.
+                own.filter(|own| own.loads.is_empty() && !own.was_redefined)?
                     .keys
                     .get(key)?
                     .saved

@@ -71,8 +71,9 @@ impl Session {
             keys: leg.items.iter().map(Span::start).cloned().collect(),
         };
         for (&table, own) in Vec::from_iter(self.txn.tables.iter().filter(|(_, own)| own.has_intents)) {
-            let idle = own.keys.iter().filter(|(_, held)| held.intent == Some(Intent::Idle));
-            let updated = idle.filter(|(key, _)| matches!(own.writes.get(key), Some(Some(_))));
+            let plain =
+                own.keys.iter().filter(|(_, held)| held.intent.is_some_and(|own| own < Intent::KeyWrite));
+            let updated = plain.filter(|(key, _)| matches!(own.writes.get(key), Some(Some(_))));
             let spans = normalize(updated.map(|(key, _)| Span::Key(key.clone())).collect());
             if !spans.is_empty() {
                 self.gateway.each(Route::reading(Table::system(table)), &spans, request).await?;

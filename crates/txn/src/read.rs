@@ -72,7 +72,24 @@ impl Spanned for Hold {
 
 impl Session {
     /// `spans` may come in any order, and overlap.
-    pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+    pub fn scan(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        reading: Reading,
+    ) -> impl Future<Output = Result<Scan>> {
+        self.open_scan(table, spans, reading, false)
+    }
+
+    /// One that `is_dated` has a snapshot or leases, however short it is. The latest rows lack any write that is still being
+    /// saved, so no time tells which writes they show.
+    pub async fn open_scan(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        reading: Reading,
+        is_dated: bool,
+    ) -> Result<Scan> {
         // A serializable read takes its place when it locks.
         let locks = self.isolation_for(table) == Isolation::Serializable;
         if locks && reading.limit.is_some_and(|limit| limit <= SHORT_SCAN) {
@@ -86,7 +103,10 @@ impl Session {
         };
         let mut scan = self.start_read(table, spans, Reading { snapshot, ..reading })?;
         if scan.snapshot.is_none() {
-            let read = scan.read_at_once_or_take_snapshot().await;
+            let read = match is_dated && !locks {
+                true => Box::pin(scan.read_at_snapshot()).await,
+                false => scan.read_at_once_or_take_snapshot().await,
+            };
             self.check_after_read(table.id, &scan.spans, unchecked).await.and(read)?;
         } else {
             scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
@@ -429,19 +449,6 @@ impl Scan {
         self.snapshot.as_ref().map(Snapshot::at)
     }
 
-    /// The keys that it has passed, unless it has a snapshot. It lacks the writes that were still being saved, which
-    /// may be older than the read itself, but are later than all that it shows.
-    pub fn read_without_snapshot(&self) -> impl Iterator<Item = Extent> {
-        let passed = match (&self.rest, self.route.reverse) {
-            _ if self.snapshot.is_some() => None,
-            (None, _) => Some(KeyRange::default()),
-            (Some(rest), false) => Some(KeyRange { end: Some(rest.start.clone()), ..KeyRange::default() }),
-            (Some(rest), true) => rest.end.clone().map(|start| KeyRange { start, end: None }),
-        };
-        let spans = self.spans.iter().filter_map(move |span| span.clip(passed.as_ref()?));
-        spans.map(|span| Extent { table: self.route.table.id, keys: span.to_range(), until: self.newest })
-    }
-
     /// Leaves out the further keys that begin with `prefix`, as the last one that it gave does.
     pub fn pass_prefix(&mut self, prefix: Key) {
         let KeyRange { start, end } = KeyRange::with_prefix(prefix);
@@ -468,6 +475,16 @@ impl Scan {
                 return Ok(());
             }
         }
+        self.take_snapshot().await
+    }
+
+    async fn read_at_snapshot(&mut self) -> Result<()> {
+        self.take_snapshot().await?;
+        self.ready = self.next(usize::MAX).await?.unwrap_or_default();
+        Ok(())
+    }
+
+    pub(crate) async fn take_snapshot(&mut self) -> Result<()> {
         let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return Ok(()) };
         let range = KeyRange { start: first.start().clone(), end: last.to_range().end };
         self.snapshot = Some(Box::pin(self.gateway.snapshot_of(vec![(self.route.table.id, range)])).await?);

@@ -55,7 +55,12 @@ impl Session {
             self.settle(table).await?;
             let mut outsider = self.gateway.session(&self.role);
             let spans = outsider.leave_out_equal(table, normalize(spans), laid_over).await?;
+            let has_range = spans.iter().any(|span| matches!(span, Span::Range(_)));
             let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
+            if has_range {
+                // Without one, a range of an idle tablet looks new.
+                scan.take_snapshot().await?;
+            }
             while scan.next(usize::MAX).await?.is_some() {}
             if scan.newest > until {
                 return Ok(true);

@@ -68,12 +68,6 @@ class Server:
         for client in self.clients.values():
             client.db.execute("ROLLBACK")
 
-    def owners(self):
-        names = f"'{self.schema}.p', '{self.schema}.c'"
-        found = set(self.db.execute(f"SELECT id, epoch FROM leasegrid.tablets WHERE table_name IN ({names})"))
-        assert found
-        return found
-
     def contents(self):
         return [str(row) for table in "pce" for row in self.db.execute(f"SELECT * FROM {table} ORDER BY id")]
 
@@ -85,7 +79,6 @@ class Referee:
 
     def check(self, contest):
         self.blocks, self.log = {}, [f"a> {contest.tables.strip()}", f"a> {contest.rows.strip()}"]
-        self.last_asked = ""
         try:
             with ExitStack() as stack:
                 stack.callback(
@@ -93,16 +86,11 @@ class Referee:
                 )
                 for server in self.theirs, self.ours:
                     server.open(contest, stack)
-                self.owners = self.ours.owners()
                 for turn in contest.turns:
                     self.take(turn)
             self.compare(self.theirs.contents(), self.ours.contents())
         except Differs as differs:
             expected, got = differs.args
-            was_fetch = "FETCH" in self.last_asked
-            if was_fetch and got == ["ERROR 40001"] and self.ours.owners() != self.owners:
-                self.counts["move_fails_locking_cursor"] += 1
-                return None
             return Mismatch((brief(expected), brief(got)), "\n".join([*self.log, f"# But it got {got}"]))
 
     def compare(self, expected, got):
@@ -177,7 +165,7 @@ class Referee:
             self.say(blocker, release if release != "ROLLBACK TO s" or can_go_back else "COMMIT")
             self.log.append(f"{name} resumes")
             has_waited = True
-        got, self.last_asked = ours.answer(LONGEST_ANSWER), sql
+        got = ours.answer(LONGEST_ANSWER)
         self.compare(theirs.lines, ["WAITS"] if got is None else got)
         self.counts.update(["turns", brief(got), *["waits"] * has_waited])
         if sql in ("COMMIT", "ROLLBACK"):

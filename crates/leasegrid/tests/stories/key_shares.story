@@ -155,3 +155,29 @@ a> FETCH ALL FROM c; COMMIT
 2|0
 3|1
 4|0
+
+# Nor does a lock that rejects a row before its write, one that comes after it, or one that is undone.
+a> CREATE TABLE parts (id int PRIMARY KEY, n int); CREATE TABLE uses (part int REFERENCES parts)
+a> INSERT INTO parts SELECT g, 0 FROM generate_series(1, 9) g
+a> BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM parts ORDER BY id FOR KEY SHARE; FETCH c
+1|0
+b> BEGIN; DELETE FROM parts WHERE id = 2 AND n < 0; SELECT id FROM parts WHERE id = 3 AND n < 0 FOR UPDATE SKIP LOCKED
+b> SELECT id FROM parts WHERE id IN (4, 5, 8) AND n < -random() ORDER BY id DESC FOR UPDATE
+b> SAVEPOINT s; SELECT id FROM parts WHERE id = 5 FOR UPDATE; UPDATE parts SET n = 7 WHERE id = 5; ROLLBACK TO s
+5
+b> UPDATE parts SET n = 1 WHERE id IN (2, 3, 4, 5, 6, 7)
+b> SELECT id FROM parts WHERE id = 6 FOR UPDATE; SELECT id FROM parts WHERE id BETWEEN 7 AND 9 ORDER BY id FOR UPDATE
+6
+7
+8
+9
+b> UPDATE parts SET n = 1 WHERE id IN (8, 9); COMMIT
+a> FETCH ALL FROM c; COMMIT
+2|0
+3|0
+4|0
+5|0
+6|0
+7|0
+8|1
+9|1

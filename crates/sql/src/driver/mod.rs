@@ -35,8 +35,8 @@ pub struct Attempt {
     pub meanings: Option<Arc<Meanings>>,
     /// The catalog and search path that it began with, once a cursor or `set_config` may let them change.
     pub first_names: Option<Arc<Catalog>>,
-    /// What it has read without a snapshot, if its client may take its rows later.
-    pub lookups: Option<Vec<lg_txn::Extent>>,
+    /// Its client may take its rows later.
+    pub may_leave_rows: bool,
     /// The time of its earliest snapshot.
     pub snapshot_at: Option<lg_types::Timestamp>,
     pub wrote: bool,

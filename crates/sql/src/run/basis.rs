@@ -63,13 +63,8 @@ impl Executor<'_> {
         self.attempt.snapshot_at = Some(self.attempt.snapshot_at.map_or(at, |earlier| earlier.min(at)));
     }
 
-    /// For a program that has run. A snapshot shows all that was written before it began, and `lookups` had none.
-    pub(super) async fn basis_of(
-        &mut self,
-        program: &Program,
-        execution: &Execution,
-        lookups: Vec<Extent>,
-    ) -> Result<Box<Basis>> {
+    /// For a program that has run. A snapshot shows all that was written before it began.
+    pub(super) async fn basis_of(&mut self, program: &Program, execution: &Execution) -> Result<Box<Basis>> {
         let until = match self.session.transaction.isolation() {
             Isolation::RepeatableRead => self.session.txn.transaction_snapshot().await?.at(),
             Isolation::ReadCommitted if program.write_command.is_none() => {
@@ -82,8 +77,8 @@ impl Executor<'_> {
             Ok((reads, _)) => reads,
             Err(_) => program.sources.iter().map(|&table| (table, KeyRange::default())).collect(),
         };
-        let mut shown = lookups;
-        shown.extend(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
+        let shown =
+            Vec::from_iter(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
         let catalog = self.session.catalog();
         let read = program
             .sources

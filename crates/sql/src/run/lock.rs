@@ -214,8 +214,8 @@ impl Executor<'_> {
         let leased = self.lease_keys(stored.storage(), keys.iter(), locking).await?;
         self.session.venue.heavy_if_page(&leased).await;
         // `SKIP LOCKED` promises nothing of a row that someone else has held.
-        let mut keys_moved =
-            lock.if_taken != IfTaken::Skip && self.session.txn.keys_changed_since(execution.began);
+        let mut keys_moved = lock.if_taken != IfTaken::Skip
+            && self.session.txn.keys_changed_since(execution.began.max(snapshot));
         let keeps_rows = self.locking(*lock).mode.keeps_row();
         if keys_moved && !keeps_rows {
             // Every delete and change of key has kept key shares out.

@@ -4,7 +4,7 @@ use std::vec;
 
 use lg_query::plan::Reach;
 use lg_txn::{Locked, Locking, Reading, Scan};
-use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, normalize};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, normalize};
 use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
@@ -55,6 +55,7 @@ impl Executor<'_> {
         &mut self,
         lookup: &Lookup,
         wanted: usize,
+        is_locked: bool,
         execution: &Execution,
     ) -> Result<Cursor> {
         let Lookup { stored, access, filter, .. } = lookup;
@@ -67,15 +68,21 @@ impl Executor<'_> {
         };
         if (2..=MAX_GATHERED_KEYS.min(wanted)).contains(&spans.len())
             && access.reach() == Reach::Rows
-            && self.attempt.lookups.is_none()
+            && !self.attempt.may_leave_rows
             && let Some(rows) = Box::pin(self.gather(stored.storage(), &spans, &reading)).await?
         {
             return Ok(Cursor::of_rows(rows));
         }
-        let scan = self.session.txn.scan(stored.storage(), spans, reading).await?;
-        self.attempt.lookups.iter_mut().for_each(|lookups| lookups.extend(scan.read_without_snapshot()));
-        // Without one, those keys are all that it reads.
-        self.note_snapshot(scan.snapshot_at().unwrap_or(Timestamp::MAX));
+        // A lock or a later lease will tell by their times which writes it lacks.
+        let is_dated = is_locked || self.attempt.may_leave_rows;
+        let mut scan = self.session.txn.open_scan(stored.storage(), spans, reading, is_dated).await?;
+        scan.snapshot_at().into_iter().for_each(|at| self.note_snapshot(at));
+        if self.attempt.may_leave_rows && !is_locked && scan.is_finished() {
+            // Its owners need not keep that snapshot.
+            let rows = Box::pin(scan.all()).await?;
+            self.session.venue.heavy_if_page(&rows).await;
+            return Ok(Cursor::of_rows(rows));
+        }
         Ok(Cursor::of_pages(Pages::Table(scan)))
     }
 

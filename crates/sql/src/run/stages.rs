@@ -69,7 +69,7 @@ impl Executor<'_> {
         }
         let mut execution = self.execution(arguments);
         let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
-        self.attempt.lookups = unstaged.is_some().then(Vec::new);
+        self.attempt.may_leave_rows = unstaged.is_some();
         self.rely_from(execution.began);
         let (relies_since, grants) =
             (self.session.txn.relies_since(), self.session.txn.leases.count_grants());
@@ -105,12 +105,12 @@ impl Executor<'_> {
             self.session.note_reads(&program.sources, execution.began);
             self.session.note_read_targets(program, execution.began);
         }
-        if let (Some(lookups), Some(unstaged), Ok(output)) =
-            (self.attempt.lookups.take(), unstaged, &mut result)
+        self.attempt.may_leave_rows = false;
+        if let (Some(unstaged), Ok(output)) = (unstaged, &mut result)
             && (output.more.is_some()
                 || arguments.wanted.is_none_or(|now| now == 0 || now < output.rows.len()))
         {
-            output.basis = Some(Box::pin(self.basis_of(program, &unstaged, lookups)).await?);
+            output.basis = Some(Box::pin(self.basis_of(program, &unstaged)).await?);
         }
         result
     }

@@ -245,7 +245,9 @@ impl Executor<'_> {
                     (_, Some(claim)) => Box::pin(self.claim_or_rival(lookup, claim, execution)).await?,
                     _ if let Some(found) = self.by_rival(lookup, execution).await? => found,
                     _ => {
-                        Origin::Lookup(self.open(lookup, progress.demand(0..certain, ALL), execution).await?)
+                        let (wanted, is_locked) =
+                            (progress.demand(0..certain, ALL), pipeline.lock().is_some());
+                        Origin::Lookup(self.open(lookup, wanted, is_locked, execution).await?)
                     }
                 };
             }

@@ -24,6 +24,8 @@ pub struct Ride {
     fence: Fence,
     row: Option<Row>,
     changed: bool,
+    /// A row has taken the place of one that an earlier rider deleted.
+    refills: bool,
     versions: Vec<(Timestamp, Option<Row>)>,
 }
 
@@ -44,6 +46,7 @@ impl Apply {
             tablet.permit(ride.leader, std::slice::from_ref(&ride.fence), writing)?;
             let row = if let Write::Put(row) = outcome.write { Some(row) } else { None };
             ride.versions.extend(tablet.rows.keeps_changes().then(|| (at, row.clone())));
+            ride.refills |= ride.changed && ride.row.is_none();
             (ride.row, ride.changed) = (row, true);
         }
         Ok(self.answer(tablet, Applied { affected, returned: outcome.returned }))
@@ -64,6 +67,9 @@ impl Ride {
 impl Tablet {
     fn write_ride(&mut self, key: &Key, at: Timestamp, ride: Ride) {
         self.fence(ride.fence);
+        if ride.refills {
+            self.refills.expect(ride.leader, vec![key.clone()]);
+        }
         let write = |at, row| Entry::Write(Batch { at, rows: vec![(key.clone(), row)], layout: None });
         if ride.versions.len() <= 1 {
             return self.write(ride.leader, write(at, ride.row));
@@ -120,7 +126,8 @@ impl Serve for Apply {
         let fence = tablet.fence_of(holder, &self.key)?;
         tablet.await_room(progress)?;
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
-        let mut ride = Ride { leader: holder, fence, row, changed: false, versions: Vec::new() };
+        let mut ride =
+            Ride { leader: holder, fence, row, changed: false, refills: false, versions: Vec::new() };
         let applied = self.compute(tablet, &mut ride, at)?;
         tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });
         if self.under.is_none() {

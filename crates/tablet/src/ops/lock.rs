@@ -54,10 +54,8 @@ impl Serve for Lock {
         };
         let skipped = std::mem::take(&mut progress.skipped);
         let keys = self.spans.iter().filter(|span| self.window.max_rows > 0 && matches!(span, Span::Key(_)));
-        let rekeyed = keys
-            .map(Span::start)
-            .map(|key| tablet.rows.replaced_at(key).max(tablet.refills.last(key)))
-            .fold(tablet.rekeyed, Ord::max);
+        let rekeyed =
+            keys.map(Span::start).map(|key| tablet.replaced_at(key, &page)).fold(tablet.rekeyed, Ord::max);
         Ok((
             Locked {
                 token: Token(fresh.0),

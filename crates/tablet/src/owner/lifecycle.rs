@@ -209,7 +209,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         loaders: replayed.loaders,
         batches: replayed.batches,
         table_unlocked: replayed.table_unlocked.unwrap_or((Timestamp::MAX, false)),
-        last_key_write: replayed.last_key_write,
+        key_history: replayed.key_history,
         terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.kept, replayed.snapshots, open_rows),
         requests_per_second: 0.0,

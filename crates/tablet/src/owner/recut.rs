@@ -142,7 +142,7 @@ impl Tablet {
             loaders: self.loading_txns(),
             batches: self.batches.clone(),
             table_unlocked: self.last_table_lock(),
-            last_key_write: Some(self.key_writes.latest()),
+            key_history: Some(self.key_history(&range)),
             snapshots: self.snapshots.part(&range),
             // A batch's tokens may be on their way for as long as the split takes.
             first_floor: Some(self.floor),
@@ -162,6 +162,7 @@ impl Inheritance {
             whole.txns.clear();
             whole.range.end = next.range.end;
             whole.ledger.absorb(next.ledger);
+            whole.key_history = whole.key_history.zip(next.key_history).map(|(own, next)| own.join(next));
             whole.terms.extend(next.terms);
             let ((at, is_seen), next_lock) = (whole.table_unlocked, next.table_unlocked);
             whole.table_unlocked = (at.max(next_lock.0), is_seen || next_lock.1);
@@ -169,6 +170,6 @@ impl Inheritance {
             whole.requests_per_second += next.requests_per_second;
             rows.push(next.rows);
         }
-        Inheritance { rows: Rows::join(rows), last_key_write: None, ..whole }
+        Inheritance { rows: Rows::join(rows), ..whole }
     }
 }
