@@ -58,6 +58,11 @@ ann> SELECT oid::regclass::text, pg_table_size(oid::regclass) >= 0, has_table_pr
   WHERE relname = 't'
 GRANT USAGE ON SCHEMA shut TO ann ¦ ann> EXECUTE q('shut.t')
 
+so does what is written beside a LIKE that copies the same
+CREATE SCHEMA shut ¦ CREATE SEQUENCE shut.s ¦ CREATE TABLE model (id bigint DEFAULT nextval('shut.s'::regclass))
+GRANT SELECT ON model TO ann ¦ ann> CREATE TEMP TABLE plain (LIKE model INCLUDING ALL, n int DEFAULT 1 CHECK (n > id))
+ann> CREATE TEMP TABLE own (LIKE model INCLUDING ALL, n bigint DEFAULT nextval('shut.s'::regclass))
+
 only a sequence is one
 CREATE TABLE t (id serial) ¦ CREATE VIEW v AS TABLE t ¦ GRANT SELECT ON SEQUENCE t TO ann ¦ ann> TABLE t
 REVOKE ALL ON SEQUENCE t_id_seq, v FROM ann ¦ GRANT SELECT ON SEQUENCE none TO ann

@@ -225,7 +225,7 @@ impl Binder<'_> {
                 Subscript::Index(index) => vec![self.bind(index)?],
             };
             for arg in args.iter_mut().filter(|arg| arg.ty.is_number()) {
-                if value.ty == Type::Jsonb && !arg.ty.is_integer() {
+                if value.ty == Type::Jsonb && !arg.ty.is_integer() && !self.typer().keeps_old_rule() {
                     return Err(error!(DATATYPE_MISMATCH, "a jsonb subscript must be an integer or text"));
                 }
                 *arg = self.typer().coerce(arg.clone(), &Type::Int4, Coercion::Assignment)?;

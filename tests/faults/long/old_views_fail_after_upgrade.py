@@ -10,11 +10,17 @@ import cluster as harness
 from lib import ask, cluster, verdict
 
 OLD, NEW = os.environ["LEASEGRID_OLD"], harness.BIN
+TWICE = """(WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL (SELECT i + 1 FROM r WHERE i < 4
+    {} SELECT i + 1 FROM r WHERE i < 3)) SELECT count(*) FROM r)"""
 VALUES = [
     "a + 1",
     "interval '1 day 1 day'",
     "(SELECT max((SELECT t.a)) FROM t other)",
     "(SELECT count(*) FILTER (WHERE t.a > 0) FROM t other)",
+    "(SELECT string_agg(DISTINCT g::text, ',' ORDER BY g) FROM generate_series(9, 10) g)",
+    "(SELECT count(*) OVER (ORDER BY 1.0 * g RANGE 1.1::float8 PRECEDING) FROM generate_series(1, 1) g)",
+    "('[1, 2]'::jsonb)[1.0]",
+    *map(TWICE.format, ["UNION ALL", "EXCEPT", "INTERSECT"]),
 ]
 VALUES = VALUES[: 1 if os.environ.get("CONTROL") == "1" else None]
 

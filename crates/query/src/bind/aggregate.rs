@@ -107,7 +107,9 @@ impl Binder<'_> {
         if template.distinct {
             args.iter().try_for_each(|arg| check_equality(&arg.ty))?;
             let typed = args.iter().map(|arg| self.typer.settle(arg.clone())).collect::<Result<Vec<_>>>()?;
-            if template.order.iter().any(|key| !typed.contains(key.expr.sorted_value())) {
+            if template.order.iter().any(|key| !typed.contains(key.expr.sorted_value()))
+                && !self.typer.keeps_old_rule()
+            {
                 return Err(error!(
                     INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"

@@ -226,7 +226,8 @@ impl Binder<'_> {
 
     fn recursive(&mut self, name: &str, cte: &ast::NamedQuery) -> Result<(Vec<String>, Rooted)> {
         let query = &cte.query;
-        recursion::check_references(query, name)?;
+        recursion::check_references(query, name)
+            .or_else(|misuse| self.typer.keeps_old_rule().then_some(()).ok_or(misuse))?;
         let Body::SetOperation { operator: SetOperator::Union, all, left, right } = &query.body else {
             return Err(error!(
                 INVALID_RECURSION,

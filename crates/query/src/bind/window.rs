@@ -127,13 +127,13 @@ impl Binder<'_> {
             Type::Time | Type::Interval => (Type::Interval, Type::Interval),
             other => return Err(Error::unsupported(format_args!("RANGE with an offset over type {other}"))),
         };
-        if !Coercion::Implicit.allows(&amount.ty, &step) {
+        if !Coercion::Implicit.allows(&amount.ty, &step) && !self.typer.keeps_old_rule() {
             let (key, amount) = (key.expr.ty.base(), amount.ty.base());
             return Err(Error::unsupported(format_args!(
                 "RANGE over type {key} with an offset of type {amount}"
             )));
         }
-        let offset = Offset { amount: self.typer.coerce(amount, &step, Coercion::Implicit)?, behind };
+        let offset = Offset { amount: self.typer.coerce(amount, &step, Coercion::Assignment)?, behind };
         let operands = vec![Expr::column(0, sum), Expr::column(1, step)];
         Ok(Edge::Range {
             offset,

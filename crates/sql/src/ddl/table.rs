@@ -195,6 +195,7 @@ impl Editor<'_> {
             ast::Command::Define(own) => Ok(*own),
             _ => Err(Error::internal("LIKE has made no definition")),
         };
+        self.resolver()?.check_usage_in(&create)?;
         let mut additions = Vec::new();
         for like in std::mem::take(&mut create.likes).iter().rev() {
             let (catalog, model) = (&self.catalog, like.model.relation(&self.catalog)?);

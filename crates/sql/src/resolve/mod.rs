@@ -131,6 +131,22 @@ impl Resolver<'_> {
         Ok((Definition { parts: edits.apply(written), ..Definition::default() }, columns))
     }
 
+    /// For what a client wrote beside a `LIKE`, before that adds its copies.
+    pub fn check_usage_in(self, create: &ast::CreateTable) -> Result<()> {
+        let options = create.columns.iter().flat_map(|column| &column.options);
+        let values = options.filter_map(|option| match option {
+            ast::ColumnOption::Default(written) | ast::ColumnOption::Generated(written) => Some(written),
+            _ => None,
+        });
+        let checks = create.constraints.iter().filter_map(|constraint| match &constraint.rule {
+            ast::Rule::Check { condition, .. } => Some(condition),
+            _ => None,
+        });
+        values
+            .chain(checks)
+            .try_for_each(|written| self.check_usage(written, &lg_syntax::expression(written)?))
+    }
+
     fn check_usage(self, written: &str, tree: &impl ast::Walk) -> Result<()> {
         if self.is_stored() || self.copied.contains(written) {
             return Ok(());
