@@ -36,17 +36,17 @@ impl Rows {
     pub fn lend(&self, at: Timestamp, loans: &mut Loans) {
         let Some(first) = self.states.iter().find(|state| state.replaced_at >= at) else { return };
         let flushed = self.memtables_at(first, at).filter(|own| own.number < self.current().unflushed);
-        for loan in flushed.filter_map(|generation| Loan::of(&generation.memtable, &self.storage)) {
-            if !loans.0.iter().any(|held| Arc::ptr_eq(held, &loan)) {
-                loans.0.push(loan);
-            }
-        }
+        loans.absorb(Loans(flushed.filter_map(|own| Loan::of(&own.memtable, &self.storage)).collect()));
     }
 }
 
 impl Loans {
     pub fn absorb(&mut self, other: Loans) {
-        self.0.extend(other.0);
+        for loan in other.0 {
+            if !self.0.iter().any(|held| Arc::ptr_eq(held, &loan)) {
+                self.0.push(loan);
+            }
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Cutting a tablet's rows apart and joining neighbours' together, with all their history and no I/O.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use lg_types::{KeyRange, Timestamp};
@@ -104,6 +105,10 @@ impl Rows {
             whole.overwritten_at = whole.overwritten_at.max(part.overwritten_at);
             whole.adopted_at = whole.adopted_at.max(part.adopted_at);
         }
+        let mut known = BTreeSet::new();
+        whole.vacated.retain(|old| {
+            known.insert((old.segment.fingerprint(0), old.segment.stores, old.position, old.at))
+        });
         memtables.sort_by_key(|generation| generation.number);
         memtables.push(whole.new_generation(timeline.len() as u64));
         (whole.memtables, whole.layout) = (memtables.into(), first.layout.clone());
@@ -115,17 +120,24 @@ impl Rows {
 ///
 /// They change in the order of their writes' times, so that a snapshot finds in each part the state that it found before.
 /// An earlier one might lack a load, which is in no memtable.
+/// Changes of the same time are made together, or the states that a split gave to both parts would double with each merge.
 fn timeline(parts: &[Rows]) -> (Vec<Vec<&State>>, Vec<Timestamp>) {
-    let later = parts
-        .iter()
-        .enumerate()
-        .flat_map(|(nth, part)| part.states.iter().skip(1).map(move |state| (nth, state)));
-    let mut changes = Vec::from_iter(later);
-    changes.sort_by_key(|(_, state)| state.manifest.newest);
     let (mut states, mut end) = (Vec::from_iter(parts.iter().map(|part| &part.states[0])), Timestamp::MIN);
+    let start = states.iter().map(|state| state.manifest.newest).max().unwrap_or_default();
+    // By their time, and their turn among a part's changes of that time.
+    let mut steps = BTreeMap::<_, Vec<_>>::new();
+    for (nth, part) in parts.iter().enumerate() {
+        let mut step = (start, 0);
+        for state in part.states.iter().skip(1) {
+            step = (step.0, step.1 + 1).max((state.manifest.newest, 0));
+            steps.entry(step).or_default().push((nth, state));
+        }
+    }
     let (mut timeline, mut ends) = (vec![states.clone()], Vec::new());
-    for (nth, next) in changes {
-        end = end.max(std::mem::replace(&mut states[nth], next).replaced_at);
+    for changes in steps.into_values() {
+        for (nth, next) in changes {
+            end = end.max(std::mem::replace(&mut states[nth], next).replaced_at);
+        }
         ends.push(end);
         timeline.push(states.clone());
     }

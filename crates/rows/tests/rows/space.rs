@@ -196,3 +196,21 @@ async fn compacts_beside(trouble: impl FnOnce(&mut Cluster, &[NodeId])) {
     assert_eq!(cluster.trouble(), None);
     cluster.check(&table).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn splitting_and_merging_again_keeps_no_more_manifests() {
+    let (cluster, mut table) = (start().await, Table::new());
+    for start in (0..15_000).step_by(5000) {
+        cluster.load(start..start + 5000, &mut table).await;
+    }
+    // A merge numbers the manifests that it keeps from 1.
+    let kept = Vec::from_iter((0..8).map(|_| {
+        let halves = cluster.with(&key(0), |rows| parts(rows, &KeyRange::default(), &key(15_000)));
+        let mut halves = Vec::from_iter(halves.into_iter().map(|(_, rows)| rows));
+        assert!(halves.iter_mut().all(Rows::prepare_to_join));
+        *cluster.tablets.lock() = vec![(KeyRange::default(), Rows::join(halves))];
+        cluster.with(&key(0), |rows| rows.manifest().revision)
+    }));
+    assert!(kept[0] > 1 && kept == [kept[0]; 8], "{kept:?}");
+    cluster.check(&table).await.unwrap();
+}
