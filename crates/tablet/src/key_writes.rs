@@ -4,7 +4,7 @@ use lg_lease::{Holder, Term};
 use lg_types::{Key, Mode, Span, Timestamp, normalize};
 
 use crate::job::{After, Progress, Serve, Step};
-use crate::protocol::{AdmitSharers, KeyWrites};
+use crate::protocol::{AdmitSharers, KeyNews, KeyWrites};
 use crate::tablet::Tablet;
 
 impl Tablet {
@@ -25,13 +25,16 @@ impl Tablet {
 }
 
 impl Serve for KeyWrites {
-    type Answer = Vec<Option<bool>>;
+    type Answer = Vec<KeyNews>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
         let known = &tablet.key_writes;
         let answer = |key| {
             let is_written = known.last(key).is_some_and(|at| at > self.since);
-            (is_written || known.complete_after <= self.since).then_some(is_written)
+            KeyNews {
+                has_key_write: (is_written || known.complete_after <= self.since).then_some(is_written),
+                is_replaced: tablet.is_replaced(key, self.since),
+            }
         };
         Ok((self.keys.iter().map(answer).collect(), After::Confirmed))
     }

@@ -156,7 +156,7 @@ ops! {
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
     0x48a GiveUp => (),
-    0x4b0 KeyWrites => Vec<Option<bool>>,
+    0x4b0 KeyWrites => Vec<KeyNews>,
     0x4b1 Claimants => Vec<Vec<Obstacle>>,
     0x4b8 AdmitSharers => (),
     0x439 Obstacles => Vec<Obstacle>,
@@ -302,8 +302,7 @@ pub struct Locked {
     pub has_seen_table_lock: bool,
 }
 
-/// For each key, whether it was written after the snapshot `since` under a lease that conflicts with [`Mode::KeyShare`].
-/// `None` if the owner cannot tell.
+/// Asks what has become of each key after the snapshot `since`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyWrites {
     pub keys: Vec<Key>,
@@ -312,6 +311,15 @@ pub struct KeyWrites {
 
 impl KeyWrites {
     pub const SINCE: lg_types::release::Version = 5;
+}
+
+/// Each is `None` if the owner cannot tell.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeyNews {
+    /// It was written under a lease that conflicts with [`Mode::KeyShare`].
+    pub has_key_write: Option<bool>,
+    /// Its row, if it has one, has taken the place of another.
+    pub is_replaced: Option<bool>,
 }
 
 /// Weakens a transaction's leases on these keys, so that its writes to them are no [`KeyWrites`].

@@ -1,6 +1,6 @@
 //! Keeps rows from being deleted or given other keys, without holding up their other writers.
 
-use lg_tablet::protocol::{KeyWrites, Wait};
+use lg_tablet::protocol::{KeyNews, KeyWrites, Wait};
 use lg_types::{HashMap, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, normalize};
 use lg_value::Row;
 
@@ -51,12 +51,13 @@ impl Session {
         table: TableId,
         keys: Vec<Key>,
         since: Timestamp,
-    ) -> Result<HashMap<Key, Option<bool>>> {
+    ) -> Result<HashMap<Key, KeyNews>> {
         let (kept, others): (Vec<_>, Vec<_>) =
             keys.into_iter().partition(|key| self.has_shared_since(table, key, since));
-        let mut answers = HashMap::from_iter(kept.into_iter().map(|key| (key, Some(false))));
+        let no_news = KeyNews { has_key_write: Some(false), is_replaced: Some(false) };
+        let mut answers = HashMap::from_iter(kept.into_iter().map(|key| (key, no_news)));
         if self.gateway.host.active_version() < KeyWrites::SINCE {
-            answers.extend(others.into_iter().map(|key| (key, None)));
+            answers.extend(others.into_iter().map(|key| (key, KeyNews::default())));
             return Ok(answers);
         }
         let spans = normalize(others.into_iter().map(Span::Key).collect());

@@ -1,11 +1,12 @@
 a> CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, n int, name text, slug text GENERATED ALWAYS AS (lower(name)) STORED UNIQUE, nick text)
 a> CREATE UNIQUE INDEX ON users (nick) WHERE n >= 0; CREATE UNIQUE INDEX ON users (lower(nick)) INCLUDE (n)
-a> CREATE TABLE orders (owner int REFERENCES users); INSERT INTO users VALUES (1, 'a', 0, 'Al'), (2, 'b', 0, 'Bo'), (3, 'c', 0, 'Cy')
+a> CREATE SEQUENCE numbers; CREATE TABLE orders (owner int REFERENCES users); INSERT INTO users VALUES (1, 'a', 0, 'Al'), (2, 'b', 0, 'Bo'), (3, 'c', 0, 'Cy')
 
 # No sharer holds up a write that leaves every key as it is, or changes only one that nothing could refer to.
 a> BEGIN; INSERT INTO orders VALUES (2)
 b> UPDATE users SET id = 2, email = 'b', name = 'BO', nick = 'x' WHERE id = 2
-b> UPDATE users SET email = 'z' WHERE id = 2 AND n < 0
+b> UPDATE users SET email = 'z' WHERE id = 2 AND n < -random()
+b> UPDATE users SET email = coalesce(email, nextval('numbers')::text) WHERE id = 2
 b> UPDATE users SET email = replace(email, 'a', 'A') WHERE id IN (1, 2, 3); UPDATE users SET email = lower(email)
 b> UPDATE users SET email = lower(email) WHERE id BETWEEN 1 AND 3
 b> INSERT INTO users VALUES (2, 'b') ON CONFLICT (id) DO UPDATE SET email = excluded.email
@@ -50,10 +51,11 @@ b resumes
 b> COMMIT
 a> BEGIN; SELECT id FROM users WHERE id = 2 FOR KEY SHARE
 2
-b> BEGIN; UPDATE users SET email = random()::text WHERE id = 2
+b> BEGIN; UPDATE users SET email = random()::text || nextval('numbers') WHERE id = 2 RETURNING currval('numbers')
 WAITS
 a> UPDATE users SET n = n + 1 WHERE id = 2; COMMIT
 b resumes
+1
 b> COMMIT
 a> BEGIN; SELECT id FROM users WHERE id = 2 FOR KEY SHARE
 2

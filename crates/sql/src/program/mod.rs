@@ -137,6 +137,8 @@ pub struct Lock {
     pub recheck: Vec<Recheck>,
     /// The recheck may give another answer even if no watched column has changed.
     pub is_volatile: bool,
+    /// Other rows have had a say in which it takes, so a row that has only the key of one will not do.
+    pub has_partners: bool,
 }
 
 pub struct Target {

@@ -194,6 +194,8 @@ impl Layer<'_> {
         others.retain(|column| row.iter().all(|own| own.id != column.id));
         row.extend(others.iter().cloned());
         let needed = with_read(&[needed, others].concat(), []);
+        let has_partners =
+            self.common.tables.len() > 1 || input.ops().into_iter().any(|op| matches!(op, Op::Join(_)));
         let mut laid = self.lay(input, &needed)?;
         if !(matches!(laid.pipeline.source, Source::Lookup(_)) && laid.row == row) {
             laid = laid.widen(row, &needed)?;
@@ -206,7 +208,7 @@ impl Layer<'_> {
         });
         let recheck =
             finder.found.into_iter().map(|again| self.recheck(again, &laid.row)).collect::<Result<_>>()?;
-        Ok(laid.then(Step::Lock(Lock { targets, recheck, is_volatile })))
+        Ok(laid.then(Step::Lock(Lock { targets, recheck, is_volatile, has_partners })))
     }
 
     fn recheck(&self, again: Again, row: &[Column]) -> Result<Recheck> {

@@ -26,9 +26,13 @@ impl Executor<'_> {
     ) -> Result<HashSet<Key>> {
         let answers = self.session.txn.key_writes(table, changed, snapshot).await?;
         // Either guess could be wrong, so a statement starts again, and a cursor fails.
-        if answers.values().any(Option::is_none) {
+        if answers.values().any(|news| news.has_key_write.is_none()) {
             return Err(row_has_changed());
         }
-        Ok(answers.into_iter().filter(|(_, answer)| *answer != Some(false)).map(|(key, _)| key).collect())
+        Ok(answers
+            .into_iter()
+            .filter(|(_, news)| news.has_key_write == Some(true))
+            .map(|(key, _)| key)
+            .collect())
     }
 }

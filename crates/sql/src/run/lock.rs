@@ -75,7 +75,7 @@ impl Executor<'_> {
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, None)).collect();
         let snapshot = seen.or(execution.seen.as_ref()).map_or(execution.began, |seen| seen.snapshot.at());
         for target in &lock.targets {
-            rows = self.lock_target(target, rows, execution, snapshot).await?;
+            rows = self.lock_target(target, lock.has_partners, rows, execution, snapshot).await?;
             if lock.is_volatile
                 && target.lock.mode.keeps_row()
                 && self.session.txn.has_leased_newer(target.stored.table.id, read_by)
@@ -140,7 +140,7 @@ impl Executor<'_> {
             new_keys: Vec::new(),
         };
         let matched = matched.into_iter().map(|row| (row, None)).collect();
-        let leased = self.lock_target(&target, matched, execution, execution.began).await?;
+        let leased = self.lock_target(&target, true, matched, execution, execution.began).await?;
         if leased.len() < count || leased.iter().any(|(_, found)| found.is_some()) {
             return Err(row_has_changed());
         }
@@ -199,6 +199,7 @@ impl Executor<'_> {
     async fn lock_target(
         &mut self,
         Target { stored, lock, start, watched, new_keys }: &Target,
+        has_partners: bool,
         rows: Vec<LeasedRow>,
         execution: &Execution,
         snapshot: Timestamp,
@@ -211,20 +212,26 @@ impl Executor<'_> {
             let rows = Vec::from_iter(keys.iter().cloned().zip(outlooks));
             locking.mode = Box::pin(self.mode_for_rows(stored, rows, locking, &execution.arguments)).await?;
         }
-        let leased = self.lease_keys(stored.storage(), keys.iter(), locking).await?;
+        let (table, since) = (stored.table.id, execution.began.max(snapshot));
+        let (skips, had_leases) = (lock.if_taken == IfTaken::Skip, self.session.txn.holds_any_in(table));
+        let mut leased = self.lease_keys(stored.storage(), keys.iter(), locking).await?;
         self.session.venue.heavy_if_page(&leased).await;
-        // `SKIP LOCKED` promises nothing of a row that someone else has held.
-        let mut keys_moved = lock.if_taken != IfTaken::Skip
-            && self.session.txn.keys_changed_since(execution.began.max(snapshot));
+        let mut keys_moved = !skips && self.session.txn.keys_changed_since(since);
+        // Grants do not say which row is another, and nothing of a key that was held already.
+        if (skips || had_leases) && self.session.txn.has_leased_newer(table, since) {
+            let filled = leased.iter().map(|(key, _)| key.clone()).collect();
+            let news = Box::pin(self.session.txn.key_writes(table, filled, since)).await?;
+            leased.retain(|(key, _)| !skips || news[key].is_replaced != Some(true));
+            keys_moved |= leased.iter().any(|(key, _)| news[key].is_replaced.unwrap_or(has_partners));
+        }
         let keeps_rows = self.locking(*lock).mode.keeps_row();
         if keys_moved && !keeps_rows {
             // Every delete and change of key has kept key shares out.
-            let answers =
-                Box::pin(self.session.txn.key_writes(stored.table.id, keys.clone(), snapshot)).await?;
-            keys_moved = answers.values().any(|answer| *answer != Some(false));
+            let answers = Box::pin(self.session.txn.key_writes(table, keys.clone(), snapshot)).await?;
+            keys_moved = answers.values().any(|news| news.has_key_write != Some(false));
         }
         // A row that looks the same may be another, which has taken the key of one that moved.
-        if keys_moved && self.session.txn.has_leased_newer(stored.table.id, execution.began) {
+        if keys_moved && self.session.txn.has_leased_newer(table, execution.began) {
             return Err(row_may_have_moved());
         }
         let (mut kept, mut shared) = (Vec::with_capacity(rows.len()), Vec::new());

@@ -136,11 +136,6 @@ impl Executor<'_> {
         arguments: &Arguments,
     ) -> Result<Cursor> {
         let mut spans = lookup.access.spans(&arguments.over(&[]))?;
-        let may_be_total =
-            lock.mode == Mode::Total || !new_keys.is_empty() && self.may_be_shared(&lookup.stored);
-        if may_be_total {
-            spans = self.session.txn.set_writes_apart(lookup.stored.table.id, normalize(spans));
-        }
         self.session.venue.heavy_if_rows(spans.len()).await;
         let ranges = Vec::from_iter(spans.iter().filter(|span| matches!(span, Span::Range(_))).cloned());
         let mut locking = Locking {
@@ -150,7 +145,8 @@ impl Executor<'_> {
                 && ranges.len() == spans.len(),
             ..self.locking(lock)
         };
-        if may_be_total {
+        if lock.mode == Mode::Total || !new_keys.is_empty() && self.may_be_shared(&lookup.stored) {
+            spans = self.session.txn.set_writes_apart(lookup.stored.table.id, normalize(spans));
             locking.mode =
                 Box::pin(self.mode_for_lookup((lookup, &spans), new_keys, locking, arguments)).await?;
         }

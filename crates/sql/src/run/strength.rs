@@ -8,7 +8,7 @@ use lg_txn::{Locking, Wait};
 use lg_types::{HashMap, HashSet, Key, Mode, Result, Span, normalize};
 use lg_value::{Expr, Value};
 
-use super::{Arguments, Values};
+use super::{Arguments, Values, count_calls};
 use crate::driver::Executor;
 use crate::program::{Lookup, Stored};
 
@@ -37,10 +37,9 @@ impl Executor<'_> {
         locking: Locking,
         arguments: &Arguments,
     ) -> Result<Mode> {
-        let filter = filter.as_ref().filter(|filter| !is_volatile(filter));
-        let total = match filter {
+        let total = match filter.as_ref().filter(|filter| !is_volatile(filter)) {
             _ if !new_keys.is_empty() => {
-                let outlook = Outlook { new_keys, filter, beside: &[] };
+                let outlook = Outlook { new_keys, filter: filter.as_ref(), beside: &[] };
                 self.about_to_change(stored, spans, |_| outlook, arguments).await?
             }
             Some(filter) if locking.wait != Wait::Skip && !locking.descending && !has_ranges(spans) => {
@@ -92,15 +91,14 @@ impl Executor<'_> {
         Ok(found)
     }
 
-    /// An error is for the write itself to report.
+    /// A value that comes to a call which acts, such as `nextval`, counts as new. Other errors are for the write to report.
     fn changes_key(&self, mut row: Values, outlook: Outlook, arguments: &Arguments) -> bool {
         row.extend_from_slice(outlook.beside);
-        let differs = |(column, value): &(usize, Expr)| {
-            is_volatile(value)
-                || self.compute(value, arguments.over(&row)).is_ok_and(|new| new != row[*column])
+        let differs = |(column, value): &(usize, Expr)| match self.compute(value, arguments.over(&row)) {
+            Ok(new) => new != row[*column],
+            Err(_) => count_calls(std::slice::from_ref(value)) > 0,
         };
-        self.passes(outlook.filter.filter(|filter| !is_volatile(filter)), &row, arguments).unwrap_or(false)
-            && outlook.new_keys.iter().any(differs)
+        self.passes(outlook.filter, &row, arguments).unwrap_or(false) && outlook.new_keys.iter().any(differs)
     }
 
     /// To take a row that it does not hold in the weaker mode first could deadlock a later statement with a sharer.

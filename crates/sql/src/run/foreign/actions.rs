@@ -60,6 +60,15 @@ impl Rule<'_> {
         self.action == KeyAction::Cascade && key::encode(&parent.new) == key::encode(&parent.values)
     }
 
+    fn changes_child_keys(&self) -> bool {
+        let referable = self.link.child.referable_columns();
+        let changes = |place: usize| {
+            self.action != KeyAction::Cascade
+                || self.duty.keys.values().any(|parent| parent.new.get(place) != parent.values.get(place))
+        };
+        self.columns().iter().enumerate().any(|(place, at)| referable.contains(at) && changes(place))
+    }
+
     /// Those that it sets.
     fn columns(&self) -> &[usize] {
         let key = &self.link.key;
@@ -113,8 +122,7 @@ impl Executor<'_> {
         let (catalog, mut rows) = (self.session.catalog(), BTreeMap::new());
         for rule @ Rule { link, duty, .. } in rules {
             if !rule.only_checks() {
-                let sets_key = link.child.referable_columns().iter().any(|at| rule.columns().contains(at));
-                let lock = if rule.deletes() || sets_key {
+                let lock = if rule.deletes() || rule.changes_child_keys() {
                     RowLock::to_delete(&link.child, &catalog)
                 } else {
                     RowLock::TO_WRITE
