@@ -32,3 +32,9 @@
 - **Cost.** A scan that comes minutes after the last may read its files' indexes again, and a tablet that returns to a node its filters.
 - **What remains.** How much of the first soak's rise this explains is not known, since its table also tripled.
 - **Test.** `replaced_files_do_not_pile_up_and_a_used_one_stays`. The filters' part was shown only by that run.
+
+## Most of the rise goes at rest
+
+`scripts/soak --rate 1500 --shipments 200000 --connections 128`, with row caches of 16 MiB, went from 1,670 MiB in minute 1 to 2,820 in minute 30, while its segments nearly tripled.
+About 600 MiB of that is the program's own file, counted once for each node. The load was then stopped. Anonymous memory fell from 2,175 MiB to 1,358 in 40 s, and to about 1,000 in two minutes,
+which is about what minute 1 had. That suggests working memory, such as that of joins over a growing table, and no leak. There is no reading at rest from the start to compare with.

@@ -126,7 +126,7 @@ impl Load {
     pub async fn make_whole(&self, loaded: &Loaded) -> Result<Loaded> {
         let mut loaded = loaded.clone();
         for repairs in 0.. {
-            let lost = self.lost_shards(&loaded).await?;
+            let lost = self.lost_shards(&loaded.run.0).await?;
             self.hold_stores(&loaded.run.0);
             let mend = |segment: &Arc<Segment>| Mend {
                 lost: (0..SHARDS).filter(|&nth| lost.contains(&segment.fingerprint(nth))).collect(),
@@ -140,7 +140,7 @@ impl Load {
                 return Err(store_has_gone(first.segment.stores[first.positions(&map)[0]]));
             }
             let assign = |(nth, mend): (usize, Mend)| async move {
-                Ok((nth, persist(|| self.crew.assign(mend.clone())).await?))
+                Ok((nth, persist(|| self.try_to_mend(&mend)).await?))
             };
             let mends = Vec::from_iter(due.into_iter().map(assign));
             self.crew.each(mends).await?.into_iter().for_each(|(nth, mended)| loaded.run.0[nth] = mended);
@@ -150,10 +150,19 @@ impl Load {
         Ok(loaded)
     }
 
+    async fn try_to_mend(&self, mend: &Mend) -> Result<Arc<Segment>> {
+        let mended = self.crew.assign(mend.clone()).await;
+        if mended.is_err() {
+            // It may have become hopeless.
+            self.lost_shards(std::slice::from_ref(&mend.segment)).await?;
+        }
+        mended
+    }
+
     /// Those of silent stores too. Fails if so many are gone that no wait would help, since other loads wait for this one.
-    async fn lost_shards(&self, loaded: &Loaded) -> Result<BTreeSet<Fingerprint>> {
+    async fn lost_shards(&self, segments: &[Arc<Segment>]) -> Result<BTreeSet<Fingerprint>> {
         let (map, mut by_store) = (self.storage.control.map(), BTreeMap::<_, Vec<_>>::new());
-        for segment in &loaded.run.0 {
+        for segment in segments {
             (0..SHARDS).for_each(|nth| {
                 by_store.entry(segment.stores[nth]).or_default().push(segment.fingerprint(nth))
             });
@@ -164,7 +173,7 @@ impl Load {
         };
         let answers = join_all(by_store.into_iter().map(ask)).await;
         let gone = BTreeSet::from_iter(answers.iter().flatten().flatten());
-        for segment in &loaded.run.0 {
+        for segment in segments {
             let missing = Vec::from_iter((0..SHARDS).filter(|&nth| gone.contains(&segment.fingerprint(nth))));
             if segment.count_needed(&missing) > PARITY {
                 let stores = list(missing.into_iter().map(|nth| segment.stores[nth]));

@@ -279,6 +279,15 @@ async fn a_load_whose_segments_are_gone_fails_at_once() {
     sleep(200 * SECOND).await;
     let outcome = tokio::time::timeout(SECOND, sorter.load.make_whole(&loaded)).await;
     assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
+
+    // Also if its stores are silent at first.
+    let nodes = || (1..=8).map(lg_types::NodeId);
+    nodes().for_each(|node| c.network.pause(node));
+    let mut mending = pin!(sorter.load.make_whole(&loaded));
+    assert!(waits(5 * SECOND, &mut mending).await);
+    nodes().for_each(|node| c.network.resume(node));
+    let outcome = tokio::time::timeout(10 * SECOND, mending).await;
+    assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
 }
 
 #[tokio::test(start_paused = true)]
