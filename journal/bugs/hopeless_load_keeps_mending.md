@@ -6,4 +6,5 @@
   Its 16 tries take over 30 s. Probably a leap had ended the load's term, so that stores were deleting its shards just then, or were silent.
 - **Fix:** it asks again after each failed try, and fails with `40001` once no wait would help.
 - **Cost:** one more round of small messages for each failed try.
-- **Test:** `owner loads::a_load_whose_segments_are_gone_fails_at_once`. The seed does not carry over to other builds, and the bug was not shown on real processes.
+- **Test:** `owner loads::a_load_whose_segments_are_gone_fails_at_once`. That seed now passes. The bug was not shown on real processes.
+- **What remains:** seed 20195 still waits, in another task of a commit. Asking the stores after each failed check of its keys did not change that.
