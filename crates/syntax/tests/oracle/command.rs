@@ -287,8 +287,9 @@ fn granted(node: &mut Node) -> Read<GrantOn> {
     let (of_relations, of_schemas) =
         (among(&[Select, Insert, Update, Delete, Truncate, Usage]), among(&[Usage, Create]));
     Ok(match (node.text("targtype") == "ACL_TARGET_OBJECT", node.text("objtype").as_str()) {
-        (true, "OBJECT_TABLE" | "OBJECT_SEQUENCE") => {
-            GrantOn::Relations(node.all("objects", relation)?, of_relations)
+        (true, kind @ ("OBJECT_TABLE" | "OBJECT_SEQUENCE")) => {
+            let class = if kind == "OBJECT_TABLE" { Class::Tables } else { Class::Sequences };
+            GrantOn::Relations(class, node.all("objects", relation)?, of_relations)
         }
         (true, "OBJECT_SCHEMA") => GrantOn::Objects(ObjectKind::Schema, node.texts("objects")?, of_schemas),
         (true, "OBJECT_DATABASE") => GrantOn::Objects(
