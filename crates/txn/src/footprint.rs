@@ -35,6 +35,9 @@ pub(crate) struct Footprint {
     pub has_intents: bool,
     pub rekeys: bool,
     pub refills: Vec<Key>,
+    /// It has [leased all of it](crate::Session::lock_whole). Its ranges leave out its explicit leases.
+    pub is_whole: bool,
+    /// That was for `LOCK TABLE`.
     pub locks_table: bool,
     /// A key was not free when it [tried for it](crate::Session::may_try_for).
     pub was_contended: bool,
@@ -56,7 +59,15 @@ pub(crate) struct Footprint {
 pub(crate) enum Replaced {
     Key(Key, Option<Mode>),
     Range((Mode, Key), Option<(KeyRange, Token)>),
-    NoBar,
+    Without(TableLockStep),
+}
+
+/// Each sets a flag of a [`Footprint`], which a savepoint can take back.
+#[derive(Clone, Copy)]
+pub(crate) enum TableLockStep {
+    Whole,
+    Named,
+    Bar,
 }
 
 pub(crate) struct HeldKey {
@@ -68,6 +79,16 @@ pub(crate) struct HeldKey {
     pub saved: Option<Option<Row>>,
     /// If it has been granted in a mode that keeps key shares out.
     pub intent: Option<Intent>,
+    /// Its later grants, each with the mode that it had before.
+    upgrades: Vec<(Token, Mode)>,
+}
+
+impl HeldKey {
+    /// Returns whether there were any.
+    fn undo_upgrades_since(&mut self, first: Token) -> bool {
+        let kept = self.upgrades.partition_point(|(token, _)| *token < first);
+        self.upgrades.drain(kept..).next().map(|(_, before)| self.mode = before).is_some()
+    }
 }
 
 fn modes() -> impl Iterator<Item = Mode> {
@@ -79,15 +100,6 @@ impl Footprint {
         let in_range = |held: Mode| held.covers(mode) && self.has_range_over(span, held);
         matches!(span, Span::Key(key) if self.keys.get(key).is_some_and(|held| held.mode.covers(mode)))
             || !self.ranges.is_empty() && modes().any(in_range)
-    }
-
-    /// A lock on a whole table is recorded as a range for each of its tablets.
-    pub fn holds_every_key(&self) -> bool {
-        let held = self.ranges.iter().filter(|((mode, _), _)| mode.covers(Mode::Shared));
-        let spans = held.map(|(_, (range, _))| Span::Range(range.clone()));
-        let mut ranges = normalize(spans.collect()).into_iter().map(|span| span.to_range());
-        let follow = |end: Option<Key>, next: KeyRange| (end == Some(next.start)).then_some(next.end);
-        ranges.try_fold(Some(Key::default()), follow) == Some(None)
     }
 
     fn has_range_over(&self, span: &Span, mode: Mode) -> bool {
@@ -122,7 +134,9 @@ impl Footprint {
                     since: token,
                     saved: None,
                     intent: None,
+                    upgrades: Vec::new(),
                 });
+                let before = held.mode;
                 if mode.conflicts_with(Mode::KeyShare) {
                     held.intent.get_or_insert(Intent::Idle);
                     self.has_intents = true;
@@ -132,6 +146,7 @@ impl Footprint {
                 } else if mode.covers(held.mode) {
                     held.mode = mode;
                 }
+                held.upgrades.extend((held.mode != before).then_some((token, before)));
             }
             // The older token stands for both.
             Span::Range(_) if self.has_range_over(&span, mode) => {}
@@ -162,9 +177,19 @@ impl Footprint {
         }
     }
 
-    pub fn bar_readers(&mut self, now: Token) {
-        if !std::mem::replace(&mut self.bars_readers, true) {
-            self.replaced.iter_mut().for_each(|replaced| replaced.push((now, Replaced::NoBar)));
+    fn flag(&mut self, step: TableLockStep) -> &mut bool {
+        match step {
+            TableLockStep::Whole => &mut self.is_whole,
+            TableLockStep::Named => &mut self.locks_table,
+            TableLockStep::Bar => &mut self.bars_readers,
+        }
+    }
+
+    pub fn note(&mut self, step: TableLockStep, now: Timestamp) {
+        if !std::mem::replace(self.flag(step), true) {
+            self.replaced
+                .iter_mut()
+                .for_each(|replaced| replaced.push((Token(now.0), Replaced::Without(step))));
         }
     }
 
@@ -179,30 +204,32 @@ impl Footprint {
         {
             match step {
                 Replaced::Key(key, Some(mode)) => {
-                    self.keys.get_mut(&key).into_iter().for_each(|held| held.mode = mode)
+                    if let Some(held) = self.keys.get_mut(&key) {
+                        held.undo_upgrades_since(first);
+                        held.mode = mode;
+                    }
                 }
                 Replaced::Key(key, None) => _ = self.keys.remove(&key),
                 Replaced::Range(place, Some(held)) => _ = self.ranges.insert(place, held),
                 Replaced::Range(place, None) => _ = self.ranges.remove(&place),
-                Replaced::NoBar => self.bars_readers = false,
+                Replaced::Without(step) => *self.flag(step) = false,
             }
         }
         self.range_rows.clear();
         self.oldest.get_mut().retain(|_, oldest| oldest.token < first);
-        self.locks_table &= self.holds_every_key();
         if self.keys.is_empty() && self.ranges.is_empty() {
             self.version = None;
         }
     }
 
-    /// `false` if it has no lease on just that key, or had one before the token `first`.
+    /// Goes back to the lease that it had on just that key before the token `first`, if any. `false` if that is no change.
     pub fn forget_key_since(&mut self, key: &Key, first: Token) -> bool {
         let is_new = self.keys.get(key).is_some_and(|held| held.since >= first);
         if is_new {
             self.keys.remove(key);
             self.oldest.get_mut().retain(|_, oldest| oldest.token < first);
         }
-        is_new
+        is_new || self.keys.get_mut(key).is_some_and(|held| held.undo_upgrades_since(first))
     }
 
     /// The row as this transaction sees it, if no owner need be asked.

@@ -79,9 +79,9 @@ impl Holders {
         self.0.all().find_map(|holders| holders.lock().get_mut(&txn).map(&mut with))
     }
 
-    /// Those that are asking for a lease, for a connection that `keeps` one of `obstacles` meanwhile.
-    pub fn waiting_with(&self, obstacles: &[Obstacle], keeps: fn(&Asker, &Obstacle) -> bool) -> Vec<TxnId> {
-        let keeps_any = |waiting: &Waiting| obstacles.iter().any(|obstacle| keeps(&waiting.asker, obstacle));
+    /// Those that are asking for a lease, for a connection that keeps one of `obstacles` meanwhile.
+    pub fn waiting_with(&self, obstacles: &[Obstacle]) -> Vec<TxnId> {
+        let keeps_any = |waiting: &Waiting| obstacles.iter().any(|obstacle| waiting.asker.keeps(obstacle));
         let mut txns = Vec::new();
         self.for_each(|txn, holding| {
             txns.extend(holding.waiting.as_ref().is_some_and(keeps_any).then_some(txn))

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{Key, Mode, Result, Span, TableId, Timestamp, Token};
-use tokio::time::{Instant, sleep};
+use lg_types::{Key, Mode, Result, Span, TableId, Timestamp};
+use tokio::time::sleep;
 
+use crate::footprint::TableLockStep;
 use crate::leases::Asker;
 use crate::route::Route;
 use crate::{Gateway, Session, Table};
@@ -17,14 +18,12 @@ use crate::{Gateway, Session, Table};
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// For a connection with no explicit lease. There may be many, and few are in anyone's way.
 const LOOK_AGAIN_RARELY: Duration = Duration::from_millis(500);
-/// After this long, a lease that is not attached is taken to be stuck with the connection that acquired it.
-const STANDSTILL: Duration = Duration::from_secs(3);
 
 impl Session {
     /// The transaction has leased all of `table`, and its lock is `ACCESS EXCLUSIVE`.
     pub async fn bar_readers(&mut self, table: TableId) -> Result<()> {
         let (route, txn) = (Route::reading(Table::system(table)), self.txn.holder(&self.gateway).id);
-        self.txn.footprint(table).bar_readers(Token(self.gateway.host.clock.now().0));
+        self.txn.footprint(table).note(TableLockStep::Bar, self.gateway.host.clock.now());
         self.gateway.ask(route, &Key::default(), |_| BarReaders(txn)).await.map(drop)
     }
 
@@ -108,13 +107,10 @@ impl Gateway {
         or_its_txn: bool,
         every: Duration,
     ) -> Result<()> {
-        let began = Instant::now();
         loop {
             sleep(every).await;
-            // Only for a transaction that has read the table, and so could save its old rows anyway.
-            let guesses = or_its_txn && began.elapsed() > STANDSTILL;
             if let Some(bar) = self.bar_on(table).await?
-                && self.is_held_up_by(bar.txn, asker, or_its_txn, guesses).await
+                && self.is_held_up_by(bar.txn, asker, or_its_txn).await
             {
                 return Ok(());
             }

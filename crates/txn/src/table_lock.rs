@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use lg_tablet::protocol::{Locked as Grant, NoteTableLock, Wait, table_was_locked};
 use lg_types::{HashSet, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, TxnId};
 
-use crate::footprint::Footprint;
+use crate::footprint::{Footprint, TableLockStep};
 use crate::holder::Holder;
 use crate::route::Route;
 use crate::{Locking, Session, Snapshot, Table};
@@ -23,13 +23,14 @@ impl Session {
         let mode = if mode == Mode::Exclusive { Mode::Total } else { mode };
         let locking = Locking { wait, keeps_places: wait.queues(), ..Locking::without_rows(mode) };
         self.lock(table, vec![Span::Range(KeyRange::default())], locking).await?;
+        self.txn.footprint(table.id).note(TableLockStep::Whole, self.gateway.host.clock.now());
         self.txn.shown.iter().for_each(|shown| shown.show_table_lock(table.id));
         Ok(())
     }
 
     /// The transaction has leased all of `table` for `LOCK TABLE`.
     pub fn note_table_lock(&mut self, table: TableId) {
-        self.txn.footprint(table).locks_table = true;
+        self.txn.footprint(table).note(TableLockStep::Named, self.gateway.host.clock.now());
     }
 
     /// The running statement relies on what it has read or drawn since `time`. Until this is `None` again, it fails

@@ -90,6 +90,12 @@ impl<'s> Turns<'_, 's> {
             self.await_all(true).await?;
             let grants = self.wait(self.gateway.each(self.route, self.spans, at_once)).await?;
             if grants.iter().all(|(_, grant)| grant.skipped.is_empty()) {
+                // A tablet that has just merged was asked for each half, but a new layout needs one lease on all of it.
+                if self.spans.len() == 1
+                    && grants.windows(2).any(|pair| pair[0].0.tablet.id == pair[1].0.tablet.id)
+                {
+                    continue;
+                }
                 return Ok(grants);
             }
             let loosen = |leg: &Leg<Span>| AwaitTurn { lock: at_once(leg), keeps_place: true };

@@ -74,6 +74,13 @@ a resumes
 ERROR 40001
 a> ROLLBACK
 
+# A temporary table clashes with a change to the domain beneath its own.
+a> CREATE DOMAIN inner_one AS int; CREATE DOMAIN outer_one AS inner_one
+b> BEGIN; CREATE TEMPORARY TABLE costs (n outer_one); INSERT INTO costs VALUES (-1)
+a> ALTER DOMAIN inner_one ADD CHECK (VALUE > 0)
+b> COMMIT
+ERROR 40001
+
 # A change to a view that is undone fails none of its readers.
 b> BEGIN; SELECT n FROM rate
 2

@@ -5,9 +5,10 @@
 //!
 //! A draft that has only changed temporary objects holds no lease, and is carried over any change.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Change, Entry, FullName, Role, Space};
+use lg_catalog::{Catalog, Change, Entry, FullName, Oid, Role, Space};
 use lg_types::{Error, Result, error};
 
 use super::{Draft, Lease};
@@ -31,15 +32,39 @@ pub fn is_temporary(change: Change, old: &Catalog, new: &Catalog) -> bool {
         && change.new.is_none_or(|entry| new.is_temporary(entry))
 }
 
+/// All that `next` leads to from `start`, in one step or more.
+fn reach<I: Iterator<Item = Oid>>(
+    start: impl Iterator<Item = Oid>,
+    next: impl Fn(Oid) -> I,
+) -> BTreeSet<Oid> {
+    let (mut open, mut reached) = (Vec::from_iter(start), BTreeSet::new());
+    while let Some(oid) = open.pop() {
+        open.extend(next(oid).filter(|&oid| reached.insert(oid)));
+    }
+    reached
+}
+
 /// Whether an entry that was changed on the way from `base` to `one` needs something that was on the way to `other`.
+/// A domain changes with all that it is built on.
 fn builds_on_change(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
-    let mut users = base
-        .changes(other)
-        .filter(|change| !changes_only_rights(*change))
-        .flat_map(|change| one.dependents(change.oid));
-    users.any(|user| {
+    let changed =
+        || base.changes(other).filter(|change| !changes_only_rights(*change)).map(|change| change.oid);
+    let domains_on =
+        |oid| one.dependents(oid).filter(|user| matches!(user, Entry::UserType(_))).map(Entry::oid);
+    changed().chain(reach(changed(), domains_on)).flat_map(|oid| one.dependents(oid)).any(|user| {
         !changes_only_rights(Change { oid: user.oid(), old: base.entry(user.oid()), new: Some(user) })
     })
+}
+
+/// The same for lasting entries, but by any chain, and also one that has been cut or dropped. Those that are changed
+/// side by side must have nothing to do with each other.
+fn is_related(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
+    let lasting = |new| {
+        base.changes(new).filter(move |&own| !changes_only_rights(own) && !is_temporary(own, base, new))
+    };
+    let changed = lasting(other).flat_map(|own| own.old.into_iter().flat_map(Entry::parts).chain([own.oid]));
+    let users = reach(changed, |oid| base.dependents(oid).chain(one.dependents(oid)).map(Entry::oid));
+    lasting(one).any(|own| users.contains(&own.oid))
 }
 
 /// Whether an entry got a name on the way from `base` to `one` that `other` has given away, or has no schema for.
@@ -108,7 +133,11 @@ impl Draft {
     /// Fails if its own changes clash with those that `latest` has.
     fn carry_over(&mut self, latest: &Arc<Catalog>) -> Result<()> {
         let base = &self.base;
-        let clashes = |one, other| builds_on_change(base, one, other) || lacks_place(base, one, other);
+        let clashes = |one, other| {
+            builds_on_change(base, one, other)
+                || is_related(base, one, other)
+                || lacks_place(base, one, other)
+        };
         if clashes(latest, &self.current) || clashes(&self.current, latest) {
             return Err(concurrent_change());
         }
@@ -121,15 +150,18 @@ impl Draft {
                 return Err(concurrent_change());
             }
             let is_contested = old.is_some_and(|old| !now.is_some_and(|now| now.is_like(old)));
+            let theirs = Change { oid, old, new: now };
             match (new, now.and_then(Entry::access)) {
                 (Some(new), _) if !is_contested => own.put(new.clone()),
                 (Some(new), Some(access))
-                    if new.access() == old.and_then(Entry::access)
-                        && changes_only_rights(Change { oid, old, new: now }) =>
+                    if new.access() == old.and_then(Entry::access) && changes_only_rights(theirs) =>
                 {
                     own.put(new.with_access(access.clone()))
                 }
-                (None, access) if !is_contested || access.is_some() => own.remove(oid),
+                (None, _) if !is_contested => own.remove(oid),
+                (None, Some(_)) if changes_only_rights(theirs) || is_temporary(theirs, base, latest) => {
+                    own.remove(oid)
+                }
                 _ => return Err(concurrent_change()),
             }
         }

@@ -4,7 +4,7 @@ use lg_lease::{Grant, Holder};
 use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
 use crate::job::{After, Progress, Serve, Step};
-use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock};
+use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock, Wait};
 use crate::record::{EXACT_LEASES, Entry};
 use crate::tablet::Tablet;
 
@@ -69,8 +69,13 @@ impl Serve for AwaitTurn {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
-        let (_, after) = self.lock.step(tablet, progress)?;
         let (txn, began) = (self.lock.txn, Token(self.lock.began.unwrap_or_default().0));
+        let is_granted = |span| tablet.locks.claim_on(Holder::Txn(txn), span, self.lock.mode).is_some();
+        // A copy that comes after the grant must leave that alone.
+        if self.lock.wait != Wait::Skip && self.lock.spans.iter().all(is_granted) {
+            return Ok(((), After::Confirmed));
+        }
+        let (_, after) = self.lock.step(tablet, progress)?;
         self.lock.spans.iter().for_each(|span| tablet.locks.loosen(Holder::Txn(txn), span, began));
         if self.keeps_place {
             tablet.wake_granted(false);

@@ -1,11 +1,10 @@
-//! Whoever comes to own a tablet knows when its last table lock ended.
+//! A table lock, through changes of owner and late requests.
 
 use lg_tablet::Config;
-use lg_tablet::protocol::Lock;
-use lg_tablet::protocol::Wait;
+use lg_tablet::protocol::{AwaitTurn, Lock, Unlock, Wait};
 use lg_txn::{Session, Table};
-use lg_types::{Mode, Timestamp};
-use tokio::time::sleep;
+use lg_types::{KeyRange, Mode, NodeId, Span, SqlState, Timestamp};
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
 use crate::inheritance::{Change, undergo};
@@ -50,4 +49,52 @@ async fn one_that_was_announced_ends_with_its_owner() {
     let held = c.gateway.host.clock.now();
     undergo(&c, Change::Takeover).await;
     assert!(last_seen(&c).await > Some(held));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_its_wait_leaves_it_granted() {
+    let c = Cluster::start().await;
+    let whole =
+        Lock { spans: vec![Span::Range(KeyRange::default())], began: Some(Timestamp(1)), ..lock(c.txn(), 1) };
+    let turn = AwaitTurn { lock: whole.clone(), keeps_place: true };
+    let can_pass = async || {
+        let txn = c.txn();
+        let passing = Lock { wait: Wait::Skip, max_spans: 1, passes_table_locks: true, ..lock(txn, 1) };
+        let grant = c.ask(TABLE, 1, passing).await.unwrap();
+        c.ask(TABLE, 1, Unlock { txn, keep_leases: false }).await.unwrap();
+        grant.skipped.is_empty()
+    };
+    c.ask(TABLE, 1, turn.clone()).await.unwrap();
+    assert!(can_pass().await);
+    c.ask(TABLE, 1, whole).await.unwrap();
+    c.ask(TABLE, 1, turn).await.unwrap();
+    assert!(!can_pass().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_a_merge_overtakes_is_whole_or_lost() {
+    for millis in 0.. {
+        let c = Cluster::with(Config::default()).await;
+        cut(&c, &[50]).await;
+        sleep(SECOND).await;
+        c.network.set_delay(SECOND / 1000, SECOND / 1000);
+        let mut session = c.gateway.session("test");
+        {
+            let mut locking =
+                std::pin::pin!(session.lock_whole(Table::system(TABLE), Mode::Exclusive, Wait::Forever));
+            if timeout(millis * SECOND / 1000, &mut locking).await.is_ok() {
+                return;
+            }
+            (1..=8).for_each(|node| c.network.block(c.gateway.host.node, NodeId(node)));
+            let merge = async {
+                merge_all(&c, 2 * SECOND).await;
+                c.network.heal();
+            };
+            tokio::join!(locking, merge).0.unwrap();
+        }
+        session.set_layout(TABLE, layout(2));
+        if let Err(error) = session.commit().await {
+            assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "after {millis} ms: {error}");
+        }
+    }
 }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use futures::future::{join, join_all, select};
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::{Obstacle, Obstacles, Untangle, WaitsAmong, WaitsFor};
-use lg_types::release::Version;
 use lg_types::{NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -29,61 +28,27 @@ impl Call for WaitingWith {
     type Reply = Vec<TxnId>;
 }
 
-/// The same for those that [may keep](Asker::may_keep) them.
-#[derive(Serialize, Deserialize)]
-struct PerhapsWaitingWith(Vec<Obstacle>);
-
-impl PerhapsWaitingWith {
-    const SINCE: Version = 5;
-}
-
-impl Call for PerhapsWaitingWith {
-    const METHOD: u16 = 0x5b4;
-    type Reply = Vec<TxnId>;
-}
-
-/// What a chain may consist of.
-#[derive(Clone, Copy)]
-struct Links {
-    /// See [`WaitsFor::is_direct`].
-    only_direct: bool,
-    /// It may end at the asker's transaction, once it has led through another connection.
-    or_its_txn: bool,
-    /// A connection counts for all that it [may keep](Asker::may_keep).
-    guesses: bool,
-}
-
 #[derive(Clone, Copy)]
 enum Hop {
     /// From a transaction to what it waits for.
     Wait { only_direct: bool },
     /// From what a connection keeps to the name that it waits under.
-    Connection { guesses: bool },
+    Connection,
 }
 
 impl Gateway {
     pub(super) fn serve_chains(self: &Arc<Self>) {
         let gateway = self.clone();
         self.net.serve::<WaitingWith>(move |_, WaitingWith(obstacles), responder| {
-            responder.reply(&gateway.holders.waiting_with(&obstacles, Asker::keeps))
-        });
-        let gateway = self.clone();
-        self.net.serve::<PerhapsWaitingWith>(move |_, PerhapsWaitingWith(obstacles), responder| {
-            responder.reply(&gateway.holders.waiting_with(&obstacles, Asker::may_keep))
+            responder.reply(&gateway.holders.waiting_with(&obstacles))
         });
     }
 
-    /// Whether `txn` waits for an explicit lease of `asker`, which is itself waiting. See [`Links`] for the rest.
-    pub(crate) async fn is_held_up_by(
-        &self,
-        txn: TxnId,
-        asker: &Asker,
-        or_its_txn: bool,
-        guesses: bool,
-    ) -> bool {
-        let guesses = guesses && self.host.active_version() >= PerhapsWaitingWith::SINCE;
-        let links = Links { only_direct: false, or_its_txn, guesses };
-        at_both_paces(|pace| self.chain_to([Obstacle::Txn(txn)].into(), asker, links, pace)).await.is_some()
+    /// Whether `txn` waits for an explicit lease of `asker`, which is itself waiting. With `or_its_txn`, a wait for its
+    /// transaction counts too, if that leads through another connection.
+    pub(crate) async fn is_held_up_by(&self, txn: TxnId, asker: &Asker, or_its_txn: bool) -> bool {
+        let search = |pace| self.chain_to([Obstacle::Txn(txn)].into(), asker, or_its_txn, false, pace);
+        at_both_paces(search).await.is_some()
     }
 
     /// Whether `asker`, which waits as `txn`, waits for another connection that waits for it.
@@ -112,7 +77,7 @@ impl Gateway {
         let search = |pace| async move {
             let mut others = self.follow(Hop::Wait { only_direct }, &[Obstacle::Txn(txn)], pace).await;
             others.retain(|obstacle| !asker.keeps(obstacle));
-            self.chain_to(others, asker, Links { only_direct, or_its_txn: true, guesses: false }, pace).await
+            self.chain_to(others, asker, true, only_direct, pace).await
         };
         at_both_paces(search).await
     }
@@ -127,10 +92,10 @@ impl Gateway {
         &self,
         first: BTreeSet<Obstacle>,
         asker: &Asker,
-        Links { only_direct, or_its_txn, guesses }: Links,
+        or_its_txn: bool,
+        only_direct: bool,
         pace: Pace,
     ) -> Option<BTreeSet<Obstacle>> {
-        let keeps = if guesses { Asker::may_keep } else { Asker::keeps };
         let (mut met, mut new, mut kept) = (first.clone(), Vec::from_iter(first.clone()), Vec::new());
         let (mut hops, mut stuck, mut counts_txn) = (Vec::new(), BTreeSet::new(), false);
         while stuck.is_empty() {
@@ -139,7 +104,7 @@ impl Gateway {
                 (Hop::Wait { only_direct }, take(&mut new))
             } else if !kept.is_empty() {
                 counts_txn = or_its_txn;
-                (Hop::Connection { guesses }, take(&mut kept))
+                (Hop::Connection, take(&mut kept))
             } else {
                 return None;
             };
@@ -147,7 +112,7 @@ impl Gateway {
                 self.follow(hop, &from, pace).await.into_iter().filter(|&next| met.insert(next)),
             );
             let counts = |next: &&Obstacle| counts_txn || matches!(next, Obstacle::Lease(..));
-            stuck.extend(new.iter().filter(counts).filter(|next| keeps(asker, next)));
+            stuck.extend(new.iter().filter(counts).filter(|next| asker.keeps(next)));
             hops.push((hop, from));
         }
         // Those waits were seen at different times, and an earlier one may have ended. But a wait for something that
@@ -171,18 +136,11 @@ impl Gateway {
                 )
                 .await
             }
-            Hop::Connection { guesses } => {
+            Hop::Connection => {
                 let mut by_node = BTreeMap::<NodeId, Vec<Obstacle>>::new();
                 from.iter().for_each(|&one| by_node.entry(gateway_of(one)).or_default().push(one));
-                let ask = |(node, kept)| async move {
-                    match guesses {
-                        true => {
-                            self.hear(self.net.call(node, Lane::Commit, &PerhapsWaitingWith(kept)), pace)
-                                .await
-                        }
-                        false => self.hear(self.net.call(node, Lane::Commit, &WaitingWith(kept)), pace).await,
-                    }
-                };
+                let ask =
+                    |(node, kept)| self.hear(self.net.call(node, Lane::Commit, &WaitingWith(kept)), pace);
                 let answers = join_all(by_node.into_iter().map(ask)).await;
                 answers.into_iter().filter_map(|answer| answer?.ok()).flatten().map(Obstacle::Txn).collect()
             }

@@ -9,7 +9,6 @@ mod tests;
 mod undo;
 mod users;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lg_tablet::protocol::{Hold, Obstacle};
@@ -82,14 +81,7 @@ pub struct Leases {
     refused: refused::Refused,
     statement: undo::Statement,
     users: Option<Arc<LeaseUsers>>,
-    unattached: Unattached,
 }
-
-/// The users of the latest leases that a connection has acquired without attaching them.
-type Unattached = Option<Arc<VecDeque<RequestId>>>;
-
-/// A connection need never hear that such a lease has ended, so it remembers only this many acquires.
-const MAX_UNATTACHED: usize = 64;
 
 /// Where each lease begins, and its user. A wait shares it, and is over before it changes.
 type Starts = Arc<FewMap<Token, ((TableId, Key), RequestId)>>;
@@ -101,17 +93,10 @@ pub(crate) struct Asker {
     /// An acquire waits under another name.
     txn: Option<TxnId>,
     starts: Starts,
-    unattached: Unattached,
     locks: Option<Arc<Locks>>,
 }
 
 impl Asker {
-    /// As [`Asker::keeps`], or it has acquired that lease without attaching it. In a pool its client may then be another.
-    pub fn may_keep(&self, obstacle: &Obstacle) -> bool {
-        self.keeps(obstacle)
-            || matches!((obstacle, &self.unattached), (Obstacle::Lease(_, user), Some(own)) if own.contains(user))
-    }
-
     /// Whether it keeps `obstacle` for as long as it waits. A lease that has a later user is no longer its to end.
     pub fn keeps(&self, obstacle: &Obstacle) -> bool {
         match obstacle {
@@ -209,15 +194,7 @@ impl Leases {
     }
 
     pub(crate) fn asker(&self, session: u32, txn: Option<TxnId>, locks: Option<Arc<Locks>>) -> Asker {
-        Asker { session, txn, starts: self.starts.clone(), unattached: self.unattached.clone(), locks }
-    }
-
-    fn note_unattached(&mut self, user: RequestId) {
-        let users = Arc::make_mut(self.unattached.get_or_insert_default());
-        if users.front() != Some(&user) {
-            users.truncate(MAX_UNATTACHED - 1);
-            users.push_front(user);
-        }
+        Asker { session, txn, starts: self.starts.clone(), locks }
     }
 
     pub(crate) fn set_state(&mut self, token: Token, state: State) {

@@ -105,7 +105,6 @@ impl Leases {
             self.follow(lease, earlier_user != Some(user));
         } else if earlier_user.is_none() {
             self.displace(table, &lease.span);
-            self.note_unattached(user);
         }
     }
 
