@@ -59,6 +59,13 @@ impl Session {
         self.txn.snapshot = None;
     }
 
+    /// The same, if a grant has told of a later table lock.
+    pub fn forget_snapshot_if_overtaken(&mut self) {
+        self.txn
+            .snapshot
+            .take_if(|snapshot| self.txn.tables.values().any(|own| own.unlocked > snapshot.at()));
+    }
+
     /// The transaction has lost a lease, and starts again with the sequence values that it had. The change of owner
     /// that cost it the lease is no reason to draw them anew.
     pub fn note_second_try(&mut self) {

@@ -89,6 +89,8 @@ class Transaction:
     tables_queried: set = field(default_factory=set)
     # The tables of each ACCESS EXCLUSIVE lock that covered one of those, and under which rows have changed since.
     overtaken_on: set = field(default_factory=set)
+    # The tables of each such lock since its REPEATABLE READ snapshot, whether or not it has queried them yet.
+    locked_since_snapshot: list = field(default_factory=list)
     savepoints: list = field(default_factory=list)
     # The turn in which it read or wrote under each lease.
     relies_on: dict = field(default_factory=dict)
@@ -153,12 +155,20 @@ class Client:
         if any_lost(txn.relies_on):
             self.rollback()
             raise Fails("55L01")
+        txn.overtaken_on.update(*(barred for barred in txn.locked_since_snapshot if barred & txn.tables_queried))
         if any(table in txn.overtaken_on for table, _ in txn.writes):
             self.tolerated["40001"] = "it read a table before a lock on that had ended"
         barred = {table for table, mode in txn.table_locks.items() if mode == "ACCESS EXCLUSIVE"}
         for other in self.others():
             if other.txn and txn.written_under and barred & other.txn.tables_queried:
                 other.txn.overtaken_on |= barred
+            if (
+                other.txn
+                and txn.written_under
+                and other.txn.level == REPEATABLE_READ
+                and other.txn.snapshot is not None
+            ):
+                other.txn.locked_since_snapshot.append(barred)
         world.time += 1
         world.history += [
             Write(world.time, key, self, txn.written_under.get(key), n is None) for key, n in txn.writes.items()

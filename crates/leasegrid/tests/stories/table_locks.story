@@ -248,7 +248,7 @@ ERROR 40001
 d> UPDATE fees SET n = 0 WHERE id = 3; SELECT n FROM fees WHERE id = 1; INSERT INTO totals VALUES (5); COMMIT
 ERROR 40001
 
-# A write that reads only the rows that it changes goes on. So does a first statement, on a new snapshot.
+# One that leases its rows by their keys goes on. So does a first statement, on a new snapshot.
 b> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM other WHERE false
 d> SET default_transaction_isolation = 'repeatable read'
 a> BEGIN; LOCK TABLE fees; UPDATE fees SET n = n + 1 WHERE id = 1
@@ -260,7 +260,8 @@ a> COMMIT
 c resumes
 d resumes
 501
-b> UPDATE fees SET n = n + 1 WHERE n = 0; DELETE FROM fees WHERE id = 3; INSERT INTO fees VALUES (6, 6); COMMIT
+b> SELECT id FROM fees WHERE id = 2 FOR UPDATE; UPDATE fees SET n = n + 1 WHERE id = 2; DELETE FROM fees WHERE id = 3; INSERT INTO fees VALUES (6, 6); COMMIT
+2
 d> RESET default_transaction_isolation; SELECT string_agg(n::text, ',' ORDER BY id) FROM fees
 501,1,501,501,6
 

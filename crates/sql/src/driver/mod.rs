@@ -26,7 +26,7 @@ pub struct Attempt {
     /// It is a transaction by itself.
     pub alone: bool,
     /// Its transaction had run no other statement.
-    is_first: bool,
+    pub is_first: bool,
     /// The rows and index entries that its lookups have read, for `EXPLAIN ANALYZE`.
     pub rows_read: usize,
     /// What it was planned from.

@@ -6,7 +6,7 @@ use lg_types::{Error, Result};
 
 use super::{Attempt, Executor, Later, Restart, Unit, Work};
 use crate::connection::Connection;
-use crate::program::{Body, Point};
+use crate::program::{Body, Point, Program};
 use crate::run::{Arguments, Count, Output};
 use crate::session::{Block, may_meet_later_rows};
 use crate::settings::Isolation;
@@ -189,6 +189,22 @@ impl Executor<'_> {
             && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))
     }
 
+    /// Whether `output` may tell of writes that have followed the unnoticed loss of a lease.
+    fn may_show_later_rows(&self, program: &Program, output: &Output) -> bool {
+        let leases = program.write_command.is_some();
+        // No grant says since when the rows are gone that a search did not find.
+        let has_searched = || {
+            leases
+                && (!self.attempt.is_first || self.session.transaction.holds_tables)
+                && self.session.transaction.level.is_read_committed()
+                && program.bodies().any(|body| body.source().needs_snapshot())
+        };
+        let returns = || program.bodies().filter_map(Body::writing).any(|own| own.returning.is_some());
+        (matches!(output.count, Count::Returned) || !output.rows.is_empty() || returns())
+            && (leases || !program.sources.is_empty())
+            && (self.session.txn.has_unvouched_rows() || has_searched())
+    }
+
     /// The end of a statement: it has all its leases, and has buffered all its writes. Nothing is saved or sent yet.
     async fn check_outcome(&mut self, planning: &Planning, output: &Output) -> Result<()> {
         let (Planning { program, catalog, meanings, reliance, .. }, alone) = (planning, self.attempt.alone);
@@ -202,11 +218,7 @@ impl Executor<'_> {
             Box::pin(self.check_deferred(true)).await?;
         }
         // A lone statement's commit does that, unless rows are sent before it.
-        if (!alone || output.more.is_some())
-            && self.session.txn.has_unvouched_rows()
-            && (matches!(output.count, Count::Returned) || !output.rows.is_empty())
-            && (program.write_command.is_some() || !program.sources.is_empty())
-        {
+        if (!alone || output.more.is_some()) && self.may_show_later_rows(&planning.program, output) {
             Box::pin(self.session.txn.vouch()).await?;
         }
         if planning.reads_views() && program.bodies().any(may_meet_later_rows) {

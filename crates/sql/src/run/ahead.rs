@@ -73,8 +73,9 @@ impl Executor<'_> {
         if program.only_inserts_or_skips() {
             let all = vec![(stored.storage(), patient.mode, keys.iter().flatten().cloned().collect())];
             let skipped = Box::pin(self.session.txn.keys_to_skip(all, &mut patient.wait)).await?;
-            keys.iter_mut()
-                .for_each(|key| _ = key.take_if(|key| skipped.taken.contains(&(stored.table.id, key.clone()))));
+            keys.iter_mut().for_each(|key| {
+                _ = key.take_if(|key| skipped.taken.contains(&(stored.table.id, key.clone())))
+            });
         }
         let locking = if rises { patient } else { Locking { wait: Wait::For(Duration::ZERO), ..patient } };
         match self.lease_keys(stored.storage(), keys.iter().flatten(), locking).await {

@@ -168,16 +168,26 @@ impl Executor<'_> {
         {
             Box::pin(self.session.hold_views(meanings)).await?;
         }
+        let keeps_snapshot =
+            !self.attempt.alone && self.session.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
+        let locks_first = keeps_snapshot && self.attempt.is_first && program.write_command.is_some();
+        // After a wait behind a table lock, which only the general path notices.
+        let may_search_again = locks_first && program.body.source().needs_snapshot();
         match &program.point {
             Some(point)
-                if arguments.wanted != Some(0)
-                    && !self.session.settings.skips_fast_paths
-                    && !(arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
+                if !(arguments.wanted == Some(0)
+                    || self.session.settings.skips_fast_paths
+                    || may_search_again
+                    || arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
-                let is_noted = !self.attempt.alone && !program.sources.is_empty();
+                let is_noted = keeps_snapshot || !self.attempt.alone && !program.sources.is_empty();
                 let began = is_noted.then(|| self.session.node.host.clock.now());
                 let output = self.run_point(point, arguments).await?;
-                began.into_iter().for_each(|began| self.session.note_reads(&program.sources, began));
+                if locks_first {
+                    // It has leased all that it read, so a later snapshot shows the same.
+                    self.session.txn.forget_snapshot_if_overtaken();
+                }
+                began.into_iter().for_each(|began| self.session.note_reads(program, began));
                 Ok(output)
             }
             _ => Box::pin(self.run_in_batches(program, arguments)).await,

@@ -102,8 +102,7 @@ impl Executor<'_> {
         self.session.txn.rely_since(None);
         self.session.txn.impatient_in.clear();
         if result.is_ok() && !self.attempt.alone {
-            self.session.note_reads(&program.sources, execution.began);
-            self.session.note_read_targets(program, execution.began);
+            self.session.note_reads(program, execution.began);
         }
         self.attempt.may_leave_rows = false;
         if let (Some(unstaged), Ok(output)) = (unstaged, &mut result)

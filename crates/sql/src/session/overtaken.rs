@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_catalog::Catalog;
-use lg_query::plan::{Op, Plan};
 use lg_txn::{Isolation, Locking, Reading};
 use lg_types::{Key, Mode, Result, Span, TableId, Timestamp, error};
 use lg_value::{Row, Value};
@@ -46,54 +45,37 @@ fn keeps_its_names(storage: TableId, old: &Catalog, new: &Catalog) -> bool {
     })
 }
 
-/// The tables that `program` writes, and also reads for more than the rows to change.
-fn read_targets(program: &Program) -> Vec<lg_txn::Table> {
-    let mut scanned = Vec::new();
-    for body in program.bodies() {
-        match &body.source().source {
-            Source::Values(_) => {}
-            Source::Lookup(lookup) => scanned.push(lookup.stored.table.id),
-            Source::Query(part) => {
-                let ops = part.common.with_shared(&part.root.plan).into_iter().flat_map(Plan::ops);
-                scanned.extend(ops.filter_map(|op| match op {
-                    Op::Scan(scan) => Some(part.common.tables[scan.table].id),
-                    _ => None,
-                }));
-            }
-        }
-    }
-    let is_read = |target: &lg_txn::Table| {
-        let modifies =
-            |body: &&Body| matches!(body, Body::Modify(own) if own.writing.stored.table.id == target.id);
-        scanned.iter().filter(|&&id| id == target.id).count() > program.bodies().filter(modifies).count()
-    };
-    program.bodies().filter_map(Body::writing).map(|own| own.stored.storage()).filter(is_read).collect()
+/// Those in which `program` goes by a snapshot, if only to learn which rows are absent. A lease by key shows the latest.
+fn searched_tables(program: &Program) -> Vec<TableId> {
+    let searches = program.bodies().map(Body::source).filter(|own| own.needs_snapshot());
+    let tables = searches.flat_map(|own| match &own.source {
+        Source::Values(_) => &[][..],
+        Source::Lookup(lookup) => std::slice::from_ref(&lookup.stored.table),
+        Source::Query(part) => &part.common.tables,
+    });
+    tables.map(|table| table.id).collect()
 }
 
 impl Session {
-    /// A write that has met a lock starts again, but keeps a snapshot that an earlier statement has fixed.
-    pub fn note_read_targets(&mut self, program: &Program, since: Timestamp) {
-        if self.transaction.isolation() == Isolation::RepeatableRead && program.writes_rows() {
-            self.note_reads(&read_targets(program), since);
-        }
-    }
-
-    /// A statement has read `tables`, but not before `since`.
-    pub fn note_reads(&mut self, tables: &[lg_txn::Table], since: Timestamp) {
-        let since = self.txn.date_of_read(since);
+    /// `program` has run, but not before `since`.
+    pub fn note_reads(&mut self, program: &Program, since: Timestamp) {
+        let tables: SmallVec<[_; 4]> = match self.transaction.isolation() {
+            // A lease there has waited for any such lock, and keeps out the next.
+            Isolation::ReadCommitted => program
+                .sources
+                .iter()
+                .map(|own| own.id)
+                .filter(|&id| !self.txn.relies_on_any_in(id))
+                .collect(),
+            Isolation::RepeatableRead => searched_tables(program).into(),
+            Isolation::Serializable => return,
+        };
         for table in tables {
-            let may_miss_lock = match self.transaction.isolation() {
-                // A lease there has waited for any such lock, and keeps out the next.
-                Isolation::ReadCommitted => !self.txn.relies_on_any_in(table.id),
-                Isolation::RepeatableRead => true,
-                Isolation::Serializable => false,
-            };
-            if may_miss_lock && self.transaction.first_reads.tables.iter().all(|(read, _)| *read != table.id)
-            {
+            if self.transaction.first_reads.tables.iter().all(|(read, _)| *read != table) {
                 if self.transaction.first_reads.catalog.is_none() {
                     self.transaction.first_reads.catalog = Some(self.catalog());
                 }
-                self.transaction.first_reads.tables.push((table.id, since));
+                self.transaction.first_reads.tables.push((table, self.txn.date_of_read(since)));
             }
         }
     }
