@@ -112,7 +112,7 @@ impl CopyChanges {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PutChanges {
-    way: Way,
+    pub way: Way,
     stem: String,
     table: TableId,
     ranges: Vec<KeyRange>,

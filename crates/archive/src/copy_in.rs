@@ -36,6 +36,9 @@ pub struct Restore {
     pub only: Option<OneTable>,
     /// The backup is of this cluster.
     pub is_in_place: bool,
+    /// And old disks have undone none of the archive.
+    #[serde(default)]
+    pub is_own_past: bool,
     /// It only finds out whether the definitions fit in.
     pub is_trial: bool,
 }
@@ -174,7 +177,7 @@ impl CopyIn<'_> {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSegment {
-    way: Way,
+    pub way: Way,
     files: Vec<DataFile>,
     range: KeyRange,
     target: Target,

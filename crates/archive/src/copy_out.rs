@@ -200,7 +200,7 @@ impl CopyOut {
 /// Copies a data file to the last of `paths`, unless it is at any of them, and sound.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PutFile {
-    way: Way,
+    pub way: Way,
     paths: Vec<String>,
     segment: Arc<Segment>,
     position: usize,
@@ -227,7 +227,7 @@ impl Task for PutFile {
 /// Writes them as segments that only the archive has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PutUnflushed {
-    way: Way,
+    pub way: Way,
     folder: String,
     first_id: u64,
     rows: Unflushed,

@@ -8,13 +8,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lg_rows::load::{Errand, Meter, OUTSIDE_TASKS_A_NODE};
-use lg_rows::{Crew, Phase, Storage};
+use lg_rows::{Crew, Phase, Storage, Task};
 use lg_txn::Gateway;
 use lg_types::cluster::{Control, NodeState};
-use lg_types::{NodeId, Pacer, Result, SqlState, error};
+use lg_types::{Error, NodeId, Pacer, Result, SqlState, error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::{Archive, Location, changes, copy_in, copy_out};
@@ -23,11 +24,18 @@ use crate::{Archive, Location, changes, copy_in, copy_out};
 const KEPT_OPEN: Duration = Duration::from_secs(30);
 
 pub fn serve(storage: &Arc<Storage>, gateway: Arc<Gateway>) {
-    storage.serve_outside::<copy_out::PutFile>();
-    storage.serve_outside::<copy_out::PutUnflushed>();
-    storage.serve_outside::<copy_in::GetSegment>();
-    storage.serve_outside::<changes::SortChanges>();
-    storage.serve_outside_with(move |task: changes::PutChanges, storage| task.run(storage, gateway.clone()));
+    serve_task(storage, |task: &copy_out::PutFile| task.way.location.to_string());
+    serve_task(storage, |task: &copy_out::PutUnflushed| task.way.location.to_string());
+    serve_task(storage, |task: &copy_in::GetSegment| task.way.location.to_string());
+    serve_task(storage, |task: &changes::SortChanges| task.way.location.to_string());
+    storage.serve_outside(
+        |task: &changes::PutChanges| task.way.location.to_string(),
+        move |task, storage| task.run(storage, gateway.clone()),
+    );
+}
+
+fn serve_task<T: Task>(storage: &Arc<Storage>, place: fn(&T) -> String) {
+    storage.serve_outside(place, |task, storage| async move { task.run(&storage).await });
 }
 
 /// As the node that leads a backup or restore sees it.
@@ -67,7 +75,10 @@ impl Way {
         let unseen = || {
             error!(IO_ERROR, "{location} is not the archive that the command sees: all nodes must share it")
         };
-        let mut archive = match (Archive::open_patiently(location), location) {
+        // Even resolving a path waits for a volume that hangs.
+        let own = location.clone();
+        let opened = spawn_blocking(move || Archive::open_patiently(&own)).await.map_err(Error::internal)?;
+        let mut archive = match (opened, location) {
             (Err(cause), Location::Directory(_)) => return Err(unseen().with_detail(cause.message)),
             (archive, _) => archive?,
         };

@@ -54,7 +54,8 @@ impl LoadId {
 pub(crate) struct Loads {
     net: Net,
     turns: Arc<Semaphore>,
-    outside_turns: Semaphore,
+    /// For each place that tasks are using.
+    outside_turns: Mutex<BTreeMap<String, Weak<Semaphore>>>,
     running: Mutex<Vec<Weak<Meter>>>,
 }
 
@@ -62,7 +63,7 @@ impl Loads {
     pub fn new(net: Net) -> Loads {
         Loads {
             net,
-            outside_turns: Semaphore::new(crew::OUTSIDE_TASKS_A_NODE),
+            outside_turns: Mutex::default(),
             turns: Arc::new(Semaphore::new(crew::TASKS_A_NODE)),
             running: Mutex::default(),
         }

@@ -1,9 +1,11 @@
 //! Spreads a load's work over the cluster. A task reads and writes only segments, so any node can do it, or do it again.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_mux::{Call, Lane};
 use lg_types::cluster::{ClusterMap, NodeState};
@@ -12,13 +14,16 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::Storage;
 
 /// One fewer than the upkeep threads, so that flushes always have one.
 pub(crate) const TASKS_A_NODE: usize = 3;
-/// Those of them that may wait for storage outside the cluster. It can hang, and loads must still have a turn.
+/// Those of them that may use one place outside the cluster.
 pub const OUTSIDE_TASKS_A_NODE: usize = TASKS_A_NODE - 1;
+/// Such a place can hang. A task that takes this long is waiting for it, and so needs no thread.
+const LONGEST_OUTSIDE_TURN: Duration = Duration::from_secs(1);
 
 /// Together, time for a node to restart, or for control to give its tablets to others.
 const MAX_TRIES: u32 = 16;
@@ -32,7 +37,7 @@ pub trait Task: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn run(self, storage: &Arc<Storage>) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
-/// A task as its sender sees it. One that needs more than storage is run by what [`Storage::serve_outside_with`] was given.
+/// A task as its sender sees it. One that needs more than storage is run by what [`Storage::serve_outside`] was given.
 pub trait Errand: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     type Output: Serialize + DeserializeOwned + Send + 'static;
@@ -54,39 +59,51 @@ impl<T: Errand> Call for Assign<T> {
 impl Storage {
     /// Has this node take such tasks from any other.
     pub fn serve<T: Task>(self: &Arc<Self>) {
-        self.take_errands(false, |task: T, storage| async move { task.run(&storage).await });
+        self.take_errands(|_| None, |task: T, storage| async move { task.run(&storage).await });
     }
 
-    /// The same for tasks that use storage outside the cluster.
-    pub fn serve_outside<T: Task>(self: &Arc<Self>) {
-        self.serve_outside_with(|task: T, storage| async move { task.run(&storage).await });
-    }
-
-    pub fn serve_outside_with<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
+    /// The same for tasks that use a `place` outside the cluster.
+    pub fn serve_outside<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
         self: &Arc<Self>,
+        place: fn(&T) -> String,
         run: impl Fn(T, Arc<Storage>) -> F + Send + Sync + 'static,
     ) {
-        self.take_errands(true, run);
+        self.take_errands(move |task| Some(place(task)), run);
     }
 
     fn take_errands<T: Errand, F: Future<Output = Result<T::Output>> + Send + 'static>(
         self: &Arc<Self>,
-        are_outside: bool,
+        place: impl Fn(&T) -> Option<String> + Send + Sync + 'static,
         run: impl Fn(T, Arc<Storage>) -> F + Send + Sync + 'static,
     ) {
         let storage = Arc::downgrade(self);
         self.loads.net.serve(move |_, Assign(task): Assign<T>, responder| {
             let Some(storage) = storage.upgrade() else { return };
+            let outside = place(&task).map(|place| storage.turns_at(place));
             let work = run(task, storage.clone());
             storage.host.clone().spawn_upkeep(async move {
-                let _outside =
-                    if are_outside { Some(storage.loads.outside_turns.acquire().await) } else { None };
-                let _turn = storage.loads.turns.acquire().await;
-                if responder.is_connected() {
-                    responder.reply(&work.await);
+                let outside = OptionFuture::from(outside.map(Semaphore::acquire_owned)).await;
+                let (turn, mut work) = (storage.loads.turns.acquire().await, pin!(work));
+                if !responder.is_connected() {
+                    return;
+                } else if outside.is_some() {
+                    match timeout(LONGEST_OUTSIDE_TURN, &mut work).await {
+                        Ok(outcome) => return responder.reply(&outcome),
+                        Err(_) => drop(turn),
+                    }
                 }
+                responder.reply(&work.await);
             });
         });
+    }
+
+    fn turns_at(&self, place: String) -> Arc<Semaphore> {
+        let mut all = self.loads.outside_turns.lock();
+        all.retain(|_, turns| turns.strong_count() > 0);
+        let turns = all.get(&place).and_then(Weak::upgrade);
+        let turns = turns.unwrap_or_else(|| Arc::new(Semaphore::new(OUTSIDE_TASKS_A_NODE)));
+        all.insert(place, Arc::downgrade(&turns));
+        turns
     }
 }
 
