@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{ADMIN, Access, Catalog, Entry, Role, Sequence};
+use lg_catalog::{ADMIN, Access, Catalog, Database, Entry, Role, Schema, Sequence, TEMPORARY_OIDS};
 use lg_txn::{Locking, Reading, Table, Wait};
 use lg_types::cluster::{Control, ControlUnavailable};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
@@ -84,17 +84,22 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         Ok(rows)
     }
 
-    /// The entries that have come from the spare copy, though they were changed after it was made.
+    /// The entries that have come from the spare copy, though they may have been changed after it was made.
     async fn outdated<'a>(&self, catalog: &'a Catalog) -> Result<Vec<&'a Entry>> {
         let copied = version_of(&self.spare.latest().await?.unwrap_or_default())?;
-        let mut keys = BTreeSet::new();
-        for (key, ..) in self.spare.intents.since(copied).await?.keys.iter().filter_map(described_by) {
-            if catalog.version == copied || self.may_be_lost(&key).await? {
-                keys.insert(key);
+        let Missed { keys, has_gaps } = self.spare.intents.since(copied).await?;
+        let changed = BTreeSet::from_iter(keys.iter().filter_map(described_by).map(|(key, ..)| key));
+        let mut outdated = Vec::new();
+        for entry in catalog.entries().filter(|entry| entry.role().is_none_or(|role| role.name != ADMIN)) {
+            let key = entry_key(entry.oid());
+            if (has_gaps || changed.contains(&key))
+                && !TEMPORARY_OIDS.contains(&entry.oid())
+                && (catalog.version == copied || self.may_be_lost(&key).await?)
+            {
+                outdated.push(entry);
             }
         }
-        let stored = catalog.entries().filter(|entry| entry.role().is_none_or(|role| role.name != ADMIN));
-        Ok(stored.filter(|entry| keys.contains(&entry_key(entry.oid()))).collect())
+        Ok(outdated)
     }
 
     /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
@@ -202,17 +207,23 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
 }
 
 /// With words for what it lacks.
-fn without_rights(entry: &Entry) -> (Entry, &'static str) {
-    match entry.role() {
-        Some(role) => {
+fn without_rights(entry: &Entry) -> (Entry, String) {
+    let defaults = Default::default();
+    let bare = match entry {
+        Entry::Role(role) => {
             let (superuser, creates_databases, verifier, member_of) = Default::default();
             let role = Role { superuser, creates_databases, verifier, member_of, ..Role::clone(role) };
-            (role.into(), "its password, powers and memberships")
+            return (role.into(), "its password, powers and memberships".into());
         }
-        None => {
-            let owner = entry.access().map_or(ADMIN, |access| &access.owner);
-            (entry.with_access(Access::owned_by(owner)), "its grants")
+        Entry::Schema(own) => Schema { defaults, ..Schema::clone(own) }.into(),
+        Entry::Database(own) => Database { defaults, ..Database::clone(own) }.into(),
+        _ => entry.clone(),
+    };
+    match entry.access().map_or(ADMIN, |access| &access.owner) {
+        owner if owner == ADMIN || owner.starts_with(Role::UNFINISHED) => {
+            (bare.with_access(Access::owned_by(owner)), "its grants".into())
         }
+        owner => (bare.with_access(Access::owned_by(ADMIN)), format!("its grants and its owner {owner:?}")),
     }
 }
 

@@ -13,12 +13,15 @@ from loss import accept_loss
 
 SETUP = """CREATE TABLE t (k int PRIMARY KEY); CREATE SEQUENCE s; CREATE ROLE reader; CREATE ROLE bob LOGIN PASSWORD 'old';
     CREATE TABLE u (); CREATE ROLE carol; CREATE ROLE spared; GRANT SELECT ON u TO spared; GRANT spared TO carol;
-    GRANT SELECT ON t TO reader"""
+    GRANT SELECT ON t TO reader; CREATE VIEW w AS SELECT 1; ALTER VIEW w OWNER TO reader;
+    ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO reader"""
 CHANGES = {
     'table "t": the latest changes to its definition or its grants': "REVOKE SELECT ON t FROM reader",
     'sequence "s"': "GRANT USAGE ON SEQUENCE s TO reader",
     'role "bob"': "ALTER ROLE bob PASSWORD 'new'",
     'role "carol"': "REVOKE spared FROM carol",
+    'view "w"': "ALTER VIEW w OWNER TO bob",
+    'schema "public"': "ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE SELECT ON TABLES FROM reader",
     'view "v"': "CREATE VIEW v AS SELECT 1",
 }
 
@@ -54,8 +57,11 @@ async def main():
             via,
             "SELECT has_table_privilege('reader', 't', 'SELECT'), has_table_privilege('carol', 'u', 'SELECT'), has_table_privilege('spared', 'u', 'SELECT')",
         )
+        later = "SELECT has_table_privilege('reader', 'w', 'SELECT'), has_table_privilege('reader', 'new', 'SELECT')"
+        assert await ask(c, via, "CREATE VIEW new AS SELECT 1") == []
+        undone += await ask(c, via, later)
         got = undone, [name for name in [*CHANGES, '"spared"', '"reader"'] if name in asked]
-        expected = [["f", "f", "t"]], list(CHANGES)
+        expected = [["f", "f", "t"], ["f", "f"]], list(CHANGES)
         return verdict(expected, got, got == expected)
 
 

@@ -1,5 +1,6 @@
 """Two keepers of the catalog's spare copies are down while a privilege is revoked, and the six others then lose their disks.
 `accept-loss` goes on from a copy that lacks the REVOKE, so it must name the table, or say that any change may be missing.
+Either way the privilege must not come back.
 
 In the control no node is down during the REVOKE, which must then stand."""
 
@@ -38,7 +39,8 @@ async def main():
         is_told = any(
             words in said for words in ('"t": the latest changes', "any of its latest changes", "may not be named")
         )
-        return verdict("revoked, or named", f"privilege {got}, named: {is_told}", got != [["t"]] or is_told)
+        is_right = got == [["f"]] and (is_told or os.environ.get("CONTROL"))
+        return verdict("revoked, and named", f"privilege {got}, named: {is_told}", is_right)
 
 
 sys.exit(asyncio.run(main()))
