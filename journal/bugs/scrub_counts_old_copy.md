@@ -1,8 +1,8 @@
-# `scrub` goes on exiting with 1 while `status` is healthy (open in part)
+# `scrub` went on exiting with 1 while `status` was healthy
 
 - **Found by** a model that tested the operator's commands, once. Another found two ways to repeat it.
-- **Shows:** every `scrub` counts the same damaged files, and nothing rebuilds them.
-- **Cause:** the tablet's latest manifest does not name them, and a snapshot keeps them. Those that the snapshot reads are [now repaired](segments_of_kept_snapshot_are_not_repaired.md):
-  of 24 damaged files none or one is left, where all were. The old copy of a moved shard is kept only in case an earlier scan looks for it, and still counts until the snapshot ends. No data depends on it.
-- **A fix** needs a stricter question from a store to the owners, for its damaged files.
-- **Test:** `tests/faults/open/scrub_counts_old_copy.py`.
+- **Showed:** every `scrub` counted the same damaged files, and nothing rebuilt them.
+- **Cause:** a snapshot kept them. Those that it reads are [repaired](segments_of_kept_snapshot_are_not_repaired.md). But the old copy of a moved shard stays only in case an earlier scan looks for it, and it counted too.
+- **Fix:** a store asks the owners which of its damaged files they rely on. The others count only in the scrub that finds them. They are not deleted, since a scan may still need their sound pages.
+- **Cost:** one more message, after `finalize`.
+- **Test:** `tests/faults/fixed/scrub_counts_old_copy.py`.

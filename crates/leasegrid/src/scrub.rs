@@ -21,6 +21,8 @@ const ASKED_AT_ONCE: usize = 256;
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const SAY_EVERY: Duration = Duration::from_secs(5);
+/// A node that finishes no file in this time has a disk that hangs, though control may not have noticed.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
@@ -32,7 +34,7 @@ pub enum Answer {
 /// Runs on a node.
 pub async fn ask_all(node: &Node, id: u64) -> BTreeMap<u16, Answer> {
     let ask = |(store, state): (_, NodeState)| async move {
-        if !state.is_live() {
+        if !state.can_save() {
             return (store, Answer::Away);
         }
         let answer =
@@ -49,12 +51,20 @@ pub fn scrub(at: &ClusterDir) -> Result<ExitCode> {
     let path = format!("/api/scrubs/{}", fastrand::u64(..));
     let (mut stores, mut said) = (BTreeMap::<u16, ScrubProgress>::new(), None::<Instant>);
     let total = |stores: &BTreeMap<_, _>, of: fn(&ScrubProgress) -> u64| stores.values().map(of).sum::<u64>();
+    let mut progressed = BTreeMap::new();
     let away = loop {
         let answers = Contact::find(&at.dir, None)?.insist("POST", &path, CALL_TIMEOUT)?;
         let (mut busy, mut away) = (0, BTreeSet::new());
         for (node, answer) in serde_json::from_str::<BTreeMap<u16, Answer>>(&answers)? {
+            let since = progressed.entry(node).or_insert_with(Instant::now);
+            if let Answer::Progress(now) = &answer
+                && stores.get(&node).is_none_or(|known| now.is_done || known.bytes_read != now.bytes_read)
+            {
+                *since = Instant::now();
+            }
             match answer {
                 _ if stores.get(&node).is_some_and(|known| known.is_done) => {}
+                _ if since.elapsed() > GIVE_UP_AFTER => _ = away.insert(node),
                 Answer::Progress(progress) => {
                     busy += usize::from(!progress.is_done);
                     stores.insert(node, progress);
@@ -82,7 +92,7 @@ pub fn scrub(at: &ClusterDir) -> Result<ExitCode> {
         say(format!("Nodes with damage: {}. `status` is healthy once it is rebuilt.", list(stores.keys())))?;
     }
     if !away.is_empty() {
-        say(format!("Nodes that are away, and were not checked: {}.", list(&away)))?;
+        say(format!("Nodes that are away or stalled, and were not checked: {}.", list(&away)))?;
     }
     Ok(if stores.is_empty() && away.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -37,7 +37,8 @@ pub use fetch::{Fetch, Fetched};
 pub use history::{ChangePage, ChangePlan, Cutoff, History, Position, RowChange, changes_are_gone};
 pub use job::{Edit, Job};
 pub use lg_segment::{
-    ColumnBounds, Config as SegmentConfig, Entry, Found, InUse, Limit, ScrubNow, ScrubProgress, ShardRef,
+    ColumnBounds, Config as SegmentConfig, Entry, Found, InUse, Limit, ReliedOn, ScrubNow, ScrubProgress,
+    ShardRef,
 };
 pub use load::{
     Clashes, Crew, Differences, Duplicate, Load, LoadId, LoadKind, LoadProgress, Loaded, Phase, RowNumber,

@@ -9,9 +9,13 @@ use std::sync::Arc;
 use lg_segment::{Fingerprint, Segment, ShardRef};
 use lg_shard::coding::PARITY;
 use lg_types::cluster::ClusterMap;
+use lg_types::release::Version;
 use lg_types::{NodeId, Timestamp};
 
 use crate::Rows;
+
+/// Until then no scan is planned again, so an old store may not leave while a snapshot is open.
+pub(crate) const REPLANS_SINCE: Version = 5;
 
 /// By their first shards.
 pub(crate) type Needed = BTreeMap<Fingerprint, Arc<Segment>>;
@@ -103,14 +107,17 @@ impl Rows {
     }
 
     /// The stores of the segments that only snapshots read, and that lack too many shards to be moved.
+    /// Before [`REPLANS_SINCE`], also those of old copies.
     pub fn stores_of_broken_snapshots(&self, map: &ClusterMap) -> Vec<NodeId> {
+        let is_held = |old: &&Vacated| !old.is_settled && self.storage.host.active_version() < REPLANS_SINCE;
+        let held = self.vacated.iter().filter(is_held).map(|old| old.place().0);
         if self.is_undisturbed(map) {
-            return Vec::new();
+            return Vec::from_iter(BTreeSet::from_iter(held));
         }
         let needed = self.needed();
         let broken =
             needed.values().filter(|own| own.count_needed(&self.redundancy.missing(own, map)) > PARITY);
-        let stores: BTreeSet<_> = broken.flat_map(|segment| segment.stores).collect();
+        let stores: BTreeSet<_> = broken.flat_map(|segment| segment.stores).chain(held).collect();
         stores.into_iter().filter(|store| !self.is_stored_on(*store)).collect()
     }
 }

@@ -14,7 +14,7 @@ use crate::heads::Heads;
 use crate::job::Claim;
 use crate::manifest::Source;
 use crate::memtable::{self, Memtable, Written, too_old};
-use crate::needed::{Needed, Vacated};
+use crate::needed::{Needed, REPLANS_SINCE, Vacated};
 use crate::redundancy::Redundancy;
 use crate::{Manifest, Position, RowChange, Storage};
 
@@ -239,7 +239,8 @@ impl Rows {
         before: Timestamp,
         has_pin: impl Fn(RangeInclusive<Timestamp>) -> bool,
     ) {
-        for old in &mut self.vacated {
+        let scans_can_follow = self.storage.host.active_version() >= REPLANS_SINCE;
+        for old in self.vacated.iter_mut().filter(|old| scans_can_follow || old.was_lost) {
             old.is_settled |= old.at < before && old.revision <= self.saved_revision;
         }
         let mut nth = 0;
@@ -337,14 +338,24 @@ impl Rows {
 
     /// For each shard on `store`: does a manifest, snapshot or running job need it?
     pub fn references(&self, store: NodeId, shards: &[ShardRef]) -> Vec<bool> {
+        self.has_use_for(store, shards, true)
+    }
+
+    /// The same, but for the old copies that only an earlier scan may look for.
+    pub fn relies_on(&self, store: NodeId, shards: &[ShardRef]) -> Vec<bool> {
+        self.has_use_for(store, shards, false)
+    }
+
+    fn has_use_for(&self, store: NodeId, shards: &[ShardRef], counts_scans: bool) -> Vec<bool> {
         let segments = self.states.iter().flat_map(|state| state.manifest.segments());
         let named: BTreeSet<_> = segments.filter_map(|segment| segment.shard_on(store)).collect();
         let claims = [self.flushing.upgrade(), self.maintaining.upgrade()];
         let is_claimed = |shard: &ShardRef| claims.iter().flatten().any(|claim| claim.covers(shard.segment));
-        let is_sought = |old: &Vacated| !old.was_lost || old.revision > self.saved_revision;
+        let is_sought = |old: &Vacated| counts_scans && !old.was_lost || old.revision > self.saved_revision;
         let vacated = BTreeMap::from_iter(self.vacated.iter().map(|old| (old.place(), is_sought(old))));
-        let may_be_sought =
-            |shard: &ShardRef| vacated.get(&(store, *shard)).copied().unwrap_or(self.inherited_at.is_some());
+        let may_be_sought = |shard: &ShardRef| {
+            vacated.get(&(store, *shard)).copied().unwrap_or(counts_scans && self.inherited_at.is_some())
+        };
         shards
             .iter()
             .map(|shard| named.contains(shard) || is_claimed(shard) || may_be_sought(shard))

@@ -33,7 +33,7 @@ pub use destinations::Destinations;
 pub use format::{Builder, Codebooks, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use layer::Layer;
 pub use placement::Placer;
-pub use protocol::{InUse, ScrubNow, ScrubProgress};
+pub use protocol::{InUse, ReliedOn, ScrubNow, ScrubProgress};
 pub use rebuild::BULK_PATIENCE;
 pub use scan::{Projection, Scan};
 pub use writer::Aim;

@@ -40,6 +40,7 @@ calls! {
     0x30d HasStalled => bool,
     0x30e Backlog => usize,
     0x30f Identify => Option<Vec<bool>>,
+    0x312 ReliedOn => Option<Vec<bool>>,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -142,6 +143,14 @@ pub struct InUse {
     pub table: TableId,
     pub tablet: TabletId,
     pub shards: Vec<ShardRef>,
+}
+
+/// The same, but not for the old copies that are only kept in case an earlier scan looks for them.
+#[derive(Serialize, Deserialize)]
+pub struct ReliedOn(pub InUse);
+
+impl ReliedOn {
+    pub const SINCE: Version = 5;
 }
 
 /// A store found damage in a file of one of the receiver's tablets.

@@ -3,7 +3,7 @@
 //! A file may be first in one pass and last in the next. So a pass speeds up to end within a third of the period,
 //! and a rest takes a twelfth at most, which leaves a quarter to spare. Time that the node was down counts too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -158,17 +158,21 @@ impl Scrubber {
         self.state.lock().requests.contains_key(&id)
     }
 
-    pub fn request(&self, id: u64) -> ScrubProgress {
+    pub fn request(&self, id: u64, uncounted: &BTreeSet<ShardRef>) -> ScrubProgress {
         let ever_damaged = self.store.host.meters.shards_damaged.get();
         let State { checked_since, pass, bytes_read, requests, last_request } = &mut *self.state.lock();
         let request = requests.entry(id).or_insert_with(|| {
             self.requested.notify_one();
-            let total = |of: fn(&Stored) -> u64| self.store.files.load().values().map(|file| of(file)).sum();
+            let total =
+                |of: &dyn Fn(&Stored) -> u64| self.store.files.load().values().map(|file| of(file)).sum();
             Request {
                 made: *last_request.insert(Instant::now()),
                 bytes_read: *bytes_read,
-                bytes_stored: total(|file| file.len),
-                damaged: total(|file| (file.damaged.load(Relaxed) || file.has_overwritten()).into()),
+                bytes_stored: total(&|file| file.len),
+                damaged: total(&|file| {
+                    (file.damaged.load(Relaxed) && !uncounted.contains(&file.shard) || file.has_overwritten())
+                        .into()
+                }),
                 ever_damaged,
             }
         });

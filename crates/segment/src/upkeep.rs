@@ -10,13 +10,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lg_mux::{Lane, Net};
+use lg_mux::{Call, Lane, Net};
 use lg_types::cluster::Control;
 use lg_types::{KeyRange, NodeId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::protocol::{Damaged, InUse, ScrubNow};
+use crate::protocol::{Damaged, InUse, ReliedOn, ScrubNow};
 use crate::scrub::{SCRUB_PAUSE, Scrubber};
 use crate::store::{Store, Stored};
 use crate::{Config, ShardRef};
@@ -54,16 +54,25 @@ impl Upkeep {
             .await;
     }
 
-    /// A damaged file that has been rebuilt elsewhere goes first, so that it does not count.
+    /// A damaged file that has been rebuilt elsewhere goes first, so that it does not count. Nor does an old copy
+    /// that must stay, since nothing would rebuild it.
     async fn serve_requests(&self, scrubber: &Scrubber) {
         let (sender, mut requests) = mpsc::channel(MAX_REQUESTS);
         self.net.serve(move |_, ScrubNow(id), responder| drop(sender.try_send((id, responder))));
         while let Some((id, responder)) = requests.recv().await {
+            let mut old_copies = BTreeSet::new();
             if !scrubber.knows(id) {
                 let files = self.store.files.load_full();
-                self.sweep(files.values().filter(|file| file.damaged.load(Relaxed)).cloned().collect()).await;
+                let damaged =
+                    Vec::from_iter(files.values().filter(|file| file.damaged.load(Relaxed)).cloned());
+                self.sweep(damaged.clone()).await;
+                if self.store.host.active_version() >= ReliedOn::SINCE {
+                    let [needed, undecided] = self.ask_owners(&damaged, ReliedOn).await;
+                    old_copies = &damaged.iter().map(|file| file.shard).collect::<BTreeSet<_>>()
+                        - &(&needed | &undecided);
+                }
             }
-            responder.reply(&scrubber.request(id));
+            responder.reply(&scrubber.request(id, &old_copies));
         }
     }
 
@@ -178,16 +187,31 @@ impl Upkeep {
 
     /// Deletes the files that nobody needs, and returns those about which some owner was silent.
     async fn sweep(&self, files: Vec<Arc<Stored>>) -> BTreeSet<ShardRef> {
+        let [needed, undecided] = self.ask_owners(&files, |question| question).await;
+        for file in
+            files.iter().filter(|file| !needed.contains(&file.shard) && !undecided.contains(&file.shard))
+        {
+            self.store.remove(file).await;
+        }
+        &undecided - &needed
+    }
+
+    /// The files for which some owner said yes, and those about which one was silent.
+    async fn ask_owners<C: Call<Reply = Option<Vec<bool>>>>(
+        &self,
+        files: &[Arc<Stored>],
+        call: fn(InUse) -> C,
+    ) -> [BTreeSet<ShardRef>; 2] {
         let mut map = self.control.map();
         // Only an up-to-date map can tell a dropped table from a new one.
         if files.iter().any(|file| !map.tables.contains_key(&file.table)) {
             if self.control.refresh().await.is_err() {
-                return files.iter().map(|file| file.shard).collect();
+                return [BTreeSet::new(), files.iter().map(|file| file.shard).collect()];
             }
             map = self.control.map();
         }
         let mut questions = BTreeMap::new();
-        for (count, file) in (1..).zip(&files) {
+        for (count, file) in (1..).zip(files) {
             if count % FILES_A_TURN == 0 {
                 tokio::task::yield_now().await;
             }
@@ -203,8 +227,9 @@ impl Upkeep {
 
         let (mut needed, mut undecided) = (BTreeSet::new(), BTreeSet::new());
         let answers = questions.into_iter().map(|((owner, _), question)| {
-            let answer = timeout(OWNER_PATIENCE, self.net.call(owner, Lane::Background, &question));
-            async { (question.shards, answer.await) }
+            let shards = question.shards.clone();
+            let answer = timeout(OWNER_PATIENCE, self.net.call(owner, Lane::Background, &call(question)));
+            async { (shards, answer.await) }
         });
         let mut answers = futures::stream::iter(answers).buffered(64);
         while let Some((shards, answer)) = answers.next().await {
@@ -214,11 +239,6 @@ impl Upkeep {
                 _ => undecided.extend(shards),
             }
         }
-        for file in
-            files.iter().filter(|file| !needed.contains(&file.shard) && !undecided.contains(&file.shard))
-        {
-            self.store.remove(file).await;
-        }
-        &undecided - &needed
+        [needed, undecided]
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lg_lease::Holder;
-use lg_rows::{InUse, Limit, Loaded, Rows, ScanPart};
+use lg_rows::{InUse, Limit, Loaded, ReliedOn, Rows, ScanPart, ShardRef};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Key, NodeId, Span, Timestamp};
 
@@ -254,18 +254,34 @@ impl Serve for (NodeId, InUse) {
     type Answer = Vec<bool>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<bool>, After)> {
-        let mut in_use = tablet.rows.references(self.0, &self.1.shards);
-        for frozen in tablet.snapshots.frozen() {
-            in_use
-                .iter_mut()
-                .zip(frozen.references(self.0, &self.1.shards))
-                .for_each(|(any, own)| *any |= own);
+        Ok((tablet.uses(self.0, &self.1.shards, Rows::references), After::Settled))
+    }
+}
+
+impl Serve for (NodeId, ReliedOn) {
+    type Answer = Vec<bool>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<bool>, After)> {
+        Ok((tablet.uses(self.0, &self.1.0.shards, Rows::relies_on), After::Settled))
+    }
+}
+
+impl Tablet {
+    fn uses(
+        &self,
+        store: NodeId,
+        shards: &[ShardRef],
+        ask: fn(&Rows, NodeId, &[ShardRef]) -> Vec<bool>,
+    ) -> Vec<bool> {
+        let mut in_use = ask(&self.rows, store, shards);
+        for frozen in self.snapshots.frozen() {
+            in_use.iter_mut().zip(ask(frozen, store, shards)).for_each(|(any, own)| *any |= own);
         }
-        let prepared = Vec::from_iter(tablet.ledger.prepared_loads().map(|loaded| loaded.has_shard(self.0)));
-        for (any, shard) in in_use.iter_mut().zip(&self.1.shards) {
-            *any |= tablet.ledger.expected.keys().any(|load| load.covers(shard.segment));
+        let prepared = Vec::from_iter(self.ledger.prepared_loads().map(|loaded| loaded.has_shard(store)));
+        for (any, shard) in in_use.iter_mut().zip(shards) {
+            *any |= self.ledger.expected.keys().any(|load| load.covers(shard.segment));
             *any |= prepared.iter().any(|has| has(shard));
         }
-        Ok((in_use, After::Settled))
+        in_use
     }
 }

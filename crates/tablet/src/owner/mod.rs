@@ -18,9 +18,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use imbl::ordmap::DiffItem;
 use lg_log::Logs;
 use lg_mux::{Net, Responder};
-use lg_rows::{InUse, Storage};
+use lg_rows::{InUse, ReliedOn, Storage};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
-use lg_types::{Epoch, HashMap, Host, Patience, TableId, TabletId};
+use lg_types::{Epoch, HashMap, Host, NodeId, Patience, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
@@ -134,9 +134,17 @@ impl Node {
         self.net.serve(move |_, commits: undecided::ShareCommits, responder| {
             responder.reply(&node.upgrade().map(|node| node.share_commits(&commits)).unwrap_or_default());
         });
+        self.serve_stores(|question: &InUse| question.tablet);
+        self.serve_stores(|question: &ReliedOn| question.0.tablet);
+    }
+
+    fn serve_stores<Q: lg_mux::Call<Reply = Option<Vec<bool>>>>(self: &Arc<Self>, tablet: fn(&Q) -> TabletId)
+    where
+        (NodeId, Q): Serve<Answer = Vec<bool>>,
+    {
         let node = Arc::downgrade(self);
-        self.net.serve::<InUse>(move |store, question, responder| {
-            let slot = node.upgrade().and_then(|node| node.slot(question.tablet));
+        self.net.serve::<Q>(move |store, question, responder| {
+            let slot = node.upgrade().and_then(|node| node.slot(tablet(&question)));
             let job = job::new((store, question), None, |answer| responder.reply(&answer.ok()));
             if let Some(slot) = slot {
                 slot.submit(job);
