@@ -37,6 +37,16 @@ A lead is something that a model read in the code of 0.4.0, or saw once. Each li
 | `feed --once` never ends | Fixed: [feed_once_never_catches_up](bugs/feed_once_never_catches_up.md) |
 | An old `follow` retries for ever | Fixed from this release on: [follow_retries_after_finalize](bugs/follow_retries_after_finalize.md) |
 
+## What no rule can tell apart
+
+Each has two histories that leave the same bytes wherever the program can look, and that need opposite answers.
+
+| Bug | One history | The other | What a fix would cost |
+|---|---|---|---|
+| `archive_that_missed_its_stop_trusts_dates` | The cluster dies after a round. Its archive must restore with no token, as none can be had | The archive is cut off after that round, is stopped, and the clock leaps by any amount | Every restore refuses, or no stop without the archive lifts the bound. A cluster whose archive has burnt would then end its leases for good. Refusing only leaps after the stop would pass the script, but not one that leaps first |
+| `four_old_devices_and_two_dead_hide_write` | Two stores are paused, the power fails, and two others stay dead. That is within the promise, so the six must answer | The four are snapshotted just after the pause, take a write with the two that die, and are put back | No cold start with two dead nodes. Counters that peers remember would not help, as the paused two hear nothing later. A seventh witness to each write would stop writes at two failures |
+| `accept-loss` rolls back an acknowledged commit | The lost tablet refused its part for a stale token | It prepared, and the gateway answered and died before any other heard | Committing would be a stale write in the first. A further round before every answer would keep the survivors' half of the second, but the lost half is gone either way. The command names those keys before it asks |
+
 ## One hang is unexplained
 
 At a load of 110, `test_two_followers_keep_one_chain` once saw no round after its second follower was killed. We guessed that the cancelled round had kept

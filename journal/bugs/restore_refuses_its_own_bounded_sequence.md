@@ -4,5 +4,5 @@
 - **Showed:** `archive restore --table` called an untouched `smallint` sequence another.
 - **Cause:** its archived row runs ahead, and so may lie past its end.
 - **Fix:** that alone is no reason to refuse.
-- **Cost:** If the archived row lies just within its end, the restore still moves the live sequence that far.
+- **Cost:** none. For a row just within its end, see [restore_uses_up_bounded_sequence](restore_uses_up_bounded_sequence.md).
 - **Test:** `tests/faults/fixed/restore_refuses_its_own_bounded_sequence.py`.

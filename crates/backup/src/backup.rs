@@ -1,8 +1,8 @@
 //! From a cluster to files.
 
 use std::cmp::Reverse;
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,13 +21,15 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
-use crate::manifest::{DataFile, GENERATED_SINCE, Manifest, create_private};
+use crate::claim::Claim;
+use crate::manifest::{DataFile, Manifest, create_private};
 use crate::reader::{Reader, Tries, is_fault};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
 use crate::tokens::Moment;
 use crate::{
-    Summary, copy_options, infinity, progress_bar, references, state_of, stored_columns, table_name,
+    Summary, copy_options, generated, infinity, progress_bar, references, state_of, stored_columns,
+    table_name,
 };
 
 /// Rows are converted once this much of the stream has arrived.
@@ -43,20 +45,23 @@ const LONGEST_FOLDER: usize = 255;
 /// Writes a backup into `dir`, which must be new or empty.
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     let mut source = find_source(url).await?;
-    claim_directory(dir).with_context(|| format!("cannot back up into {}", dir.display()))?;
-    let (mut starts, mut fickle) = (Tries::default(), Vec::new());
+    let claim = Claim::new(dir).with_context(|| format!("cannot back up into {}", dir.display()))?;
+    write_with_retries(&mut source, &claim).await.or_else(|error| claim.check().and(Err(error)))
+}
+
+async fn write_with_retries(source: &mut Source, claim: &Claim) -> Result<Summary> {
+    let (dir, mut starts, mut fickle) = (&claim.dir(), Tries::default(), Vec::new());
     loop {
         let mut reads = Tries::default();
-        let error = match write_snapshot(&mut source, dir, &mut fickle, &mut reads).await {
+        let error = match write_snapshot(source, dir, &mut fickle, &mut reads).await {
             Ok(manifest) => return manifest.save(dir).map(|()| manifest.summary()),
             Err(error) => error,
         };
         if reads.are_spent() {
             return Err(error);
         }
-        start_again(&mut source, &mut starts, error).await?;
-        // The directory was empty, so all that it holds is ours.
-        directory::contents(dir)?.iter().try_for_each(fs::remove_dir_all)?;
+        start_again(source, &mut starts, error).await?;
+        claim.clear()?;
     }
 }
 
@@ -86,12 +91,6 @@ pub(crate) async fn find_source(url: &Url) -> Result<Source> {
 /// A table that is still unread has lost its old rows, or has changed.
 const END_A_SNAPSHOT: [SqlState; 2] = [SqlState::SNAPSHOT_TOO_OLD, SqlState::SERIALIZATION_FAILURE];
 
-fn claim_directory(dir: &Path) -> Result<()> {
-    directory::create(dir)?;
-    ensure!(directory::contents(dir)?.is_empty(), "it is not empty");
-    fs::set_permissions(dir, Permissions::from_mode(0o700)).context("cannot make it private")
-}
-
 /// Tables that earlier tries failed at are `fickle`. They are read first, the latest foremost, since
 /// a table may be changed or moved freely once it has been read.
 async fn write_snapshot(
@@ -113,11 +112,10 @@ async fn write_snapshot(
     if let Some(table) = unfinished {
         bail!("the restore of {table} has not finished: wait for it, or drop what it has made");
     }
-    for table in script.tables.iter_mut().filter(|_| version >= GENERATED_SINCE) {
-        table.columns.append(&mut table.generated);
-    }
+    generated::list(&mut client, &mut script).await?;
+    let whole = Vec::from_iter(script.tables.iter().map(generated::among_columns));
     let mut reader = Reader::new(source, client).await?;
-    let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
+    let mut tables: Vec<_> = whole.iter().enumerate().collect();
     tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));
     let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
     for (index, table) in tables {
@@ -140,6 +138,10 @@ async fn write_snapshot(
         }
     };
     let (numbers, cluster) = (reader.into_numbers(), Some(source.cluster.clone()));
+    let has_generated_apart = version < generated::AMONG_COLUMNS_SINCE;
+    if !has_generated_apart {
+        script.tables = whole;
+    }
     Ok(Manifest {
         version,
         cluster,
@@ -149,6 +151,7 @@ async fn write_snapshot(
         sequence_values,
         sequence_restarts,
         numbers,
+        has_generated_apart,
         files,
     })
 }
@@ -269,7 +272,7 @@ impl<'a> Files<'a> {
         if folder.len() > LONGEST_FOLDER {
             folder.replace_range(LONGEST_FOLDER / 2.., &format!("-{index}"));
         }
-        directory::create(&dir.join(&folder))?;
+        DirBuilder::new().mode(0o700).create(dir.join(&folder))?;
         let field = |(name, ty): (String, Type)| (Field::new(name, lg_columns::data_type(&ty), true), ty);
         // Parquet counts rows by their columns, so a table that has none gets one of NULLs.
         let filler = table.columns.is_empty().then(|| ("none".into(), Type::Bool));

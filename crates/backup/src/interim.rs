@@ -2,6 +2,8 @@
 //!
 //! A command may be paused while its tables are dropped and made again. Only their owner tells its own from those.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use lg_catalog::Role;
 use lg_client::Client;
@@ -11,9 +13,27 @@ use crate::manifest::Manifest;
 
 const REPLACED: &str = "its tables have been dropped or replaced meanwhile";
 
+/// All that a `DROP .. CASCADE` can take: the rank of each one's kind, its oid or its table's, and words for it.
+pub type Objects = BTreeSet<(u8, u32, String)>;
+
+pub async fn objects(client: &mut Client) -> Result<Objects> {
+    let all = "SELECT 0, oid, 'database ' || quote_ident(datname) FROM pg_catalog.pg_database
+        UNION ALL SELECT 1, oid, 'schema ' || quote_ident(nspname) FROM pg_catalog.pg_namespace
+        UNION ALL SELECT 2, oid, 'extension ' || quote_ident(extname) FROM pg_catalog.pg_extension
+        UNION ALL SELECT 3, oid, 'relation ' || quote_ident(relname) FROM pg_catalog.pg_class
+        UNION ALL SELECT 4, oid, 'type ' || quote_ident(typname) FROM pg_catalog.pg_type
+        UNION ALL SELECT 5, attrelid, 'column ' || quote_ident(attname) FROM pg_catalog.pg_attribute
+        UNION ALL SELECT 6, oid, 'constraint ' || quote_ident(conname) FROM pg_catalog.pg_constraint
+        UNION ALL SELECT 7, attrelid, 'default of ' || quote_ident(attname) FROM pg_catalog.pg_attribute WHERE atthasdef
+        UNION ALL SELECT 7, oid, 'default of ' || quote_ident(typname) FROM pg_catalog.pg_type WHERE typdefault IS NOT NULL";
+    client.run(all).await?.rows.iter().map(|row| Ok((row.get(0)?, row.get(1)?, row.get(2)?))).collect()
+}
+
 pub struct Interim {
     pub role: String,
     pub tables: usize,
+    /// Only these may be dropped if the restore fails.
+    pub made: Objects,
 }
 
 impl Interim {
@@ -33,16 +53,6 @@ impl Interim {
         let is_it = format!("oid = {}::regclass", quote_literal(table));
         ensure!(self.count_owned(client, &is_it).await? == 1, REPLACED);
         Ok(())
-    }
-
-    /// How many columns all other tables have.
-    pub async fn count_others(&self, client: &mut Client) -> Result<i64> {
-        let count = format!(
-            "SELECT count(*) FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid \
-             WHERE relkind = 'r' AND NOT attisdropped AND pg_get_userbyid(relowner) <> '{}'",
-            self.role
-        );
-        Ok(client.run(&count).await?.only_row()?.get(0)?)
     }
 
     /// Begins a transaction in which all the tables are still this restore's.

@@ -5,7 +5,9 @@
 
 pub mod archive;
 mod backup;
+mod claim;
 mod feed;
+mod generated;
 mod import;
 mod infinity;
 mod interim;

@@ -17,7 +17,6 @@ use crate::tokens::Moment;
 use crate::{Summary, progress_bar};
 
 const VERSION: u32 = formats::BACKUP.at(NEWEST) as u32;
-pub const GENERATED_SINCE: u32 = 5;
 const MANIFEST: &str = "manifest.json";
 /// Written last, so a backup without it is partial. `sha256sum --check` reads it too.
 const CHECKSUMS: &str = "SHA256SUMS";
@@ -40,6 +39,9 @@ pub struct Manifest {
     /// What the values of `regclass` columns refer to.
     #[serde(default)]
     pub numbers: Numbers,
+    /// After its table's `columns`, each file has the `generated` ones, which 0.4.0 passes over.
+    #[serde(default)]
+    pub has_generated_apart: bool,
     pub files: Vec<DataFile>,
 }
 

@@ -9,25 +9,27 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail};
 use lg_client::{Client, Url};
 use lg_reflect::Script;
-use lg_syntax::ast::{Command, Define, DomainChange, Name, RelationKind, TableChange, TypeChange};
+use lg_syntax::ast::{Command, Define, Name, RelationKind, TableChange};
 use lg_types::Timestamp;
 use lg_value::quote_identifier;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::feed::has_committed;
-use crate::interim::Interim;
+use crate::interim::{Interim, objects};
 use crate::load::{self, connect};
 use crate::manifest::Manifest;
 use crate::rights::Rights;
 use crate::source::Source;
 use crate::tokens::{self, ADVICE, OR_TRUST_DATES, Tokens};
-use crate::{Summary, cluster_id, definitions, standby};
+use crate::{Summary, cluster_id, definitions, generated, standby};
 
 /// Checks the backup in `dir`, and loads it into a cluster that has none of its relations.
 /// Roles that the cluster already has stay as they are.
 pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
-    let manifest = Arc::new(Manifest::load(dir)?);
-    let mut source = Source::find(url).await?;
+    let (mut manifest, mut source) = (Manifest::load(dir)?, Source::find(url).await?);
+    let mut loaders = source.clone();
+    generated::include(&mut manifest, &mut loaders).await;
+    let manifest = Arc::new(manifest);
     let (mut client, interim, ending) = source.while_it_answers(prepare(url, dir, &manifest, tokens)).await?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut interruption = async || {
@@ -38,7 +40,7 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let mut last_commit = None;
     let filled = match committed {
         Ok(_) => tokio::select! {
-            filled = source.while_it_answers(fill(client, &source, dir, &manifest, &interim, &ending, &mut last_commit)) => filled,
+            filled = source.while_it_answers(fill(client, &loaders, dir, &manifest, &interim, &ending, &mut last_commit)) => filled,
             cause = interruption() => Err(cause),
         },
         Err(cause) => Err(cause),
@@ -110,13 +112,14 @@ async fn prepare(
         .iter()
         .chain([&interim])
         .filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
-    let (creations, mut ending) = without_rules_of_domains(script);
     let marks =
         Vec::from_iter(script.after_rows.iter().filter_map(|statement| with_owner(statement, &owner)));
-    let statements =
-        new_roles.map(|(_, create)| create).chain(&creations).chain(rights.with_roles).chain(&marks);
     client.run("BEGIN").await?;
-    run_each(&mut client, statements).await?;
+    // A new role keeps others from the catalog, so all that appears after it is this restore's.
+    run_each(&mut client, new_roles.map(|(_, create)| create)).await?;
+    let others = objects(&mut client).await?;
+    run_each(&mut client, script.before_rows.iter().chain(rights.with_roles).chain(&marks)).await?;
+    let made = &objects(&mut client).await? - &others;
     for (earlier, _) in present.roles.iter().filter(|(name, _)| name.starts_with(&stem)) {
         client.run(&format!("DROP ROLE {}", quote_identifier(earlier))).await?;
     }
@@ -124,30 +127,8 @@ async fn prepare(
     for statement in rights.left_out {
         eprintln!("The cluster's own roles and rights stay as they are, so this was not run: {statement}");
     }
-    ending.extend(rights.after_rows.into_iter().cloned());
-    Ok((client, Interim { role: owner, tables: marks.len() }, ending))
-}
-
-/// The script's first part, and the rules taken out of it. A cast in an index or a generated column would test rows
-/// against those, which may be newer than the rows.
-fn without_rules_of_domains(script: &Script) -> (Vec<String>, Vec<String>) {
-    let (mut rest, mut rules) = (Vec::new(), Vec::new());
-    for statement in &script.before_rows {
-        match (definition(statement), statement.strip_suffix(" NOT NULL")) {
-            (Some(Define::CreateDomain(domain)), Some(nullable)) => {
-                rest.push(nullable.into());
-                rules.push(format!("ALTER DOMAIN {} SET NOT NULL", name_sql(&domain.name)));
-            }
-            (
-                Some(Define::AlterType {
-                    change: TypeChange::Domain(DomainChange::AddConstraint(_)), ..
-                }),
-                _,
-            ) => rules.push(statement.clone()),
-            _ => rest.push(statement.clone()),
-        }
-    }
-    (rest, rules)
+    let ending = rights.after_rows.into_iter().cloned().collect();
+    Ok((client, Interim { role: owner, tables: marks.len(), made }, ending))
 }
 
 /// `None` unless the statement sets the owner of something that has rows.
@@ -192,12 +173,11 @@ async fn drop_relations(source: &mut Source, manifest: &Manifest, interim: &Inte
     source
         .while_it_answers(async {
             interim.begin(&mut client).await?;
-            let others = interim.count_others(&mut client).await?;
+            let others = &objects(&mut client).await? - &interim.made;
             run_each(&mut client, &drops).await?;
-            anyhow::ensure!(
-                interim.count_others(&mut client).await? >= others,
-                "tables that were made meanwhile lie in its schemas, or have its types"
-            );
+            if let Some((_, _, name)) = others.difference(&objects(&mut client).await?).next() {
+                bail!("the {name} was made meanwhile, and would be dropped too");
+            }
             Ok(client.run("COMMIT").await.map(drop)?)
         })
         .await

@@ -83,6 +83,15 @@ impl Source {
         Source { urls: self.urls[..1].iter().chain(others).cloned().collect(), ..self.clone() }
     }
 
+    /// Those that answer and pass `test`, if any does.
+    pub(crate) async fn only(&self, test: impl AsyncFn(&mut Client) -> Result<bool>) -> Option<Source> {
+        let passes = async |url| test(&mut self.connect_to(url).await?).await;
+        let answers = futures::future::join_all(self.urls.iter().map(passes)).await;
+        let passed = self.urls.iter().zip(answers).filter(|(_, answer)| matches!(answer, Ok(true)));
+        let urls = Vec::from_iter(passed.map(|(url, _)| url.clone()));
+        (!urls.is_empty()).then(|| Source { urls, ..self.clone() })
+    }
+
     /// Tries the other nodes if the one in use does not answer, and fails with that one's error.
     pub async fn connect(&mut self) -> Result<Client> {
         let first = self.connect_to(&self.urls[0]).await;

@@ -132,6 +132,11 @@ impl From<lg_archive::Mark> for Moment {
     }
 }
 
+/// This also speaks for the backups of 0.4.0 and before, which name no era.
+pub(crate) async fn was_never_down(client: &mut Client) -> bool {
+    era(client).await == Some(0)
+}
+
 /// A node of 0.4.0 cannot say.
 async fn era(client: &mut Client) -> Option<i64> {
     client.run("SELECT leasegrid_era()").await.ok()?.only_row().ok()?.get(0).ok()

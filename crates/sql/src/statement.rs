@@ -520,7 +520,16 @@ impl Session {
             .iter_mut()
             .filter(|own| columns.contains(&own.name))
             .for_each(|own| (own.generated, own.domain) = (None, None));
-        Insert::of_given(namespace, &plain.into(), columns)
+        // A cast in an index or a generated column must not test them against rules that may be newer.
+        let mut lax = catalog.clone();
+        for own in catalog.entries().filter_map(lg_catalog::Entry::user_type) {
+            if let Some(mut domain) = own.domain().cloned() {
+                (domain.checks, domain.value.not_null) = Default::default();
+                let values = lg_catalog::Values::Domain(domain.into());
+                lax.put(lg_catalog::UserType { values, ..lg_catalog::UserType::clone(own) });
+            }
+        }
+        Insert::of_given(lg_query::Namespace { catalog: &lax, ..namespace }, &plain.into(), columns)
     }
 
     async fn statement(

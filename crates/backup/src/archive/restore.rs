@@ -115,8 +115,16 @@ pub async fn restore(
     );
     let (archive, contents, is_in_place) =
         (label.id.clone(), manifest.contents.clone(), label.cluster == source.cluster);
-    let mut request =
-        Restore { job, archive, contents, until, only: choice.only, is_in_place, is_trial: true };
+    let mut request = Restore {
+        job,
+        archive,
+        contents,
+        until,
+        only: choice.only,
+        is_in_place,
+        is_own_past: false,
+        is_trial: true,
+    };
     super::call(&mut source, CALL, &request).await?;
 
     if is_in_place && request.only.as_ref().is_some_and(|only| only.new_name != only.name) {
@@ -135,6 +143,8 @@ pub async fn restore(
     if lacks_commits {
         source.connect().await?.run("SELECT leasegrid_forget_aborts()").await?;
     }
+    request.is_own_past =
+        is_in_place && !lacks_commits && !super::tokens::knows_of_old_disks(backups).await?;
     request.is_trial = false;
     let (rows, mut tries) = (if request.only.is_some() { 0 } else { request.contents.stored_rows }, 1);
     while let Err(cause) = super::run(&mut source, CALL, &request, &request.job, rows).await {

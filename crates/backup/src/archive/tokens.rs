@@ -74,6 +74,10 @@ pub(super) async fn note_old_disks(source: &mut Source, backups: &Backups) -> Re
     Ok(())
 }
 
+pub(super) async fn knows_of_old_disks(backups: &Backups) -> Result<bool> {
+    Ok(backups.archive.list(UNDONE).try_next().await?.is_some())
+}
+
 /// How far tokens have got if the bound ended unseen: by a `stop` while the archive was away, or by a restore of a
 /// portable backup. An operator has ruled out the first, and must vouch for the dates if there can have been a second.
 async fn reach_by_dates(source: &mut Source, backups: &Backups, tokens: Tokens) -> Result<Timestamp> {
@@ -87,7 +91,9 @@ async fn reach_by_dates(source: &mut Source, backups: &Backups, tokens: Tokens) 
     match first {
         None if is_in_place => return Ok(Timestamp::MIN),
         Some(first) if tokens == Tokens::Rise => ensure!(
-            is_in_place && first.check_is_unbroken_since(client).await.is_ok(),
+            is_in_place
+                && (first.check_is_unbroken_since(client).await.is_ok()
+                    || tokens::was_never_down(client).await),
             "a `leasegrid backup` of its cluster may have been restored elsewhere. {}",
             tokens::OR_TRUST_DATES
         ),

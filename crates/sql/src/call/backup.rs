@@ -28,10 +28,12 @@ pub(super) fn cluster_id(session: &Session) -> Result<Value> {
     Ok(id.ok_or_else(|| error!(CANNOT_CONNECT_NOW, "the cluster has no id yet"))?.to_string().into())
 }
 
-/// A number that changes whenever the cluster starts after a break.
+/// A number that changes whenever the cluster starts after a break. It is 0 until the first.
 pub(super) fn era(session: &Session) -> Result<Value> {
     check_may_back_up(session)?;
-    Ok(session.node.control.map().eras.last().map_or(Value::Null, |era| Value::Int(era.id as i64)))
+    let era = session.node.control.map().eras.last().copied();
+    // Version 1 of the map has only the cluster's id.
+    Ok(era.map_or(Value::Null, |era| Value::Int(if era.after <= 1 { 0 } else { era.id as i64 })))
 }
 
 fn check_is_backup(session: &Session) -> Result<()> {

@@ -15,6 +15,9 @@ use lg_value::{Row, Value};
 use crate::session::Session;
 use crate::store::{self, Section};
 
+/// A crash or a restore skips the values by which a busy counter's row runs ahead. A sequence with fewer than these cannot spare them.
+const RUNS_AHEAD_FROM: u64 = 1 << 18;
+
 /// Where a sequence stands.
 #[derive(Clone, Copy)]
 pub struct Position {
@@ -35,7 +38,10 @@ fn row(sequence: &Sequence, next: i64) -> (Key, Row) {
 }
 
 fn counting(sequence: &Sequence, step: i64) -> Count {
-    let (txn, key, unit) = (TxnId(Timestamp::MIN), row(sequence, 0).0, sequence.increment);
+    let end = if sequence.increment > 0 { sequence.max } else { sequence.min };
+    let is_short = end.abs_diff(sequence.first) / sequence.increment.unsigned_abs() < RUNS_AHEAD_FROM;
+    let unit = if is_short && step != 0 { 0 } else { sequence.increment };
+    let (txn, key) = (TxnId(Timestamp::MIN), row(sequence, 0).0);
     Count { txn, key, column: store::NUMBER, stopped_by: store::DEFINITION, step, unit }
 }
 

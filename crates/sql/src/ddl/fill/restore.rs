@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_archive::{CopyIn, Graft, Restore};
 use lg_catalog::{Entry, Sequence, Table};
+use lg_rows::Position;
 use lg_txn::Locking;
-use lg_types::{Key, Mode, Result, Span, error};
+use lg_types::{Key, KeyRange, Mode, Result, Span, error};
 use lg_value::Row;
 
 use crate::call::count;
@@ -45,6 +46,9 @@ impl Executor<'_> {
         let Graft { added, removed, namesakes, version } =
             Graft::plan(&saved, &editor.catalog, restore, &role)?;
         for (sequence, step) in editor.check_go_on(&namesakes, &rows).await? {
+            if restore.is_own_past && editor.is_unset_since(sequence, restore).await.unwrap_or(false) {
+                continue;
+            }
             let restarted =
                 || error!(SERIALIZATION_FAILURE, "sequence \"{}\" is being changed", sequence.name);
             count(editor.session, sequence, step).await?.ok_or_else(restarted)?;
@@ -100,6 +104,20 @@ impl Editor<'_> {
             steps.extend(step.filter(|_| is_behind).map(|step| (present, step)));
         }
         Ok(steps)
+    }
+
+    /// Whether the cluster's own changes show that nobody has set it since the restore's moment.
+    async fn is_unset_since(&mut self, sequence: &Sequence, restore: &Restore) -> Result<bool> {
+        let (node, key) = (&self.session.node, store::setting_row(sequence.counter, 0, false).0);
+        let (range, now) =
+            (KeyRange { end: Some(key.next()), start: key }, node.gateway.time_of(&[store::TABLE.id]).await?);
+        let mut settings = node.gateway.changes(
+            &node.engine.storage,
+            store::TABLE.id,
+            range,
+            Position::after(restore.until),
+        );
+        Ok(settings.peek(now).await?.is_none())
     }
 
     /// It gets a new one, since the sequence that it is a copy of may still count with the old.
