@@ -240,7 +240,9 @@ impl Rows {
         has_pin: impl Fn(RangeInclusive<Timestamp>) -> bool,
     ) {
         let scans_can_follow = self.storage.host.active_version() >= REPLANS_SINCE;
-        for old in self.vacated.iter_mut().filter(|old| scans_can_follow || old.was_lost) {
+        let is_gone =
+            |old: &Vacated| old.was_lost || !self.storage.control.map().state(old.place().0).is_live();
+        for old in self.vacated.iter_mut().filter(|old| scans_can_follow || is_gone(old)) {
             old.is_settled |= old.at < before && old.revision <= self.saved_revision;
         }
         let mut nth = 0;

@@ -256,13 +256,19 @@ async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_the
         c.load(0..1000, 3).await;
         let report = || c.control.reports().remove(&c.tablet(TABLE, 0).id).unwrap();
         let other_store = || report().stores.unwrap().into_iter().find(|store| *store != c.owner()).unwrap();
-        for _ in 0..2 {
+        for nth in 0..2 {
             sleep(20 * SECOND).await;
             let store = other_store();
             if is_drained {
                 c.control.set_plan(store, NodePlan::Drain)
             } else {
                 c.kill(store)
+            }
+            if is_drained && nth == 0 {
+                // Before `finalize`, no scan can follow a shard to its new store.
+                sleep(40 * SECOND).await;
+                assert!(report().stores.unwrap().contains(&store) && report().stores_of_snapshots == [store]);
+                c.finalize();
             }
             sleep(40 * SECOND).await;
             assert!(
