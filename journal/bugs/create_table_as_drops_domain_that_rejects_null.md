@@ -1,9 +1,8 @@
-# `CREATE TABLE AS` dropped a domain that rejects NULL
+# `CREATE TABLE AS` dropped a domain that rejects NULL (open)
 
 - **Found by** a model that compared answers with PostgreSQL 18.
 - **Showed:** after an outer join, the new column had the base type.
 - **Cause:** the domain was dropped on purpose, since every write of a whole row tested it, a restore's too.
-- **Fix:** it is kept. A domain does not test a restored row, a NULL that a write leaves as it was, or one that a plain `INSERT .. SELECT` copies from a column of that
-  domain. Unlike PostgreSQL's, an `INSERT` still rejects a NULL that its own outer join makes.
-- **Cost:** none. The old row is looked at only once a test has failed.
-- **Test:** `tests/faults/fixed/create_table_as_drops_domain_that_rejects_null.py`, `tests/clients/test_differential_conversions.py` and `tests/clients/test_restore.py`.
+- **Tried and undone:** keeping it, and sparing restored rows, unchanged NULLs and plain copies. That [broke statements that had worked](copied_domain_rejects_its_own_rows.md).
+- **A fix** needs every expression to know its domain, so that only conversions are tested.
+- **Test:** `tests/faults/open/create_table_as_drops_domain_that_rejects_null.py`.

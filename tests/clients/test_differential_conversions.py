@@ -14,6 +14,8 @@ SELECT x::text FROM i LEFT JOIN n USING (x) ¦ SELECT x::text FROM i JOIN b USIN
 SELECT x::text FROM (SELECT 1.0 x) a JOIN n USING (x) ¦ SELECT x::text FROM p JOIN (SELECT 1.000 x) a USING (x)
 SELECT x FROM i JOIN b USING (x) GROUP BY b.x ¦ SELECT x + 1 FROM i JOIN b USING (x) GROUP BY x + 1
 SELECT x FROM i JOIN b USING (x) GROUP BY ROLLUP (i.x, b.x) ORDER BY 1 ¦ SELECT x, count(*) FROM i JOIN b USING (x)
+CREATE TABLE c (x char(3) PRIMARY KEY, v int)
+SELECT x, v FROM c JOIN (VALUES ('a'::char(3))) w (x) USING (x) GROUP BY x
 
 a cidr is compared as an inet
 CREATE TABLE t (c cidr PRIMARY KEY) ¦ INSERT INTO t VALUES ('10.0.0.0/8'), ('11.0.0.0/8')
@@ -22,16 +24,6 @@ SELECT c::text, c = '10.0.0.1/8', '10.0.0.1/8' > c, c = ANY ('{10.0.0.1/8, 11.0.
 SELECT c::text FROM t WHERE c > '10.0.0.1/8' ¦ SELECT c::text FROM t WHERE c = '10.0.0.1/8'
 PREPARE q AS SELECT c::text, pg_typeof($1)::text FROM (SELECT * FROM t WHERE c <= $1) s ¦ EXECUTE q('10.0.0.1/8')
 PREPARE d AS DELETE FROM t WHERE c = $1 RETURNING c::text ¦ EXECUTE d('10.0.0.1/8') ¦ EXECUTE d('10.0.0.0/8')
-
-a copy keeps a domain that rejects NULL
-CREATE DOMAIN given AS int NOT NULL ¦ CREATE TABLE t (n given) ¦ INSERT INTO t VALUES (1)
-CREATE TABLE copy AS SELECT 1 AS id, 0 AS v, b.n FROM t a LEFT JOIN t b ON false ¦ ALTER TABLE copy ADD PRIMARY KEY (id)
-INSERT INTO copy VALUES (2, 0, NULL) ¦ INSERT INTO copy SELECT 2, v, n FROM copy ¦ UPDATE copy SET v = 1
-INSERT INTO copy SELECT 3, v, n + 0 FROM copy ¦ INSERT INTO copy VALUES (1, 2, 3) ON CONFLICT (id) DO UPDATE SET v = 2
-INSERT INTO copy VALUES (2, 2, 3), (3, 3, 3) ON CONFLICT (id) DO UPDATE SET v = 3
-UPDATE copy SET n = NULL WHERE id = 3
-MERGE INTO copy USING t ON id = t.n WHEN MATCHED THEN UPDATE SET v = 9 ¦ ALTER TABLE copy ALTER v TYPE bigint
-SELECT * FROM copy ORDER BY id
 
 a generated column reads an abbreviation as its writer does
 CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1)
@@ -78,4 +70,7 @@ def test_what_a_view_of_0_4_0_may_say_still_binds(url):
         joined = "a JOIN (SELECT 1::bigint x) b USING (x) JOIN (SELECT 1.0 x) c USING (x)"
         for key in "a.x", "a.k":
             assert db.execute(f"SELECT x, (SELECT x + 1) FROM {joined} GROUP BY {key}").fetchall() == [(1, 2)]
+        db.execute("CREATE TABLE p (x numeric(5, 1) PRIMARY KEY); INSERT INTO p VALUES (1)")
+        for right in "SELECT 1.0", "SELECT max(x) FROM p":
+            assert db.execute(f"SELECT DISTINCT x FROM p JOIN ({right}) r (x) USING (x) ORDER BY p.x").rowcount == 1
         assert db.execute("SELECT cidr '10.1.0.0/16' = '10.1'").fetchall() == [(True,)]

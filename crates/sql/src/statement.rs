@@ -513,13 +513,13 @@ impl Session {
         if !self.is_restoring()? {
             return Insert::of_given(namespace, stored, columns);
         }
-        // And the values of generated columns, which their expressions may no longer give, and NULLs that no domain saw.
+        // And the values of generated columns, which their expressions may no longer give.
         let mut plain = lg_catalog::Table::clone(stored);
         plain
             .columns
             .iter_mut()
             .filter(|own| columns.contains(&own.name))
-            .for_each(|own| (own.generated, own.domain) = (None, None));
+            .for_each(|own| own.generated = None);
         // A cast in an index or a generated column must not test them against rules that may be newer.
         let mut lax = catalog.clone();
         for own in catalog.entries().filter_map(lg_catalog::Entry::user_type) {

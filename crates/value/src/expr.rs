@@ -277,7 +277,9 @@ impl Expr {
                     value
                 }
             }
-            (Kind::Attempt, [arg]) => arg.eval(env).or_else(|error| catch(error).map(|_| Value::Null))?,
+            (Kind::Attempt, [arg]) => arg
+                .eval(env)
+                .or_else(|error| may_be_about_value(&error).then_some(Value::Null).ok_or(error))?,
             (Kind::Coalesce, args) => {
                 let mut values = args.iter().map(|arg| arg.eval(env));
                 values.find(|value| !matches!(value, Ok(Value::Null))).transpose()?.into()
@@ -334,6 +336,11 @@ pub fn catch(error: Error) -> Result<Value> {
         state if matches!(&state[..2], "21" | "22" | "42") => Ok(format!("{state}{}", error.message).into()),
         _ => Err(error),
     }
+}
+
+/// Whether computing the same for other rows may succeed.
+pub fn may_be_about_value(error: &Error) -> bool {
+    matches!(error.state.class(), "0A" | "21" | "22" | "23" | "3D" | "3F" | "42" | "54")
 }
 
 pub(crate) fn thrown(caught: &str) -> Error {

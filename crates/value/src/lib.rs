@@ -38,7 +38,7 @@ pub use change::{
 };
 pub use cost::Allowance;
 pub use enums::{Enum, Labels};
-pub use expr::{Comparison, Env, Expr, Inputs, Kind, catch};
+pub use expr::{Comparison, Env, Expr, Inputs, Kind, catch, may_be_about_value};
 pub use function::{Function, quote_identifier, quote_literal};
 pub use layout::{Column, Layout};
 pub use record::Fields;

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use lg_catalog::Oid;
 use lg_syntax::ast;
 use lg_types::Result;
-use lg_value::{Expr, Kind, Type, Value};
+use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 use super::types::column_sources;
 use super::{Binder, Namespace};
 use crate::plan::expr::{self, ONLY_ROW};
-use crate::plan::{Id, Op, Plan, WindowCall, WindowFunction};
+use crate::plan::{Id, Op, WindowCall, WindowFunction};
 
 /// Stands for a cast, with its result and both parts of its declaration.
 const CAST: usize = ONLY_ROW - 2;
@@ -53,7 +53,16 @@ fn declarations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Declarat
             Some(common(&sources, &columns)).filter(|own| own.domain.is_some() || !fetched.contains_key(&id));
         columns.entry(id).or_insert(declaration.unwrap_or_default());
     }
-    Ok(root.columns.iter().map(|column| derive(&column.expr(), &columns)).collect())
+    // Every insert tests its domain, so neither the query's rows nor a backup's could be put in such a table again.
+    let is_padded = binder.blanks_keys || ops.into_iter().any(pads);
+    let mut declare = |column: &crate::plan::Column| {
+        let own = derive(&column.expr(), &columns);
+        Declaration {
+            domain: own.domain.filter(|&domain| !is_padded || binder.takes_null(domain, &column.ty)),
+            ..own
+        }
+    };
+    Ok(root.columns.iter().map(&mut declare).collect())
 }
 
 /// The values that it may give, if it takes them from another row as they are.
@@ -70,9 +79,10 @@ fn fetched_by(call: &WindowCall) -> Vec<Expr> {
 }
 
 impl Binder<'_> {
-    /// Whether `plan` may give NULLs that no table holds.
-    pub(super) fn may_pad(&self, plan: &Plan) -> bool {
-        self.blanks_keys || plan.ops().into_iter().any(pads)
+    fn takes_null(&mut self, domain: Oid, ty: &Type) -> bool {
+        let inputs = Inputs { row: &[], params: &[], context: &Context::default() };
+        let tests = self.domain_tests(Some(domain), &expr::null(ty.clone()));
+        tests.is_ok_and(|all| all.iter().all(|test| test.eval(&inputs).is_ok()))
     }
 
     pub(super) fn mark_cast(&self, result: Expr, to: &ast::TypeName) -> Expr {
@@ -94,10 +104,12 @@ pub(super) fn leaves_no_mark(written: &ast::Expr) -> bool {
     call.name.builtin().is_some_and(|name| name == "any_value" || Type::from_name(name).is_some())
 }
 
+/// Whether it may give NULLs that no domain has seen.
 fn pads(op: &Op) -> bool {
     match op {
         Op::Join(join) => join.kind.shows()[1] && join.kind.keeps() != [false; 2],
         Op::Apply { kind, .. } => kind.shows()[1],
+        Op::Window(window) => window.calls.iter().any(|(_, call)| !fetched_by(call).is_empty()),
         _ => false,
     }
 }

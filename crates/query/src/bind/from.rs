@@ -187,6 +187,7 @@ impl Binder<'_> {
             }
             pair.iter().for_each(|column| self.note_use(column));
             on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
+            let left_type = pair[0].ty.clone();
             let given = [0, 1].map(|side| self.declared_type(&pair[side], &sides[side].plan));
             let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
             let expr = match kind {
@@ -197,7 +198,7 @@ impl Binder<'_> {
                     Expr::new(Kind::Coalesce, ty, pair.into_iter().flat_map(options).collect())
                 }
                 // Only the right side needs no conversion.
-                JoinKind::Inner if given[0] != given[1] && given[1] == ty.unlimited() => {
+                JoinKind::Inner if left_type != ty && given[0] != given[1] && given[1] == ty.unlimited() => {
                     self.level().merged.push([pair[1].clone(), pair[0].clone()]);
                     pair.remove(1)
                 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use lg_catalog::{Identity, Index, IndexKind, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
-use lg_value::{Constraint, Expr, Update};
+use lg_value::{Expr, Update};
 
 use super::defined::refuses_spaces;
 use super::{Binder, Clause, Namespace, Relation};
 use crate::Columns;
-use crate::plan::{Action, BoundIndex, OnConflict, Op, Plan, Write, expr};
+use crate::plan::{Action, BoundIndex, OnConflict, Op, Plan, Write};
 
 /// What an insert's rows must fit.
 pub(super) struct Shape {
@@ -67,10 +67,7 @@ impl Binder<'_> {
             .as_ref()
             .map(|on| self.on_conflict(&table, &indexes, alias, on))
             .transpose()?;
-        let mut constraints = self.constraints(&table, |_| true)?;
-        if on_conflict.as_ref().is_none_or(|own| own.update.is_none()) {
-            constraints.iter_mut().for_each(|own| self.spare_copied_null(own, &table, &plan, &rows));
-        }
+        let constraints = self.constraints(&table, |_| true)?;
         self.in_level(|binder| {
             let columns = binder.written_row(&table, alias);
             let own = columns.iter().map(|(column, _)| column.id).collect();
@@ -83,19 +80,6 @@ impl Binder<'_> {
             };
             binder.returning(plan.then(Op::Write(Box::new(write))), &insert.returning, &table, &own)
         })
-    }
-
-    /// `CREATE TABLE AS` may have stored a NULL that its domain never saw. A plain copy of it is not tested either.
-    fn spare_copied_null(&self, constraint: &mut Constraint, table: &Table, plan: &Plan, rows: &[Vec<Expr>]) {
-        if let (Some(at), [row]) = (constraint.domain_column(), rows)
-            && expr::as_column(&row[at])
-                .is_some_and(|id| self.stored.get(&id) == Some(&table.columns[at].domain))
-            && !self.may_pad(plan)
-            && let Constraint::Check { condition, .. } = constraint
-        {
-            let is_null = expr::is_null(Expr::column(at, row[at].ty.clone()));
-            *condition = expr::any(vec![is_null, condition.clone()]);
-        }
     }
 
     pub(super) fn shape(

@@ -3,10 +3,14 @@
 //! A *fence* stands on top of such a view. It is a `Compute` of no columns. Conditions that may fail stay above it, and
 //! so do the joins that have any.
 
-use lg_value::Expr;
+use lg_value::{Comparison, Expr, Kind};
 
 use super::doubt::computes;
-use crate::plan::{Op, Plan, expr};
+use super::push;
+use crate::plan::{Column, Join, JoinKind, Op, Plan, expr};
+
+/// Operators. Each join that [`restore_keys`] changes triples those beneath it.
+const MAX_COPIED: usize = 100;
 
 impl Op {
     pub fn is_fence(&self) -> bool {
@@ -14,9 +18,10 @@ impl Op {
     }
 }
 
-/// Conditions directly on a scan need none, since they are tested in their order.
+/// Conditions that go straight into a scan need none, since they are tested in their order.
 pub fn around(view: Plan) -> Plan {
-    let hides_rows_late = |node: &&Plan| match node.op {
+    let hides_rows_late = |node: &&Plan| match &node.op {
+        Op::Filter(tests) if tests.iter().any(Expr::is_volatile) => true,
         Op::Join(_) | Op::Apply { .. } | Op::Expand { .. } => true,
         Op::Filter(_) => !matches!(node.inputs[0].op, Op::Scan(_) | Op::Filter(_)),
         _ => false,
@@ -39,20 +44,48 @@ pub(super) fn remove_idle(plan: &mut Plan, is_under_failing_join: bool) {
     plan.inputs.iter_mut().for_each(|input| remove_idle(input, is_exposed));
 }
 
-/// Returns whether there were any. Nested plans keep theirs.
-pub fn remove_all(plan: &mut Plan) -> bool {
-    let mut found = false;
+/// The copy of an equality that passes failing rows is no key. So its join becomes a union: of the pairs whose values
+/// are equal, and of those that have a row which fails. Mostly there is no such row.
+pub(super) fn restore_keys(plan: &mut Plan) {
+    plan.inputs.iter_mut().for_each(restore_keys);
+    let (Op::Join(Join { kind: JoinKind::Inner, on, .. }), [left, right]) = (&plan.op, &plan.inputs[..])
+    else {
+        return;
+    };
+    let copies = on.iter().filter_map(expr::without_passing_failures);
+    let keys = Vec::from_iter(copies.filter_map(|test| expr::equated(test, &left.ids(), &right.ids())));
+    if keys.is_empty()
+        || plan.ops().len() > MAX_COPIED
+        || plan.any_expr(Expr::is_volatile)
+        || plan.depends_on_order()
+    {
+        return;
+    }
+    let attempt = |value: &Expr| Expr::new(Kind::Attempt, value.ty.clone(), vec![value.clone()]);
+    let fails = |value: &Expr| expr::is_null(attempt(&expr::is_null(value.clone())));
+    let [left_fails, right_fails] =
+        [0, 1].map(|side| expr::any(keys.iter().map(|key| fails(key[side])).collect()));
+    let equal = keys.iter().map(|[a, b]| expr::compare(Comparison::Eq, attempt(a), attempt(b))).collect();
+    let parts = [equal, vec![left_fails.clone()], vec![expr::not(left_fails), right_fails]];
+    let columns = plan.columns();
+    let sources = vec![columns.iter().map(Column::expr).collect(); parts.len()];
+    *plan = Plan::new(
+        Op::Union { columns, sources },
+        parts.map(|conditions| push(plan.clone(), conditions)).into(),
+    );
+}
+
+/// Nested plans keep theirs.
+pub fn remove_all(plan: &mut Plan) {
     plan.each_node(&mut |node| {
         while node.op.is_fence() {
-            (*node, found) = (node.take_input(0), true);
+            *node = node.take_input(0);
         }
     });
-    found
 }
 
 /// As [`remove_all`], in nested plans too.
-pub fn remove_throughout(plan: &mut Plan) -> bool {
-    let mut found = remove_all(plan);
-    plan.each_op(&mut |op| found |= op.nested_mut().is_some_and(remove_all));
-    found
+pub fn remove_throughout(plan: &mut Plan) {
+    remove_all(plan);
+    plan.each_op(&mut |op| op.nested_mut().into_iter().for_each(remove_all));
 }

@@ -54,6 +54,7 @@ pub fn simplify(
     lower::lower_subqueries(&mut plan, &cleared);
     plan = push(plan, Vec::new());
     drop_idle_raising(&mut plan);
+    fence::restore_keys(&mut plan);
     fence::remove_idle(&mut plan, false);
     plan.each_node(&mut |node| {
         // Workers would begin on the input, and report its errors.

@@ -170,19 +170,11 @@ impl Shortcut {
         if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(Expr::is_volatile) {
             return None;
         }
-        // Any error about a value leaves the query to the engine, but the session's functions have other errors too.
+        // Any error about a value leaves the query to the engine.
         let mut rooted = rooted.clone();
-        let was_fenced = fence::remove_throughout(&mut rooted.plan);
+        fence::remove_throughout(&mut rooted.plan);
         let (Rooted { mut plan, columns }, mut names) = numbered_from_zero(rooted);
         let told = take_session_calls(&mut plan, &mut names);
-        let is_of_row = |id: &Id| told.iter().all(|(own, _)| own != id);
-        let mut asks_about_row = |part: &Expr| {
-            matches!(part.kind, Kind::External(id) if id != expr::ONLY_ROW)
-                && expr::ids([part]).iter().any(is_of_row)
-        };
-        if was_fenced && plan.any_expr(|whole| whole.any(&mut asks_about_row)) {
-            return None;
-        }
         let is_empty = |op: &Op| matches!(op, Op::Scan(scan) if scan.filter.contains(&Expr::constant(false, Type::Bool)));
         let has_empty_scan = plan.ops().into_iter().any(is_empty);
         let mut planner = Planner::new(tables, unreadable, names, allowance);

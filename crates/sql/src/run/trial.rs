@@ -147,8 +147,7 @@ impl Executor<'_> {
                 Err(Stop::Failed(error)) if error.state == SqlState::SNAPSHOT_TOO_OLD && chooses => {}
                 // Its order may have met a row that the engine's would not, or an index that nobody has pinned.
                 Err(Stop::Failed(error))
-                    if error.state != SqlState::SNAPSHOT_TOO_OLD
-                        && lg_value::catch(error.clone()).is_err() =>
+                    if error.state != SqlState::SNAPSHOT_TOO_OLD && !lg_value::may_be_about_value(&error) =>
                 {
                     return Err(error);
                 }
