@@ -126,7 +126,7 @@ impl Load {
     pub async fn make_whole(&self, loaded: &Loaded) -> Result<Loaded> {
         let mut loaded = loaded.clone();
         for repairs in 0.. {
-            let lost = self.lost_shards(&loaded.run.0).await?;
+            let lost = self.lost_shards(&loaded).await?;
             self.hold_stores(&loaded.run.0);
             let mend = |segment: &Arc<Segment>| Mend {
                 lost: (0..SHARDS).filter(|&nth| lost.contains(&segment.fingerprint(nth))).collect(),
@@ -139,8 +139,9 @@ impl Load {
             if repairs == MAX_REPAIRS {
                 return Err(store_has_gone(first.segment.stores[first.positions(&map)[0]]));
             }
+            let torn = &loaded;
             let assign = |(nth, mend): (usize, Mend)| async move {
-                Ok((nth, persist(|| self.try_to_mend(&mend)).await?))
+                Ok((nth, self.persist_on(torn, || self.crew.assign(mend.clone())).await?))
             };
             let mends = Vec::from_iter(due.into_iter().map(assign));
             self.crew.each(mends).await?.into_iter().for_each(|(nth, mended)| loaded.run.0[nth] = mended);
@@ -150,19 +151,27 @@ impl Load {
         Ok(loaded)
     }
 
-    async fn try_to_mend(&self, mend: &Mend) -> Result<Arc<Segment>> {
-        let mended = self.crew.assign(mend.clone()).await;
-        if mended.is_err() {
-            // It may have become hopeless.
-            self.lost_shards(std::slice::from_ref(&mend.segment)).await?;
-        }
-        mended
+    /// [`persist`] for work that reads `loaded`. It gives up once too many of those shards are gone.
+    pub async fn persist_on<T, F: Future<Output = Result<T>>>(
+        &self,
+        loaded: &Loaded,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        persist(|| async {
+            match attempt().await {
+                Err(error) if ["53", "58"].contains(&error.state.class()) => {
+                    self.lost_shards(loaded).await.and(Err(error))
+                }
+                outcome => outcome,
+            }
+        })
+        .await
     }
 
     /// Those of silent stores too. Fails if so many are gone that no wait would help, since other loads wait for this one.
-    async fn lost_shards(&self, segments: &[Arc<Segment>]) -> Result<BTreeSet<Fingerprint>> {
+    async fn lost_shards(&self, loaded: &Loaded) -> Result<BTreeSet<Fingerprint>> {
         let (map, mut by_store) = (self.storage.control.map(), BTreeMap::<_, Vec<_>>::new());
-        for segment in segments {
+        for segment in &loaded.run.0 {
             (0..SHARDS).for_each(|nth| {
                 by_store.entry(segment.stores[nth]).or_default().push(segment.fingerprint(nth))
             });
@@ -173,7 +182,7 @@ impl Load {
         };
         let answers = join_all(by_store.into_iter().map(ask)).await;
         let gone = BTreeSet::from_iter(answers.iter().flatten().flatten());
-        for segment in segments {
+        for segment in &loaded.run.0 {
             let missing = Vec::from_iter((0..SHARDS).filter(|&nth| gone.contains(&segment.fingerprint(nth))));
             if segment.count_needed(&missing) > PARITY {
                 let stores = list(missing.into_iter().map(|nth| segment.stores[nth]));

@@ -280,6 +280,10 @@ async fn a_load_whose_segments_are_gone_fails_at_once() {
     let outcome = tokio::time::timeout(SECOND, sorter.load.make_whole(&loaded)).await;
     assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
 
+    let unreadable = || async { Err::<(), _>(error!(SYSTEM_ERROR, "rows cannot be read")) };
+    let outcome = tokio::time::timeout(SECOND, sorter.load.persist_on(&loaded, unreadable)).await;
+    assert_eq!(state(outcome.unwrap()), SqlState::SERIALIZATION_FAILURE);
+
     // Also if its stores are silent at first.
     let nodes = || (1..=8).map(lg_types::NodeId);
     nodes().for_each(|node| c.network.pause(node));

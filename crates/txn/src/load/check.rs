@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_rows::{Clashes, RowNumber, ShardRef, Stack, persist};
+use lg_rows::{Clashes, RowNumber, ShardRef, Stack};
 use lg_types::{HashSet, Key, KeyRange, Result, SqlState, Timestamp};
 
 use super::{Staged, find_among};
@@ -39,8 +39,9 @@ impl Staged {
         let snapshot = &gateway.snapshot_of(vec![(self.table.id, range.clone())]).await?;
         let mut parts = gateway.by_tablet(self.table.id, &range);
         parts.retain(|part| self.loaded.within(part).is_some());
-        let check =
-            |part: KeyRange| async move { persist(|| this.check_part(gateway, &part, snapshot)).await };
+        let check = |part: KeyRange| async move {
+            this.notice.load.persist_on(&this.loaded, || this.check_part(gateway, &part, snapshot)).await
+        };
         let checks = Vec::from_iter(parts.into_iter().map(check));
         let files = self.notice.load.crew.each(checks).await?;
         Arc::make_mut(&mut self.checked.files).extend(files.into_iter().flatten());
@@ -102,7 +103,8 @@ impl Staged {
         let (load, none) = (&self.notice.load, HashSet::default());
         let tasks = earlier.loaded.stacks().flat_map(|stack| Clashes::plan(&self.loaded, stack, &none, load));
         let run = |task: Clashes| async move {
-            self.check_keys(gateway, persist(|| load.crew.assign(task.clone())).await?).await
+            self.check_keys(gateway, load.persist_on(&self.loaded, || load.crew.assign(task.clone())).await?)
+                .await
         };
         let runs = Vec::from_iter(tasks.map(run));
         load.crew.each(runs).await.map(drop)

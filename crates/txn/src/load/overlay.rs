@@ -29,7 +29,10 @@ pub(crate) async fn find_among(loads: &[Staged], mut keys: Vec<Key>) -> Result<(
 impl Staged {
     /// Boxed, since every scan's type would otherwise have all of the segments' code in it.
     fn read(&self, spans: Vec<Span>, limit: Limit) -> BoxFuture<'_, Result<Found>> {
-        Box::pin(lg_rows::persist(move || self.loaded.read(&self.notice.load.storage, spans.clone(), limit)))
+        let Staged { loaded, notice, .. } = self;
+        Box::pin(
+            notice.load.persist_on(loaded, move || loaded.read(&notice.load.storage, spans.clone(), limit)),
+        )
     }
 
     /// Its first rows in sorted spans: all, or at least as many as are `enough`.
