@@ -50,19 +50,13 @@ impl Tablet {
         }
     }
 
-    /// See [`KeyNews::is_replaced`](crate::protocol::KeyNews::is_replaced).
-    pub fn is_replaced(&self, key: &Key, since: Timestamp) -> Option<bool> {
-        let (refills, deletes) = (&self.refills.visible, &self.deletes);
-        let known =
-            refills.last(key).max(deletes.last(key)).unwrap_or_default().max(self.rows.replaced_at(key));
-        let possible =
-            self.rekeyed.max(refills.complete_after).max(deletes.complete_after.min(self.opened_at));
-        (known > since || possible <= since).then_some(known > since)
-    }
-
     /// At or after the time when the row that `page` has for `key` took the place of another.
     pub fn replaced_at(&self, key: &Key, page: &Page) -> Timestamp {
         let may_have_row = page.rest.is_some() || page.rows.binary_search_by(|(own, _)| own.cmp(key)).is_ok();
+        self.replaced_by(key, may_have_row)
+    }
+
+    pub fn replaced_by(&self, key: &Key, may_have_row: bool) -> Timestamp {
         // The rows know of its own deletes.
         let inherited =
             if may_have_row { self.deletes.bound(key).min(self.opened_at) } else { Timestamp::MIN };

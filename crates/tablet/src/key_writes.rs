@@ -33,7 +33,7 @@ impl Serve for KeyWrites {
             let is_written = known.last(key).is_some_and(|at| at > self.since);
             KeyNews {
                 has_key_write: (is_written || known.complete_after <= self.since).then_some(is_written),
-                is_replaced: tablet.is_replaced(key, self.since),
+                may_be_replaced: tablet.replaced_by(key, true) > self.since,
             }
         };
         Ok((self.keys.iter().map(answer).collect(), After::Confirmed))

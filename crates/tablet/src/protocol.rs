@@ -313,13 +313,12 @@ impl KeyWrites {
     pub const SINCE: lg_types::release::Version = 5;
 }
 
-/// Each is `None` if the owner cannot tell.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct KeyNews {
-    /// It was written under a lease that conflicts with [`Mode::KeyShare`].
+    /// It was written under a lease that conflicts with [`Mode::KeyShare`]. `None` if the owner cannot tell.
     pub has_key_write: Option<bool>,
-    /// Its row, if it has one, has taken the place of another.
-    pub is_replaced: Option<bool>,
+    /// Its row, if it has one, may have taken the place of a deleted one. It is never sure.
+    pub may_be_replaced: bool,
 }
 
 /// Weakens a transaction's leases on these keys, so that its writes to them are no [`KeyWrites`].

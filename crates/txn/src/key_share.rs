@@ -54,7 +54,7 @@ impl Session {
     ) -> Result<HashMap<Key, KeyNews>> {
         let (kept, others): (Vec<_>, Vec<_>) =
             keys.into_iter().partition(|key| self.has_shared_since(table, key, since));
-        let no_news = KeyNews { has_key_write: Some(false), is_replaced: Some(false) };
+        let no_news = KeyNews { has_key_write: Some(false), may_be_replaced: false };
         let mut answers = HashMap::from_iter(kept.into_iter().map(|key| (key, no_news)));
         if self.gateway.host.active_version() < KeyWrites::SINCE {
             answers.extend(others.into_iter().map(|key| (key, KeyNews::default())));

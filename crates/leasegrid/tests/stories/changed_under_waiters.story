@@ -80,23 +80,20 @@ a> COMMIT
 b resumes
 2
 
-# SKIP LOCKED passes over a row that has taken another's place, in one transaction or two, but follows an update.
+# SKIP LOCKED follows an update, but takes no row for another that its subquery has tested.
 a> CREATE TABLE trolleys (id int PRIMARY KEY, note text); CREATE TABLE wares (trolley int PRIMARY KEY)
 a> INSERT INTO trolleys SELECT generate_series(1, 4), 'old'
 a> BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE SKIP LOCKED
-b> DELETE FROM trolleys WHERE id IN (2, 3); INSERT INTO trolleys VALUES (2, 'new'); INSERT INTO wares VALUES (2)
-b> INSERT INTO trolleys VALUES (3, 'new'); UPDATE trolleys SET note = 'updated' WHERE id = 4
-a> FETCH ALL FROM c; COMMIT
-1|old
-4|updated
+b> DELETE FROM trolleys WHERE id = 2; UPDATE trolleys SET note = 'updated' WHERE id = 1
+b> INSERT INTO trolleys VALUES (2, 'new'); INSERT INTO wares VALUES (2)
+a> FETCH c
+1|updated
+a> FETCH c
+ERROR 40001
 
-# Nor does a cursor take such a row under its own table lock, or one that has come from another key.
-a> BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE
+# Nor does a cursor take such a row under its own table lock.
+a> ROLLBACK; BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE
 b> DELETE FROM trolleys WHERE id = 3; INSERT INTO trolleys VALUES (3, 'new'); INSERT INTO wares VALUES (3)
 a> LOCK TABLE trolleys; FETCH ALL FROM c
-ERROR 40001
-a> ROLLBACK; BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE SKIP LOCKED
-b> UPDATE trolleys SET id = 9 WHERE id = 1; UPDATE trolleys SET id = 1 WHERE id = 2; UPDATE wares SET trolley = 1 WHERE trolley = 2
-a> FETCH ALL FROM c
 ERROR 40001
 a> ROLLBACK

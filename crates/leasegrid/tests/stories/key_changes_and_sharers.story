@@ -5,6 +5,7 @@ a> CREATE SEQUENCE numbers; CREATE TABLE orders (owner int REFERENCES users); IN
 # No sharer holds up a write that leaves every key as it is, or changes only one that nothing could refer to.
 a> BEGIN; INSERT INTO orders VALUES (2)
 b> UPDATE users SET id = 2, email = 'b', name = 'BO', nick = 'x' WHERE id = 2
+b> UPDATE users SET email = 'z' WHERE id = 2 AND n < 0
 b> UPDATE users SET email = 'z' WHERE id = 2 AND n < -random()
 b> UPDATE users SET email = coalesce(email, nextval('numbers')::text) WHERE id = 2
 b> UPDATE users SET email = replace(email, 'a', 'A') WHERE id IN (1, 2, 3); UPDATE users SET email = lower(email)
@@ -45,6 +46,13 @@ b> COMMIT
 a> BEGIN; SELECT id FROM users WHERE id = 2 FOR KEY SHARE
 2
 b> BEGIN; UPDATE users SET email = (SELECT max(email) || 'y' FROM users) WHERE id = 2
+WAITS
+a> UPDATE users SET n = n + 1 WHERE id = 2; COMMIT
+b resumes
+b> COMMIT
+a> BEGIN; SELECT id FROM users WHERE id = 2 FOR KEY SHARE
+2
+b> BEGIN; UPDATE users SET email = random()::text WHERE id = 2
 WAITS
 a> UPDATE users SET n = n + 1 WHERE id = 2; COMMIT
 b resumes
@@ -95,7 +103,7 @@ b> COMMIT
 a> SELECT id, email, n, slug FROM users ORDER BY id
 1|ax|0|al
 3|Cx|0|cy
-4|i|11|di
+4|i|12|di
 
 # So does a cascade.
 a> CREATE TABLE profiles (id int PRIMARY KEY, email text UNIQUE REFERENCES users (email) ON UPDATE CASCADE, n int)

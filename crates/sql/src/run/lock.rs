@@ -214,15 +214,16 @@ impl Executor<'_> {
         }
         let (table, since) = (stored.table.id, execution.began.max(snapshot));
         let (skips, had_leases) = (lock.if_taken == IfTaken::Skip, self.session.txn.holds_any_in(table));
-        let mut leased = self.lease_keys(stored.storage(), keys.iter(), locking).await?;
+        let leased = self.lease_keys(stored.storage(), keys.iter(), locking).await?;
         self.session.venue.heavy_if_page(&leased).await;
         let mut keys_moved = !skips && self.session.txn.keys_changed_since(since);
-        // Grants do not say which row is another, and nothing of a key that was held already.
-        if (skips || had_leases) && self.session.txn.has_leased_newer(table, since) {
+        // Grants say nothing of a key that was held already. `SKIP LOCKED` takes any row that passes by itself, and must not
+        // mind the keys that its fellow workers change.
+        let must_ask = if skips { has_partners } else { had_leases };
+        if must_ask && self.session.txn.has_leased_newer(table, since) {
             let filled = leased.iter().map(|(key, _)| key.clone()).collect();
             let news = Box::pin(self.session.txn.key_writes(table, filled, since)).await?;
-            leased.retain(|(key, _)| !skips || news[key].is_replaced != Some(true));
-            keys_moved |= leased.iter().any(|(key, _)| news[key].is_replaced.unwrap_or(has_partners));
+            keys_moved |= news.values().any(|news| news.may_be_replaced);
         }
         let keeps_rows = self.locking(*lock).mode.keeps_row();
         if keys_moved && !keeps_rows {
