@@ -58,7 +58,7 @@ impl Binder<'_> {
         let Some(with) = with else { return Ok(outer) };
         for (index, cte) in with.queries.iter().enumerate() {
             if with.recursive {
-                recursion::check_order(cte, &with.queries[index + 1..])?;
+                self.unless_older(recursion::check_order(cte, &with.queries[index + 1..]))?;
             }
             let cte = match &cte.query.body {
                 Body::Write(write)
@@ -77,6 +77,11 @@ impl Binder<'_> {
             self.ctes.push(cte);
         }
         Ok(outer)
+    }
+
+    /// 0.1.0 did not make this check.
+    fn unless_older(&mut self, check: Result<()>) -> Result<()> {
+        check.or_else(|misuse| self.typer.keeps_old_rule().then_some(()).ok_or(misuse))
     }
 
     fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Relation> {
@@ -226,8 +231,7 @@ impl Binder<'_> {
 
     fn recursive(&mut self, name: &str, cte: &ast::NamedQuery) -> Result<(Vec<String>, Rooted)> {
         let query = &cte.query;
-        recursion::check_references(query, name)
-            .or_else(|misuse| self.typer.keeps_old_rule().then_some(()).ok_or(misuse))?;
+        self.unless_older(recursion::check_references(query, name))?;
         let Body::SetOperation { operator: SetOperator::Union, all, left, right } = &query.body else {
             return Err(error!(
                 INVALID_RECURSION,

@@ -119,6 +119,14 @@ impl Binder<'_> {
         };
         // The types in which the key and the amount are added. A time of day must not wrap around.
         let (sum, step) = match key.expr.ty.base() {
+            whole
+                if whole.is_integer()
+                    && amount.ty.is_number()
+                    && !amount.ty.is_integer()
+                    && self.typer.keeps_old_rule() =>
+            {
+                (Type::Numeric(None), Type::Numeric(None))
+            }
             Type::Int2 | Type::Int4 | Type::Int8 => (Type::Int8, Type::Int8),
             Type::Float4 | Type::Float8 => (Type::Float8, Type::Float8),
             exact @ Type::Numeric(_) => (exact.clone(), exact),
@@ -127,7 +135,8 @@ impl Binder<'_> {
             Type::Time | Type::Interval => (Type::Interval, Type::Interval),
             other => return Err(Error::unsupported(format_args!("RANGE with an offset over type {other}"))),
         };
-        if !Coercion::Implicit.allows(&amount.ty, &step) && !self.typer.keeps_old_rule() {
+        let are_numbers = amount.ty.is_number() && step.is_number();
+        if !(Coercion::Implicit.allows(&amount.ty, &step) || are_numbers && self.typer.keeps_old_rule()) {
             let (key, amount) = (key.expr.ty.base(), amount.ty.base());
             return Err(Error::unsupported(format_args!(
                 "RANGE over type {key} with an offset of type {amount}"

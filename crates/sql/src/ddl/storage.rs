@@ -259,7 +259,7 @@ impl Editor<'_> {
                 }
                 values.into_iter().for_each(|(column, value)| row[column] = value);
                 dropped.iter().for_each(|&column| row[column] = lg_value::Value::Null);
-                writing.generate(&mut row, None, &arguments.context)?;
+                writing.generate(&mut row, |_| true, &arguments.context)?;
                 edits.push(Edit { old: None, new: Some(row) });
             }
             self.executor().write(&writing, &edits, &arguments).await?;

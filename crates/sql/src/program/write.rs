@@ -187,13 +187,16 @@ impl Writing {
     }
 
     /// Completes a new row, once its other columns have their values. Nothing may read it before.
-    pub fn generate(&self, row: &mut [Value], old: Option<&[Value]>, session: &Context) -> Result<()> {
+    pub fn generate(
+        &self,
+        row: &mut [Value],
+        is_written: impl Fn(usize) -> bool,
+        session: &Context,
+    ) -> Result<()> {
         for (position, value) in &self.generated {
-            let is_untouched =
-                |old: &[Value]| expr::ids([value]).iter().chain([position]).all(|&at| old[at] == row[at]);
             // A backup may have brought one that is not immutable, which follows no session.
             let context = match value.may_abbreviate_zone() && value.is_immutable() {
-                true if old.is_some_and(is_untouched) => continue,
+                true if !expr::ids([value]).into_iter().chain([*position]).any(&is_written) => continue,
                 true => session,
                 false => &Context::default(),
             };

@@ -197,7 +197,7 @@ impl Executor<'_> {
                 .await?;
             }
         }
-        rows.iter_mut().try_for_each(|row| writing.generate(row, None, &arguments.context))?;
+        rows.iter_mut().try_for_each(|row| writing.generate(row, |_| true, &arguments.context))?;
         Ok(rows)
     }
 
@@ -325,7 +325,11 @@ impl Executor<'_> {
                     }
                     let mut new = self.updated(&update.set, &both, arguments, 1).await?;
                     new.truncate(old.len());
-                    writing.generate(&mut new, Some(&old), &arguments.context)?;
+                    writing.generate(
+                        &mut new,
+                        |at| update.set.iter().any(|(own, _)| *own == at),
+                        &arguments.context,
+                    )?;
                     (Some((key, old)), new)
                 }
             };

@@ -84,8 +84,8 @@ impl Executor<'_> {
                     Some(_) => Some(self.updated(&settled, &old, arguments, rows_left).await?),
                     None => None,
                 };
-                let before = (!inserts).then_some(&old[..]);
-                new.iter_mut().try_for_each(|row| writing.generate(row, before, &arguments.context))?;
+                let is_written = |at| inserts || set.iter().flatten().any(|(own, _)| *own == at);
+                new.iter_mut().try_for_each(|row| writing.generate(row, is_written, &arguments.context))?;
                 self.returning(writing, new.as_ref().unwrap_or(&old), arguments, &mut written).await?;
                 new.iter_mut()
                     .chain([&mut old])
