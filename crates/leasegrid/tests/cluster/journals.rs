@@ -52,7 +52,11 @@ fn directories_made(record: &Path, args: &[&str]) -> usize {
     assert!(strace.arg(PROGRAM).args(args).output().unwrap().status.success());
     let calls = fs::read_to_string(record).unwrap();
     let made = calls.match_indices("mkdir").map(|(at, _)| &calls[at..]).inspect(|rest| {
-        let dir = Path::new(rest.split('"').nth(1).unwrap());
+        // A sync's path is shown without any `..`.
+        let mut dir = std::path::PathBuf::new();
+        for part in Path::new(rest.split('"').nth(1).unwrap()) {
+            if part == ".." { assert!(dir.pop()) } else { dir.push(part) }
+        }
         assert!(rest.contains(&format!("<{}>)", dir.parent().unwrap().display())), "{dir:?} may be lost");
     });
     made.count()
@@ -65,5 +69,5 @@ async fn the_parent_of_each_new_directory_is_synced() {
     cluster.connect(1).await.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
     let (record, path) = (cluster.dir().join("strace"), |name| format!("{}/{name}", cluster.dir().display()));
     assert_eq!(directories_made(&record, &["init", "--dir", &path("new/secrets")]), 2);
-    assert_eq!(directories_made(&record, &["backup", &path("backups/monday"), "--url", cluster.url(1)]), 3);
+    assert_eq!(directories_made(&record, &["backup", &path("backups/monday"), "--url", cluster.url(1)]), 4);
 }

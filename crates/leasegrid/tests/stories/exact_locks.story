@@ -21,22 +21,8 @@ a> COMMIT
 b resumes
 1
 
-# While it waits it holds no row or unique value that it skips. Those that come after the wait may be gone by then.
-a> CREATE TABLE tags (id int PRIMARY KEY, name text UNIQUE); INSERT INTO tags VALUES (1, 'a'), (2, 'b'), (3, 'c')
-a> BEGIN; INSERT INTO tags VALUES (9, 'z')
-b> INSERT INTO tags VALUES (1), (9), (2), (3) ON CONFLICT DO NOTHING RETURNING id
-WAITS
-a> DELETE FROM tags WHERE id < 3; COMMIT
-b resumes
-2
-a> BEGIN; INSERT INTO tags VALUES (8, 'y')
-b> BEGIN; INSERT INTO tags VALUES (10, 'c'), (11, 'y'), (12, 'd') ON CONFLICT (name) DO NOTHING RETURNING id; COMMIT
-WAITS
-a> INSERT INTO tags VALUES (13, 'c') ON CONFLICT (name) DO NOTHING; COMMIT
-b resumes
-12
-
 # Of a row that it had shared, it keeps just that share.
+a> CREATE TABLE tags (id int PRIMARY KEY, name text UNIQUE); INSERT INTO tags VALUES (3, 'c')
 a> BEGIN; SELECT id FROM tags WHERE id = 3 FOR SHARE; INSERT INTO tags VALUES (3) ON CONFLICT DO NOTHING
 3
 b> SELECT id FROM tags WHERE id = 3 FOR SHARE NOWAIT

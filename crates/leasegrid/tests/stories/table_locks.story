@@ -265,6 +265,12 @@ b> SELECT id FROM fees WHERE id = 2 FOR UPDATE; UPDATE fees SET n = n + 1 WHERE 
 d> RESET default_transaction_isolation; SELECT string_agg(n::text, ',' ORDER BY id) FROM fees
 501,1,501,501,6
 
+# A search for the rows to change is a read.
+b> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM other WHERE false
+a> BEGIN; LOCK TABLE fees; UPDATE fees SET n = n WHERE id = 1; COMMIT
+b> UPDATE fees SET n = n + 1 WHERE n = 1; COMMIT
+ERROR 40001
+
 # A change of definition takes that lock too.
 b> BEGIN; SELECT n FROM prices WHERE id = 1
 1

@@ -66,6 +66,10 @@ impl Planning {
     }
 }
 
+fn searches(program: &Program) -> bool {
+    program.bodies().any(|body| body.source().needs_snapshot())
+}
+
 impl Executor<'_> {
     pub fn begin_attempt(&mut self, alone: bool) {
         *self.attempt = Attempt { alone, is_first: !self.session.transaction.has_run, ..Attempt::default() };
@@ -197,12 +201,17 @@ impl Executor<'_> {
             leases
                 && (!self.attempt.is_first || self.session.transaction.holds_tables)
                 && self.session.transaction.level.is_read_committed()
-                && program.bodies().any(|body| body.source().needs_snapshot())
+                && searches(program)
         };
         let returns = || program.bodies().filter_map(Body::writing).any(|own| own.returning.is_some());
-        (matches!(output.count, Count::Returned) || !output.rows.is_empty() || returns())
-            && (leases || !program.sources.is_empty())
-            && (self.session.txn.has_unvouched_rows() || has_searched())
+        if matches!(output.count, Count::Returned) || !output.rows.is_empty() || returns() {
+            (leases || !program.sources.is_empty())
+                && (self.session.txn.has_unvouched_rows() || has_searched())
+        } else {
+            // A later statement may show what it has copied.
+            let inserts = program.bodies().any(|body| matches!(body, Body::Insert(_)));
+            (inserts || !program.sources.is_empty()) && has_searched()
+        }
     }
 
     /// The end of a statement: it has all its leases, and has buffered all its writes. Nothing is saved or sent yet.
@@ -213,6 +222,9 @@ impl Executor<'_> {
         }
         if !self.attempt.duties.is_empty() {
             Box::pin(self.keep_foreign_keys()).await?;
+            if self.attempt.is_first && !alone && !searches(program) {
+                self.session.txn.forget_snapshot_if_overtaken();
+            }
         }
         if alone && !self.session.transaction.deferred.is_empty() {
             Box::pin(self.check_deferred(true)).await?;

@@ -69,14 +69,12 @@ impl Executor<'_> {
             }
             keys.push(key);
         }
-        let mut patient = self.locking(RowLock::TO_WRITE);
         if program.only_inserts_or_skips() {
-            let all = vec![(stored.storage(), patient.mode, keys.iter().flatten().cloned().collect())];
-            let skipped = Box::pin(self.session.txn.keys_to_skip(all, &mut patient.wait)).await?;
-            keys.iter_mut().for_each(|key| {
-                _ = key.take_if(|key| skipped.taken.contains(&(stored.table.id, key.clone())))
-            });
+            let all = keys.iter().flatten().cloned().collect();
+            let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), all)).await?;
+            keys.iter_mut().for_each(|key| _ = key.take_if(|key| locked.contains(key)));
         }
+        let patient = self.locking(RowLock::TO_WRITE);
         let locking = if rises { patient } else { Locking { wait: Wait::For(Duration::ZERO), ..patient } };
         match self.lease_keys(stored.storage(), keys.iter().flatten(), locking).await {
             Err(taken) if !rises && taken.state == SqlState::LOCK_NOT_AVAILABLE => {

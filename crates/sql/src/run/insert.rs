@@ -1,8 +1,8 @@
 //! Runs `INSERT`, with or without `ON CONFLICT`.
 
 use lg_query::plan::{OnConflict, RowLock};
-use lg_txn::{Isolation, Locking, Wait};
-use lg_types::{HashMap, HashSet, Key, KeyRange, Mode, Result, Timestamp};
+use lg_txn::{Isolation, Locking};
+use lg_types::{HashMap, HashSet, Key, KeyRange, Result, Timestamp};
 use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 
 use super::eval::is_whole_row;
@@ -269,17 +269,16 @@ impl Executor<'_> {
         written: &mut Written,
         touched: &mut HashSet<Key>,
     ) -> Result<()> {
-        let (stored, mut locking) =
+        let (stored, locking) =
             (&writing.stored, Locking { to_fill: true, ..self.locking(RowLock::TO_WRITE) });
         rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
         let began = self.attempt.skips_since.unwrap_or_else(|| self.session.node.host.clock.now());
         let (mut skipped, mut taken_values) = (Vec::new(), Vec::new());
-        let later = match on_conflict.update {
-            None => {
-                Box::pin(self.skip_without_leases(writing, on_conflict, &mut rows, &mut locking.wait)).await?
-            }
-            Some(_) => Vec::new(),
-        };
+        if on_conflict.update.is_none() && on_conflict.arbiters.contains(&None) {
+            let keys = rows.iter().map(|row| stored.layout.key_of(row)).collect();
+            let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), keys)).await?;
+            rows.retain(|row| locked.is_empty() || !locked.contains(&stored.layout.key_of(row)));
+        }
         self.lease_likely_rows((writing, on_conflict), &rows, locking, arguments).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
@@ -344,51 +343,7 @@ impl Executor<'_> {
         if !skipped.is_empty() && self.may_give_up_in(stored) {
             Box::pin(self.give_up_skipped(writing, on_conflict, &skipped, began)).await?;
         }
-        if !later.is_empty() {
-            Box::pin(self.upsert(writing, on_conflict, later, arguments, written, touched)).await?;
-        }
         Ok(())
-    }
-
-    /// Drops the rows that `DO NOTHING` must neither wait for, nor hold while it waits for others. Returns those of them
-    /// that come after such a wait, and may be gone by then.
-    async fn skip_without_leases(
-        &mut self,
-        writing: &Writing,
-        on_conflict: &OnConflict,
-        rows: &mut Vec<Values>,
-        wait: &mut Wait,
-    ) -> Result<Vec<Values>> {
-        // At REPEATABLE READ an entry does not tell whether its row is a conflict.
-        let with_entries = rows.len() > 1 && self.session.transaction.isolation() == Isolation::ReadCommitted;
-        let arbiters =
-            Vec::from_iter(on_conflict.arbiters.iter().copied().filter(|own| with_entries || own.is_none()));
-        let mut wanted = Vec::new();
-        for &arbiter in &arbiters {
-            // A load that frees an entry has only marked it.
-            let mode = if arbiter.is_some() { Mode::Total } else { Mode::Exclusive };
-            let keys = rows.iter().filter_map(|row| claim(writing, arbiter, row).transpose());
-            wanted.push((writing.storage(arbiter), mode, keys.collect::<Result<_>>()?));
-        }
-        let keys = self.session.txn.keys_to_skip(wanted, wait).await?;
-        if keys.taken.is_empty() {
-            return Ok(Vec::new());
-        }
-        let is_among = |keys: &HashSet<_>, row: &Values| {
-            arbiters.iter().any(|&own| {
-                matches!(claim(writing, own, row), Ok(Some(key)) if keys.contains(&(writing.storage(own).id, key.clone())))
-            })
-        };
-        let (mut later, mut waits) = (Vec::new(), false);
-        for row in std::mem::take(rows) {
-            if !is_among(&keys.taken, &row) {
-                waits |= is_among(&keys.written, &row);
-                rows.push(row);
-            } else if waits {
-                later.push(row);
-            }
-        }
-        Ok(later)
     }
 
     /// A check of a foreign key, or a SERIALIZABLE transaction, may rely on the lease of a row that was skipped.

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::{Claimants, Obstacle, Wait};
 use lg_types::{HashMap, HashSet, Key, Mode, Result, Span, TableId, TxnId, normalize};
@@ -87,14 +87,6 @@ pub(crate) struct HeldKeys {
     pub written: HashSet<Key>,
     /// For those of them whose writers have a [`Staged::beacon`].
     pub beacons: HashMap<Key, Key>,
-}
-
-/// See [`Session::keys_to_skip`].
-#[derive(Default)]
-pub struct KeysToSkip {
-    pub taken: HashSet<(TableId, Key)>,
-    /// Those that it is going to wait for.
-    pub written: HashSet<(TableId, Key)>,
 }
 
 pub(crate) type AllWritten = PerThread<HashMap<TxnId, Written>>;
@@ -180,58 +172,35 @@ impl Gateway {
     /// Ends only if others have locked the row of `key`, and not written it.
     pub async fn await_only_locked(self: Arc<Self>, table: Table, key: Key) {
         sleep(BRIEF_WAIT).await;
-        let ask = async {
-            self.session("").keys_to_skip(vec![(table, Mode::Exclusive, vec![key])], &mut Wait::Forever).await
-        };
-        if Box::pin(ask).await.unwrap_or_default().taken.is_empty() {
+        let ask = async { self.session("").rows_only_locked(table, vec![key]).await };
+        if Box::pin(ask).await.unwrap_or_default().is_empty() {
             std::future::pending().await
         }
     }
 }
 
 impl Session {
-    /// Keys of rows or entries that are there, and that `DO NOTHING` must skip without a lease: those that others have only
-    /// locked, and if it is going to wait for some, all the rest. Each table comes with a mode that its writers conflict with.
-    ///
-    /// It may use up some of that `wait`.
-    pub async fn keys_to_skip(
-        &mut self,
-        mut wanted: Vec<(Table, Mode, Vec<Key>)>,
-        wait: &mut Wait,
-    ) -> Result<KeysToSkip> {
-        let mut found = KeysToSkip::default();
-        if self.txn.isolation == Isolation::Serializable
-            || self.gateway.host.active_version() < Claimants::SINCE
-        {
-            return Ok(found);
-        }
-        wanted.retain_mut(|(table, _, keys)| {
-            keys.retain(|key| {
-                !self.holds(table.id, &Span::Key(key.clone()), Mode::Exclusive)
-                    && !self.has_written(table.id, key)
-                    && self.leases.at(table.id, key).is_none()
-            });
-            !keys.is_empty()
+    /// Those of `keys` with rows that other transactions have locked, and not written. It leases nothing.
+    pub async fn rows_only_locked(&mut self, table: Table, mut keys: Vec<Key>) -> Result<HashSet<Key>> {
+        keys.retain(|key| {
+            !self.holds(table.id, &Span::Key(key.clone()), Mode::Exclusive)
+                && self.leases.at(table.id, key).is_none()
         });
-        let asking = Asking::before(*wait);
-        let asks = wanted
-            .iter()
-            .map(|(table, mode, keys)| self.held_by_others(*table, keys.clone(), *mode, &asking));
-        let held = timeout_at(asking.until, try_join_all(Vec::from_iter(asks))).await;
-        asking.count_against(wait);
-        let held = held.ok().transpose()?.unwrap_or_default();
-        let will_wait = held.iter().any(|own| !own.written.is_empty());
-        for ((table, _, keys), HeldKeys { all, written, .. }) in wanted.into_iter().zip(held) {
-            let mut keys = if will_wait { keys } else { all };
-            keys.retain(|key| !written.contains(key));
-            found.written.extend(written.into_iter().map(|key| (table.id, key)));
-            if keys.is_empty() {
-                continue;
-            }
+        let may_ask = self.txn.isolation != Isolation::Serializable
+            && self.gateway.host.active_version() >= Claimants::SINCE;
+        if keys.is_empty() || !may_ask {
+            return Ok(HashSet::default());
+        }
+        let asking = Asking::before(self.patience);
+        let held = timeout_at(asking.until, self.held_by_others(table, keys, Mode::Exclusive, &asking)).await;
+        let HeldKeys { all: mut keys, written, .. } = held.ok().transpose()?.unwrap_or_default();
+        keys.retain(|key| !written.contains(key));
+        let mut found = HashSet::default();
+        if !keys.is_empty() {
             for (key, _) in Box::pin(self.get_all(table, keys, None)).await? {
                 // A row that has changed since the snapshot is judged under its lease.
                 if Box::pin(self.check_not_newer(table, &key)).await.is_ok() {
-                    found.taken.insert((table.id, key));
+                    found.insert(key);
                 }
             }
         }
