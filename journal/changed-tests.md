@@ -71,3 +71,17 @@ A model that had written none of them read d565df49, ae63f28a and the tests of 0
 
 Nobody has checked two later changes. `shared_key_outlives_removal` got a deadline, and its cluster now listens on the outside address, without which it hung.
 `test_differential_owners.py` lost one step, with the refusal that it tested.
+
+## Changes after 2e0bca88
+
+Models that had not written them read these. Tests that only gained cases are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `key_shares.story`, `stored_expression_depends_on_session.py` | Three answers are now PostgreSQL 18's | As strict |
+| `long/failed_sync_leaves_hidden_gap.py` | Frees the device before it expects the nodes' exit | As strict about data |
+| `cluster/diagnosis.rs` | Waits for the log's last line | As strict |
+| `key_changes_and_sharers.story` | Replaced two cases | **Mended:** both are back |
+| `table_locks.story` | A search behind a lock gave way to a lease by key | **Mended:** the search must now get `40001` |
+| `generated/model.py` | Tolerates `40001` if a REPEATABLE READ block first reads a table after a lock that followed its snapshot | **Less strict.** It follows the new rule, but never demands the error, and would excuse it for a first statement that waited. Three scripts in `fixed/` test those |
+| `cluster/journals.rs` | Resolves `..` in a new directory's path, and counts a backup's own folder | No second reader |

@@ -10,5 +10,13 @@ statement, and a few tests of flags. Each bug's file has its own cost.
 | 0.4.0 | 47,725; 48,151; 43,351 | 26.1; 25.7; 27.9 | 8.5; 7.8; 9.2 |
 | 096eb23d | 45,948; 50,067; 48,783 | 26.4; 25.5; 25.3 | 9.3; 7.5; 7.6 |
 
-No cost shows beyond the spread between runs. A second setting, 2,000 updates a second, was cut off by the runs' time limit, so the cost to an idle tablet's
-first read is not measured. Nor are joins, or later commits.
+No cost shows beyond the spread between runs.
+
+Later, 20 s of that and then of `--rate 10000`, beside an analyst's joins of ten million shipments, ran in the same way. Every answer was right.
+
+| Build | Peak, updates a second | At 10,000: p99, ms | Renewal p99, ms | A join beside them, s |
+|---|---|---|---|---|
+| 0.4.0 | 49,326; 47,175; 50,639 | 35.8; 30.7; 28.9 | 31.1; 15.3; 15.6 | 0.99; 0.92; 0.83 |
+| 2e0bca88 | 47,566; 50,514; 49,036 | 30.3; 88.1; 28.8 | 17.0; 17.3; 16.8 | 0.91; 0.81; 0.90 |
+
+Again no cost shows in the medians. The one p99 of 88 ms is unexplained.

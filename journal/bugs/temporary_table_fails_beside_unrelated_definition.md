@@ -1,0 +1,7 @@
+# A temporary table fails its block beside an unrelated definition (open)
+
+- **Found by** a model that tested the fixes to table locks and `DO NOTHING`.
+- **Shows:** `40001` at REPEATABLE READ, where PostgreSQL goes on. 0.4.0 does the same.
+- **Cause:** `Draft::rebase` follows others' changes only at READ COMMITTED.
+- **No fix was tried.**
+- **Test:** `tests/faults/open/temporary_table_fails_beside_unrelated_definition.py`.
