@@ -9,7 +9,7 @@ use super::doubt::computes;
 use super::push;
 use crate::plan::{Column, Join, JoinKind, Op, Plan, expr};
 
-/// Operators. Each join that [`restore_keys`] changes triples those beneath it.
+/// Operators. Each join that [`restore_keys`] changes multiplies those beneath it.
 const MAX_COPIED: usize = 100;
 
 impl Op {
@@ -34,7 +34,6 @@ pub(super) fn remove_idle(plan: &mut Plan, is_under_failing_join: bool) {
     while plan.op.is_fence() && !is_under_failing_join {
         *plan = plan.take_input(0);
     }
-    let may_fail = |test: &Expr| test.any(&mut |part| computes(part) && !expr::ids([part]).is_empty());
     let is_exposed = match &plan.op {
         Op::Join(join) => is_under_failing_join || join.on.iter().any(may_fail),
         // These go if nobody reads their columns.
@@ -48,30 +47,64 @@ pub(super) fn remove_idle(plan: &mut Plan, is_under_failing_join: bool) {
 /// are equal, and of those that have a row which fails. Mostly there is no such row.
 pub(super) fn restore_keys(plan: &mut Plan) {
     plan.inputs.iter_mut().for_each(restore_keys);
+    let later = put_off_failing(plan);
+    join_by_attempts(plan);
+    *plan = std::mem::replace(plan, Plan::unit()).filter(later);
+}
+
+/// A view that pairs all rows of two tables must be reordered with its reader's join. So that gets copies that cannot
+/// fail, and the conditions that are returned come after it.
+fn put_off_failing(plan: &mut Plan) -> Vec<Expr> {
+    let has_no_key = |node: &Plan| match (&node.op, &node.inputs[..]) {
+        (Op::Join(join), [left, right]) if !left.has_one_row() && !right.has_one_row() => {
+            join.on.iter().all(|test| expr::equated(test, &left.ids(), &right.ids()).is_none())
+        }
+        _ => false,
+    };
+    let pairs_all = |input: &Plan| input.op.is_fence() && input.nodes().into_iter().any(has_no_key);
+    if plan.inputs.iter().any(pairs_all)
+        && can_copy(plan)
+        && let Op::Join(Join { kind: JoinKind::Inner, on, .. }) = &mut plan.op
+    {
+        let later = Vec::from_iter(on.extract_if(.., |test| may_fail(test)));
+        on.extend(later.iter().cloned().map(expr::passing_failures));
+        return later;
+    }
+    Vec::new()
+}
+
+fn may_fail(value: &Expr) -> bool {
+    value.kind != Kind::Attempt
+        && (computes(value) && !expr::ids([value]).is_empty() || value.args.iter().any(may_fail))
+}
+
+fn can_copy(plan: &Plan) -> bool {
+    plan.ops().len() <= MAX_COPIED && !plan.any_expr(Expr::is_volatile) && !plan.depends_on_order()
+}
+
+fn join_by_attempts(plan: &mut Plan) {
     let (Op::Join(Join { kind: JoinKind::Inner, on, .. }), [left, right]) = (&plan.op, &plan.inputs[..])
     else {
         return;
     };
     let copies = on.iter().filter_map(expr::without_passing_failures);
     let keys = Vec::from_iter(copies.filter_map(|test| expr::equated(test, &left.ids(), &right.ids())));
-    if keys.is_empty()
-        || plan.ops().len() > MAX_COPIED
-        || plan.any_expr(Expr::is_volatile)
-        || plan.depends_on_order()
-    {
+    if keys.is_empty() || !can_copy(plan) {
         return;
     }
     let attempt = |value: &Expr| Expr::new(Kind::Attempt, value.ty.clone(), vec![value.clone()]);
     let fails = |value: &Expr| expr::is_null(attempt(&expr::is_null(value.clone())));
-    let [left_fails, right_fails] =
-        [0, 1].map(|side| expr::any(keys.iter().map(|key| fails(key[side])).collect()));
     let equal = keys.iter().map(|[a, b]| expr::compare(Comparison::Eq, attempt(a), attempt(b))).collect();
-    let parts = [equal, vec![left_fails.clone()], vec![expr::not(left_fails), right_fails]];
+    let (mut parts, mut passed) = (vec![equal], Vec::new());
+    for value in keys.into_iter().flatten().filter(|value| value.any(&mut computes)) {
+        parts.push([passed.clone(), vec![fails(value)]].concat());
+        passed.push(expr::not(fails(value)));
+    }
     let columns = plan.columns();
     let sources = vec![columns.iter().map(Column::expr).collect(); parts.len()];
     *plan = Plan::new(
         Op::Union { columns, sources },
-        parts.map(|conditions| push(plan.clone(), conditions)).into(),
+        parts.into_iter().map(|conditions| push(plan.clone(), conditions)).collect(),
     );
 }
 
