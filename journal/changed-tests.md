@@ -85,3 +85,4 @@ Models that had not written them read these. Tests that only gained cases are le
 | `table_locks.story` | A search behind a lock gave way to a lease by key | **Mended:** the search must now get `40001` |
 | `generated/model.py` | Tolerates `40001` if a REPEATABLE READ block first reads a table after a lock that followed its snapshot | **Less strict.** It follows the new rule, but never demands the error, and would excuse it for a first statement that waited. Three scripts in `fixed/` test those |
 | `cluster/journals.rs` | Resolves `..` in a new directory's path, and counts a backup's own folder | No second reader |
+| `owner/kept.rs` | A drained store must stay until `finalize`, and leave within 40 s of that | **A little less strict:** it follows the fix, but allows that one move 80 s |

@@ -81,7 +81,6 @@ Only those marked *tried* were run again. Related items share a row. A name in c
 | A partial partition settles, but not if a firewall refuses connections (*tried*) | `refusing_firewall_gets_no_detour` |
 | Renewals miss 200 ms on 200 machines, on starved nodes, on long links and past the peak | `renewals_past_the_peak` |
 | A locking subquery that no row reaches | `acting_statement_locks_before_its_branch` |
-| `DISTINCT` aggregates that do not spill | `distinct_beside_plain_list_does_not_spill` |
 | Needless `40001` at REPEATABLE READ or in a `FETCH` | `scattered_writes_fail_repeatable_read` |
 | Memory grew in the soak; [stalls](long-stalls.md); 2 s after a zone's loss on real machines; 40 TB is extrapolated; the 10,000-lease pause on four cores | None: these are measurements |
 
