@@ -71,7 +71,6 @@ impl Connection {
         self.session.transaction.check_not_failed()?;
         // What earlier statements have leased, such as the catalog, must not wait for a stalled source for good.
         let client = if self.session.txn.holds_leases() { Client::Sends } else { Client::SendsAtLeisure };
-        let is_first = !self.session.transaction.has_run;
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         executor!(self).begin_write("COPY FROM").await?;
@@ -100,9 +99,6 @@ impl Connection {
             )
             .await;
         self.socket.is_copying_in = false;
-        if is_first && received.is_ok() {
-            self.session.txn.forget_snapshot_if_overtaken();
-        }
         received.map_err(|error| match self.attempt.failed_row {
             Some(row) => reader.locate_row(error, row),
             None => error,

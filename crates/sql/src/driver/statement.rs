@@ -222,9 +222,6 @@ impl Executor<'_> {
         }
         if !self.attempt.duties.is_empty() {
             Box::pin(self.keep_foreign_keys()).await?;
-            if self.attempt.is_first && !alone && !searches(program) {
-                self.session.txn.forget_snapshot_if_overtaken();
-            }
         }
         if alone && !self.session.transaction.deferred.is_empty() {
             Box::pin(self.check_deferred(true)).await?;
