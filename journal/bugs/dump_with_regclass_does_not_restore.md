@@ -1,8 +1,6 @@
-# A dump with a `regclass` column did not restore
+# A dump with a `regclass` column does not restore (open)
 
-- **Found by** a model that read the code.
-- **Showed:** its `CREATE TABLE` failed with `0A000`.
-- **Cause:** only `CREATE TABLE AS` and `restore` could make such a column, and `COPY` could not read a name into one.
-- **Fix:** a dump's session may make one. Its `COPY` looks each name up in every schema and as every kind, since a value keeps only the name that it was stored with.
-- **Cost:** a name that fits several objects or none, as after a rename, fails that `COPY` with an error that says so. `leasegrid backup` has the numbers, and so has no such limit.
-- **Test:** `tests/faults/fixed/dump_with_regclass_does_not_restore.py`.
+- **Found by** a model that tested backups.
+- **Shows:** `pg_dump` writes a column that only `CREATE TABLE AS` can make.
+- **Tried, in ca13cd3a:** reading its values as names. That [could name another table](dump_points_regclass_at_other_table.md), so it was undone. Values must first print their present names.
+- **Test:** `tests/faults/open/dump_with_regclass_does_not_restore.py`.

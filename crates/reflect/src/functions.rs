@@ -344,38 +344,6 @@ fn cast(call: &Call) -> Result<Value> {
     }
 }
 
-/// A stored `regclass` or one of its kin, from its text in a dump. That is the name as it was shown when it was stored:
-/// it does not say of what kind, and may lack its schema. So it must fit just one object.
-pub fn dumped_reference(catalog: &Catalog, role: &str, text: &str, ty: &Type) -> Result<Value> {
-    let kinds = ["regtype", "regclass", "regrole", "regnamespace", "regproc"];
-    let kinds = if *ty == Type::Regtype { &kinds[..1] } else { &kinds };
-    if let Ok(oid) = if text == "-" { Ok(0) } else { text.parse() } {
-        return Ok(Value::reference(oid, text));
-    }
-    let usable = catalog
-        .schemas()
-        .filter(|own| catalog.check_schema(role, own.oid, lg_catalog::Privilege::Usage).is_ok());
-    let mut found = std::collections::BTreeSet::new();
-    for name in usable.map(|own| format!("{}.{text}", quote_identifier(&own.name))).chain([text.into()]) {
-        let call = Call { catalog, role, sizes: None, args: &[name.into()] };
-        let number = |own: Value| {
-            own.cast(&Type::Reference, &Type::Int8, lg_value::Coercion::Explicit, &Default::default())
-                .ok()?
-                .as_int()
-        };
-        found.extend(kinds.iter().filter_map(|kind| number(call.by_name(kind)?)));
-    }
-    match Vec::from_iter(found)[..] {
-        [oid] => Ok(Value::reference(oid as Oid, text)),
-        [] => {
-            Err(error!(UNDEFINED_OBJECT, "the {ty} \"{text}\" names no object: was that dropped or renamed?"))
-        }
-        _ => {
-            Err(error!(INVALID_PARAMETER_VALUE, "the {ty} \"{text}\" names several objects: add its schema"))
-        }
-    }
-}
-
 /// One field of `pg_identify_object`.
 fn identify(call: &Call) -> Result<Value> {
     let [_, oid, number] = [0, 1, 2].map(|index| call.args[index].as_int().unwrap_or(0));

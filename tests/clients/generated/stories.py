@@ -29,6 +29,7 @@ from .statements import Where
 SCRIPT, PREPARED, PARSED = "", " prepared", " parsed"
 INDEXES = {"plain": None, "indexed": "INDEX ON {0} (n)", "unique": "UNIQUE INDEX ON {0} (code)"}
 WAITS = ["WAITS"]
+SHOWS_ROWS = "RETURNING", "FROM", "FETCH", "LOCK"
 STEPS = 45
 
 
@@ -75,6 +76,8 @@ def run_message(client, step):
                 return [*lines, "ERROR 25P02"]
             if txn.level == SERIALIZABLE and txn.may_have_lost_a_lease() and not statement.revives:
                 client.tolerated["55L01"] = "SERIALIZABLE may notice a lost lease at any time"
+            elif txn.may_have_lost_a_lease() and any(word in statement.sql for word in SHOWS_ROWS):
+                client.tolerated["55L01"] = "a block may notice a lost lease before it is shown later rows"
             answer = statement.effect(client)
             answer = (yield from answer) if isgenerator(answer) else answer
             if client.is_last_statement and client.txn and not txn.is_block:

@@ -3,7 +3,7 @@
 use lg_copy::{Direction, Format, Options};
 use lg_syntax::ast::Name;
 use lg_types::{Result, error};
-use lg_value::{Type, Value};
+use lg_value::Value;
 use lg_wire::{Frame, Message, framed};
 
 use super::{Client, Connection, changed_definition, executor, watch};
@@ -77,11 +77,7 @@ impl Connection {
         watch!(self).over(self.session.fix_snapshot()).await?;
         let (insert, columns) = self.plan_copy(table, columns)?;
         watch!(self).over(self.session.txn.tighten_table_lock(insert.writing.stored.storage())).await?;
-        let mut fields = columns.clone();
-        for at in self.dumped_references(&columns)? {
-            fields[at].1 = if fields[at].1.element().is_some() { Type::Text.array() } else { Type::Text };
-        }
-        let (options, context) = (Options::new(options, &fields, Direction::From)?, self.session.context());
+        let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
         self.flush().await?;
         self.session.venue.heavy().await;
@@ -112,42 +108,6 @@ impl Connection {
         self.session.copy_from(table, columns)
     }
 
-    /// The columns of `regclass` and its kin, if a dump gives their values as names.
-    fn dumped_references(&self, columns: &Columns) -> Result<Vec<usize>> {
-        let holds_names = |ty: &Type| ty.element().unwrap_or(ty).is_reference();
-        let all = Vec::from_iter((0..columns.len()).filter(|at| holds_names(&columns[*at].1)));
-        let are_dumped = !all.is_empty() && self.session.runs_dump() && !self.session.is_restoring()?;
-        Ok(if are_dumped { all } else { Vec::new() })
-    }
-
-    fn add_rows(
-        &self,
-        given: &mut Received,
-        read: impl FnOnce(&mut Vec<Values>) -> Result<()>,
-    ) -> Result<()> {
-        let earlier = given.rows.len();
-        read(&mut given.rows)?;
-        for at in self.dumped_references(&given.columns)? {
-            let (catalog, ty) = (self.session.searched_catalog(), &given.columns[at].1);
-            let find = |name: &Value| match name.as_str() {
-                Some(name) => lg_reflect::dumped_reference(
-                    &catalog,
-                    &self.session.role,
-                    name,
-                    ty.element().unwrap_or(ty),
-                ),
-                None => Ok(Value::Null),
-            };
-            for row in &mut given.rows[earlier..] {
-                row[at] = match row[at].as_array() {
-                    Some(names) => Value::Array(names.iter().map(find).collect::<Result<_>>()?),
-                    None => find(&row[at])?,
-                };
-            }
-        }
-        Ok(())
-    }
-
     async fn receive_rows(
         &mut self,
         client: Client,
@@ -163,7 +123,7 @@ impl Connection {
                 }
             }
             let chunk = data.split_to(data.len().min(CHUNK_BYTES));
-            self.add_rows(&mut given, |rows| reader.feed(&chunk, rows))?;
+            reader.feed(&chunk, &mut given.rows)?;
             lg_memory::check()?;
             self.session.venue.pause().await;
             given_bytes += chunk.len();
@@ -177,7 +137,7 @@ impl Connection {
                 given_bytes = 0;
             }
         }
-        self.add_rows(&mut given, |rows| reader.finish(rows))?;
+        reader.finish(&mut given.rows)?;
         count += self.drive(&mut given).await?;
         if let Some(loads) = given.loads {
             watch!(self).over(executor!(self).finish_loads(loads)).await?;

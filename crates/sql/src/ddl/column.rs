@@ -95,13 +95,9 @@ impl Editor<'_> {
         crate::resolve::check_type_name(&self.catalog, written)?;
         let shaped = |ty: Type| if written.array { ty.array() } else { ty };
         Ok(match written.name.builtin() {
-            // Only `CREATE TABLE AS` makes such a column, and a restore or a dump must make it again.
-            Some("regclass") if self.session.is_restoring()? || self.session.runs_dump() => {
-                shaped(Type::Reference)
-            }
-            Some("regtype") if self.session.is_restoring()? || self.session.runs_dump() => {
-                shaped(Type::Regtype)
-            }
+            // Only `CREATE TABLE AS` makes such a column, and a restore must make it again.
+            Some("regclass") if self.session.is_restoring()? => shaped(Type::Reference),
+            Some("regtype") if self.session.is_restoring()? => shaped(Type::Regtype),
             Some(lg_bind::AS_BEFORE) if self.session.is_restoring()? => shaped(Type::Char(None)),
             _ => match lg_query::data_type(written, &self.catalog)? {
                 // Such a column of 0.1.0 or 0.2.0 drops trailing spaces, and its checks may count on that.

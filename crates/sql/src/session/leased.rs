@@ -109,19 +109,16 @@ impl super::Session {
 }
 
 impl super::Session {
-    /// A dump loads a table before it adds the key that leases go by.
+    /// A script of `pg_dump`, which sets both of these, loads a table before it adds the key that leases go by.
     pub fn requires_lease(&self, table: &Table) -> bool {
-        table.require_lease && !(table.primary_key.is_none() && self.runs_dump())
-    }
-
-    /// A script of `pg_dump` sets both of these.
-    pub fn runs_dump(&self) -> bool {
         let is_off = |name| {
             self.settings
                 .get(name)
                 .is_some_and(|value| matches!(crate::settings::boolean(name, value), Ok(false)))
         };
-        is_off("check_function_bodies") && is_off("row_security")
+        let is_in_dump =
+            || table.primary_key.is_none() && is_off("check_function_bodies") && is_off("row_security");
+        table.require_lease && !is_in_dump()
     }
 }
 

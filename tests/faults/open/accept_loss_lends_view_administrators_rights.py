@@ -1,0 +1,58 @@
+"""Bob's view reads a table that he may no longer read, so it fails. He grants it to Carol while no spare copy of the
+catalog can be written, and three lost disks take the catalog. After `accept-loss`, the operator repeats that grant.
+Carol must still not see the table. In the control, the operator also gives the view back to Bob."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from lib import ask, cluster, verdict
+from loss import accept_loss
+
+SETUP = """CREATE VIEW secret AS SELECT 42 AS n; CREATE ROLE bob; CREATE VIEW w AS TABLE secret;
+    ALTER VIEW w OWNER TO bob; CREATE ROLE carol LOGIN PASSWORD 'x'"""
+GRANT = "GRANT SELECT ON w TO carol"
+
+
+def read(c, node):
+    url = f"postgresql://carol:x@127.0.0.1:{c.addr(node)[1]}/leasegrid"
+    done = subprocess.run(["psql", "-XAt", url, "-c", "TABLE w"], text=True, capture_output=True, timeout=30)
+    return (done.stdout + done.stderr).strip()
+
+
+async def main(c):
+    assert await ask(c, 1, SETUP) == []
+    copies = [Path(c.dir(i), "copies/catalog") for i in c.members]
+    async with asyncio.timeout(60):
+        while not all(copy.exists() and b"carol" in copy.read_bytes() for copy in copies):
+            await asyncio.sleep(0.1)
+    for copy in copies:
+        copy.rename(f"{copy}.aside")
+        copy.mkdir()
+    assert await ask(c, 1, GRANT) == []
+    assert "permission denied" in (before := read(c, 1)), before
+    [[owner]] = await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = '(catalog)'")
+    lost = [int(owner), *[i for i in (6, 5, 4) if i != int(owner)][:2]]
+    c.stop()
+    for copy in copies:
+        copy.rmdir()
+        os.rename(f"{copy}.aside", copy)
+    for i in lost:
+        shutil.rmtree(c.dir(i))
+    for i in c.members:
+        c.start(i)
+    c.wait_healthy(5)
+    via = min(set(c.members) - set(lost))
+    print(accept_loss(c, via))
+    assert await ask(c, via, GRANT) == []
+    if os.environ.get("CONTROL"):
+        assert await ask(c, via, "ALTER VIEW w OWNER TO bob") == []
+    got = read(c, via)
+    return verdict(before, got, got == before)
+
+
+with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    sys.exit(asyncio.run(main(c)))
