@@ -20,3 +20,6 @@ Later, 20 s of that and then of `--rate 10000`, beside an analyst's joins of ten
 | 2e0bca88 | 47,566; 50,514; 49,036 | 30.3; 88.1; 28.8 | 17.0; 17.3; 16.8 | 0.91; 0.81; 0.90 |
 
 Again no cost shows in the medians. The one p99 of 88 ms is unexplained.
+
+On a host that was short of cores, 15 s at the peak gave 43,264, 38,191 and 41,538 updates a second on 0.4.0, and 43,608, 40,563 and 33,665 on 49cd6281.
+The median is 2% lower, which is within the spread. Job queues and blocks on hot rows have gained rounds, and are not measured.
