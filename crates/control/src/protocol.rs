@@ -282,6 +282,15 @@ pub struct Condition {
     pub writing_to: BTreeSet<NodeId>,
 }
 
+impl Condition {
+    /// The trouble that lasts until the node restarts. It has no field of its own, which version 4 could not read.
+    pub const STOPPED_DISK: &str = "its disk failed a write";
+
+    pub fn has_disk_stopped(&self) -> bool {
+        self.disk_trouble.as_deref() == Some(Self::STOPPED_DISK)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Survey {
     pub reports: Reports,

@@ -43,7 +43,8 @@ impl Node {
             .await
             .map_err(unreadable)?;
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
-        let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), config.rows).await?;
+        let storage =
+            Storage::start(host.clone(), net.clone(), disk.clone(), control.clone(), config.rows).await?;
         plane.describe_disk(store.boots(), storage.stored_tables(), store.tablets());
         let (logs_disk, rows) = (store.clone(), Arc::downgrade(&storage));
         let (own, maps) = (host.clone(), control.watch());
@@ -53,7 +54,10 @@ impl Node {
             (is_leaving && own.meters.guest_queries.get() > 0).then_some(own.node)
         };
         plane.report_condition(move || Condition {
-            disk_trouble: logs_disk.trouble(),
+            disk_trouble: disk
+                .has_stopped()
+                .then(|| Condition::STOPPED_DISK.into())
+                .or_else(|| logs_disk.trouble()),
             is_disk_full: logs_disk.is_disk_full(),
             has_stalled_reads: rows.upgrade().is_some_and(|rows| rows.has_stalled_reads()),
             writing_to: rows

@@ -84,6 +84,7 @@ impl Leader {
             _ => {
                 let mut health = assess(this.host.node, &census);
                 health.problems.extend(weak_voters(&census, voters, &lagging));
+                health.problems.extend(stopped_disks(&census));
                 health.problems.extend(domains::problems(&census));
                 health.problems.extend(cuts);
                 let vitals =
@@ -217,6 +218,14 @@ fn assess(leader: NodeId, census: &Census) -> Health {
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
     Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: disks, ..Health::default() }
+}
+
+/// Such a node keeps its tablets and its place in logs for the seconds that it takes to be found stalled.
+fn stopped_disks(Census { map, answers }: &Census) -> impl Iterator<Item = String> {
+    answers
+        .iter()
+        .filter(|(node, answer)| answer.condition.has_disk_stopped() && map.state(**node).can_save())
+        .map(|(node, _)| format!("node {node}'s disk failed a write, and it has yet to be set aside"))
 }
 
 /// The map survives two more losses only if all five voters have it. The map's list of them follows Raft's.

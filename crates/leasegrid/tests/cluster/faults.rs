@@ -179,6 +179,10 @@ async fn an_owners_disk_stalls_fills_up_and_fails() {
         let node = busiest(&bank).await;
         tampering(&cluster, node, how, bank.progress()).await;
         assert!(how != "error=EIO" || !cluster.is_running(node), "a failed fsync must stop the node");
+        if how == "error=ENOSPC" {
+            // A full thin device has lost a write too. Its node exits once there is room for a restart.
+            cluster.wait_until_ended(node);
+        }
         heal(&cluster, &bank).await;
     }
     bank.close().await;

@@ -96,6 +96,11 @@ pub trait Disk: Send + Sync + 'static {
     /// A missing file is no error. A crash may bring the file back.
     async fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Whether it takes no more changes in this run. They may hang instead of failing, so their callers may never find out.
+    fn has_stopped(&self) -> bool {
+        false
+    }
+
     /// Whether the space that is left should be kept for the journals, without which nothing can be deleted.
     async fn is_nearly_full(&self) -> io::Result<bool> {
         Ok(false)

@@ -270,6 +270,10 @@ impl Disk for RealDisk {
         .await
     }
 
+    fn has_stopped(&self) -> bool {
+        self.0.stopped.load(SeqCst)
+    }
+
     async fn is_nearly_full(&self) -> io::Result<bool> {
         self.run("", |_, dir| free_and_reserve(dir).map(|(free, reserve)| free < reserve)).await
     }
