@@ -83,8 +83,8 @@ struct Sent {
 #[derive(Default)]
 pub struct Missed {
     pub keys: BTreeSet<Key>,
-    /// A node has lost some notes: it had no room for them and has since restarted, or cannot read them. Or all six
-    /// that noted a change may be gone.
+    /// All six nodes that noted a change may have lost that: each is gone, cannot read its notes, or had no room for
+    /// them and has since restarted.
     pub has_gaps: bool,
 }
 
@@ -168,12 +168,13 @@ impl Intents {
             missed
                 .keys
                 .extend(versions.into_iter().filter(|(_, noted)| *noted > version).map(|(key, _)| key));
-            missed.has_gaps |= has_gaps;
-            if !is_blank {
+            if has_gaps {
+                unknowing.insert(node);
+            } else if !is_blank {
                 unknowing.remove(&node);
             }
         }
-        missed.has_gaps |= unknowing.len() >= SHARDS;
+        missed.has_gaps = unknowing.len() >= SHARDS;
         Ok(missed)
     }
 

@@ -1,9 +1,8 @@
-"""Three lost disks take the catalog, whose spare copies are up to date. On one of the three other nodes, the notes of
-changes cannot be read. The other two show that nothing was missed, so `accept-loss` must keep passwords, owners and
-grants. In the control no notes are damaged."""
+"""Three lost disks take the catalog, whose spare copies are up to date. On some of the three other nodes, the notes of
+changes cannot be read. While one is left to show that nothing was missed, `accept-loss` must keep passwords, owners and
+grants. Without any, it must take them."""
 
 import asyncio
-import os
 import shutil
 import sys
 from pathlib import Path
@@ -17,7 +16,7 @@ CHECK = """SELECT has_table_privilege('carol', 't', 'SELECT'), (SELECT tableowne
     rolcreatedb FROM pg_roles WHERE rolname = 'bob'"""
 
 
-async def main(c):
+async def keeps_rights(c, damaged):
     assert await ask(c, 1, SETUP) == []
     copies = [Path(c.dir(i), "copies/catalog") for i in c.members]
     async with asyncio.timeout(60):
@@ -26,10 +25,10 @@ async def main(c):
     before = await ask(c, 1, CHECK)
     [[owner]] = await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = '(catalog)'")
     lost = [int(owner), *[i for i in (6, 5, 4) if i != int(owner)][:2]]
-    via = min(set(c.members) - set(lost))
+    left = sorted(set(c.members) - set(lost))
     c.stop()
-    if not os.environ.get("CONTROL"):
-        notes = Path(c.dir(via), "copies/changes")
+    for i in left[:damaged]:
+        notes = Path(c.dir(i), "copies/changes")
         # Reading a directory gives an error, as a bad sector would.
         notes.unlink()
         notes.mkdir()
@@ -38,10 +37,14 @@ async def main(c):
     for i in c.members:
         c.start(i)
     c.wait_healthy(5)
-    print(accept_loss(c, via))
-    got = await ask(c, via, CHECK)
-    return verdict(before, got, got == before)
+    print(accept_loss(c, left[0]))
+    got = await ask(c, left[0], CHECK)
+    assert got in (before, [["f", "leasegrid", "f"]]), got
+    return got == before
 
 
-with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
-    sys.exit(asyncio.run(main(c)))
+kept = []
+for damaged in 2, 3:
+    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+        kept.append(asyncio.run(keeps_rights(c, damaged)))
+sys.exit(verdict([True, False], kept, kept == [True, False]))
