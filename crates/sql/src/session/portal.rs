@@ -133,6 +133,17 @@ impl Portals {
         self.unnamed.take_if(|portal| portal.number > opened);
     }
 
+    /// Ends the queries of those that any rollback will close, given how many the last `savepoint` keeps.
+    /// The portals stay until then, to be refused as part of a failed transaction.
+    pub(super) fn stop_doomed(&mut self, savepoint: Option<u64>) {
+        let kept = savepoint.unwrap_or(self.before_transaction);
+        for portal in self.named.values_mut().chain(&mut self.unnamed).filter(|portal| portal.number > kept) {
+            if let State::Running(output) = &mut portal.state {
+                (output.more, output.basis) = (None, None);
+            }
+        }
+    }
+
     pub(super) fn end_transaction(&mut self, committed: bool) {
         let before = std::mem::replace(&mut self.before_transaction, self.opened);
         self.named.retain(|_, portal| portal.hold && (committed || portal.number <= before));

@@ -506,6 +506,7 @@ impl Session {
             return self.rollback().await;
         }
         self.transaction.block = Block::Failed;
+        self.portals.stop_doomed(self.transaction.savepoints.last().map(|last| last.portals));
         if !self.transaction.has_savepoints() {
             self.discard_work().await;
         }
