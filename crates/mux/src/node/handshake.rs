@@ -26,6 +26,8 @@ use crate::{Credentials, NetError, PeerChange};
 
 /// The pause after a failed dial. Callers that retry at once are slowed to this pace.
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
+/// A declined dial with small packets adds its greeting's round trip to that pause, up to this.
+const LONGEST_LAG: Duration = Duration::from_millis(250);
 
 pub(super) enum Phase {
     Dialling {
@@ -150,7 +152,7 @@ impl Node {
 
     pub(super) fn read_greeting(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let Phase::Greeting { connection, .. } = &mut peer.phase else { return };
+        let Phase::Greeting { connection, deadline } = &mut peer.phase else { return };
         let input = match connection.read(&mut self.read_buffer) {
             Poll::Ready(Ok(input)) => input,
             Poll::Ready(Err(error)) => return self.disconnect(id, error),
@@ -175,8 +177,14 @@ impl Node {
                 self.refuse_misfit(id, misfit)
             }
             Ok(hello) if hello.busy => {
+                // 0.4.0 does not let small packets win, so each may have declined the other. With equal pauses
+                // their next greetings would cross too.
+                let lag = match connection.packets() {
+                    Packets::Small => (*deadline - HANDSHAKE_TIMEOUT).elapsed().min(LONGEST_LAG),
+                    Packets::Full => Duration::ZERO,
+                };
                 // The peer's own dial should arrive during the pause.
-                self.failed_dials.insert(id, Instant::now());
+                self.failed_dials.insert(id, Instant::now() + lag);
                 let phase = self.dial(id);
                 self.set_phase(id, phase);
             }
