@@ -362,6 +362,7 @@ def test_rules_that_rows_do_not_obey_come_back_as_they_were(shared, empty, tmp_p
         ALTER TABLE parent DISABLE TRIGGER ALL; ALTER TABLE early DISABLE TRIGGER ALL;
         ALTER TABLE late ADD FOREIGN KEY (p) REFERENCES parent ON DELETE CASCADE""")
     empty.execute("INSERT INTO early VALUES (1), (7); INSERT INTO late VALUES (1)")
+    empty.execute("CREATE TABLE given (v d); CREATE TABLE padded AS SELECT v FROM parent LEFT JOIN given ON true")
     before = definitions(empty)
     shared.command("backup", tmp_path)
     empty.execute("DROP SCHEMA s CASCADE")
@@ -369,6 +370,7 @@ def test_rules_that_rows_do_not_obey_come_back_as_they_were(shared, empty, tmp_p
     assert definitions(empty) == before
     empty.execute("DELETE FROM parent; INSERT INTO early VALUES (8)")
     assert [empty.execute(f"SELECT FROM {table}").rowcount for table in ("casts", "early", "late")] == [2, 3, 0]
+    assert empty.execute("TABLE padded").fetchall() == [(None,)]
     empty.execute("DROP SCHEMA s CASCADE")
 
 
