@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{ADMIN, Access, Catalog, Database, Entry, Role, Schema, Sequence, TEMPORARY_OIDS};
+use lg_catalog::{
+    ADMIN, Access, Catalog, Database, Entry, FIRST_OID, Oid, Role, Schema, Sequence, TEMPORARY_OIDS,
+};
 use lg_txn::{Locking, Reading, Table, Wait};
 use lg_types::cluster::{Control, ControlUnavailable};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
@@ -119,8 +121,19 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         let left = Definitions::from_iter(left.all().await?);
         let mut rows = self.definitions(&left).await?;
         let catalog = self.store.decode(rows.clone()).await?;
+        let version = catalog.version + VERSION_LEAP;
+        let oid = FIRST_OID.wrapping_add(version as Oid);
+        let nobody = Entry::from(Role { oid, name: format!("leasegrid_nobody_{oid}"), ..Role::default() });
         for entry in self.outdated(&catalog).await? {
-            let (closed, what) = without_rights(entry);
+            let (closed, what) = without_rights(entry, nobody.name());
+            if closed.access().is_some_and(|access| access.owner == nobody.name()) {
+                rows.extend([entry_row(&nobody)?]);
+                tasks.push(format!(
+                    "{} {:?} may read nothing until it is given an owner",
+                    entry.kind(),
+                    entry.name()
+                ));
+            }
             if entry_row(&closed)? != entry_row(entry)? {
                 rows.extend([entry_row(&closed)?]);
                 tasks.push(format!(
@@ -153,7 +166,6 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
                 ));
             }
         }
-        let version = catalog.version + VERSION_LEAP;
         rows.extend([
             rows::header("version", version as i64),
             rows::restore_row(self.store.gateway.host.clock.now().0 as i64),
@@ -207,7 +219,7 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
 }
 
 /// With words for what it lacks.
-fn without_rights(entry: &Entry) -> (Entry, String) {
+fn without_rights(entry: &Entry, nobody: &str) -> (Entry, String) {
     let defaults = Default::default();
     let bare = match entry {
         Entry::Role(role) => {
@@ -219,11 +231,13 @@ fn without_rights(entry: &Entry) -> (Entry, String) {
         Entry::Database(own) => Database { defaults, ..Database::clone(own) }.into(),
         _ => entry.clone(),
     };
+    // A view reads with its owner's rights, so it must not get the administrator's.
+    let heir = if entry.query().is_some() { nobody } else { ADMIN };
     match entry.access().map_or(ADMIN, |access| &access.owner) {
         owner if owner == ADMIN || owner.starts_with(Role::UNFINISHED) => {
             (bare.with_access(Access::owned_by(owner)), "its grants".into())
         }
-        owner => (bare.with_access(Access::owned_by(ADMIN)), format!("its grants and its owner {owner:?}")),
+        owner => (bare.with_access(Access::owned_by(heir)), format!("its grants and its owner {owner:?}")),
     }
 }
 

@@ -1,6 +1,7 @@
 """Bob's view reads a table that he may no longer read, so it fails. He grants it to Carol while no spare copy of the
 catalog can be written, and three lost disks take the catalog. After `accept-loss`, the operator repeats that grant.
-Carol must still not see the table. In the control, the operator also gives the view back to Bob."""
+Carol must still not see the table. Nor may his materialized view be refreshed. Both work once they are given an owner
+who may read it."""
 
 import asyncio
 import os
@@ -9,12 +10,14 @@ import subprocess
 import sys
 from pathlib import Path
 
+from cluster import cli
 from lib import ask, cluster, verdict
 from loss import accept_loss
 
 SETUP = """CREATE VIEW secret AS SELECT 42 AS n; CREATE ROLE bob; CREATE VIEW w AS TABLE secret;
+    CREATE MATERIALIZED VIEW m AS TABLE secret WITH NO DATA; ALTER MATERIALIZED VIEW m OWNER TO bob;
     ALTER VIEW w OWNER TO bob; CREATE ROLE carol LOGIN PASSWORD 'x'"""
-GRANT = "GRANT SELECT ON w TO carol"
+GRANT = "GRANT SELECT ON w, m TO carol"
 
 
 def read(c, node):
@@ -48,10 +51,15 @@ async def main(c):
     via = min(set(c.members) - set(lost))
     print(accept_loss(c, via))
     assert await ask(c, via, GRANT) == []
-    if os.environ.get("CONTROL"):
-        assert await ask(c, via, "ALTER VIEW w OWNER TO bob") == []
-    got = read(c, via)
-    return verdict(before, got, got == before)
+    got = [read(c, via), "permission denied" in await ask(c, via, "REFRESH MATERIALIZED VIEW m")]
+    assert (said := cli("backup", f"{c.root}/backup", "--url", c.url(via)))[0] == 0, said
+    assert await ask(c, via, "DROP VIEW secret CASCADE") == []
+    assert (said := cli("restore", f"{c.root}/backup", "--url", c.url(via)))[0] == 0, said
+    got += [read(c, via)]
+    assert await ask(c, via, "ALTER VIEW w OWNER TO leasegrid; ALTER MATERIALIZED VIEW m OWNER TO leasegrid") == []
+    got += [read(c, via), await ask(c, via, "REFRESH MATERIALIZED VIEW m")]
+    expected = [before, True, before, "42", []]
+    return verdict(expected, got, got == expected)
 
 
 with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
