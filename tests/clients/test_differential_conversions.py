@@ -25,6 +25,56 @@ SELECT c::text FROM t WHERE c > '10.0.0.1/8' ¦ SELECT c::text FROM t WHERE c = 
 PREPARE q AS SELECT c::text, pg_typeof($1)::text FROM (SELECT * FROM t WHERE c <= $1) s ¦ EXECUTE q('10.0.0.1/8')
 PREPARE d AS DELETE FROM t WHERE c = $1 RETURNING c::text ¦ EXECUTE d('10.0.0.1/8') ¦ EXECUTE d('10.0.0.0/8')
 
+a value that has its domain already is not tested
+CREATE DOMAIN given AS int NOT NULL CHECK (VALUE < 50) ¦ CREATE DOMAIN other AS given
+CREATE TABLE t (id int PRIMARY KEY, n given, o other) ¦ INSERT INTO t VALUES (1, 1, 1)
+CREATE VIEW padded AS SELECT g AS id, 0 AS v, n FROM generate_series(1, 3) g LEFT JOIN t ON id = g
+CREATE TABLE c AS TABLE padded ¦ ALTER TABLE c ADD PRIMARY KEY (id) ¦ TRUNCATE c ¦ INSERT INTO c TABLE padded
+INSERT INTO c VALUES (9, 0, NULL) ¦ INSERT INTO c VALUES (9) ¦ INSERT INTO c SELECT id + 10, v FROM padded
+INSERT INTO c SELECT id + 10, v, n + 0 FROM padded ¦ INSERT INTO c SELECT id + 10, v, n::int FROM padded
+INSERT INTO c SELECT 10, 0, nullif(n, 1) FROM t ¦ INSERT INTO c SELECT 10, 0, CASE WHEN id > 1 THEN n END FROM t
+INSERT INTO c SELECT 10, 0, n FROM t UNION ALL SELECT 11, 0, NULL
+INSERT INTO c SELECT 10, 0, max(n) FROM t WHERE false
+INSERT INTO c SELECT 10, 0, b.o FROM t a LEFT JOIN t b ON false ¦ INSERT INTO c SELECT 10, 0, lag(n) OVER () FROM t
+INSERT INTO c SELECT 20 + grouping(n), 0, n FROM t GROUP BY ROLLUP (n)
+WITH w AS MATERIALIZED (TABLE padded) INSERT INTO c SELECT id + 30, v, coalesce(n, n) FROM w
+INSERT INTO c VALUES (40, 0, (SELECT n FROM t WHERE id = 2)), (41, 0, 5)
+INSERT INTO c VALUES (42, 0, (SELECT n FROM t)), (43, 0, NULL)
+INSERT INTO c VALUES (42, 0, (SELECT n FROM t)), (43, 0, DEFAULT)
+INSERT INTO c VALUES (42, 0, (SELECT n FROM t)), (43, 0, CASE WHEN random() < 0 THEN 1 END)
+UPDATE c SET v = 1 ¦ UPDATE c SET n = n ¦ UPDATE c SET n = NULL WHERE id = 1
+UPDATE c SET n = (SELECT n FROM t WHERE t.id = c.id) WHERE id = 41
+INSERT INTO c VALUES (2, 2, 3) ON CONFLICT (id) DO UPDATE SET v = 2
+INSERT INTO c VALUES (2, 2, 3), (3, 3, 3) ON CONFLICT (id) DO UPDATE SET v = 3, n = c.n
+INSERT INTO c VALUES (2, 2, NULL) ON CONFLICT (id) DO UPDATE SET n = excluded.n
+INSERT INTO c TABLE padded ON CONFLICT (id) DO UPDATE SET n = NULL
+INSERT INTO c TABLE padded ON CONFLICT (id) DO UPDATE SET n = 70
+INSERT INTO c TABLE padded ON CONFLICT (id) DO UPDATE SET n = 7
+INSERT INTO c TABLE padded ON CONFLICT (id) DO UPDATE SET n = excluded.n::int
+INSERT INTO c TABLE padded ON CONFLICT (id) DO UPDATE SET n = excluded.n ¦ DELETE FROM c WHERE id = 3
+MERGE INTO c USING padded p ON c.id = p.id WHEN MATCHED THEN UPDATE SET n = p.n + 1
+  WHEN NOT MATCHED THEN INSERT VALUES (p.id, 0, p.n)
+MERGE INTO c USING padded p ON c.id = p.id WHEN MATCHED AND c.id = 1 THEN UPDATE SET n = p.n + 1
+  WHEN MATCHED AND c.id = 0 THEN UPDATE SET n = NULL WHEN MATCHED THEN UPDATE SET v = 8
+  WHEN NOT MATCHED THEN INSERT VALUES (p.id, 0, p.n)
+MERGE INTO c USING padded p ON c.id = p.id WHEN MATCHED THEN UPDATE SET v = 9
+WITH gone AS (DELETE FROM c WHERE id < 4 RETURNING *) INSERT INTO c SELECT id + 50, v, n FROM gone
+WITH made AS (INSERT INTO c TABLE padded RETURNING *) INSERT INTO c SELECT id + 60, v, n FROM made
+CREATE TABLE p AS SELECT DISTINCT v FROM c ¦ ALTER TABLE p ADD PRIMARY KEY (v)
+ALTER TABLE c ADD FOREIGN KEY (v) REFERENCES p ON UPDATE CASCADE ¦ UPDATE p SET v = v + 100
+ALTER TABLE c ALTER v TYPE bigint ¦ ALTER TABLE c ALTER n TYPE given ¦ ALTER TABLE c ALTER n TYPE other
+ALTER DOMAIN given ADD CHECK (VALUE > 0) ¦ ALTER DOMAIN given ADD CHECK (VALUE > 1)
+ALTER DOMAIN given ADD CHECK (VALUE IS NOT NULL) ¦ ALTER DOMAIN given DROP NOT NULL ¦ ALTER DOMAIN given SET NOT NULL
+SELECT * FROM c ORDER BY id
+
+nor by a check, whatever the base type
+CREATE DOMAIN moment AS timestamp(1) CHECK (VALUE IS NOT NULL) ¦ CREATE DOMAIN code AS varchar(3) NOT NULL
+CREATE DOMAIN price AS numeric(5, 2) NOT NULL ¦ CREATE TABLE t (m moment, c code, p price)
+CREATE VIEW padded AS SELECT t.* FROM (SELECT) one LEFT JOIN t ON true ¦ CREATE TABLE c (LIKE padded)
+INSERT INTO c TABLE padded
+INSERT INTO c TABLE c UNION ALL TABLE padded ¦ INSERT INTO c SELECT DISTINCT * FROM c LIMIT 1
+INSERT INTO c SELECT NULL, c, p FROM c ¦ INSERT INTO c SELECT m, c::text, p FROM c ¦ TABLE c
+
 a generated column reads an abbreviation as its writer does
 CREATE TABLE p (id int PRIMARY KEY) ¦ INSERT INTO p VALUES (1)
 CREATE TABLE t (id int PRIMARY KEY, p int REFERENCES p ON UPDATE CASCADE, at timestamptz,
@@ -48,7 +98,38 @@ ann> SELECT has_table_privilege('shut.' || 't', 'SELECT') ¦ ann> SELECT pg_get_
 ann> SELECT pg_table_size('shut.' || 't') ¦ ann> SELECT ('shut.' || 'e')::regtype
 ann> SELECT oid::regclass::text, pg_table_size(oid::regclass) >= 0, has_table_privilege(oid, 'SELECT') FROM pg_class
   WHERE relname = 't'
+CREATE TABLE names (place text, name text) ¦ INSERT INTO names VALUES ('public', 'open'), ('shut', 'shut.t')
+GRANT ALL ON names TO ann ¦ ann> SELECT name::regclass FROM names ¦ ann> SELECT sum(pg_table_size(name)) FROM names
+ann> SELECT place FROM names WHERE to_regclass(name) IS NOT NULL ¦ ann> UPDATE names SET name = name::regclass::text
+ann> SELECT name::regclass::text FROM names WHERE has_schema_privilege(place, 'USAGE') ORDER BY 1
+ann> SELECT name::regclass::text FROM names JOIN pg_namespace ON nspname = place AND has_schema_privilege(oid, 'USAGE')
+ann> SELECT name::regclass::text FROM names WHERE place IN (SELECT current_schema())
+ann> SELECT CASE WHEN has_schema_privilege(place, 'USAGE') THEN name::regclass::text END FROM names
+ann> SELECT count(name::regclass) FILTER (WHERE has_schema_privilege(place, 'USAGE')) FROM names
+ann> SELECT place FROM names WHERE has_schema_privilege(place, 'USAGE') AND to_regclass(name) IS NOT NULL
+ann> SELECT place FROM names WHERE NOT has_schema_privilege(place, 'USAGE') OR to_regclass(name) IS NOT NULL
+ann> SELECT name::regclass::oid IN (SELECT oid FROM pg_class) FROM names WHERE has_schema_privilege(place, 'USAGE')
+ann> SELECT name::regclass::text FROM names LIMIT 1
+ann> SELECT count(name::regclass) FROM names GROUP BY place HAVING place = current_schema()
+ann> UPDATE names SET name = name::regclass::text WHERE has_schema_privilege(place, 'USAGE')
 GRANT USAGE ON SCHEMA shut TO ann ¦ ann> EXECUTE q('shut.t')
+
+a sequence may be given by its number
+CREATE SEQUENCE s ¦ CREATE SCHEMA app ¦ CREATE SEQUENCE app.s START 10 ¦ CREATE TEMP SEQUENCE s START 20
+SELECT nextval(oid::regclass), nextval(oid), currval(oid) FROM pg_class WHERE relname = 's'
+SELECT setval('app.s'::regclass::oid, 50) ¦ SELECT nextval('app.s')
+ann> SELECT nextval('public.s'::regclass::oid)
+
+a name may be of information_schema
+SELECT to_regclass('information_schema.tables'), to_regclass('information_schema.none'), to_regclass('tables')
+PREPARE q AS SELECT to_regclass($1)::oid::regclass::text ¦ EXECUTE q('information_schema.columns')
+ann> SELECT has_table_privilege('information_schema.tables', 'SELECT'),
+  has_table_privilege('information_schema.tables'::regclass::oid, 'INSERT')
+
+a table's sequence has the table's owner
+CREATE TABLE t (a serial, b int GENERATED ALWAYS AS IDENTITY) ¦ ALTER SEQUENCE t_a_seq OWNER TO ann
+ALTER TABLE t_b_seq OWNER TO ann ¦ ALTER SEQUENCE t_a_seq OWNER TO CURRENT_USER ¦ ann> SELECT nextval('t_a_seq')
+ALTER SEQUENCE t_a_seq OWNED BY NONE ¦ ALTER SEQUENCE t_a_seq OWNER TO ann ¦ ann> SELECT nextval('t_a_seq')
 
 so does what is written beside a LIKE that copies the same
 CREATE SCHEMA shut ¦ CREATE SEQUENCE shut.s ¦ CREATE TABLE model (id bigint DEFAULT nextval('shut.s'::regclass))

@@ -9,7 +9,7 @@ use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 use crate::acl::default_grants;
 use crate::objects::*;
 use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
-use crate::{Sizes, comments, privileges, sizes, usage, user_types};
+use crate::{INFORMATION_SCHEMA, Sizes, comments, privileges, sizes, usage, user_types};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
 pub const FIRST_ID: usize = 1000;
@@ -192,6 +192,13 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
     Ok(Some(Expr::new(lg_value::Kind::External(FIRST_ID + index), ty, args.collect::<Result<_>>()?)))
 }
 
+/// Whether the call only checks the right to use a name.
+pub fn checks_name(id: usize) -> bool {
+    id.checked_sub(FIRST_ID)
+        .and_then(|index| FUNCTIONS.get(index))
+        .is_some_and(|own| own.0 == usage::CHECKED_NAME)
+}
+
 /// Computes a call that [`function`] or [`intercept`](crate::intercept) made, for the session of `role`.
 pub fn call(
     catalog: &Catalog,
@@ -261,7 +268,10 @@ impl Call<'_> {
     fn relation_named(&self, text: &str) -> Option<Oid> {
         let written = lg_syntax::qualified_name(text).ok()?;
         let system = system_relations().find(|own| Some(own.1) == written.builtin());
-        system.map(|own| own.0).or_else(|| self.catalog.oid(&written.relation(self.catalog).ok()?))
+        system
+            .map(|own| own.0)
+            .or_else(|| standard_relation(text))
+            .or_else(|| self.catalog.oid(&written.relation(self.catalog).ok()?))
     }
 
     /// Every object that a reference of this type can name, but for relations and types.
@@ -308,7 +318,9 @@ impl Call<'_> {
             "regclass" => match self.catalog.name_of(oid) {
                 Some(name) if self.is_hidden(oid) => self.catalog.qualified_sql(&name),
                 Some(name) => quote_identifier(&name),
-                None => system_relations().find_map(numbered)?,
+                None => system_relations().find_map(numbered).or_else(|| {
+                    Some(format!("{INFORMATION_SCHEMA}.{}", standard_relations().find_map(numbered)?))
+                })?,
             },
             _ => self.objects(kind).into_iter().find_map(numbered)?,
         };
@@ -321,11 +333,19 @@ fn split_name(text: &str) -> (Option<String>, String) {
     lg_syntax::qualified_name(text).map(|mut found| (found.qualifier.pop(), found.name)).unwrap_or_default()
 }
 
-/// Whether `text` is the name or number of a table in `pg_catalog`.
+/// The table in `information_schema` that has this full name.
+fn standard_relation(text: &str) -> Option<Oid> {
+    let (schema, name) = split_name(text);
+    (schema? == INFORMATION_SCHEMA).then(|| standard_relations().find(|own| own.1 == name))?.map(|own| own.0)
+}
+
+/// Whether `text` is the name or number of a table in `pg_catalog` or `information_schema`.
 pub fn is_system_relation(text: &str) -> bool {
     let (schema, name) = split_name(text);
     schema.is_none_or(|schema| schema == crate::PG_CATALOG)
         && system_relations().any(|own| own.1 == name || text.parse() == Ok(own.0))
+        || standard_relation(text).is_some()
+        || standard_relations().any(|own| text.parse() == Ok(own.0))
 }
 
 fn cast(call: &Call) -> Result<Value> {

@@ -63,6 +63,11 @@ pub fn system_relations() -> impl Iterator<Item = (Oid, &'static str)> {
     numbered.map(|own| KNOWN_TABLES.into_iter().find(|known| known.1 == own.1).unwrap_or(own))
 }
 
+/// The same for `information_schema`, whose tables `pg_class` does not list.
+pub fn standard_relations() -> impl Iterator<Item = (Oid, &'static str)> {
+    (13100..).zip(crate::standard::TABLES.iter().map(|table| table.name))
+}
+
 /// The tables of `pg_catalog`, which `pg_class` and `pg_attribute` list beside the users'.
 pub fn system_tables(owner: &str) -> impl Iterator<Item = Relation<'_>> {
     static COLUMNS: LazyLock<Vec<Vec<(String, Type)>>> =

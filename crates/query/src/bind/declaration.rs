@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use lg_catalog::Oid;
 use lg_syntax::ast;
 use lg_types::Result;
-use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
+use lg_value::{Expr, Kind, Type, Value};
 
 use super::types::column_sources;
 use super::{Binder, Namespace};
 use crate::plan::expr::{self, ONLY_ROW};
-use crate::plan::{Id, Op, WindowCall, WindowFunction};
+use crate::plan::{Action, Id, Op, Plan, WindowCall, WindowFunction};
 
 /// Stands for a cast, with its result and both parts of its declaration.
 const CAST: usize = ONLY_ROW - 2;
@@ -20,6 +20,12 @@ const CAST: usize = ONLY_ROW - 2;
 pub struct Declaration {
     pub domain: Option<Oid>,
     pub time_precision: Option<u8>,
+}
+
+impl Declaration {
+    pub(super) fn of(column: &lg_catalog::Column) -> Declaration {
+        Declaration { domain: column.domain, time_precision: column.time_precision }
+    }
 }
 
 impl Namespace<'_> {
@@ -33,36 +39,8 @@ fn declarations(namespace: Namespace, query: &ast::Query) -> Result<Vec<Declarat
     let mut binder = Binder { marks_casts: true, ..Binder::new(namespace) };
     binder.foresee_whole_rows(query);
     let (_, root) = binder.settled_query(query)?;
-    let mut columns = BTreeMap::new();
-    for op in binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()) {
-        let Op::Scan(scan) = op else { continue };
-        columns.extend(scan.columns.iter().map(|(column, position)| {
-            let lg_catalog::Column { domain, time_precision, .. } =
-                binder.tables[scan.table].columns[*position];
-            (column.id, Declaration { domain, time_precision })
-        }));
-    }
-    let ops = Vec::from_iter(binder.shared.iter().chain([&root]).flat_map(|rooted| rooted.plan.ops()));
-    let calls = ops.iter().flat_map(|op| if let Op::Window(window) = op { &window.calls[..] } else { &[] });
-    let fetched = BTreeMap::from_iter(calls.map(|(column, call)| (column.id, fetched_by(call))));
-    let mut all = column_sources(&root.plan, &binder.shared);
-    all.extend(fetched.clone());
-    for (id, sources) in all {
-        // A function's result has its argument's type, but not its precision.
-        let declaration =
-            Some(common(&sources, &columns)).filter(|own| own.domain.is_some() || !fetched.contains_key(&id));
-        columns.entry(id).or_insert(declaration.unwrap_or_default());
-    }
-    // Every insert tests its domain, so neither the query's rows nor a backup's could be put in such a table again.
-    let is_padded = binder.blanks_keys || ops.into_iter().any(pads);
-    let mut declare = |column: &crate::plan::Column| {
-        let own = derive(&column.expr(), &columns);
-        Declaration {
-            domain: own.domain.filter(|&domain| !is_padded || binder.takes_null(domain, &column.ty)),
-            ..own
-        }
-    };
-    Ok(root.columns.iter().map(&mut declare).collect())
+    let columns = binder.declared_in(&root.plan);
+    Ok(root.columns.iter().map(|column| derive(&column.expr(), &columns)).collect())
 }
 
 /// The values that it may give, if it takes them from another row as they are.
@@ -79,10 +57,33 @@ fn fetched_by(call: &WindowCall) -> Vec<Expr> {
 }
 
 impl Binder<'_> {
-    fn takes_null(&mut self, domain: Oid, ty: &Type) -> bool {
-        let inputs = Inputs { row: &[], params: &[], context: &Context::default() };
-        let tests = self.domain_tests(Some(domain), &expr::null(ty.clone()));
-        tests.is_ok_and(|all| all.iter().all(|test| test.eval(&inputs).is_ok()))
+    /// Of each column of a plan that was bound with marks.
+    pub(super) fn declared_in(&self, root: &Plan) -> BTreeMap<Id, Declaration> {
+        let ops =
+            Vec::from_iter(self.shared.iter().map(|rooted| &rooted.plan).chain([root]).flat_map(Plan::ops));
+        let mut columns = BTreeMap::new();
+        for op in &ops {
+            let (table, own) = match op {
+                Op::Scan(scan) => (&self.tables[scan.table], &scan.columns),
+                Op::Write(write) if let Action::Insert { columns, .. } = &write.action => {
+                    (&write.table, columns)
+                }
+                _ => continue,
+            };
+            columns.extend(own.iter().map(|(column, at)| (column.id, Declaration::of(&table.columns[*at]))));
+        }
+        let calls =
+            ops.iter().flat_map(|op| if let Op::Window(window) = op { &window.calls[..] } else { &[] });
+        let fetched = BTreeMap::from_iter(calls.map(|(column, call)| (column.id, fetched_by(call))));
+        let mut all = column_sources(root, &self.shared);
+        all.extend(fetched.clone());
+        for (id, sources) in all {
+            // A function's result has its argument's type, but not its precision.
+            let declaration = Some(common(&sources, &columns))
+                .filter(|own| own.domain.is_some() || !fetched.contains_key(&id));
+            columns.entry(id).or_insert(declaration.unwrap_or_default());
+        }
+        columns
     }
 
     pub(super) fn mark_cast(&self, result: Expr, to: &ast::TypeName) -> Expr {
@@ -104,16 +105,6 @@ pub(super) fn leaves_no_mark(written: &ast::Expr) -> bool {
     call.name.builtin().is_some_and(|name| name == "any_value" || Type::from_name(name).is_some())
 }
 
-/// Whether it may give NULLs that no domain has seen.
-fn pads(op: &Op) -> bool {
-    match op {
-        Op::Join(join) => join.kind.shows()[1] && join.kind.keeps() != [false; 2],
-        Op::Apply { kind, .. } => kind.shows()[1],
-        Op::Window(window) => window.calls.iter().any(|(_, call)| !fetched_by(call).is_empty()),
-        _ => false,
-    }
-}
-
 /// What all of them have.
 fn common<'a>(all: impl IntoIterator<Item = &'a Expr>, columns: &BTreeMap<Id, Declaration>) -> Declaration {
     let shared = |a: Declaration, b: Declaration| Declaration {
@@ -123,7 +114,7 @@ fn common<'a>(all: impl IntoIterator<Item = &'a Expr>, columns: &BTreeMap<Id, De
     all.into_iter().map(|value| derive(value, columns)).reduce(shared).unwrap_or_default()
 }
 
-fn derive(value: &Expr, columns: &BTreeMap<Id, Declaration>) -> Declaration {
+pub(super) fn derive(value: &Expr, columns: &BTreeMap<Id, Declaration>) -> Declaration {
     let number = |part| expr::as_constant(part)?.as_int();
     match (&value.kind, &value.args[..]) {
         (Kind::External(CAST), [_, domain, digits]) => Declaration {

@@ -238,7 +238,6 @@ impl Binder<'_> {
             keys.iter_mut().zip(members).filter(|(_, members)| members.contains(&flag(false)))
         {
             let kept = self.names.column("in_set", Type::Bool);
-            self.blanks_keys = true;
             // A key keeps its declaration, which a `CASE` would end.
             if !self.marks_casts {
                 *key = expr::only_if(kept.expr(), key.clone());

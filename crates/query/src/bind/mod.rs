@@ -12,6 +12,7 @@ mod defined;
 mod first;
 mod from;
 mod group;
+mod guarded_names;
 mod insert;
 mod json_record;
 mod literals;
@@ -19,6 +20,7 @@ mod lock;
 mod merge;
 mod modify;
 mod notes;
+mod own_domain;
 mod query;
 mod recursion;
 mod row;
@@ -106,8 +108,8 @@ struct Binder<'a> {
     marks_collations: bool,
     /// Likewise, for the sake of domains and times' precisions.
     marks_casts: bool,
-    /// It has grouping sets that leave out some key.
-    blanks_keys: bool,
+    given: Vec<own_domain::Given>,
+    spared: own_domain::Spared,
 }
 
 /// A query's plan and result. Each output is a column of the plan, or else is still untyped.
@@ -232,7 +234,8 @@ impl<'a> Binder<'a> {
             notes: None,
             marks_collations: false,
             marks_casts: false,
-            blanks_keys: false,
+            given: Vec::new(),
+            spared: Default::default(),
         }
     }
 

@@ -60,14 +60,21 @@ pub enum Effort {
 impl<'a> Namespace<'a> {
     /// `params` are the declared types, `Type::Unknown` where there is none.
     pub fn statement(self, statement: &ast::Data, params: &[Type], effort: Effort) -> Result<Bound> {
-        let mut binder = Binder {
+        let fresh = || Binder {
             effort,
             typer: Typer { params: params.into(), ..Typer::default() },
+            with_may_write: true,
             ..Binder::new(self)
         };
-        binder.with_may_write = true;
-        binder.foresee_whole_rows(statement);
-        let (relation, returns) = binder.data(statement)?;
+        let bind = |mut binder: Binder<'a>| {
+            binder.foresee_whole_rows(statement);
+            binder.data(statement).map(|data| (binder, data))
+        };
+        let first = bind(fresh())?;
+        let (binder, (relation, returns)) = match first.0.spared_in(statement, fresh) {
+            Some(spared) => bind(Binder { spared, ..fresh() })?,
+            None => first,
+        };
         binder.finish(relation, returns)
     }
 
@@ -120,6 +127,10 @@ impl Binder<'_> {
         if let Some(error) = self.failing_constant(&root)?.filter(|_| !self.spares_constants) {
             self.system.note_failing_constant(error);
         }
+        super::guarded_names::uncheck(&mut root.plan, false, self.system);
+        self.shared
+            .iter_mut()
+            .for_each(|own| super::guarded_names::uncheck(&mut own.plan, true, self.system));
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
         let Binder {
             mut typer,

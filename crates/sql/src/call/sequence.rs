@@ -191,6 +191,13 @@ pub(super) struct Name<'a> {
 
 impl Name<'_> {
     fn relation<'c>(self, catalog: &'c Catalog, search: &Search) -> Result<Relation<'c>> {
+        if let Some(numbered) = self.text.parse().ok().and_then(|oid| catalog.relation_numbered(oid)) {
+            // Only one that a name could reach too: none of another database, nor another session's temporary one.
+            let schema = catalog.schema_name(numbered.full_name().schema);
+            let named =
+                catalog.find(search, lg_catalog::Space::Relations, &[schema], numbered.name).ok().flatten();
+            return named.filter(|own| own.oid == numbered.oid).ok_or_else(|| no_such_relation(self.text));
+        }
         let Some(earlier) = self.as_in else { return relation_in_text(catalog, search, self.text) };
         match relation_in_text(earlier, &earlier.search, self.text) {
             Ok(then) => catalog.relation_numbered(then.oid).ok_or_else(|| no_such_relation(self.text)),

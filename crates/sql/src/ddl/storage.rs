@@ -213,7 +213,9 @@ impl Editor<'_> {
         }
         // As in PostgreSQL, a stored value meets its domain only once. An outer join's NULL never has.
         for (at, column) in copy.columns.iter_mut().enumerate() {
-            if computed.iter().all(|(own, _)| *own != at) && self.had_same_domain(table, at) {
+            let is_kept =
+                computed.iter().all(|(own, value)| *own != at || value.kind == lg_value::Kind::Column(at));
+            if is_kept && self.had_same_domain(table, at) {
                 column.domain = None;
             }
         }
@@ -281,7 +283,16 @@ impl Editor<'_> {
 
     /// Checks every row against the table's `NOT NULL` and `CHECK` constraints.
     pub(super) async fn validate(&mut self, table: &Table) -> Result<()> {
-        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table, &[])?);
+        self.validate_except(table, &[]).await
+    }
+
+    pub(super) async fn validate_except(
+        &mut self,
+        table: &Table,
+        met: &[lg_value::Constraint],
+    ) -> Result<()> {
+        let (mut rows, (mut writing, arguments)) = (self.rows(table).await?, self.writing(table, &[])?);
+        writing.constraints.retain(|own| !met.contains(own));
         while let Some(page) = rows.next().await? {
             page.iter().try_for_each(|(_, row)| self.executor().check(&writing, row, &arguments))?;
         }

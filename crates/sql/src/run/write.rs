@@ -143,9 +143,22 @@ impl Writing {
 impl Executor<'_> {
     /// Tests a new row against the table's constraints.
     pub fn check(&self, writing: &Writing, row: &[Value], arguments: &Arguments) -> Result<()> {
+        self.check_replacing(writing, row, None, arguments)
+    }
+
+    pub(super) fn check_replacing(
+        &self,
+        writing: &Writing,
+        row: &[Value],
+        old: Option<&[Value]>,
+        arguments: &Arguments,
+    ) -> Result<()> {
         let (table, env) = (&writing.stored.table, self.env(arguments.over(row)));
-        let broken =
-            writing.constraints.iter().try_for_each(|constraint| constraint.check(&table.name, &env));
+        let was_null = |column: usize| old.is_some_and(|old| old[column].is_null());
+        let broken = writing
+            .constraints
+            .iter()
+            .try_for_each(|constraint| constraint.check(&table.name, &env, was_null));
         broken.map_err(|error| match table.primary_key {
             Some(_) if self.may_show_rows(table) => error.with_detail(format!(
                 "The failing row has the key ({})=({}).",
@@ -176,13 +189,13 @@ impl Executor<'_> {
     ) -> Result<Changes> {
         let (stored, mut moves, mut in_place) = (&writing.stored, Moves::default(), Vec::new());
         for (position, Edit { old, new }) in edits.iter().enumerate() {
-            let old = old.as_ref().map(|(key, _)| key);
+            let (old, before) = old.as_ref().map(|(key, row)| (key, &row[..])).unzip();
             old.map_or(Ok(()), |key| self.check_write(&stored.table, key))?;
             let Some(new) = new else {
                 moves.freed.extend(old.cloned());
                 continue;
             };
-            self.check(writing, new, arguments).inspect_err(|_| self.blame(position))?;
+            self.check_replacing(writing, new, before, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
             // A backup spells out the defaults of added columns, which its rows did not have to store.
             let fits =
