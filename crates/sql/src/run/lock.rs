@@ -46,11 +46,12 @@ impl Executor<'_> {
 
     /// A range's lease also holds its gaps, which REPEATABLE READ would take for a conflict if they were filled.
     pub(super) fn leases_outright(&self, lookup: &Lookup, lock: RowLock, wanted: usize) -> bool {
-        let whole_range = lookup.filter.is_none()
-            && lock.if_taken != IfTaken::Skip
-            && self.session.transaction.isolation() != Isolation::RepeatableRead;
+        let has_snapshot = self.session.transaction.isolation() == Isolation::RepeatableRead;
+        let whole_range = lookup.filter.is_none() && lock.if_taken != IfTaken::Skip && !has_snapshot;
         match lookup.access.reach() {
             _ if lookup.access.index.is_some() => false,
+            // Its grant waits for no update, so may lack one that the snapshot has.
+            _ if has_snapshot && !lock.mode.keeps_row() => false,
             // Rows that their leases do not keep agree only at a snapshot.
             _ if wanted < ALL || !lock.mode.keeps_row() => wanted > 0 && lookup.access.is_one_row(),
             Reach::Rows => true,
