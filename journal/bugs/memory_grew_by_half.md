@@ -38,3 +38,15 @@
 `scripts/soak --rate 1500 --shipments 200000 --connections 128`, with row caches of 16 MiB, went from 1,670 MiB in minute 1 to 2,820 in minute 30, while its segments nearly tripled.
 About 600 MiB of that is the program's own file, counted once for each node. The load was then stopped. Anonymous memory fell from 2,175 MiB to 1,358 in 40 s, and to about 1,000 in two minutes,
 which is about what minute 1 had. That suggests working memory, such as that of joins over a growing table, and no leak. There is no reading at rest from the start to compare with.
+
+## On tables of a fixed size it levels off
+
+The same command ran for 45 minutes on 59a4b46e, with default caches, and a generator that was patched to read where it would insert. 4.05 million updates were answered, and none wrongly.
+
+| Minutes | Tablets | Memory, MiB | Logs, MiB |
+|---|--:|---|---|
+| 5 to 16 | 19 | 2,170 to 2,245 | 98 to 143 |
+| 25 to 34 | 23 | 2,333 to 2,651 | 120 to 206 |
+| 35 to 44 | 23 | 2,492 to 2,706, and 2,516 at the end | 115 to 219 |
+
+The step between them followed splits in minute 17. Other tests shared the machine, and the slowest update took 5.8 s, for a reason that was not found.

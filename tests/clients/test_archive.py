@@ -440,7 +440,7 @@ def test_tokens_pass_all_that_were_issued_though_the_clock_leapt_unseen(archive,
         clock(db, clock(db) + 5 * day)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
             db.execute(acquire, (2,))
-    archive("restore", "--trust-dates", "--backup", 1, cluster=own_cluster)
+    archive("restore", "--backup", 1, cluster=own_cluster)
     with connect(own_cluster) as db:
         assert db.execute(acquire, (1,)).fetchone() > highest
 
@@ -461,8 +461,7 @@ def test_a_restore_asks_for_the_highest_token_unless_the_archive_bounds_it(share
     # That drill has left no trace, and the archive's own cluster need not leap.
     archive(*restore, cluster=shared)
     assert first < token(shared) < first + (3600 * 10**6 << 12)
-    assert "--archive-is-gone" in archive.refuses(*restore, cluster=own_cluster)
-    archive(*restore, "--trust-dates", cluster=own_cluster)
+    archive(*restore, cluster=own_cluster)
     highest = token(own_cluster)
     assert re.search("--highest-token.*into another cluster", archive.refuses(*restore, cluster=shared), re.S)
     archive("stop", cluster=shared)
@@ -486,7 +485,7 @@ def test_a_cluster_on_disks_from_before_a_restore_does_not_repeat_its_tokens(
     insert(shared, "a")
     await_archived(archive, db)
     restart(own_cluster, own_cluster.dir, tmp_path / "disks")
-    archive("restore", "--trust-dates", cluster=own_cluster)
+    archive("restore", cluster=own_cluster)
     restart(own_cluster, tmp_path / "disks", own_cluster.dir)
     assert "before an earlier restore" in archive.refuses("restore", cluster=own_cluster)
 

@@ -120,8 +120,8 @@ def restore(cluster: Cluster, archived: bool) -> bool:
         for node in cluster.members:
             cluster.node_directory(node).rename(cluster.directory / f"before-restore-{node}")
         cluster.start()
-        source = mirrors.archive(cluster, "restore") if archived else ["restore", backup]
-        cluster.run(*source, "--trust-dates", "--dir", str(cluster.directory))
+        source = mirrors.archive(cluster, "restore") if archived else ["restore", "--trust-dates", backup]
+        cluster.run(*source, "--dir", str(cluster.directory))
     except RuntimeError as error:
         op.finish("refused", str(error))
     else:

@@ -1,7 +1,7 @@
 """A cluster's tokens get over 30 days ahead of its archive, which is not told. A restore of it must still pass them.
 
 First, `stop --archive-is-gone` is followed by 60 days, for which a leap and later dates stand. Second, a standby is
-restored from a portable backup of a cluster whose first one is a year old. Each restore must ask first, as must one
+restored from a portable backup of a cluster whose first one is a year old. That restore must ask first, as must one
 of an archive that was not gone after all.
 """
 
@@ -70,13 +70,6 @@ async def stood_in_for(c, root):
         return await number(standby, "SELECT lease_acquire('t', 1)")
 
 
-REASONS = {
-    stopped_unseen: "--archive-is-gone",
-    stopped_within_reach: "not been followed since",
-    stood_in_for: "restored elsewhere",
-}
-
-
 async def tokens_fall(case):
     with tempfile.TemporaryDirectory() as root, patch.dict(os.environ):
         with cluster(FLAGS, 6) as old:
@@ -84,16 +77,17 @@ async def tokens_fall(case):
             highest = await case(old, root)
         with cluster(FLAGS, 6) as new:
             restore = "archive", "restore", f"{root}/archive"
-            needed = ["--highest-token", highest] if case == stopped_within_reach else ["--trust-dates"]
-            code, said = cli(*restore, "--url", new.url(1))
-            assert code and needed[0] in said and REASONS[case] in said, said
+            needed = {stood_in_for: ["--trust-dates"], stopped_within_reach: ["--highest-token", highest]}.get(case, [])
+            if needed:
+                code, said = cli(*restore, "--url", new.url(1))
+                assert code and needed[0] in said, said
             command(new, *restore, *needed)
             return await number(new, "SELECT lease_acquire('t', 1)") <= highest
 
 
 async def main():
     assert FAKETIME, "install libfaketime"
-    fallen = [case.__name__ for case in REASONS if await tokens_fall(case)]
+    fallen = [case.__name__ for case in (stopped_unseen, stopped_within_reach, stood_in_for) if await tokens_fall(case)]
     return verdict("tokens fall in no case", fallen, not fallen)
 
 

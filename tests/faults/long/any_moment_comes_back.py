@@ -163,7 +163,7 @@ async def check_flaws(c, place):
     # A restore reads no changes of storage that `TRUNCATE` has replaced by then.
     live = [str(id) for ids in rounds[-1]["storage"].values() for id in ids]
     changes = [place / file["stored"]["path"] for own in rounds for id in live for file in own["files"].get(id, [])]
-    restore = "restore", place, "--trust-dates", "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
+    restore = "restore", place, "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
     for files in place.glob("data/*1/*.rows"), changes:
         *_, other, file = sorted(files, key=os.path.getsize)
         sound = file.read_bytes()
@@ -190,7 +190,7 @@ async def check_flaw_in_replaced_storage(c, place, moments):
     file.write_bytes(flipped(sound := file.read_bytes()))
     code, said = await archive("verify", place)
     assert code == 1 and file.name in said, said
-    code, said = await archive("restore", place, "--trust-dates", "--to-clock", at, "--url", c.url(1))
+    code, said = await archive("restore", place, "--to-clock", at, "--url", c.url(1))
     print(f"with a flaw in one of {len(files)} files of replaced storage:", said.strip())
     if code:
         assert code == 1 and file.name in said, said
@@ -240,9 +240,7 @@ async def main():
             await check_flaws(new, Path(place))
             await check_flaw_in_replaced_storage(new, Path(place), moments)
             for at, digests in moments:
-                restore = asyncio.create_task(
-                    archive("restore", place, "--trust-dates", "--to-clock", at, "--url", new.url(1))
-                )
+                restore = asyncio.create_task(archive("restore", place, "--to-clock", at, "--url", new.url(1)))
                 await asyncio.sleep(random.uniform(0.3, 2))
                 new.kill(node := random.choice(new.members[1:]))
                 assert (said := await restore)[0] == 0, said

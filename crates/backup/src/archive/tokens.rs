@@ -1,9 +1,9 @@
 //! Whether an archive proves how far tokens have got.
 //!
 //! A cluster that is followed keeps its tokens within [`TOKEN_LEAD`] of its archive. Whatever ends that bound first
-//! leaves a file there if it can: `stop`, and a restore into another cluster. The rest is for an operator to rule out.
+//! leaves a file there if it can: `stop`, and a restore into another cluster. For the rest, dates add to the leap.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use lg_archive::{Follow, Round, seal, unseal};
 use lg_catalog_store::TOKEN_LEAD;
@@ -79,7 +79,7 @@ pub(super) async fn knows_of_old_disks(backups: &Backups) -> Result<bool> {
 }
 
 /// How far tokens have got if the bound ended unseen: by a `stop` while the archive was away, or by a restore of a
-/// portable backup. Only the archive's own cluster can rule these out. Otherwise an operator must vouch for the dates.
+/// portable backup. An operator has ruled out the first, and must vouch for the dates if there can have been a second.
 async fn reach_by_dates(source: &mut Source, backups: &Backups, tokens: Tokens) -> Result<Timestamp> {
     let Some(last) = backups.rounds().await?.last().await? else { return Ok(Timestamp::MIN) };
     let (client, is_in_place) = (&mut source.connect().await?, backups.label.cluster == source.cluster);
@@ -90,10 +90,6 @@ async fn reach_by_dates(source: &mut Source, backups: &Backups, tokens: Tokens) 
     };
     match first {
         None if is_in_place => return Ok(Timestamp::MIN),
-        None if tokens == Tokens::Rise => bail!(
-            "the archive cannot know whether its cluster went on after `stop --archive-is-gone`. If it did not, \
-             add --trust-dates instead: new tokens then pass the archive's bound, whatever the dates say"
-        ),
         Some(first) if tokens == Tokens::Rise => ensure!(
             is_in_place
                 && (first.check_is_unbroken_since(client).await.is_ok()

@@ -132,21 +132,11 @@ async fn an_archive_of_version_4_restores_whole() {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     };
     run("verify", &[]);
-    run("restore", &["--trust-dates", "--url", cluster.url(1)]);
+    run("restore", &["--url", cluster.url(1)]);
     let clock = recorded(&old, "clock.txt");
     run(
         "restore",
-        &[
-            "--trust-dates",
-            "--url",
-            cluster.url(1),
-            "--to-clock",
-            &clock,
-            "--table",
-            "shop.items",
-            "--as",
-            "earlier",
-        ],
+        &["--url", cluster.url(1), "--to-clock", &clock, "--table", "shop.items", "--as", "earlier"],
     );
     let price = lines(&cluster.connect(1).await, "SELECT price FROM shop.earlier WHERE id = 2").await;
     assert_eq!(price.unwrap(), ["21.00"]);
