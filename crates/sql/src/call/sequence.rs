@@ -293,7 +293,12 @@ async fn last_used(session: &mut Session) -> Result<Option<Oid>> {
     session.confirm_catalog().await?;
     let (catalog, last) = (session.catalog(), session.sequences.as_seen().last);
     let Some(sequence) = last.and_then(|oid| catalog.entry(oid)?.sequence()) else { return Ok(None) };
-    check_any_of(&catalog, &session.role, sequence, &[Privilege::Usage, Privilege::Select]).map(|()| last)
+    let privileges = [Privilege::Usage, Privilege::Select];
+    // No name was written, so it needs no right to the schema.
+    if privileges.iter().any(|&own| catalog.check_relation(&session.role, &sequence.name, own).is_ok()) {
+        return Ok(last);
+    }
+    check_any_of(&catalog, &session.role, sequence, &privileges).map(|()| last)
 }
 
 /// Of the named sequence, or else of the last one used.
