@@ -1,8 +1,9 @@
-# `SKIP LOCKED` takes a row that has come from another key (open)
+# `SKIP LOCKED` took a row that had come from another key
 
 - **Found by** the tests of [skip_locked_takes_reinserted_row](skip_locked_takes_reinserted_row.md).
-- **Shows:** a cursor over orders without lines gives one that has a line.
-- **Cause:** owners know only that some key in the tablet has changed. So it is for one commit's refills past the first 1,024.
+- **Showed:** a cursor over orders without lines gave one that had a line.
+- **Cause:** owners knew only that some key in the tablet had changed. So it was for a commit's refills past the first 1,024, and a load's.
 - **Tried, and undone:** minding any such change [failed cursors needlessly](skip_locked_join_fails_for_other_rows_key.md).
-- **A fix** needs commits to name the keys that rows have moved to.
-- **Test:** `tests/faults/open/skip_locked_takes_row_from_other_key.py`.
+- **Fix:** a commit names each key that it has freed and filled, also by `UPDATE` or `MERGE`. If it cannot, it names the empty key, which stands for any. An owner of 0.4.0 takes that for one more key.
+- **Cost:** after a commit of the latter kind, such a cursor gets `40001` for any newer row of that tablet.
+- **Test:** `tests/faults/fixed/skip_locked_takes_row_from_other_key.py`, and `changed_under_waiters.story`.

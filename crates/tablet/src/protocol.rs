@@ -539,7 +539,7 @@ pub struct Writes {
     pub layout: Option<Layout>,
     /// The transaction changed the key of some row in this table.
     pub rekeys: bool,
-    /// It deleted the rows of these keys, and inserted others.
+    /// It freed these keys, and gave them other rows. The empty key, which no row has, stands for any.
     pub refills: Vec<Key>,
     /// The transaction ran `LOCK TABLE` on this table.
     pub locks_table: bool,

@@ -1,4 +1,4 @@
-//! The keys whose rows one transaction has deleted and inserted again. Their versions look like an update's, but a
+//! The keys that one transaction has freed and given other rows. Their versions look like an update's, but a
 //! waiter must not take the new row for the old.
 
 use lg_lease::Holder;
@@ -29,7 +29,9 @@ impl Refills {
     pub fn end(&mut self, holder: Holder, now: impl Fn() -> Timestamp) {
         for (_, keys) in self.coming.extract_if(.., |(other, _)| *other == holder) {
             let now = now();
-            keys.into_iter().for_each(|key| self.visible.note(key, now));
+            for key in keys {
+                if key.is_empty() { self.visible.complete_after = now } else { self.visible.note(key, now) }
+            }
         }
     }
 }

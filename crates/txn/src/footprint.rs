@@ -34,7 +34,11 @@ pub(crate) struct Footprint {
     /// Some of `keys` may have a [`HeldKey::intent`].
     pub has_intents: bool,
     pub rekeys: bool,
+    /// See [`crate::Session::note_insert`].
+    pub inserts: bool,
     pub refills: Vec<Key>,
+    /// It may have refilled other keys than those.
+    pub refills_any: bool,
     /// It has [leased all of it](crate::Session::lock_whole). Its ranges leave out its explicit leases.
     pub is_whole: bool,
     /// That was for `LOCK TABLE`.
@@ -274,6 +278,15 @@ impl Footprint {
         self.explicit.values().filter_map(|hold| clip(hold, keys))
     }
 
+    /// A row may have come to a new key. That is `freed`, if it had a buffered delete.
+    pub fn note_fill(&mut self, freed: Option<&Key>) {
+        const MAX_REFILLS: usize = 1024;
+        // Only its segments could tell which rows a load has deleted.
+        self.refills_any |= self.loads.iter().any(|load| load.deletes_any)
+            || freed.is_some() && self.refills.len() == MAX_REFILLS;
+        self.refills.extend(freed.filter(|_| !self.refills_any).cloned());
+    }
+
     /// What the tablet with these keys must check and save.
     pub fn share(&self, tablet: &KeyRange, is_under_term: bool) -> Writes {
         let rows: Vec<_> = self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect();
@@ -289,8 +302,11 @@ impl Footprint {
                 .filter_map(|own| Some((own.loaded.within(tablet)?, own.notice.given_at)))
                 .collect(),
             layout: self.layout.as_deref().cloned(),
-            rekeys: self.rekeys,
-            refills: self.refills.iter().filter(|key| tablet.contains(key)).cloned().collect(),
+            rekeys: self.rekeys || self.refills_any,
+            refills: match self.refills_any {
+                true => vec![Key::default()],
+                false => self.refills.iter().filter(|key| tablet.contains(key)).cloned().collect(),
+            },
             locks_table: self.locks_table,
             is_under_term,
             relies_since: self.owed.as_ref().and_then(|owed| owed.relies_since),

@@ -27,8 +27,6 @@ use crate::{Gateway, Snapshot, Table, Unsaved};
 pub const MAX_TRANSACTION_BYTES: usize = 1 << 30;
 /// What a row or a lease costs in memory beyond its own bytes, roughly.
 const ENTRY_BYTES: usize = 96;
-/// Past this many in a table, they count as a change of any of its keys.
-const MAX_REFILLS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -174,7 +172,11 @@ impl Session {
         txn.grow(key.len() + size(&row))?;
         txn.shown.iter().for_each(|shown| shown.show_write(table, &key, true));
         let own = txn.footprint(table);
+        let may_fill = row.is_some() && (own.inserts || own.rekeys);
         let before = own.writes.insert(key.clone(), row);
+        if may_fill {
+            own.note_fill(matches!(before, Some(None)).then_some(&key));
+        }
         if own.intent(&key).is_some_and(|intent| *intent == Intent::ForUpdate) {
             txn.raise_intent(table, &key, Intent::KeyWrite);
         }
@@ -191,15 +193,14 @@ impl Session {
         self.txn.footprint(table).rekeys = true;
     }
 
-    /// Call before inserting at `key`. If the transaction has deleted a row there, its waiters would take the new one for that.
-    pub fn note_insert(&mut self, table: TableId, key: &Key) {
-        let Some(own) = self.txn.tables.get_mut(&table) else { return };
-        // Only its segments could tell which rows a load has deleted.
-        own.rekeys |= own.loads.iter().any(|load| load.deletes_any);
-        if matches!(own.writes.get(key), Some(None)) {
-            own.rekeys |= own.refills.len() == MAX_REFILLS;
-            own.refills.extend((!own.rekeys).then(|| key.clone()));
-        }
+    /// Call before inserting a row. If the transaction frees its key first, waiters would take the new row for the old.
+    pub fn note_insert(&mut self, table: TableId, _key: &Key) {
+        self.txn.tables.get_mut(&table).into_iter().for_each(|own| own.inserts = true);
+    }
+
+    /// Call once a load has put rows at new keys. It has none that is among the buffered writes.
+    pub fn note_loaded_keys(&mut self, table: TableId) {
+        self.txn.tables.get_mut(&table).into_iter().for_each(|own| own.note_fill(None));
     }
 
     /// Whether a row may have changed its key after `time`, in a tablet where this transaction has leased since.

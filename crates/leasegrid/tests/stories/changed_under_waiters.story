@@ -97,3 +97,24 @@ b> DELETE FROM trolleys WHERE id = 3; INSERT INTO trolleys VALUES (3, 'new'); IN
 a> LOCK TABLE trolleys; FETCH ALL FROM c
 ERROR 40001
 a> ROLLBACK
+
+# It is the same whether one transaction replaces the row or two do, by an insert or from another key.
+a> DELETE FROM wares; DELETE FROM trolleys; INSERT INTO trolleys VALUES (11, 'old'), (12, 'old'); INSERT INTO wares VALUES (12)
+a> BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE SKIP LOCKED
+b> DELETE FROM trolleys WHERE id = 11; INSERT INTO trolleys VALUES (11, 'new'); INSERT INTO wares VALUES (11)
+a> FETCH ALL FROM c
+ERROR 40001
+a> ROLLBACK
+a> DELETE FROM wares; DELETE FROM trolleys; INSERT INTO trolleys VALUES (21, 'old'), (22, 'old'); INSERT INTO wares VALUES (22)
+a> BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE SKIP LOCKED
+b> DELETE FROM trolleys WHERE id = 21
+b> INSERT INTO trolleys VALUES (21, 'new'); INSERT INTO wares VALUES (21)
+a> FETCH ALL FROM c
+ERROR 40001
+a> ROLLBACK
+a> DELETE FROM wares; DELETE FROM trolleys; INSERT INTO trolleys VALUES (31, 'old'), (32, 'old'); INSERT INTO wares VALUES (32)
+a> BEGIN; DECLARE c CURSOR FOR SELECT id, note FROM trolleys WHERE NOT EXISTS (SELECT FROM wares WHERE trolley = id) ORDER BY id FOR UPDATE SKIP LOCKED
+b> UPDATE trolleys SET id = 39 WHERE id = 31; UPDATE trolleys SET id = 31 WHERE id = 32; INSERT INTO wares VALUES (31)
+a> FETCH ALL FROM c
+ERROR 40001
+a> ROLLBACK

@@ -30,6 +30,8 @@ pub struct Loads {
     all: Vec<Loading>,
     /// The unique indexes from which it takes entries.
     frees_values: Vec<TableId>,
+    /// The table, if it gets rows at new keys.
+    fills: Option<TableId>,
     /// An error should say which row of the input is at fault.
     numbers_rows: bool,
 }
@@ -124,7 +126,7 @@ impl Executor<'_> {
     /// Begins it if need be, with the key `first`.
     pub(super) async fn loading<'a>(
         &mut self,
-        Loads { all: loads, frees_values, .. }: &'a mut Loads,
+        Loads { all: loads, frees_values, fills, .. }: &'a mut Loads,
         writing: &Writing,
         (index, replaces): (Option<usize>, bool),
         first: &Key,
@@ -140,6 +142,9 @@ impl Executor<'_> {
         frees_values.extend(
             index.filter(|&position| replaces && table.indexes[position].is_unique()).map(|_| storage.id),
         );
+        if index.is_none() && !replaces {
+            *fills = Some(storage.id);
+        }
         let load = Load::new(&self.session.node.engine.storage, kind);
         let rivalry =
             index.is_none().then(|| Rivalry { gate: Loads::gate(&table.name), anchor: first.clone() });
@@ -147,7 +152,10 @@ impl Executor<'_> {
         Ok(loads.push_mut(loading))
     }
 
-    pub async fn finish_loads(&mut self, Loads { all: mut loads, frees_values, .. }: Loads) -> Result<()> {
+    pub async fn finish_loads(
+        &mut self,
+        Loads { all: mut loads, frees_values, fills, .. }: Loads,
+    ) -> Result<()> {
         // Keys are freed first, so that rows may trade places.
         loads.sort_by_key(|loading| !loading.sorter.load.replaces);
         for loading in loads {
@@ -158,6 +166,7 @@ impl Executor<'_> {
                 self.session.txn.lease_freed_values(load.table).await?;
             }
         }
+        fills.into_iter().for_each(|table| self.session.txn.note_loaded_keys(table));
         Ok(())
     }
 
