@@ -4,5 +4,5 @@
 - **Showed:** a REPEATABLE READ block saw commits from after its `COPY`.
 - **Cause:** it forgot its overtaken snapshot, and took no new one.
 - **Fix:** that part of bc6d96fa is undone.
-- **Cost:** a needless `40001` is open again.
+- **Cost:** a needless `40001`, until [a narrower fix](first_copy_behind_lock_table_dooms_block.md).
 - **Test:** `tests/faults/fixed/first_copy_behind_lock_table_leaves_no_snapshot.py`.

@@ -59,11 +59,12 @@ impl Session {
         self.txn.snapshot = None;
     }
 
-    /// The same, if a grant has told of a later table lock.
-    pub fn forget_snapshot_if_overtaken(&mut self) {
+    /// The same, if a grant has told of a later table lock. Returns whether one has.
+    pub fn forget_snapshot_if_overtaken(&mut self) -> bool {
         self.txn
             .snapshot
-            .take_if(|snapshot| self.txn.tables.values().any(|own| own.unlocked > snapshot.at()));
+            .take_if(|snapshot| self.txn.tables.values().any(|own| own.unlocked > snapshot.at()))
+            .is_some()
     }
 
     /// The transaction has lost a lease, and starts again with the sequence values that it had. The change of owner

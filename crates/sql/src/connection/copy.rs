@@ -71,6 +71,7 @@ impl Connection {
         self.session.transaction.check_not_failed()?;
         // What earlier statements have leased, such as the catalog, must not wait for a stalled source for good.
         let client = if self.session.txn.holds_leases() { Client::Sends } else { Client::SendsAtLeisure };
+        let is_first = !self.session.transaction.has_run;
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         executor!(self).begin_write("COPY FROM").await?;
@@ -95,10 +96,14 @@ impl Connection {
             )
             .await;
         self.socket.is_copying_in = false;
-        received.map_err(|error| match self.attempt.failed_row {
+        let output = received.map_err(|error| match self.attempt.failed_row {
             Some(row) => reader.locate_row(error, row),
             None => error,
-        })
+        })?;
+        if is_first && !self.attempt.acted {
+            watch!(self).over(Box::pin(self.session.renew_overtaken_snapshot())).await?;
+        }
+        Ok(output)
     }
 
     fn plan_copy(&mut self, table: &Name, columns: &[String]) -> Result<(Insert, Columns)> {

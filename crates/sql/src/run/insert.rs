@@ -277,6 +277,9 @@ impl Executor<'_> {
         if on_conflict.update.is_none() && on_conflict.arbiters.contains(&None) {
             let keys = rows.iter().map(|row| stored.layout.key_of(row)).collect();
             let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), keys)).await?;
+            if !locked.is_empty() {
+                self.session.note_skipped_row();
+            }
             rows.retain(|row| locked.is_empty() || !locked.contains(&stored.layout.key_of(row)));
         }
         self.lease_likely_rows((writing, on_conflict), &rows, locking, arguments).await?;
@@ -300,6 +303,7 @@ impl Executor<'_> {
             ) {
                 (None, _) => (None, proposed),
                 (Some(_), None) => {
+                    self.session.note_skipped_row();
                     skipped.push(proposed);
                     continue;
                 }

@@ -131,6 +131,9 @@ impl Session {
 
     /// For a block's first statement, which may have answered by `planning` before there was a snapshot.
     pub async fn fix_snapshot_after(&mut self, planning: &Planning, has_acted: bool) -> Result<()> {
+        if !has_acted && self.only_writes_children(&planning.program) {
+            self.renew_overtaken_snapshot().await?;
+        }
         self.fix_snapshot().await?;
         if planning.reliance == Reliance::OnLatest && !has_acted && !self.plans_from(&planning.catalog) {
             return Err(error!(STALE_PLAN, "a definition changed while the transaction began"));

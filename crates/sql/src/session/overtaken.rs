@@ -27,6 +27,7 @@ pub struct FirstReads {
     catalog: Option<Arc<Catalog>>,
     /// Each shows all that was written up to its time. The earliest comes first.
     tables: SmallVec<[(TableId, Timestamp); 4]>,
+    has_skipped_rows: bool,
 }
 
 /// It sorts after the commits, so no sweep takes it.
@@ -80,12 +81,51 @@ impl Session {
         }
     }
 
+    /// Whether `program` writes children, and would do the same at any later snapshot, given its leases.
+    pub(super) fn only_writes_children(&self, program: &Program) -> bool {
+        let (source, Some(writing)) = (program.body.source(), program.body.writing()) else { return false };
+        // A change to a parent searches for its children.
+        let is_no_parent = || !self.catalog().is_referenced(&writing.stored.table);
+        program.stages.is_empty()
+            && !writing.stored.table.foreign_keys.is_empty()
+            && !source.needs_snapshot()
+            && match &program.body {
+                Body::Insert(insert) => {
+                    let only_adds = insert.on_conflict.as_ref().is_none_or(|own| own.update.is_none());
+                    source.lock().is_none() && (only_adds || is_no_parent())
+                }
+                Body::Modify(modify) => modify.merge.is_none() && is_no_parent(),
+                _ => false,
+            }
+    }
+
+    /// Call at the end of a first statement that has leased all that it read. If it has waited behind a table lock, its
+    /// snapshot would fail the block for any later read of that table.
+    pub async fn renew_overtaken_snapshot(&mut self) -> Result<()> {
+        // A load leases its keys only as it commits.
+        let must_stay = self.transaction.exported.is_some()
+            || self.transaction.first_reads.has_skipped_rows
+            || self.txn.has_loads();
+        if !must_stay && self.txn.forget_snapshot_if_overtaken() {
+            self.transaction.has_catalog_of_snapshot = false;
+            self.fix_snapshot().await?;
+        }
+        Ok(())
+    }
+
+    /// `DO NOTHING` has skipped a row, which no lease keeps as it was.
+    pub fn note_skipped_row(&mut self) {
+        self.transaction.first_reads.has_skipped_rows = true;
+    }
+
     pub(super) fn has_written_rows(&self) -> bool {
         self.transaction.rows_written > 0 || self.txn.has_loads()
     }
 
     pub(super) fn may_be_overtaken(&self) -> bool {
-        let FirstReads { catalog: Some(then), tables } = &self.transaction.first_reads else { return false };
+        let FirstReads { catalog: Some(then), tables, .. } = &self.transaction.first_reads else {
+            return false;
+        };
         let now = self.catalog();
         let version = |catalog: &Catalog, storage| catalog.table_in(storage).map(|table| table.version);
         self.txn.written_tables().any(|(storage, unlocked)| {
@@ -99,7 +139,7 @@ impl Session {
         if !self.may_be_overtaken() {
             return Ok(());
         }
-        let (FirstReads { catalog, tables }, mut apart) =
+        let (FirstReads { catalog, tables, .. }, mut apart) =
             (&self.transaction.first_reads, self.node.gateway.session(&self.role));
         let keys = tables.iter().map(|&(table, _)| vec![Span::Key(mark(table).0)]).collect();
         let mut scans = apart.scans(store::TABLE, keys, Reading::default()).await?;
