@@ -42,6 +42,25 @@ def test_lock_table_after_a_skipped_insert(own_cluster):
         assert not (mismatch := stage.check(story)), mismatch.report
 
 
+def test_only_a_snapshot_from_before_a_table_lock_fails_its_block(own_cluster):
+    stage = Stage(own_cluster.urls, os.getpid())
+    for write, is_first in product((say.insert("t", 3, 1), say.update(say.Where("t", (2,)), 1)), (True, False)):
+        steps = (
+            Step("a", (say.begin(READ_COMMITTED), say.lock_table("t", "ACCESS EXCLUSIVE", True))),
+            Step("a", (say.update(say.Where("t", (1,)), 1),)),
+            Step("b", (say.begin(REPEATABLE_READ), *[say.select_one] * (not is_first))),
+            Step("b", (write,)),
+            Step("a", (say.end("COMMIT"),)),
+            Step("b", (say.select(say.Where("t")),)),
+            Step("b", (say.end("COMMIT"),)),
+        )
+        story = Story("plain", True, {("t", 1): 10, ("t", 2): 20}, steps)
+        rehearsal = Rehearsal(story)
+        assert rehearsal.story == story and not rehearsal.scenes[-1].tolerated
+        assert rehearsal.scenes[-1].lines == ([] if is_first else ["ERROR 40001"])
+        assert not (mismatch := stage.check(story)), mismatch.report
+
+
 def move_tablets(cluster, is_over, emptied):
     """Drains the node that owns the most of the stories' tablets, again and again."""
     owned = "SELECT owner FROM leasegrid.tablets WHERE starts_with(table_name, 't_') GROUP BY 1 ORDER BY count(*) DESC"

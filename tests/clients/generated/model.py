@@ -87,9 +87,11 @@ class Transaction:
     table_locks: dict = field(default_factory=dict)
     tables_read: set = field(default_factory=set)
     tables_queried: set = field(default_factory=set)
+    # Without those that a savepoint has taken back.
+    queries_standing: set = field(default_factory=set)
     # The tables of each ACCESS EXCLUSIVE lock that covered one of those, and under which rows have changed since.
     overtaken_on: set = field(default_factory=set)
-    # The tables of each such lock since its REPEATABLE READ snapshot, whether or not it has queried them yet.
+    # The tables of each such lock since its REPEATABLE READ snapshot, and whether any write under it was kept.
     locked_since_snapshot: list = field(default_factory=list)
     savepoints: list = field(default_factory=list)
     # The turn in which it read or wrote under each lease.
@@ -137,6 +139,12 @@ class Client:
         if self.txn.snapshot is None or self.txn.level != REPEATABLE_READ:
             self.txn.snapshot, self.txn.time = dict(self.world.rows), self.world.time
 
+    def end_first_statement(self):
+        """If it has waited behind a table lock, its snapshot is from after that."""
+        if self.txn and any(barred for barred, _ in self.txn.locked_since_snapshot):
+            self.txn.snapshot, self.txn.locked_since_snapshot, self.txn.overtaken_on = None, [], set()
+            self.take_snapshot()
+
     def visible(self, keys):
         self.take_snapshot()
         return self.seen(keys)
@@ -155,8 +163,14 @@ class Client:
         if any_lost(txn.relies_on):
             self.rollback()
             raise Fails("55L01")
-        txn.overtaken_on.update(*(barred for barred in txn.locked_since_snapshot if barred & txn.tables_queried))
-        if any(table in txn.overtaken_on for table, _ in txn.writes):
+        written = {table for table, _ in txn.writes}
+        for barred, kept_writes in txn.locked_since_snapshot:
+            if kept_writes and barred & txn.queries_standing and barred & written:
+                self.rollback()
+                raise Fails("40001")
+            if barred & txn.tables_queried:
+                txn.overtaken_on |= barred
+        if written & txn.overtaken_on:
             self.tolerated["40001"] = "it read a table before a lock on that had ended"
         barred = {table for table, mode in txn.table_locks.items() if mode == "ACCESS EXCLUSIVE"}
         for other in self.others():
@@ -168,7 +182,7 @@ class Client:
                 and other.txn.level == REPEATABLE_READ
                 and other.txn.snapshot is not None
             ):
-                other.txn.locked_since_snapshot.append(barred)
+                other.txn.locked_since_snapshot.append((barred, bool(txn.writes)))
         world.time += 1
         world.history += [
             Write(world.time, key, self, txn.written_under.get(key), n is None) for key, n in txn.writes.items()
@@ -266,6 +280,7 @@ class Client:
             yield from self.lock(keys, SHARED)
         else:
             self.txn.tables_queried |= {table for table, _ in keys}
+            self.txn.queries_standing |= {table for table, _ in keys}
         for lease in self.use_leases(keys):
             hidden = self.world.writes_since(self.txn.time, keys & lease.keys)
             if hidden and self.txn.level == REPEATABLE_READ:

@@ -99,7 +99,7 @@ def end(word):
 def savepoint(client):
     txn = client.txn
     require(txn.is_block)
-    leases = dict(txn.locks), set(txn.unsure), dict(txn.table_locks)
+    leases = dict(txn.locks), set(txn.unsure), dict(txn.table_locks), set(txn.queries_standing)
     txn.savepoints.append(
         (dict(txn.writes), list(txn.releases_at_commit), dict(client.cursors), len(txn.advisory), leases)
     )
@@ -111,7 +111,7 @@ def rollback_to(client):
     require(txn.savepoints)
     writes, releases, cursors, locks, leases = txn.savepoints[-1]
     if txn.level != SERIALIZABLE:
-        txn.locks, txn.unsure, txn.table_locks = (own.copy() for own in leases)
+        txn.locks, txn.unsure, txn.table_locks, txn.queries_standing = (own.copy() for own in leases)
     del txn.advisory[locks:]
     txn.writes, txn.releases_at_commit, txn.failed = dict(writes), list(releases), False
     client.cursors = {name: cursor for name, cursor in client.cursors.items() if cursors.get(name) is cursor}

@@ -80,6 +80,8 @@ def run_message(client, step):
                 client.tolerated["55L01"] = "a block may notice a lost lease before it is shown later rows"
             answer = statement.effect(client)
             answer = (yield from answer) if isgenerator(answer) else answer
+            if not had_snapshot:
+                client.end_first_statement()
             if client.is_last_statement and client.txn and not txn.is_block:
                 client.commit()
             lines += answer or []
