@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::format::entry_key;
 use crate::older;
-use crate::spare::{ask_live_nodes, failed};
+use crate::spare::{self, ask_live_nodes, failed};
 
 /// Described in `docs/formats/catalog.md`.
 const FILE: Chronicle = Chronicle::new("copies/changes", formats::CHANGES_COPY.fixed() as u32);
@@ -119,8 +119,11 @@ impl Intents {
         intents.net.serve(move |_, SendNotes, responder| {
             let this = this.clone();
             tokio::spawn(async move {
+                // It has forgotten the notes of all that its copy had, including what damage now hides.
+                let is_copy_damaged = spare::FILE.is_damaged(&*this.disk).await.unwrap_or(true);
                 let notes = this.own().await;
-                let Notes { ref versions, has_gaps, is_blank, .. } = *notes;
+                let Notes { ref versions, is_blank, .. } = *notes;
+                let has_gaps = notes.has_gaps || is_copy_damaged;
                 responder.reply(&Ok(Sent { versions: versions.clone(), has_gaps, is_blank }));
             });
         });
@@ -233,7 +236,7 @@ impl Intents {
         for frame in FILE.read(&*self.disk).await? {
             merge(versions.get_or_insert_default(), postcard::from_bytes(&frame).map_err(io::Error::other)?);
         }
-        Ok((versions, FILE.is_stale(&*self.disk).await?))
+        Ok((versions, FILE.is_stale(&*self.disk).await? || FILE.is_damaged(&*self.disk).await?))
     }
 }
 

@@ -25,7 +25,7 @@ use crate::changes::{Update, read_since, read_version, read_whole};
 use crate::intents::Intents;
 use crate::rows::{Changes, Definitions, differences, header, version_in, version_of};
 
-const FILE: Chronicle = Chronicle::new("copies/catalog", formats::CATALOG_COPY.fixed() as u32);
+pub(crate) const FILE: Chronicle = Chronicle::new("copies/catalog", formats::CATALOG_COPY.fixed() as u32);
 /// How long a change to the catalog waits for a slow disk.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// Nobody announces a change whose gateway died while it committed.
