@@ -85,6 +85,6 @@ Models that had not written them read these. Tests that only gained cases are le
 | `table_locks.story` | A search behind a lock gave way to a lease by key | **Mended:** the search must now get `40001` |
 | `generated/model.py` | Tolerates `40001` if a REPEATABLE READ block first reads a table after a lock that followed its snapshot | **Less strict.** It follows the new rule, but never demands the error, and would excuse it for a first statement that waited. Three scripts in `fixed/` test those |
 | `cluster/journals.rs` | Resolves `..` in a new directory's path, and counts a backup's own folder | As strict |
-| `owner/kept.rs` | A drained store must stay until `finalize`, and leave within 40 s of that | **A little less strict:** it follows the fix, but allows that one move 80 s |
+| `owner/kept.rs` | A drained store must stay until `finalize`, and leave within 40 s of that | Was less strict: it waited 40 s before `finalize`, and 40 more. **Mended:** 38 s and 2 s |
 | `generated/stories.py` | Tolerates `55L01` from a statement that shows rows, once its block has lost a lease | **Less strict, and changed after seed 125 failed.** The model demanded rows that [a fix](bugs/locking_read_shows_half_after_takeover.md) now refuses to show. That was wrong, but the new one is too lax: it should demand the error where rows disagree, and not excuse a plain `DELETE` |
 | `changed_under_waiters.story`, `test_restore.py` | Lost new cases when fixes were undone | The reinsert by two transactions and the `padded` check should come back |

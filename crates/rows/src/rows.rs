@@ -14,7 +14,7 @@ use crate::heads::Heads;
 use crate::job::Claim;
 use crate::manifest::Source;
 use crate::memtable::{self, Memtable, Written, too_old};
-use crate::needed::{Needed, REPLANS_SINCE, Vacated};
+use crate::needed::{Needed, Vacated};
 use crate::redundancy::Redundancy;
 use crate::{Manifest, Position, RowChange, Storage};
 
@@ -239,10 +239,7 @@ impl Rows {
         before: Timestamp,
         has_pin: impl Fn(RangeInclusive<Timestamp>) -> bool,
     ) {
-        let scans_can_follow = self.storage.host.active_version() >= REPLANS_SINCE;
-        let is_gone =
-            |old: &Vacated| old.was_lost || !self.storage.control.map().state(old.place().0).is_live();
-        for old in self.vacated.iter_mut().filter(|old| scans_can_follow || is_gone(old)) {
+        for old in &mut self.vacated {
             old.is_settled |= old.at < before && old.revision <= self.saved_revision;
         }
         let mut nth = 0;
@@ -367,7 +364,7 @@ impl Rows {
     /// The stores that hold shards that it needs, for older snapshots too.
     pub fn stores(&self) -> Vec<NodeId> {
         let mut stores = self.tally().stores.clone();
-        stores.extend(self.vacated.iter().filter(|old| !old.is_settled).map(|old| old.place().0));
+        stores.extend(self.stores_of_old_copies());
         Vec::from_iter(stores)
     }
 

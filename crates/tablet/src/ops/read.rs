@@ -82,12 +82,17 @@ impl Tablet {
     pub fn stores(&self) -> Vec<NodeId> {
         let all = self.snapshots.frozen().chain([&self.rows]).flat_map(Rows::stores);
         let all = all.chain(self.ledger.prepared_loads().flat_map(Loaded::stores));
-        Vec::from_iter(all.collect::<BTreeSet<_>>())
+        let inherited = self.snapshots.has_long_reader().then(|| self.rows.stores_of_inherited_copies());
+        Vec::from_iter(all.chain(inherited.into_iter().flatten()).collect::<BTreeSet<_>>())
     }
 
     /// Those that only long readers keep it from leaving.
     pub fn stores_of_snapshots(&self, map: &ClusterMap) -> Vec<NodeId> {
-        if self.snapshots.has_long_reader() { self.rows.stores_of_broken_snapshots(map) } else { Vec::new() }
+        if !self.snapshots.has_long_reader() {
+            return Vec::new();
+        }
+        let all = [self.rows.stores_of_broken_snapshots(map), self.rows.stores_of_inherited_copies()];
+        Vec::from_iter(BTreeSet::from_iter(all.concat()))
     }
 
     fn arrival(&self, progress: &mut Progress) -> Timestamp {

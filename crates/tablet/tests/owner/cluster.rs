@@ -144,6 +144,11 @@ impl Cluster {
         );
     }
 
+    /// As heartbeats would.
+    pub fn spread_time(&self, time: Timestamp) {
+        self.hosts.lock().iter().for_each(|host| host.clock.observe(time));
+    }
+
     pub fn finalize(&self) {
         self.hosts
             .lock()

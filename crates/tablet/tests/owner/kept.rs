@@ -264,13 +264,13 @@ async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_the
             } else {
                 c.kill(store)
             }
+            sleep(38 * SECOND).await;
             if is_drained && nth == 0 {
                 // Before `finalize`, no scan can follow a shard to its new store.
-                sleep(40 * SECOND).await;
                 assert!(report().stores.unwrap().contains(&store) && report().stores_of_snapshots == [store]);
                 c.finalize();
             }
-            sleep(40 * SECOND).await;
+            sleep(2 * SECOND).await;
             assert!(
                 !report().stores.unwrap().contains(&store) && report().trouble.is_none(),
                 "{:?}",
@@ -284,5 +284,37 @@ async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_the
         assert_eq!((value_at(&c, 0, at).await, value_at(&c, 999, at).await), (Some(2), Some(1)));
         sleep(3 * SECOND).await;
         assert_eq!(report().stores, stores);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn before_finalize_a_leaving_store_waits_for_a_snapshot_though_it_restarts() {
+    for plan in [NodePlan::Drain, NodePlan::Leave] {
+        let c = Cluster::with(Config { split_rate: 1e9, flush_bytes: 4 << 10, ..Config::default() }).await;
+        c.load(0..1000, 1).await;
+        sleep(20 * SECOND).await;
+        let at = c.now();
+        c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();
+        c.spread_time(at);
+        let stores = || c.control.reports().remove(&c.tablet(TABLE, 0).id).unwrap().stores.unwrap();
+        let store = stores().into_iter().find(|store| *store != c.owner()).unwrap();
+        c.control.set_plan(store, plan);
+        sleep(40 * SECOND).await;
+        c.kill(store);
+        sleep(10 * SECOND).await;
+        assert!(stores().contains(&store), "{plan:?}, while it is down");
+        c.boot(store).await;
+        c.control.set_plan(store, plan);
+        sleep(10 * SECOND).await;
+        assert!(stores().contains(&store), "{plan:?}, once it is back");
+        let owner = c.owner();
+        c.kill(owner);
+        c.boot(owner).await;
+        c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();
+        sleep(10 * SECOND).await;
+        assert!(stores().contains(&store), "{plan:?}, under a new owner");
+        c.ask(TABLE, 0, Unpin { times: vec![at] }).await.unwrap();
+        sleep(3 * SNAPSHOT_TERM).await;
+        assert!(!stores().contains(&store), "{plan:?}, once the snapshot has ended");
     }
 }
