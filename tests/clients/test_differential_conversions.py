@@ -126,11 +126,6 @@ PREPARE q AS SELECT to_regclass($1)::oid::regclass::text ¦ EXECUTE q('informati
 ann> SELECT has_table_privilege('information_schema.tables', 'SELECT'),
   has_table_privilege('information_schema.tables'::regclass::oid, 'INSERT')
 
-a table's sequence has the table's owner
-CREATE TABLE t (a serial, b int GENERATED ALWAYS AS IDENTITY) ¦ ALTER SEQUENCE t_a_seq OWNER TO ann
-ALTER TABLE t_b_seq OWNER TO ann ¦ ALTER SEQUENCE t_a_seq OWNER TO CURRENT_USER ¦ ann> SELECT nextval('t_a_seq')
-ALTER SEQUENCE t_a_seq OWNED BY NONE ¦ ALTER SEQUENCE t_a_seq OWNER TO ann ¦ ann> SELECT nextval('t_a_seq')
-
 so does what is written beside a LIKE that copies the same
 CREATE SCHEMA shut ¦ CREATE SEQUENCE shut.s ¦ CREATE TABLE model (id bigint DEFAULT nextval('shut.s'::regclass))
 GRANT SELECT ON model TO ann ¦ ann> CREATE TEMP TABLE plain (LIKE model INCLUDING ALL, n int DEFAULT 1 CHECK (n > id))

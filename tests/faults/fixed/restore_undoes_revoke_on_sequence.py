@@ -14,8 +14,7 @@ SETUP = (
     if CONTROL
     else """CREATE ROLE app; CREATE SEQUENCE s; ALTER SEQUENCE s OWNER TO app; REVOKE UPDATE ON s FROM app;
     CREATE ROLE keeper; CREATE TABLE t (k int GENERATED ALWAYS AS IDENTITY); ALTER TABLE t OWNER TO app;
-    SET leasegrid.restoring = on; ALTER SEQUENCE t_k_seq OWNER TO keeper; RESET leasegrid.restoring;
-    GRANT SELECT ON t_k_seq TO app"""
+    ALTER SEQUENCE t_k_seq OWNER TO keeper; GRANT SELECT ON t_k_seq TO app"""
 )
 RIGHTS = "SELECT has_table_privilege('app', 's', 'UPDATE')" + (
     "" if CONTROL else ", has_table_privilege('app', 't_k_seq', 'SELECT')"

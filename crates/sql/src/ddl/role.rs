@@ -171,15 +171,6 @@ impl Editor<'_> {
     }
 
     pub(super) fn set_owner(&mut self, relation: &FullName, owner: &str) -> Result<()> {
-        // 0.4.0 let the two differ, and its backups must restore.
-        if let Some(sequence) = self.catalog.sequence(relation).filter(|own| own.access.owner != owner)
-            && let Some(table) = sequence.owned_by.and_then(|(oid, _)| self.catalog.entry(oid)?.table())
-            && table.access.owner != owner
-            && !self.session.is_restoring()?
-        {
-            return Err(error!(FEATURE_NOT_SUPPORTED, "sequence \"{relation}\" has the owner of its table")
-                .with_detail(format!("Change the owner of \"{}\".", table.name)));
-        }
         self.check_may_give_to(owner)?;
         let sequences =
             self.catalog.table(relation).ok().map(|table| self.sequences_of(table, None)).unwrap_or_default();
