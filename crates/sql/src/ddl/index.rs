@@ -65,7 +65,10 @@ impl Editor<'_> {
     /// Call once columns of `table` have new types, which its indexes must still suit.
     pub(super) fn retype_indexes(&self, table: &mut Table) -> Result<()> {
         for (position, bound) in Vocabulary::beside(&self.catalog).indexes(table)?.iter().enumerate() {
-            check_indexable(bound)?;
+            // A backup may have an index that only an earlier release allowed.
+            if !self.session.is_restoring()? {
+                check_indexable(bound)?;
+            }
             for (key, bound) in table.indexes[position].keys.iter_mut().zip(&bound.keys) {
                 if let Indexed::Computed { ty, .. } = &mut key.value {
                     ty.clone_from(&bound.expr.ty);
