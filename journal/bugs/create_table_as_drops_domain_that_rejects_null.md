@@ -9,3 +9,5 @@
 - **Cost:** a write that fills such a column from rows is bound two or three times. `SET n = NULL` passes where `n` is NULL already. A padded NULL is still rejected
   if it comes from a materialized view, or the statement also gives its column a volatile value. Older copies keep their base type.
 - **Test:** `tests/faults/fixed/create_table_as_drops_domain_that_rejects_null.py`, `tests/clients/test_differential_conversions.py`.
+
+A model that tested this fix found another cost, which PostgreSQL shares: `tests/faults/open/dump_of_outer_join_copy_does_not_restore.py`.

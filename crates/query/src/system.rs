@@ -56,11 +56,6 @@ pub trait System: Send + Sync + 'static {
         false
     }
 
-    /// Whether the function gives back its argument, if the session may use the object of that name.
-    fn checks_name(&self, _id: usize) -> bool {
-        false
-    }
-
     fn effect_of(&self, expr: &Expr) -> Effect {
         Effect::of(expr, &|id| self.effect(id))
     }

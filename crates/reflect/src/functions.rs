@@ -192,13 +192,6 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
     Ok(Some(Expr::new(lg_value::Kind::External(FIRST_ID + index), ty, args.collect::<Result<_>>()?)))
 }
 
-/// Whether the call only checks the right to use a name.
-pub fn checks_name(id: usize) -> bool {
-    id.checked_sub(FIRST_ID)
-        .and_then(|index| FUNCTIONS.get(index))
-        .is_some_and(|own| own.0 == usage::CHECKED_NAME)
-}
-
 /// Computes a call that [`function`] or [`intercept`](crate::intercept) made, for the session of `role`.
 pub fn call(
     catalog: &Catalog,

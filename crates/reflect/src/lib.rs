@@ -27,7 +27,7 @@ use lg_catalog::Catalog;
 use lg_types::Result;
 use lg_value::{Context, Type, Value};
 
-pub use functions::{FIRST_ID, call, checks_name, function, is_system_relation};
+pub use functions::{FIRST_ID, call, function, is_system_relation};
 pub use script::{Script, TableColumns};
 pub use sizes::{Sizes, needs_sizes};
 pub use syntax::intercept;

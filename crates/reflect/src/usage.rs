@@ -1,6 +1,7 @@
 //! A name in a parameter or a computed text needs `USAGE` on its schema.
 //!
 //! A literal is checked when its statement is bound. In a stored definition it needs no right, and nor does a number.
+//! A name that is made of a row's columns is not checked, since it may be computed before the condition that guards it.
 
 use lg_bind::Argument;
 use lg_catalog::Privilege;
@@ -28,6 +29,7 @@ pub fn check_computed_name(typer: &mut Typer, called: &str, args: &mut [Argument
         _ => return Ok(()),
     };
     if (value.ty.is_string() || matches!((&value.kind, &value.ty), (Kind::Param(_), Type::Unknown)))
+        && !value.any(&mut |part| matches!(part.kind, Kind::Column(_)))
         && let Some(checked) =
             function(typer, CHECKED_NAME, &mut vec![Argument { name: None, value: value.clone() }])?
     {

@@ -12,7 +12,6 @@ mod defined;
 mod first;
 mod from;
 mod group;
-mod guarded_names;
 mod insert;
 mod json_record;
 mod literals;

@@ -127,10 +127,6 @@ impl Binder<'_> {
         if let Some(error) = self.failing_constant(&root)?.filter(|_| !self.spares_constants) {
             self.system.note_failing_constant(error);
         }
-        super::guarded_names::uncheck(&mut root.plan, false, self.system);
-        self.shared
-            .iter_mut()
-            .for_each(|own| super::guarded_names::uncheck(&mut own.plan, true, self.system));
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
         let Binder {
             mut typer,

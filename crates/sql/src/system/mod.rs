@@ -246,10 +246,6 @@ impl System for Viewer {
         Call::numbered(id).is_ok_and(|call| call == Call::Setting)
     }
 
-    fn checks_name(&self, id: usize) -> bool {
-        lg_reflect::checks_name(id)
-    }
-
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
         match id {
             lg_reflect::FIRST_ID.. => {

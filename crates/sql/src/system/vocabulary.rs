@@ -47,10 +47,6 @@ impl System for Vocabulary {
         call::effect_of_call(id)
     }
 
-    fn checks_name(&self, id: usize) -> bool {
-        lg_reflect::checks_name(id)
-    }
-
     fn call(&self, id: usize, _: &[Value]) -> Result<Value> {
         Err(Error::internal(format!("function {id} was called without a session")))
     }
