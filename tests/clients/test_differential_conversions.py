@@ -98,6 +98,7 @@ ann> SELECT has_table_privilege('shut.' || 't', 'SELECT') ¦ ann> SELECT pg_get_
 ann> SELECT pg_table_size('shut.' || 't') ¦ ann> SELECT ('shut.' || 'e')::regtype
 ann> SELECT oid::regclass::text, pg_table_size(oid::regclass) >= 0, has_table_privilege(oid, 'SELECT') FROM pg_class
   WHERE relname = 't'
+GRANT USAGE ON SCHEMA shut TO ann ¦ ann> EXECUTE q('shut.t')
 
 a sequence may be given by its number
 CREATE SEQUENCE s ¦ CREATE SCHEMA app ¦ CREATE SEQUENCE app.s START 10 ¦ CREATE TEMP SEQUENCE s START 20
