@@ -88,3 +88,5 @@ Models that had not written them read these. Tests that only gained cases are le
 | `owner/kept.rs` | A drained store must stay until `finalize`, and leave within 40 s of that | Was less strict: it waited 40 s before `finalize`, and 40 more. **Mended:** 38 s and 2 s |
 | `generated/stories.py` | Tolerates `55L01` from a statement that shows rows, once its block has lost a lease | **Less strict, and changed after seed 125 failed.** The model demanded rows that [a fix](bugs/locking_read_shows_half_after_takeover.md) now refuses to show. That was wrong, but the new one is too lax: it should demand the error where rows disagree, and not excuse a plain `DELETE` |
 | `changed_under_waiters.story`, `test_restore.py` | Lost new cases when fixes were undone | The reinsert by two transactions and the `padded` check should come back |
+
+Both of those are back. `generated/model.py` now demands its `40001`, which no other model has checked. `generated/stories.py` is still too lax.
