@@ -83,8 +83,8 @@ struct Sent {
 #[derive(Default)]
 pub struct Missed {
     pub keys: BTreeSet<Key>,
-    /// All six nodes that noted a change may have lost that: each is gone, cannot read its notes, or had no room for
-    /// them and has since restarted.
+    /// A node has lost some notes: it had no room for them and has since restarted, or cannot read them. Or all six
+    /// that noted a change may be gone.
     pub has_gaps: bool,
 }
 
@@ -171,13 +171,12 @@ impl Intents {
             missed
                 .keys
                 .extend(versions.into_iter().filter(|(_, noted)| *noted > version).map(|(key, _)| key));
-            if has_gaps {
-                unknowing.insert(node);
-            } else if !is_blank {
+            missed.has_gaps |= has_gaps;
+            if !is_blank {
                 unknowing.remove(&node);
             }
         }
-        missed.has_gaps = unknowing.len() >= SHARDS;
+        missed.has_gaps |= unknowing.len() >= SHARDS;
         Ok(missed)
     }
 

@@ -1,8 +1,9 @@
-"""Three lost disks take the catalog, whose spare copies are up to date. On some of the three other nodes, the notes of
-changes cannot be read. While one is left to show that nothing was missed, `accept-loss` must keep passwords, owners and
-grants. Without any, it must take them."""
+"""Three lost disks take the catalog, whose spare copies are up to date. On one of the three other nodes, the notes of
+changes cannot be read. The other two show that nothing was missed, so `accept-loss` must keep passwords, owners and
+grants. In the control no notes are damaged."""
 
 import asyncio
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -16,7 +17,7 @@ CHECK = """SELECT has_table_privilege('carol', 't', 'SELECT'), (SELECT tableowne
     rolcreatedb FROM pg_roles WHERE rolname = 'bob'"""
 
 
-async def keeps_rights(c, damaged):
+async def main(c):
     assert await ask(c, 1, SETUP) == []
     copies = [Path(c.dir(i), "copies/catalog") for i in c.members]
     async with asyncio.timeout(60):
@@ -25,10 +26,10 @@ async def keeps_rights(c, damaged):
     before = await ask(c, 1, CHECK)
     [[owner]] = await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = '(catalog)'")
     lost = [int(owner), *[i for i in (6, 5, 4) if i != int(owner)][:2]]
-    left = sorted(set(c.members) - set(lost))
+    via = min(set(c.members) - set(lost))
     c.stop()
-    for i in left[:damaged]:
-        notes = Path(c.dir(i), "copies/changes")
+    if not os.environ.get("CONTROL"):
+        notes = Path(c.dir(via), "copies/changes")
         # Reading a directory gives an error, as a bad sector would.
         notes.unlink()
         notes.mkdir()
@@ -37,14 +38,10 @@ async def keeps_rights(c, damaged):
     for i in c.members:
         c.start(i)
     c.wait_healthy(5)
-    print(accept_loss(c, left[0]))
-    got = await ask(c, left[0], CHECK)
-    assert got in (before, [["f", "leasegrid", "f"]]), got
-    return got == before
+    print(accept_loss(c, via))
+    got = await ask(c, via, CHECK)
+    return verdict(before, got, got == before)
 
 
-kept = []
-for damaged in 2, 3:
-    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
-        kept.append(asyncio.run(keeps_rights(c, damaged)))
-sys.exit(verdict([True, False], kept, kept == [True, False]))
+with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+    sys.exit(asyncio.run(main(c)))
