@@ -13,6 +13,7 @@ pub const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/
 pub const VERSION_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-2.tar.gz");
 pub const VERSION_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-3.tar.gz");
 pub const VERSION_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-4.tar.gz");
+pub const VERSION_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-5.tar.gz");
 
 fn recorded(archive: &Cluster, name: &str) -> String {
     fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()
@@ -39,12 +40,22 @@ async fn a_cluster_of_version_3_opens_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_of_version_4_opens_whole() {
-    let cluster = check_cluster_since_version_3(VERSION_4).await;
+    check_cluster_since_version_4(VERSION_4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_5_opens_whole() {
+    check_additions_of_version_5(&check_cluster_since_version_4(VERSION_5).await).await;
+}
+
+async fn check_cluster_since_version_4(archive: &str) -> Cluster {
+    let cluster = check_cluster_since_version_3(archive).await;
     let feed =
         format!("SELECT leasegrid_feed('shop.items', cursor => '{}')", recorded(&cluster, "cursor.txt"));
     let page = lines(&cluster.connect(1).await, &feed).await.unwrap().concat();
     assert!(page.contains(r#""price":21.00"#) && page.contains(r#""price":22.00"#), "{page}");
     check_additions_of_version_4(&cluster).await;
+    cluster
 }
 
 async fn check_cluster_since_version_3(archive: &str) -> Cluster {
@@ -123,8 +134,26 @@ async fn a_backup_of_version_4_restores_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_version_5_restores_whole() {
+    let cluster = check_backup(VERSION_5).await;
+    check_additions_of_version_3(&cluster).await;
+    check_additions_of_version_4(&cluster).await;
+    check_additions_of_version_5(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_archive_of_version_4_restores_whole() {
-    let (old, cluster) = (Cluster::start_from(VERSION_4, 6), Cluster::start_with(6, &[]));
+    check_archive(VERSION_4, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_of_version_5_restores_whole() {
+    // This archive knows that its cluster took a portable backup too, and so asks for a token.
+    check_additions_of_version_5(&check_archive(VERSION_5, &["--highest-token", "0"]).await).await;
+}
+
+async fn check_archive(archive: &str, flags: &[&str]) -> Cluster {
+    let (old, cluster) = (Cluster::start_from(archive, 6), Cluster::start_with(6, &[]));
     let run = |command: &str, args: &[&str]| {
         let archive = old.dir().join("archive");
         let output =
@@ -132,17 +161,16 @@ async fn an_archive_of_version_4_restores_whole() {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     };
     run("verify", &[]);
-    run("restore", &["--url", cluster.url(1)]);
+    let restore = |args: &[&str]| run("restore", &[&["--url", cluster.url(1)], flags, args].concat());
+    restore(&[]);
     let clock = recorded(&old, "clock.txt");
-    run(
-        "restore",
-        &["--url", cluster.url(1), "--to-clock", &clock, "--table", "shop.items", "--as", "earlier"],
-    );
+    restore(&["--to-clock", &clock, "--table", "shop.items", "--as", "earlier"]);
     let price = lines(&cluster.connect(1).await, "SELECT price FROM shop.earlier WHERE id = 2").await;
     assert_eq!(price.unwrap(), ["21.00"]);
     check_contents(&cluster, &old).await;
     check_additions_of_version_3(&cluster).await;
     check_additions_of_version_4(&cluster).await;
+    cluster
 }
 
 async fn check_backup(archive: &str) -> Cluster {
@@ -209,6 +237,19 @@ async fn check_additions_of_version_4(cluster: &Cluster) {
     let (other, connection) = login.dbname("other").connect(NoTls).await.unwrap();
     tokio::spawn(connection);
     assert_eq!(lines(&other, "SELECT name FROM things").await.unwrap(), ["elsewhere"]);
+}
+
+async fn check_additions_of_version_5(cluster: &Cluster) {
+    let client = cluster.connect(1).await;
+    for (query, answer) in [
+        ("SELECT * FROM parcels WHERE id = 2 FOR UPDATE", "2|4000|4|MÜLLER"),
+        // Its database folds only ASCII, or the unique index could not hold both senders.
+        ("SELECT id FROM parcels WHERE lower(sender) = lower('MüLLER')", "1"),
+        ("SELECT array_agg(id) FROM parcels WHERE sender ILIKE 'mÜller'", "{2}"),
+        ("SELECT array_agg(price::text ORDER BY id) FROM unpriced", "{NULL,30.00}"),
+    ] {
+        assert_eq!(lines(&client, query).await.unwrap(), [answer], "{query}");
+    }
 }
 
 async fn connect_as_reader(cluster: &Cluster) -> Client {
