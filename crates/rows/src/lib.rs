@@ -48,6 +48,7 @@ pub use loan::Loans;
 pub use manifest::Manifest;
 pub use memtable::Written;
 pub use read::{Page, Read, Version};
+pub use redundancy::Witness;
 pub use rows::Rows;
 pub use scan::{ScanOptions, ScanPart, packed as packed_parts, scatter};
 pub use stamps::Stamps;

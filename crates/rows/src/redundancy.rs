@@ -50,6 +50,13 @@ pub(crate) struct Redundancy {
     pub has_failed_repair: bool,
 }
 
+/// What a node knew of all stores before others wrote to them. A store that has not restarted since has what it took.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    map: Arc<ClusterMap>,
+    damage_reports: u64,
+}
+
 /// Asks these runs of stores for their shards.
 pub(crate) struct Audit {
     shards: BTreeMap<(NodeId, BootId), Vec<Fingerprint>>,
@@ -85,9 +92,16 @@ impl Redundancy {
         Redundancy { vouched, ..Redundancy::default() }
     }
 
-    /// These stores took shards, nobody here knows when.
-    pub fn doubt(&mut self, stores: impl Iterator<Item = NodeId>) {
-        stores.for_each(|store| self.add(store, None));
+    /// These stores took shards from other nodes. Without a `witness`, nobody here knows when.
+    pub fn adopt(
+        &mut self,
+        stores: impl Iterator<Item = NodeId>,
+        witness: Option<&Witness>,
+        storage: &Storage,
+    ) {
+        // The audit that followed a report of damage has not asked about these shards.
+        let witness = witness.filter(|witness| witness.damage_reports == storage.segments.damage_reports());
+        stores.for_each(|store| self.add(store, witness.and_then(|witness| live_boot(&witness.map, store))));
     }
 
     fn add(&mut self, store: NodeId, boot: Option<BootId>) {
@@ -325,6 +339,10 @@ impl Repair {
 }
 
 impl Rows {
+    pub fn witness(&self) -> Witness {
+        Witness { map: self.storage.control.map(), damage_reports: self.storage.segments.damage_reports() }
+    }
+
     /// Whether all its stores are up and vouched for, so that no segment need be looked at.
     pub(crate) fn is_undisturbed(&self, map: &ClusterMap) -> bool {
         let Redundancy { vouched, lost, damage_reports, .. } = &self.redundancy;

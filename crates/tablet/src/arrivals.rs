@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use lg_rows::Rows;
+use lg_rows::{Rows, Witness};
 use lg_types::Timestamp;
 
 /// Stores keep a load's segments for as long as this is in the ledger.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Expected {
     /// Without a break, also at earlier owners.
     pub since: Timestamp,
     /// In [`crate::time::Uptime`].
     pub heard: Duration,
+    /// As of `since`, if that was on this node.
+    pub witness: Option<Witness>,
 }
 
 /// Counts of written rows. A version in a memtable would hide a loaded one, and a replay puts all of the log's there.

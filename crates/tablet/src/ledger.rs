@@ -174,7 +174,7 @@ impl Ledger {
             Entry::Use(token, user) => self.leases.get_mut(&token)?.user = user,
             Entry::Retire => self.retired = true,
             Entry::Expect(load, since) => {
-                self.expected.insert(load, Expected { since, heard: Duration::ZERO });
+                self.expected.insert(load, Expected { since, heard: Duration::ZERO, witness: None });
             }
             Entry::StopExpecting(load) => drop(self.expected.remove(&load)),
             Entry::Loads(id, loads) => self.prepared.get_mut(&id)?.loads = loads,

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use crate::Table;
 use crate::admission::Admission;
 use crate::atlas::Atlas;
+use crate::deadlock::Searches;
 use crate::heard::Heard;
 use crate::hedge::Usual;
 use crate::holder::Holders;
@@ -37,8 +38,7 @@ pub struct Gateway {
     pub(crate) snapshots: Snapshots,
     pub(crate) unsettled: Unsettled,
     pub(crate) heard: Heard,
-    /// For each question of a search for deadlocks.
-    pub(crate) searches: lg_types::Patience<250>,
+    pub(crate) searches: Searches,
     /// Wakes the timer, which stops while there is nothing to renew.
     pub(crate) busy: Notify,
 }

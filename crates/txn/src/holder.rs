@@ -44,6 +44,8 @@ pub(crate) struct Holding {
     pub session: u32,
     /// Where it may hold or await a lease. These may have moved or split since.
     pub tablets: FewMap<TabletId, Arc<TabletInfo>>,
+    /// Those of them that it has asked since its last wait ended. It can be waiting only there.
+    pub asked: FewMap<TabletId, Arc<TabletInfo>>,
     pub waiting: Option<Waiting>,
     /// It can do without what it waits for, so a deadlock is best broken there.
     pub can_do_without: bool,
@@ -117,6 +119,7 @@ impl Holder {
         let holding = Holding {
             session: 0,
             tablets: FewMap::default(),
+            asked: FewMap::default(),
             waiting: None,
             can_do_without: false,
             loses_deadlocks: false,
@@ -166,6 +169,14 @@ impl Holder {
 
     /// Call before asking `tablet` for a lease.
     pub fn visit(&self, tablet: &Arc<TabletInfo>) {
+        self.with(|holding| {
+            holding.tablets.insert(tablet.id, tablet.clone());
+            holding.asked.insert(tablet.id, tablet.clone());
+        });
+    }
+
+    /// The same, for a reservation or a request that never queues. Searches for deadlocks will not ask there.
+    pub fn visit_without_waiting(&self, tablet: &Arc<TabletInfo>) {
         self.with(|holding| holding.tablets.insert(tablet.id, tablet.clone()));
     }
 
@@ -189,7 +200,7 @@ impl Holder {
         let rest = leg.rest(range, false)?;
         let (gateway, reserve) = (&self.gateway, Reserve { txn: self.id, range: rest.clone(), mode, began });
         for tablet in gateway.control.map().tablets_in(leg.tablet.table, &rest) {
-            self.visit(tablet);
+            self.visit_without_waiting(tablet);
             // A notification would wait for others' large writes, and could then arrive after the transaction's end.
             let request = Request::to(tablet, gateway.host.clock.now(), reserve.clone());
             gateway.net.call_then(tablet.owner.node, Lane::Commit, &request, drop);
@@ -319,6 +330,7 @@ impl Drop for Queued<'_> {
             holding.has_failed |= !self.answered;
             holding.is_overdue = self.is_overdue;
             holding.can_do_without = false;
+            holding.asked = FewMap::default();
             holding.waiting.take()
         });
         if !self.answered {

@@ -50,7 +50,11 @@ impl Session {
 impl<'s> Turns<'_, 's> {
     /// Waits until each span could be leased, in key order.
     pub async fn await_all(&self, keeps_place: bool) -> Result<()> {
-        let mut rest = Some(KeyRange::default());
+        self.await_within(KeyRange::default(), keeps_place).await
+    }
+
+    async fn await_within(&self, keys: KeyRange, keeps_place: bool) -> Result<()> {
+        let mut rest = Some(keys);
         while let Some(within) = rest {
             rest = self.wait(self.await_next(&within, keeps_place)).await?;
         }
@@ -80,16 +84,24 @@ impl<'s> Turns<'_, 's> {
         Ok(step.and_then(|(leg, ())| leg.rest(within, false)))
     }
 
-    /// Takes them all at once. If someone has passed one of its places meanwhile, it goes back to keeping places.
+    /// Takes them all at once. Where its turn has not come, or someone has passed its place, it goes back to keeping
+    /// places. Only those tablets are awaited one by one, since each costs a round.
     pub async fn take_all(&self) -> Result<Vec<(Leg<'s, Span>, Grant)>> {
         let at_once = |leg: &Leg<Span>| {
-            self.holder.visit(&leg.tablet);
+            self.holder.visit_without_waiting(&leg.tablet);
             self.lock(leg, Wait::Skip)
         };
+        let mut busy = Vec::new();
         loop {
-            self.await_all(true).await?;
+            // This reserves its places in all the others.
+            self.wait(self.await_next(&KeyRange::default(), true)).await?;
+            for keys in busy {
+                self.await_within(keys, true).await?;
+            }
             let grants = self.wait(self.gateway.each(self.route, self.spans, at_once)).await?;
-            if grants.iter().all(|(_, grant)| grant.skipped.is_empty()) {
+            let skipped = grants.iter().filter(|(_, grant)| !grant.skipped.is_empty());
+            busy = Vec::from_iter(skipped.map(|(leg, _)| leg.covers.clone()));
+            if busy.is_empty() {
                 // A tablet that has just merged was asked for each half, but a new layout needs one lease on all of it.
                 if self.spans.len() == 1
                     && grants.windows(2).any(|pair| pair[0].0.tablet.id == pair[1].0.tablet.id)

@@ -45,7 +45,7 @@ impl Rows {
             self.overwritten_at = self.overwritten_at.max(at);
         }
         let mut next = self.current().clone();
-        self.redundancy.doubt(loaded.stores());
+        self.redundancy.adopt(loaded.stores(), loaded.witness.as_ref(), &self.storage);
         if let Some(history) = next.manifest.history_mut() {
             history.add_load(self.range.clone(), loaded.run.clone(), at, loaded.replaces);
         }

@@ -123,6 +123,6 @@ impl Load {
             let Run(run) = &mut runs[level];
             run.insert(run.partition_point(|other| other.first() < segment.first()), segment);
         }
-        runs.into_iter().map(|run| Loaded { id: self.id, replaces: true, run }).collect()
+        runs.into_iter().map(|run| Loaded { id: self.id, replaces: true, run, witness: None }).collect()
     }
 }

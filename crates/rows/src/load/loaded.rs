@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Load, LoadId, Stack, Task, persist};
 use crate::manifest::{Run, Source};
-use crate::{Fetch, Storage};
+use crate::{Fetch, Storage, Witness};
 
 /// Each follows a store's failure during the one before.
 const MAX_REPAIRS: usize = 32;
@@ -25,6 +25,9 @@ pub struct Loaded {
     pub replaces: bool,
     /// Never empty.
     pub(crate) run: Run,
+    /// From before it was written, if the owner that has prepared it was already expecting it then.
+    #[serde(skip)]
+    pub witness: Option<Witness>,
 }
 
 impl Loaded {
@@ -36,7 +39,11 @@ impl Loaded {
     /// Its segments that reach into `range`.
     pub fn within(&self, range: &KeyRange) -> Option<Loaded> {
         let segments = self.run.segments_in(range);
-        (!segments.is_empty()).then(|| Loaded { run: Run(segments.to_vec()), ..*self })
+        (!segments.is_empty()).then(|| Loaded {
+            run: Run(segments.to_vec()),
+            witness: self.witness.clone(),
+            ..*self
+        })
     }
 
     /// Those of its keys that are known without reading it.

@@ -154,7 +154,12 @@ impl Sorter {
         let runs = std::mem::take(&mut self.runs);
         self.load.enter(Phase::Merging);
         let run = self.load.combine(runs, last_wins).await?;
-        Ok((!run.0.is_empty()).then(|| Loaded { id: self.load.id, replaces: self.load.replaces, run }))
+        Ok((!run.0.is_empty()).then(|| Loaded {
+            id: self.load.id,
+            replaces: self.load.replaces,
+            run,
+            witness: None,
+        }))
     }
 
     async fn write(&mut self) -> Result<()> {

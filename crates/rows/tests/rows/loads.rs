@@ -111,3 +111,25 @@ async fn a_merge_keeps_a_load_that_was_adopted_after_a_neighbour_had_flushed_lat
     let plan = cluster.plan(&KeyRange::default(), snapshot).unwrap();
     assert!(cluster.run(plan, &cluster.options()).await.unwrap().iter().eq(rows(0..10).values()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_adopted_load_is_in_doubt_only_where_a_store_may_have_lost_it() {
+    for (has_witness, restarts) in [(true, false), (false, false), (true, true)] {
+        let (mut cluster, load) = start().await;
+        let witness = cluster.with(&key(0), |rows| rows.witness());
+        let sorted = write(&load, &load.target().unwrap(), 0..10).await;
+        let mut loaded = load.pile_up(sorted.iter().flat_map(|run| run.segments()).cloned()).remove(0);
+        let store = loaded.stores().find(|&store| store != NodeId(1)).unwrap();
+        if restarts {
+            cluster.kill(store);
+            cluster.boot(store).await;
+        }
+        loaded.witness = has_witness.then_some(witness);
+        cluster.with(&key(0), |rows| rows.adopt(&loaded, cluster.now()));
+        let doubt = cluster.trouble();
+        assert_eq!(doubt.is_none(), has_witness && !restarts, "{doubt:?}");
+        if restarts {
+            assert_eq!(doubt.unwrap(), format!("its shards on nodes {store} have yet to be checked"));
+        }
+    }
+}

@@ -30,6 +30,11 @@ impl Serve for Expect {
         if !tablet.ledger.expected.contains_key(&self.0) {
             let since = tablet.issue()?;
             tablet.log(Entry::Expect(self.0, since));
+            tablet
+                .ledger
+                .expected
+                .entry(self.0)
+                .and_modify(|load| load.witness = Some(tablet.rows.witness()));
         }
         tablet.ledger.expected.entry(self.0).and_modify(|load| load.heard = tablet.uptime.now());
         Ok(((), After::Settled))
@@ -131,17 +136,20 @@ impl Tablet {
     }
 
     /// Checks the loads among `writes`, whose holds are checked already, and returns their fences.
-    pub(super) fn admit_loads(&self, holder: Holder, writes: &Writes) -> Step<Vec<Fence>> {
+    pub(super) fn admit_loads(&self, holder: Holder, writes: &mut Writes) -> Step<Vec<Fence>> {
         // Snapshots and the row cache need loads adopted in the order of their times, and decisions come in any.
         if self.has_prepared_load() {
             return Err(error!(SERIALIZATION_FAILURE, "another load of the table is committing").into());
         }
         let mut fences = Vec::new();
-        for (loaded, expected_at) in &writes.loads {
-            if self.ledger.expected.get(&loaded.id).is_none_or(|load| load.since > *expected_at) {
+        for (loaded, expected_at) in &mut writes.loads {
+            let Some(expected) =
+                self.ledger.expected.get(&loaded.id).filter(|load| load.since <= *expected_at)
+            else {
                 let message = "the load's node was silent for too long, and its rows may have been deleted";
                 return Err(error!(SERIALIZATION_FAILURE, "{message}").into());
-            }
+            };
+            loaded.witness.clone_from(&expected.witness);
             self.rows.check_stores(loaded)?;
             let is_explicit = |token| self.ledger.leases.contains_key(&token);
             // Its own leases of single keys lie inside its gaps.

@@ -148,7 +148,7 @@ impl Gateway {
     }
 }
 
-/// A patient search waits for every tablet where its suspects have leases, so hasty ones run for as long as it takes.
+/// A patient search waits for every tablet where its suspects wait, so hasty ones run for as long as it takes.
 async fn at_both_paces<T, F: Future<Output = Option<T>>>(search: impl Fn(Pace) -> F) -> Option<T> {
     let hasty = async {
         loop {

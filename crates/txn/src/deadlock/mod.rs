@@ -2,23 +2,25 @@
 //!
 //! Waiters do nothing. An owner names the holders that they have begun to wait for, and a search starts only if
 //! one of those is waiting too. It gathers the waiting holders that it can reach, and only if it meets one twice
-//! does it ask exactly who waits for whom.
+//! does it ask exactly who waits for whom. It asks only the tablets where those wait, and not all where they hold leases.
 
 mod chain;
 mod cycles;
+mod queue;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_tablet::protocol::{Blockers, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
-use lg_types::{HashMap, KeyRange, NodeId, TableId, TxnId};
+use lg_types::{HashMap, KeyRange, NodeId, Patience, TableId, TxnId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use self::queue::Queue;
 use crate::{Gateway, Table};
 
 /// The limit of [`Pace::Hasty`].
@@ -43,6 +45,15 @@ enum Pace {
     Hasty,
 }
 
+/// What a node's searches share.
+#[derive(Default)]
+pub(crate) struct Searches {
+    /// For each question of a patient search.
+    patience: Patience<250>,
+    /// One for each [`Pace`].
+    queues: [Mutex<Queue>; 2],
+}
+
 /// Asks a gateway which of its transactions wait, and where.
 #[derive(Serialize, Deserialize)]
 struct WaitingAt(Vec<TxnId>);
@@ -60,15 +71,13 @@ impl Gateway {
             responder.reply(&gateway.waiting_at(txns))
         });
         let gateway = self.clone();
-        self.net.serve::<Suspects>(move |_, Suspects { table, txns }, _| {
+        self.net.serve::<Suspects>(move |_, Suspects { table, mut txns }, _| {
             for &txn in &txns {
                 gateway.note_held_up(txn, table);
                 gateway.check_entries(txn, table);
             }
-            let waiting = gateway.waiting_at(txns);
-            if !waiting.is_empty() {
-                tokio::spawn(gateway.clone().break_deadlocks(waiting));
-            }
+            txns.retain(|&txn| gateway.holders.find(txn, |holding| holding.waiting.is_some()) == Some(true));
+            gateway.suspect(txns, Pace::Hasty);
         });
     }
 
@@ -76,7 +85,7 @@ impl Gateway {
         let mut waiting = Vec::new();
         for txn in txns {
             self.holders.find(txn, |holding| {
-                let tablets = holding.tablets.values().filter(|_| holding.waiting.is_some());
+                let tablets = holding.asked.values().filter(|_| holding.waiting.is_some());
                 waiting.extend(tablets.map(|tablet| Waiter {
                     txn,
                     keys: (tablet.table, tablet.range.clone()),
@@ -98,16 +107,29 @@ impl Gateway {
 
     async fn hear<T>(&self, answer: impl Future<Output = T>, pace: Pace) -> Option<T> {
         match pace {
-            Pace::Patient => self.searches.wait(answer).await,
+            Pace::Patient => self.searches.patience.wait(answer).await,
             Pace::Hasty => timeout(HASTE, answer).await.ok(),
         }
     }
 
-    /// Each step asks wherever a suspect has leases. So one tablet without an owner slows them all, though the cycle may lie elsewhere.
-    async fn break_deadlocks(self: Arc<Self>, suspects: Vec<Waiter>) {
-        let mut patient = pin!(self.search(suspects.clone(), Pace::Patient));
-        if timeout(HASTE, &mut patient).await.is_err() {
-            join(patient, self.search(suspects, Pace::Hasty)).await;
+    fn suspect(self: &Arc<Self>, txns: Vec<TxnId>, pace: Pace) {
+        if self.searches.queues[pace as usize].lock().add(txns) {
+            tokio::spawn(self.clone().break_deadlocks(pace));
+        }
+    }
+
+    /// A hasty search comes first, since a tablet without an owner slows all the suspects of a patient one.
+    async fn break_deadlocks(self: Arc<Self>, pace: Pace) {
+        let next = |done: &[TxnId]| self.searches.queues[pace as usize].lock().next(done);
+        let mut done = Vec::new();
+        while let Some(txns) = next(&done) {
+            let began = Instant::now();
+            self.search(self.waiting_at(txns.clone()), pace).await;
+            // A quicker one has missed no answer.
+            if matches!(pace, Pace::Hasty) && began.elapsed() >= HASTE {
+                self.suspect(txns.clone(), Pace::Patient);
+            }
+            done = txns;
         }
     }
 

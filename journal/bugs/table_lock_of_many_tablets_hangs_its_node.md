@@ -1,0 +1,11 @@
+# A table lock beside writers hung its node
+
+- **Found by** a model that tried the counts of 40 TB with tiny tablets.
+- **Showed:** with 256 writers queued behind `LOCK TABLE` of 1,600 tablets, its node grew by a gigabyte in two seconds, and was declared down.
+- **Cause:** each notice that someone waits began a search for deadlocks, and each search asked every tablet where the lock had a place.
+- **Fix:** a search asks only the tablets of a transaction's present wait. Notices queue, so a transaction is in one search of each pace, and waits for at most one more. A node runs four of each pace.
+  A notice that comes during a search always leads to another, so no cycle is missed. A hasty search now comes first, and a patient one only if that took 250 ms.
+- **Not enough:** the node then grew by 6 MiB, but the lock took 49 s on a busy machine, and 71 s with no writer. It awaited its turn in one tablet after another, and an idle one first saves a ceiling.
+  It now tries all at once, and awaits only those that are busy.
+- **Cost:** a lock that must wait holds its other tablets for one round. On links slower than 250 ms, a deadlock is found that much later.
+- **Test:** `tests/faults/fixed/table_lock_of_many_tablets_hangs_its_node.py`.
