@@ -126,7 +126,7 @@ def postgres_url():
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "long: too slow for scripts/check")
+    config.addinivalue_line("markers", "long: run by the stage `archives` of scripts/check")
 
 
 @pytest.hookimpl(wrapper=True)

@@ -27,13 +27,18 @@ import shared  # noqa: E402
 
 def shared_with(script):
     """The settings of the shared cluster that it asks for, if any."""
-    return re.findall(r"shared_cluster\((.*)\)", script.read_text())
+    return re.findall(r"shared_cluster\(([^)]*)\)", script.read_text())
+
+
+def demands(script):
+    """A script that fills the machine says that it needs an idle one."""
+    return [pytest.mark.overload] if re.search(r"idle\s+machine", script.read_text()) else []
 
 
 def scripts(folder, *marks):
     """The slow ones come first, and then those that can share a cluster, next to each other."""
     paths = sorted(HERE.glob(f"{folder}/*.py"), key=lambda path: (shared_with(path), path))
-    return [pytest.param(path, id=f"{folder}/{path.stem}", marks=marks) for path in paths]
+    return [pytest.param(path, id=f"{folder}/{path.stem}", marks=[*marks, *demands(path)]) for path in paths]
 
 
 @pytest.mark.parametrize("script", scripts("fixed") + scripts("long") + scripts("open", OPEN))
@@ -60,6 +65,7 @@ def run_here(script):
 
 
 def run_apart(script):
+    shared.discard()
     with tempfile.TemporaryDirectory() as work:
         env = dict(os.environ, TMPDIR=work, PYTHONPATH=HERE / "lib", PYTHONDONTWRITEBYTECODE="1")
         command = [*OWN_NETWORK, sys.executable, script]

@@ -4,7 +4,8 @@ use std::process::Command;
 
 /// The last line of output, which has the counts.
 fn simulate(arguments: &[&str]) -> String {
-    let output = Command::new(env!("CARGO_BIN_EXE_lg-sim")).args(arguments).output().unwrap();
+    // Simulated time can wait for a core. The real clusters of other tests cannot.
+    let output = Command::new("nice").arg(env!("CARGO_BIN_EXE_lg-sim")).args(arguments).output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{text}");
     text.lines().last().unwrap().to_owned()

@@ -8,8 +8,9 @@ import os
 import struct
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
 from pg import PgError, _error, _frame
+from shared import shared_cluster
 
 MADE = """CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1);
 CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p, note text, done bool DEFAULT false);
@@ -31,7 +32,7 @@ async def batch(conn, sql, rows):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         writer, other = await connect(c, 1), await connect(c, 2)
         await other.q("BEGIN; " + ("LOCK TABLE c" if os.environ.get("CONTROL") else "CREATE INDEX ON c (note)"))

@@ -7,8 +7,9 @@ import os
 import struct
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError, _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 # The statement, its two runs, and the rival's two statements.
@@ -47,7 +48,7 @@ async def send(conn, groups):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         rival, ours, got = await connect(c, 1), await connect(c, 2), {}
         await ours.q("CREATE TABLE t (id int PRIMARY KEY, v int UNIQUE); CREATE TABLE plain (id int PRIMARY KEY)")
         await ours.q("INSERT INTO t VALUES (8, 8), (9, 9); INSERT INTO plain VALUES (8), (9)")

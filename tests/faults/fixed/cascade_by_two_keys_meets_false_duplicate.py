@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 BOSS, BOSS_AFTER = ("NULL", None) if os.environ.get("CONTROL") else ("2", "1")
 
@@ -28,5 +29,5 @@ async def main(c):
     return verdict(expected := [["2", BOSS_AFTER], ["3", None]], got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

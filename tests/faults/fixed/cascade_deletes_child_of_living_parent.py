@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE TABLE p (id int PRIMARY KEY, code int UNIQUE);
 CREATE TABLE c (id int PRIMARY KEY, code int REFERENCES p (code) ON UPDATE CASCADE ON DELETE CASCADE);
@@ -20,7 +21,7 @@ CHECK = """SELECT 'child', * FROM c WHERE id > 2000 UNION ALL SELECT 'parent', *
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         answer = await ask(c, 1, CONTROL if os.environ.get("CONTROL") else TRIGGER)
         rows = await ask(c, 2, CHECK)

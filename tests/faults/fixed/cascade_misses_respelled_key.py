@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE TABLE p (id numeric PRIMARY KEY); INSERT INTO p VALUES (1.0);
 CREATE TABLE c (a numeric REFERENCES p ON UPDATE CASCADE, b numeric REFERENCES p ON UPDATE SET NULL);
@@ -15,7 +16,7 @@ CHECK = """SELECT id, a, b FROM p, c"""
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         answer = await ask(c, 1, CONTROL if os.environ.get("CONTROL") else TRIGGER)
         rows = await ask(c, 2, CHECK)

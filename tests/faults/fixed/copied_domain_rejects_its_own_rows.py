@@ -6,13 +6,14 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 LAST = 1 if os.environ.get("CONTROL") == "1" else 2
 QUERY = "SELECT id, cost FROM items LEFT JOIN prices USING (id)"
 
 wrong = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""
         CREATE DOMAIN price AS int NOT NULL;
         CREATE TABLE prices (id int PRIMARY KEY, cost price); INSERT INTO prices VALUES (1, 5);

@@ -5,11 +5,12 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 TEST = "IN" if os.environ.get("CONTROL") == "1" else "="
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
     admin.execute(f"""
         CREATE TABLE projects (id int PRIMARY KEY, owner text); INSERT INTO projects VALUES (1, 'ann'), (2, 'bob');
         CREATE TABLE notes (id int PRIMARY KEY, project int, body text);

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 TIME, DAY = ("max(at)", "d::date") if os.environ.get("CONTROL") == "1" else ("any_value(at)", "date(d)")
 
@@ -20,5 +21,5 @@ async def main(c):
     return verdict(expected := [[["2027-01-01 00:00:00.4"]], [[None]]], got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -4,8 +4,9 @@ write, or give 40001, however the connection comes back to the lease. Its own wr
 import asyncio
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 ACQUIRE = "SELECT lease_acquire('{0}', 3, ttl => '1 min', request_id => 'pool', attach => {1})"
 # What the connection sends after the write, before it fetches.
@@ -33,7 +34,7 @@ async def fetch_after(c, table, way_back, is_own_write):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         other = {name: await fetch_after(c, f"other_{name}", way, False) for name, way in WAYS_BACK.items()}
         own = {name: await fetch_after(c, f"own_{name}", way, True) for name, way in WAYS_BACK.items()}
         is_right = set(other.values()) <= {"5", "40001"} and set(own.values()) == {"0"}

@@ -6,7 +6,8 @@ import os
 import sys
 
 import psycopg
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE ROLE clerk LOGIN PASSWORD 'a long enough password';
 CREATE SCHEMA internal; CREATE SEQUENCE internal.ids;
@@ -15,7 +16,7 @@ GRANT USAGE ON SEQUENCE internal.ids TO clerk; GRANT INSERT, SELECT ON t TO cler
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         if os.environ.get("CONTROL"):
             assert await ask(c, 1, "GRANT USAGE ON SCHEMA internal TO clerk") == []

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 TYPE = "numeric(6, 2)" if os.environ.get("CONTROL") == "1" else "cents"
 
@@ -20,5 +21,5 @@ async def main(c):
     return verdict("0.004, and 1.236 or 42P08", (rest, exact), ok)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

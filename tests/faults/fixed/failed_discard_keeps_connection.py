@@ -4,9 +4,10 @@ connection must end."""
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     db, got = psycopg.connect(c.url(1), autocommit=True), []
     db.execute("SET app.tenant = 'first'; CREATE TEMPORARY TABLE t (id int PRIMARY KEY)")
     db.execute("SELECT lease_acquire('t', 1)")

@@ -8,8 +8,9 @@ import os
 import struct
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 INT4, MONEY = 23, 790
@@ -29,7 +30,7 @@ async def prepare_and_run(conn, sql, oid, value):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db = await connect(c, 1)
         await db.q("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
         assert await prepare_and_run(db, "DELETE FROM t WHERE id = $1", INT4, b"1") == ["DELETE 1"]

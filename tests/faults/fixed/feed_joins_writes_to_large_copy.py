@@ -5,11 +5,12 @@ import itertools
 import json
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 
 async def main() -> int:
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db, *readers = [await connect(c, n) for n in (1, 2, 3)]
         await db.q("CREATE TABLE t (id int PRIMARY KEY, n int) WITH (keep_changes = '1 hour')")
         await db.q("INSERT INTO t SELECT 2 * g, g FROM generate_series(1, 20000) g")

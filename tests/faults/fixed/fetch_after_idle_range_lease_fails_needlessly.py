@@ -5,14 +5,15 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 PAUSE = 0 if os.environ.get("CONTROL") == "1" else 2
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         a = await connect(c, 1)
         await a.q("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
         await a.q("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id")

@@ -5,14 +5,15 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         conn = await connect(c, 1)
         await conn.q("BEGIN; DECLARE c CURSOR FOR SELECT g, repeat('x', 500) || g FROM generate_series(1, 400000) g")
         execute = _frame(b"E", b"p\0" + (0 if CONTROL else 5000).to_bytes(4, "big")) + _frame(b"S", b"")

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 FIRST = "SELECT FROM accounts WHERE id = 2 FOR UPDATE;" if os.environ.get("CONTROL") == "1" else ""
 WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
@@ -27,5 +28,5 @@ async def main(c):
     return verdict("it commits", got, not isinstance(got, str))
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 FIRST = "INSERT INTO accounts VALUES (2, 0)" if os.environ.get("CONTROL") == "1" else "COPY accounts FROM STDIN"
 WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
@@ -29,5 +30,5 @@ async def main(c):
     return verdict("it counts 2, and commits", got, got == [["2"]])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(asyncio.wait_for(main(c), 60)))

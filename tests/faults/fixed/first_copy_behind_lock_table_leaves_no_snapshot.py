@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 FIRST = "INSERT INTO orders VALUES (2)" if os.environ.get("CONTROL") == "1" else "COPY orders FROM STDIN"
 
@@ -31,5 +32,5 @@ async def main(c):
     return verdict(10, got, got == "10")
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(asyncio.wait_for(main(c), 60)))

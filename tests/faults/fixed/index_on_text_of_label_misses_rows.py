@@ -4,7 +4,8 @@ queries would miss its rows."""
 import asyncio
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE TYPE mood AS ENUM ('low'); CREATE TABLE t (id int PRIMARY KEY, n int);
 INSERT INTO t SELECT g, g FROM generate_series(1, 2000) g"""
@@ -19,5 +20,5 @@ async def main(c):
     return verdict([["10"]], got, got == [["10"]])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

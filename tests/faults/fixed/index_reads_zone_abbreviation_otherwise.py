@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -37,5 +38,5 @@ async def main(c):
     return verdict(want, got, got == want)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", nodes=6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(asyncio.wait_for(main(c), 60)))

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 ORDER = """WITH o AS (INSERT INTO orders VALUES (2) RETURNING id)
 INSERT INTO lines SELECT o.id, p.id FROM o, products p WHERE p.id = 1 AND p.stock > 0 FOR KEY SHARE OF p"""
@@ -32,5 +33,5 @@ async def main(c):
     return verdict("INSERT 0 1", got, got == "INSERT 0 1")
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 LOCK = "FOR SHARE" if os.environ.get("CONTROL") else "FOR KEY SHARE"
 
@@ -21,5 +22,5 @@ async def main(c):
     return verdict(expected := ["2", "30"], got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

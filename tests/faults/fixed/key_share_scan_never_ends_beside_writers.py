@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 ROWS = 30_000
@@ -35,5 +36,5 @@ async def main(c):
     return verdict(f"at least {ROWS} rows", f"{got} after {time.monotonic() - began:.1f} s", ok)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 UNIQUE = "" if os.environ.get("CONTROL") == "1" else "UNIQUE"
 CHANGE = """UPDATE accounts SET email = 'old', balance = 90 WHERE id = 1;
@@ -28,5 +29,5 @@ async def main(c):
     return verdict(expected := [["a", "100"], ["b", "100"]], got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CLAUSE = "" if os.environ.get("CONTROL") else "FOR KEY SHARE"
 
@@ -34,5 +35,5 @@ async def main(c):
     return verdict("every sum is 0", f"{len(wrong)} of {len(sums)} are not: {wrong[:10]}", sums and not wrong)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
     sys.exit(asyncio.run(main(c)))

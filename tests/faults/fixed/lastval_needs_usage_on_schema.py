@@ -5,7 +5,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 SETUP = """CREATE SCHEMA shut; CREATE USER ann PASSWORD 'ann';
@@ -14,7 +15,7 @@ SETUP = """CREATE SCHEMA shut; CREATE USER ann PASSWORD 'ann';
 QUERY = "SELECT lastval()"
 EXPECTED = 1
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
     admin.execute(SETUP)
     if CONTROL:
         admin.execute("GRANT USAGE ON SCHEMA shut TO ann")

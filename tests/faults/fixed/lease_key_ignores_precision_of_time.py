@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 GIVEN = "2024-05-01 10:00:00.123+00" if os.environ.get("CONTROL") else "2024-05-01 10:00:00.123456+00"
 
@@ -38,5 +39,5 @@ async def main(c):
     return verdict(expected, got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
     sys.exit(asyncio.run(main(c)))

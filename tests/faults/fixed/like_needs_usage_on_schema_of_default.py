@@ -5,13 +5,14 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 SETUP = """CREATE ROLE app LOGIN PASSWORD 'secret'; GRANT ALL ON SCHEMA public TO app;
 CREATE SCHEMA types; CREATE TYPE types.state AS ENUM ('new');
 CREATE TABLE t (id int, state types.state DEFAULT 'new'::types.state); ALTER TABLE t OWNER TO app"""
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     admin = psycopg.connect(c.url(1), autocommit=True)
     admin.execute(SETUP)
     if os.environ.get("CONTROL") == "1":

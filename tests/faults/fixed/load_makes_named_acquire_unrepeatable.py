@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 ROWS = 100 if os.environ.get("CONTROL") == "1" else 400_000
 ACQUIRE = "SELECT lease_acquire_range('t', 0, 1000000, request_id => 'job', ttl => '5min')"
@@ -28,5 +29,5 @@ async def main(c):
     return verdict(f"{expected}: the token, the rows", got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", nodes=6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(asyncio.wait_for(main(c), 80)))

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CLAUSE = "" if os.environ.get("CONTROL") else "FOR UPDATE"
 
@@ -29,5 +30,5 @@ async def main(c):
     return verdict("['10', '11', '12'], or 40001", got, got in (["10", "11", "12"], "40001"))
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
     sys.exit(asyncio.run(main(c)))

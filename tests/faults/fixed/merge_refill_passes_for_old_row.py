@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 REPLACE = """MERGE INTO orders USING (VALUES (1), (7)) s(x) ON id = x
     WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (1, 'new')"""
@@ -26,5 +27,5 @@ async def main(c):
     return verdict([["new"]], got, got == [["new"]])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

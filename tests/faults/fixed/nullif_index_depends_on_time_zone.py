@@ -6,13 +6,14 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db = await connect(c, 1)
         await db.q("CREATE TABLE jobs (id int PRIMARY KEY, due date, done timestamptz)")
         if not CONTROL:

@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 USER = 1 if os.environ.get("CONTROL") == "1" else 2
 QUERY = "SELECT o.id, u.mail FROM orders o LEFT JOIN users u ON u.id = o.who"
@@ -24,5 +25,5 @@ async def main(c):
     return verdict([["1"]], got, got == [["1"]])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 INSERT = _frame(b"P", b"\0INSERT INTO t DEFAULT VALUES\0\0\0") + _frame(b"B", bytes(8)) + _frame(b"E", bytes(5))
@@ -27,7 +28,7 @@ async def pipeline(conn, messages):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db = await connect(c, 1)
         await db.q("CREATE TABLE t (id serial PRIMARY KEY)")
         await db.q(f"SET leasegrid.fast_paths = {not CONTROL}")

@@ -8,14 +8,15 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 SETUP = """CREATE USER app PASSWORD 'secret'; CREATE SCHEMA kinds; CREATE TYPE kinds.state AS ENUM ('open', 'done');
 CREATE TABLE jobs (id int PRIMARY KEY, state kinds.state); GRANT SELECT ON jobs TO app;
 CREATE MATERIALIZED VIEW open_jobs AS SELECT id FROM jobs WHERE state = 'open'::kinds.state;
 ALTER MATERIALIZED VIEW open_jobs OWNER TO app"""
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     admin = psycopg.connect(c.url(1), autocommit=True)
     admin.execute(SETUP)
     if os.environ.get("CONTROL"):

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 LOCK = "SELECT FROM accounts FOR UPDATE" if os.environ.get("CONTROL") == "1" else "LOCK TABLE accounts"
 STEPS = "INSERT INTO orders VALUES (1, 2), (5, 2) ON CONFLICT DO NOTHING; SELECT id FROM orders ORDER BY id"
@@ -27,5 +28,5 @@ async def main(c):
     return verdict("orders 1 and 5, or 40001", got, got == [["1"], ["5"]] or "40001" in got)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(asyncio.wait_for(main(c), 60)))

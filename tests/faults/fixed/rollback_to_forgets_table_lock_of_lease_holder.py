@@ -7,8 +7,9 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -21,7 +22,7 @@ async def attempt(conn, sql):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         holder, other, reader = [await connect(c, node) for node in (1, 2, 3)]
         await other.q("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)")
         await other.q("CREATE TABLE items (id int PRIMARY KEY, price int, n serial)")

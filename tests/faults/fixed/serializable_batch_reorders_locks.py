@@ -7,8 +7,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError, _error, _frame
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 INSERT = "INSERT INTO t VALUES ({})"
@@ -30,7 +31,7 @@ async def insert(conn, groups):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         deleter, inserter = await connect(c, 1), await connect(c, 2)
         await deleter.q("CREATE TABLE t (id int PRIMARY KEY)")
         await insert(inserter, [[5, 4]])  # so that their plans are cached, as a prepared statement's is

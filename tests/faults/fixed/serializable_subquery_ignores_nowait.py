@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 LEVEL = "READ COMMITTED" if os.environ.get("CONTROL") == "1" else "SERIALIZABLE"
 MADE = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int); INSERT INTO t VALUES (1); INSERT INTO u TABLE t"
@@ -13,7 +14,7 @@ QUERY = "SELECT (SELECT id FROM t WHERE id = 1 FOR UPDATE NOWAIT) FROM u"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         holder = await connect(c, 1)
         await holder.q("BEGIN; SELECT FROM t FOR UPDATE")

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -24,5 +25,5 @@ async def main(c):
     return verdict([1, 2, 3, 4], got, got == [1, 2, 3, 4])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -6,7 +6,8 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 UPDATE, REPLACE = "UPDATE jobs SET n = 7 WHERE id = 3", "DELETE FROM jobs WHERE id = 3; INSERT INTO jobs VALUES (3, 7)"
@@ -26,5 +27,5 @@ async def main(c):
     return verdict("all four jobs in 100 rounds", f"{len(wrong)} wrong, such as {wrong[:1]}", not wrong)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

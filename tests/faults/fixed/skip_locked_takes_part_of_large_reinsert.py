@@ -6,8 +6,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 ROWS = 1000 if os.environ.get("CONTROL") == "1" else 1100
 FILL = f"INSERT INTO shares SELECT generate_series(1, {ROWS})"
@@ -26,5 +27,5 @@ async def main(c):
     return verdict(f"no rows, all {ROWS}, or 40001", got, got in (0, ROWS, "40001"))
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

@@ -7,13 +7,14 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db = await connect(c, 1)
         await db.q("CREATE TABLE sales (id int PRIMARY KEY, price numeric(8, 2), grams bigint)")
         await db.q("CREATE VIEW report AS SELECT sum(price) AS total, sum(grams) AS weight, 0.0 AS discount FROM sales")

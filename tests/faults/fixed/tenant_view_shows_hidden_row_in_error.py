@@ -6,7 +6,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, connect, verdict
+from lib import connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -27,5 +28,5 @@ async def main(c):
     return verdict([(1,)], got, got == [(1,)])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(asyncio.wait_for(main(c), 80)))

@@ -6,7 +6,8 @@ import os
 import sys
 
 import psycopg
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 MADE = """CREATE ROLE clerk LOGIN PASSWORD 'a long enough password';
 CREATE SCHEMA internal; CREATE TYPE internal.mood AS ENUM ('calm');
@@ -18,7 +19,7 @@ QUERY = "SELECT n FROM internal.t" if os.environ.get("CONTROL") else "SELECT 'ca
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         with psycopg.connect(c.url(1), user="clerk", password="a long enough password", autocommit=True) as clerk:
             clerk.execute("INSERT INTO notes DEFAULT VALUES")

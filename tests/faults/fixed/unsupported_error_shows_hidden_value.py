@@ -5,14 +5,15 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 WITH = "WITH mine AS MATERIALIZED (TABLE mine)" if os.environ.get("CONTROL") == "1" else ""
 GUARDS = ["JOIN projects p ON p.id = project", "WHERE project IN (SELECT id FROM projects)"]
 TESTS = ["encode('a', body) = '61'", "body::short = 'hex'"]
 
 wrong = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
     admin.execute("""
         CREATE TABLE projects (id int PRIMARY KEY); INSERT INTO projects VALUES (1), (3);
         CREATE TABLE notes (n int PRIMARY KEY, project int, body text);

@@ -5,7 +5,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 RIGHTS = "(SELECT schemaname, has_table_privilege(schemaname || '.' || tablename, 'SELECT') may FROM pg_tables) q"
 OUTPUTS = [
@@ -15,7 +16,7 @@ OUTPUTS = [
 ]
 
 got = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
     admin.execute("CREATE SCHEMA shut; CREATE TABLE shut.t (n int); CREATE USER ann PASSWORD 'ann'")
     admin.execute("CREATE TABLE own (n int); GRANT SELECT ON own TO ann")
     if os.environ.get("CONTROL") == "1":

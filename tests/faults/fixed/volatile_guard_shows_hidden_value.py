@@ -5,11 +5,12 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CLOCK = "now()" if os.environ.get("CONTROL") == "1" else "clock_timestamp()"
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as admin:
     admin.execute(f"""
         CREATE TABLE notes (id int PRIMARY KEY, opens timestamptz, body text);
         INSERT INTO notes VALUES (1, '2000-01-01', '7'), (2, '2999-01-01', 'secret');

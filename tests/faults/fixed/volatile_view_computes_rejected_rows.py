@@ -5,7 +5,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 MADE = f"""CREATE TABLE s (id int PRIMARY KEY); INSERT INTO s SELECT generate_series(1, 20);
@@ -20,7 +21,7 @@ EXPECTED = [[["15"]], [["18"]], [["20"]]]
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert await ask(c, 1, MADE) == []
         got = [await ask(c, 1, read, 8) for read in READS]
         return verdict(EXPECTED, got, got == EXPECTED)

@@ -5,8 +5,9 @@ import asyncio
 import os
 import sys
 
-from lib import cluster, connect, verdict
+from lib import connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 JOIN = "JOIN" if os.environ.get("CONTROL") else "LEFT JOIN"
 CLAIM = f"""
@@ -34,5 +35,5 @@ async def main(c):
     return verdict("no row", got, got == [])
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16") as c:
     sys.exit(asyncio.run(main(c)))
