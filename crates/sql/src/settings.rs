@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use lg_syntax::ast::Isolation;
 use lg_types::{Error, Result, error};
-use lg_value::{Context, DateOrder, IntervalStyle, Zone};
+use lg_value::{Context, DateOrder, IntervalStyle, Tzdata, Zone};
 
 /// The PostgreSQL release whose behaviour clients may expect.
 pub const SERVER_VERSION: &str = "16.0";
@@ -27,6 +27,9 @@ const OFF: Rule = Rule::Fixed(&["false", "no", "0"]);
 
 /// Only a superuser may change it.
 pub const SLOW: &str = "log_min_duration_statement";
+
+/// The release of the tz database that is in use.
+const TZDATA: &str = "leasegrid.tzdata";
 
 /// Names, defaults and rules.
 const KNOWN: &[(&str, &str, Rule)] = &[
@@ -55,6 +58,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("leasegrid.database", "", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
     ("leasegrid.restoring", "off", Rule::Acts),
+    (TZDATA, "", Rule::ReadOnly),
     ("leasegrid.workers", "0", Rule::Acts),
     ("lock_timeout", "0", Rule::Acts),
     (SLOW, "-1", Rule::Acts),
@@ -218,10 +222,15 @@ impl Settings {
 
     /// For a transaction that began at `now`.
     pub fn context(&self, now: i64) -> Context {
-        Context { now, zone: self.zone, order: self.date_order, intervals: self.intervals }
+        let tzdata = Tzdata::default();
+        Context { now, zone: self.zone, order: self.date_order, intervals: self.intervals, tzdata }
+            .under(tzdata)
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
+        if name.eq_ignore_ascii_case(TZDATA) {
+            return Some(Tzdata::default().name());
+        }
         let set = self.values.get(&name.to_ascii_lowercase()).map(String::as_str);
         set.or_else(|| known(name).map(|(_, default, _)| *default))
     }

@@ -47,6 +47,6 @@ pub use settle::Settled;
 pub use shared_plan::SharedPlan;
 pub use size::reserve_text;
 pub use text::utf8;
-pub use time::{Context, DateOrder, IntervalStyle, Zone};
+pub use time::{Context, DateOrder, IntervalStyle, Tzdata, Zone};
 pub use types::Type;
 pub use value::{Interval, Value, ValueRef};

@@ -127,7 +127,7 @@ impl Session {
 
     /// A statement's context follows `set_config`.
     pub fn by_present_settings(&self, context: &Context) -> Context {
-        Context { now: context.now, ..self.present_context() }
+        self.settings.context(context.now).under(context.tzdata)
     }
 
     pub fn facts(&self) -> Facts {

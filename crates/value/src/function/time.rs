@@ -150,7 +150,7 @@ fn zone(call: &Call, index: usize) -> Zone {
 }
 
 fn named_zone(call: &Call, index: usize) -> Result<ZoneName> {
-    ZoneName::find(call.text(index)?, call.context.zone)
+    ZoneName::find(call.text(index)?, call.context)
 }
 
 fn local(call: &Call, index: usize) -> Result<i64> {

@@ -1,29 +1,26 @@
 //! The abbreviations that a zone has had. In a session of that zone they come before the usual ones: `CST` is China's in Shanghai.
 
-use std::sync::OnceLock;
-
-use chrono::{DateTime, Offset, TimeZone};
-use chrono_tz::{OffsetComponents, OffsetName, TZ_VARIANTS, Tz};
 use lg_types::Result;
 
-use super::zone::{ABBREVIATIONS, within_rules};
-use super::{Civil, DAY, Zone};
+use super::tzdata::Place;
+use super::zone::ABBREVIATIONS;
+use super::{Civil, Context, DAY, Zone};
 
 /// What a name in a timestamp or after `AT TIME ZONE` stands for.
 #[derive(Clone, Copy)]
 pub enum ZoneName {
     Zone(Zone),
     /// One that has had several offsets, as `MSK` has in Moscow.
-    Abbreviation(Tz, &'static str),
+    Abbreviation(Place, &'static str),
 }
 
 /// A stretch of time in which a zone keeps its abbreviation and offset.
-struct Period {
+pub(super) struct Period {
     /// Up to a day late.
-    start: i64,
-    name: String,
-    seconds: i32,
-    is_summer: bool,
+    pub start: i64,
+    pub name: String,
+    pub seconds: i32,
+    pub is_summer: bool,
 }
 
 impl Period {
@@ -34,8 +31,8 @@ impl Period {
 }
 
 impl ZoneName {
-    pub fn find(name: &str, session: Zone) -> Result<ZoneName> {
-        if let Zone::Named(zone) = session
+    pub fn find(name: &str, context: &Context) -> Result<ZoneName> {
+        if let Zone::Named(zone) = context.zone
             && let Some(first) = named(zone, name).next()
         {
             return Ok(match named(zone, name).all(|other| other.meaning() == first.meaning()) {
@@ -43,7 +40,7 @@ impl ZoneName {
                 false => ZoneName::Abbreviation(zone, &first.name),
             });
         }
-        Zone::find(name).map(ZoneName::Zone)
+        Zone::find(name, context.tzdata).map(ZoneName::Zone)
     }
 
     /// The zone itself, or the one that the abbreviation belongs to.
@@ -57,7 +54,7 @@ impl ZoneName {
     /// An abbreviation has its latest meaning at that instant, or else its first.
     pub fn at(self, instant: i64) -> Zone {
         let ZoneName::Abbreviation(zone, name) = self else { return self.zone() };
-        let present = period_at(zone, instant);
+        let present = zone.period_at(instant);
         let latest = named(zone, name).rfind(|period| period.start <= instant);
         let meant =
             Some(&present).filter(|period| period.name == name).or(latest).or(named(zone, name).next());
@@ -81,29 +78,16 @@ impl Zone {
     }
 }
 
-fn period_at(zone: Tz, instant: i64) -> Period {
-    let time = DateTime::from_timestamp_micros(within_rules(instant)).unwrap_or_default();
-    let offset = zone.offset_from_utc_datetime(&time.naive_utc());
-    let name = offset.abbreviation().unwrap_or_default().into();
-    Period {
-        start: instant,
-        name,
-        seconds: offset.fix().local_minus_utc(),
-        is_summer: !offset.dst_offset().is_zero(),
-    }
-}
-
-fn named(zone: Tz, name: &str) -> impl DoubleEndedIterator<Item = &'static Period> {
+fn named(zone: Place, name: &str) -> impl DoubleEndedIterator<Item = &'static Period> {
     history(zone).iter().filter(move |period| period.name.eq_ignore_ascii_case(name))
 }
 
-/// The library does not list a zone's changes, so it is asked about each day, once. That takes some milliseconds.
-fn history(zone: Tz) -> &'static [Period] {
-    static ALL: [OnceLock<Vec<Period>>; TZ_VARIANTS.len()] = [const { OnceLock::new() }; TZ_VARIANTS.len()];
-    ALL[zone as usize].get_or_init(|| {
+/// Version 5's library does not list a zone's changes, so it is asked about each day, once. That takes some milliseconds.
+fn history(zone: Place) -> &'static [Period] {
+    zone.history().get_or_init(|| {
         let [first, last] = [1840, 2040].map(|year| Civil { year, month: 1, day: 1 }.days());
         let mut periods: Vec<Period> = Vec::new();
-        for period in (first..last).map(|day| period_at(zone, day * DAY)) {
+        for period in (first..last).map(|day| zone.period_at(day * DAY)) {
             let is_new = periods
                 .last()
                 .is_none_or(|last| (&last.name, last.meaning()) != (&period.name, period.meaning()));

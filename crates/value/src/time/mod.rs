@@ -1,6 +1,7 @@
 //! Dates and times: the calendar here, and zones, intervals, reading and writing in submodules.
 
 mod abbreviation;
+mod context;
 mod flaw;
 pub mod format;
 pub mod interval;
@@ -8,6 +9,7 @@ pub mod parse;
 mod parse_interval;
 pub mod pattern;
 mod token;
+mod tzdata;
 mod zone;
 
 use std::fmt;
@@ -16,6 +18,8 @@ use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 pub use abbreviation::ZoneName;
+pub use context::Context;
+pub use tzdata::Tzdata;
 pub use zone::Zone;
 
 pub const SECOND: i64 = 1_000_000;
@@ -46,16 +50,6 @@ pub const MONTHS: [&str; 12] = [
 ];
 pub const WEEKDAYS: [&str; 7] =
     ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
-
-/// What a statement's values depend on besides its rows and parameters. The default is UTC in 1970.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Context {
-    /// The start of the transaction, in microseconds since 1970: `now()`.
-    pub now: i64,
-    pub zone: Zone,
-    pub order: DateOrder,
-    pub intervals: IntervalStyle,
-}
 
 /// How an interval is written. Both forms are always read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -147,7 +147,7 @@ impl Parts {
             Token::Number(text) if must_be_time => self.read_packed_time(text),
             Token::Joined(text) if self.only_time || self.month.and(self.day).is_some() => {
                 if text.starts_with(|c: char| c.is_ascii_alphabetic()) && !must_be_time {
-                    return set(&mut self.zone, ZoneName::find(text, self.context.zone)?);
+                    return set(&mut self.zone, ZoneName::find(text, &self.context)?);
                 }
                 let (time, offset) = text.split_once('-').ok_or(Flaw::Syntax)?;
                 self.read_packed_time(time)
@@ -268,7 +268,7 @@ impl Parts {
                 }
                 set(&mut self.month, index + 1)
             }
-            _ => match ZoneName::find(word, zone) {
+            _ => match ZoneName::find(word, &self.context) {
                 Ok(zone) => set(&mut self.zone, zone),
                 Err(error) if error.state == lg_types::SqlState::FEATURE_NOT_SUPPORTED => Err(error.into()),
                 Err(_) => Err(Flaw::Syntax),

@@ -2,22 +2,20 @@
 
 use std::fmt;
 
-use chrono::{DateTime, Offset, TimeZone};
-use chrono_tz::{TZ_VARIANTS, Tz};
 use lg_types::{Error, Result, error};
-use serde::{Deserialize, Serialize};
 
 use super::flaw::Flaw;
 use super::token::whole;
-use super::{Civil, DAY, SECOND, checked_timestamp, is_finite, weekday};
+use super::tzdata::{Place, Tzdata};
+use super::{DAY, SECOND, checked_timestamp, is_finite};
 use crate::missing;
 
 /// A value of the `TimeZone` setting. Displays as `SHOW` reports it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Zone {
     /// Seconds east of Greenwich.
     Fixed(i32),
-    Named(#[serde(with = "by_name")] Tz),
+    Named(Place),
 }
 
 /// Abbreviations name one offset all year, also where a zone has the same name. In hours.
@@ -56,15 +54,16 @@ impl Default for Zone {
 impl Zone {
     /// Reads the setting: a name, a number of hours east, or POSIX's `UTC+3`, which counts westwards.
     pub fn parse(name: &str) -> Result<Zone> {
+        let tzdata = Tzdata::default();
         match name.parse::<f64>() {
             Ok(hours) if hours.abs() < 24.0 => Ok(Zone::Fixed((hours * 3600.0) as i32)),
             _ if name.eq_ignore_ascii_case("utc") => Ok(Zone::Fixed(0)),
-            _ => Zone::named(name).map_or_else(|| Zone::find(name), Ok),
+            _ => tzdata.place(name).map(Zone::Named).map_or_else(|| Zone::find(name, tzdata), Ok),
         }
     }
 
     /// Reads a name that the session's own zone has no use for.
-    pub(super) fn find(name: &str) -> Result<Zone> {
+    pub(super) fn find(name: &str, tzdata: Tzdata) -> Result<Zone> {
         if let Some((_, hours)) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
             return Ok(Zone::Fixed(hours * 3600));
         }
@@ -72,7 +71,7 @@ impl Zone {
             return Err(Error::unsupported(format_args!("the time zone abbreviation \"{name}\""))
                 .with_detail("Give the offset, or a name such as Europe/Oslo."));
         }
-        Zone::named(name).map_or_else(|| Zone::posix(name), Ok)
+        tzdata.place(name).map(Zone::Named).map_or_else(|| Zone::posix(name), Ok)
     }
 
     /// Gives each abbreviation in `text` its usual meaning, in a spelling that no session reads otherwise. Those of UTC need none.
@@ -122,19 +121,11 @@ impl Zone {
         self.offset(super::FIRST_DAY * DAY / 2) == self.offset(0)
     }
 
-    fn named(name: &str) -> Option<Zone> {
-        let any_case = || TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied();
-        name.parse().ok().or_else(any_case).map(Zone::Named)
-    }
-
     /// Microseconds east of Greenwich at that instant.
     pub(crate) fn offset(self, instant: i64) -> i64 {
         let seconds = match self {
             Zone::Fixed(seconds) => seconds,
-            Zone::Named(zone) => {
-                let instant = DateTime::from_timestamp_micros(within_rules(instant)).unwrap_or_default();
-                zone.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc()
-            }
+            Zone::Named(place) => place.offset(instant),
         };
         i64::from(seconds) * SECOND
     }
@@ -157,15 +148,6 @@ impl Zone {
         let offset = if before == after || self.offset(local - after) == after { after } else { before };
         checked_timestamp((local - offset).into())
     }
-}
-
-/// The zone tables end with 2099. A later instant is read in the last year that has the same calendar.
-pub(super) fn within_rules(instant: i64) -> i64 {
-    let new_year = |year| Civil { year, month: 1, day: 1 }.days();
-    let calendar = |year| (weekday(new_year(year)), weekday(new_year(year + 1)));
-    let year = Civil::from_days(instant.div_euclid(DAY)).year;
-    let twin = (year > 2099).then(|| (2060..2100).rfind(|&twin| calendar(twin) == calendar(year))).flatten();
-    twin.map_or(instant, |twin| instant - (new_year(year) - new_year(twin)) * DAY)
 }
 
 /// Reads `5`, `0330` or `05:30:15` as seconds.
@@ -191,18 +173,5 @@ impl fmt::Display for Zone {
             Zone::Fixed(0) => f.write_str("UTC"),
             Zone::Fixed(seconds) => write!(f, "<{}>{}", offset(seconds), offset(-seconds)),
         }
-    }
-}
-
-mod by_name {
-    use chrono_tz::Tz;
-    use serde::{Deserialize, Deserializer, Serializer, de};
-
-    pub fn serialize<S: Serializer>(zone: &Tz, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(zone.name())
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Tz, D::Error> {
-        <&str>::deserialize(deserializer)?.parse().map_err(de::Error::custom)
     }
 }
