@@ -90,3 +90,18 @@ Models that had not written them read these. Tests that only gained cases are le
 | `changed_under_waiters.story`, `test_restore.py` | Lost new cases when fixes were undone | The reinsert by two transactions and the `padded` check should come back |
 
 Both of those are back. `generated/model.py` now demands its `40001`, which no other model has checked. `generated/stories.py` is still too lax.
+
+## A lost catalog always strips rights
+
+These follow [the new rule](rights.md#after-a-lost-catalog), and rules that the manual now states. No other model has checked them.
+
+| Test | Change |
+|---|---|
+| `accept_loss_names_missed_grants`, `long/accept_loss_names_a_change_under_way` | Demand the warning that any change may be missing, and no longer each changed name. The first now demands that an untouched grant goes too |
+| `accept_loss_lends_view_administrators_rights` | The operator also gives back a password, and the use of the database and its schema. It demands the same |
+| `lost_catalog_closes_surviving_tables` | Runs the file of rights before it demands the privilege |
+| `archive_trusts_bound_that_has_ended` | The archive that missed its stop comes back only once its cluster is down, which would otherwise mark it. It demands the same |
+| `garbled_notes_hide_revoke`, `old_disk_vouches_for_revoked_rights` | No longer damage the notes, which do not exist. They demand the same |
+| `open/one_damaged_note_strips_all_rights` | Replaced by `lost_catalog_writes_out_rights`, in which the file must give back every right |
+| `open/name_from_a_row_needs_no_usage`, `open/guarded_name_needs_no_usage` | Replaced by `computed_name_gives_no_access`: the lookup answers, and each use gets `42501` |
+| `open/sequence_leaves_its_tables_owner` | Deleted, as a documented difference |

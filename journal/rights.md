@@ -43,6 +43,18 @@ before has a bare name, and matches by that.
 Reading the code found one more: a REPEATABLE READ transaction keeps its catalog, and so kept its rights for as long as it liked. It now
 keeps only the tables and views, and takes roles, privileges and sequences from the latest.
 
+## After a lost catalog
+
+A spare copy follows the commit, so it may lack a `REVOKE`. Version 5 had six nodes note each change's keys first, and `accept-loss` stripped only the entries that a note named.
+Every way in which a note can be lost then needed a rule: full disks, damage, six lost nodes, an old disk. The last two rules contradicted each other. Believing any one gap
+[stripped all rights needlessly](bugs/one_damaged_note_strips_all_rights.md), and believing a survivor [revived a revoked right](bugs/old_disk_vouches_for_revoked_rights.md).
+
+So `accept-loss` now strips all, and writes what it took as SQL. That costs an operator one review and one `psql -f` after a disaster, and nothing names the last changes any more.
+It saves a round and a sync on six nodes in every change of the catalog, which we did not time.
+
+Until `finalize`, nodes of version 5 still count on notes. Merely acknowledging theirs would let their `accept-loss` trust a record with holes, also after a node has gone back.
+So `notes_for_v5.rs` sends notes, keeps none, and says so, in its answers and in the old file.
+
 ## Suspicions that did not hold
 
 - A view that filters by `current_user` might show a hidden value in an error under joins, grouping or locks. 31 such statements ran over five kinds of view, with and without

@@ -1,4 +1,4 @@
-# A shared key lets a removed node join under another id (open)
+# A shared key lets a removed node join under another id (outside the promises)
 
 - **Found by** a model that checked the manual against its promises. It is what [shared_key_outlives_removal](shared_key_outlives_removal.md) left.
 - **Shows:** node 7 is removed, and its secrets let node 8 join: over loopback, or from anywhere with a key of 0.4.0.
@@ -16,4 +16,4 @@ Changing those steps does not help, because the removed node had every secret th
 | Members make a new key at a removal, and keep it with their data | A member whose disk was wiped has only the old secrets, and must be let back in. The holder can claim to be that member, with the same bytes |
 | Members write a new key among their secrets | On one machine the holder reads that directory too. Elsewhere it may be read-only, and a member that was down and has lost its disk is the case above |
 
-So only a secret that the operator gives to the members alone ends it, which is [replacing all the secrets](../../docs/secrets.md#replacing-all-the-secrets). Refusing keys of 0.4.0 would stop such a cluster during its upgrade.
+So only a secret that the operator gives to the members alone ends it, which is [replacing all the secrets](../../docs/secrets.md#replacing-all-the-secrets). Refusing keys of 0.4.0 at a node's start would stop such a cluster during its upgrade, so it is `finalize` that refuses them.

@@ -14,6 +14,15 @@ use serde::{Deserialize, Serialize};
 use crate::Location;
 use crate::location::PATIENCE;
 
+pub const LABEL: &str = "archive.json";
+
+/// Says that a place is an archive, and whose.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    pub id: String,
+    pub cluster: String,
+}
+
 pub struct Archive {
     pub location: Location,
     store: Box<dyn ObjectStore>,
@@ -41,17 +50,20 @@ impl Stored {
 
 impl Archive {
     /// A server that refuses fails a request within seconds, as its address may be mistyped.
-    pub fn open(location: &Location) -> Result<Archive> {
-        Archive::with_retries(location, RetryConfig::default().max_retries)
+    pub async fn open(location: &Location) -> Result<Archive> {
+        Archive::with_retries(location, RetryConfig::default().max_retries).await
     }
 
     /// For long work, which a short outage must not end. Only [`PATIENCE`] limits the retries.
-    pub(crate) fn open_patiently(location: &Location) -> Result<Archive> {
-        Archive::with_retries(location, usize::MAX)
+    pub(crate) async fn open_patiently(location: &Location) -> Result<Archive> {
+        Archive::with_retries(location, usize::MAX).await
     }
 
-    fn with_retries(location: &Location, retries: usize) -> Result<Archive> {
-        let store = location.connect(retries).map_err(|cause| failure(location, with_root(&*cause)))?;
+    async fn with_retries(location: &Location, retries: usize) -> Result<Archive> {
+        let own = location.clone();
+        // Even resolving a path waits for a volume that hangs.
+        let connect = move || own.connect(retries).map_err(|cause| failure(&own, with_root(&*cause)));
+        let store = tokio::task::spawn_blocking(connect).await.map_err(Error::internal)??;
         Ok(Archive { location: location.clone(), store, landmark: None })
     }
 

@@ -1,7 +1,8 @@
 //! The nodes' side of an archive (docs/formats/archive.md): they copy segments' files to it and from it, all at once.
 //!
 //! `location` and `archive` reach the files, and `contents` lists a backup's. `copy_out` and `copy_in` share the copying among
-//! `workers`, as `changes` does for the `rounds` between backups, in which `dates` finds a moment. `graft` adds a backup's definitions to a cluster's.
+//! `workers`, as `changes` does for the `rounds` between backups, in which `dates` finds a moment
+//! and `stop` marks the end. `graft` adds a backup's definitions to a cluster's.
 //! The commands, in `lg_backup`, do the rest.
 
 mod archive;
@@ -15,9 +16,10 @@ mod location;
 mod renumber;
 mod rounds;
 mod sealed;
+mod stop;
 mod workers;
 
-pub use archive::{Archive, Stored};
+pub use archive::{Archive, LABEL, Label, Stored};
 pub use changes::{CopyChanges, Follow};
 pub use contents::{Contents, DATA, Piece, folder};
 pub use copy_in::{CopyIn, Restore};
@@ -26,4 +28,5 @@ pub use graft::{Graft, OneTable};
 pub use location::Location;
 pub use rounds::{CHANGES, Mark, ROUNDS, Round, Rounds, Span};
 pub use sealed::{seal, unseal};
+pub use stop::note_missed_stop;
 pub use workers::{Cluster, Job, Way, serve};

@@ -11,11 +11,10 @@ use lg_rows::load::{Errand, Meter, OUTSIDE_TASKS_A_NODE};
 use lg_rows::{Crew, Phase, Storage, Task};
 use lg_txn::Gateway;
 use lg_types::cluster::{Control, NodeState};
-use lg_types::{Error, NodeId, Pacer, Result, SqlState, error};
+use lg_types::{NodeId, Pacer, Result, SqlState, error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::{Archive, Location, changes, copy_in, copy_out};
@@ -75,10 +74,7 @@ impl Way {
         let unseen = || {
             error!(IO_ERROR, "{location} is not the archive that the command sees: all nodes must share it")
         };
-        // Even resolving a path waits for a volume that hangs.
-        let own = location.clone();
-        let opened = spawn_blocking(move || Archive::open_patiently(&own)).await.map_err(Error::internal)?;
-        let mut archive = match (opened, location) {
+        let mut archive = match (Archive::open_patiently(location).await, location) {
             (Err(cause), Location::Directory(_)) => return Err(unseen().with_detail(cause.message)),
             (archive, _) => archive?,
         };

@@ -1,4 +1,4 @@
-//! The row which says that the cluster's changes are being archived, and what that means for tokens.
+//! The rows which say that the cluster's changes are being archived, or no longer are, and what that means for tokens.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,8 +7,10 @@ use std::time::Duration;
 use lg_catalog::ADMIN;
 use lg_txn::{Gateway, Locking};
 use lg_types::cluster::ArchiveNote;
+use lg_types::release::Version;
 use lg_types::{Error, Key, Mode, Result, Span, Timestamp};
 use lg_value::{Row, Value};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -26,6 +28,7 @@ const MOST_NOTED: usize = 1024;
 
 /// It sorts after the commits, so no sweep takes it.
 const NAME: &str = "to archive";
+const MISSED_STOPS: &str = "to mark";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Archiving {
@@ -43,10 +46,60 @@ pub fn key() -> Key {
     rows::key_of(Section::Commits, NAME)
 }
 
-fn decode(row: Option<&Row>) -> Result<Option<Archiving>> {
+fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<Option<T>> {
     match row.map(|row| row.get(DEFINITION)).transpose()?.flatten() {
         Some(Value::Bytes(bytes)) => postcard::from_bytes(&bytes).map(Some).map_err(Error::internal),
         _ => Ok(None),
+    }
+}
+
+fn encode(name: &str, value: &impl Serialize) -> Result<Row> {
+    let bytes = postcard::to_allocvec(value).map_err(Error::internal)?;
+    Ok(rows::row(Section::Commits, name, Value::Bytes(bytes), Value::Null).1)
+}
+
+async fn read<T: DeserializeOwned>(gateway: &Arc<Gateway>, name: &str) -> Result<Option<T>> {
+    decode(gateway.session(ADMIN).get(TABLE, rows::key_of(Section::Commits, name)).await?.as_ref())
+}
+
+async fn update<T: Serialize + DeserializeOwned>(
+    gateway: &Arc<Gateway>,
+    name: &str,
+    change: impl FnOnce(Option<T>) -> Result<Option<T>>,
+) -> Result<()> {
+    let (mut txn, key) = (gateway.session(ADMIN), rows::key_of(Section::Commits, name));
+    let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::Forever);
+    let found = txn.lock(TABLE, vec![Span::Key(key.clone())], locking).await?.rows;
+    let new = change(decode(found.first().map(|(_, row)| row))?)?;
+    txn.write(TABLE.id, key, new.map(|new| encode(name, &new)).transpose()?)?;
+    txn.commit().await
+}
+
+/// An archive that was said to be gone, and has yet to be marked as stopped.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct MissedStop {
+    pub archive: String,
+    pub directory: String,
+    pub at: Timestamp,
+}
+
+impl MissedStop {
+    pub const SINCE: Version = 6;
+
+    pub async fn all(gateway: &Arc<Gateway>) -> Result<Vec<MissedStop>> {
+        Ok(read(gateway, MISSED_STOPS).await?.unwrap_or_default())
+    }
+
+    pub async fn save(self, gateway: &Arc<Gateway>) -> Result<()> {
+        update(gateway, MISSED_STOPS, |all: Option<Vec<_>>| {
+            Ok(Some([all.unwrap_or_default(), vec![self]].concat()))
+        })
+        .await
+    }
+
+    pub async fn forget(&self, gateway: &Arc<Gateway>) -> Result<()> {
+        let without = |all: Vec<MissedStop>| Vec::from_iter(all.into_iter().filter(|own| own != self));
+        update(gateway, MISSED_STOPS, |all| Ok(all.map(without).filter(|left| !left.is_empty()))).await
     }
 }
 
@@ -58,7 +111,7 @@ impl From<ArchiveNote> for Archiving {
 
 impl Archiving {
     pub async fn read(gateway: &Arc<Gateway>) -> Result<Option<Archiving>> {
-        decode(gateway.session(ADMIN).get(TABLE, key()).await?.as_ref())
+        read(gateway, NAME).await
     }
 
     /// The catalog must have been initialized.
@@ -66,17 +119,11 @@ impl Archiving {
         gateway: &Arc<Gateway>,
         change: impl FnOnce(Option<Archiving>) -> Result<Option<Archiving>>,
     ) -> Result<()> {
-        let mut txn = gateway.session(ADMIN);
-        let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::Forever);
-        let found = txn.lock(TABLE, vec![Span::Key(key())], locking).await?.rows;
-        let new = change(decode(found.first().map(|(_, row)| row))?)?;
-        txn.write(TABLE.id, key(), new.as_ref().map(Archiving::row).transpose()?)?;
-        txn.commit().await
+        update(gateway, NAME, change).await
     }
 
     pub(crate) fn row(&self) -> Result<Row> {
-        let bytes = postcard::to_allocvec(self).map_err(Error::internal)?;
-        Ok(rows::row(Section::Commits, NAME, Value::Bytes(bytes), Value::Null).1)
+        encode(NAME, self)
     }
 
     pub fn noting(mut self, at: Timestamp) -> Archiving {

@@ -11,7 +11,6 @@ use lg_types::{Error, Key, KeyRange, Mode, Result, Span, error};
 use lg_value::{Layout, Row, Value};
 
 use crate::format::{FORMAT, encode, entry_key, entry_row};
-use crate::intents;
 use crate::rows::*;
 
 /// Of all relations together, since every node holds them.
@@ -129,9 +128,8 @@ pub fn check_size(old: &Catalog, new: &Catalog) -> Result<()> {
     Ok(())
 }
 
-/// Call with the lease of [`crate::Store::lock_version`]. Writes what differs between two catalogs, and returns what
-/// to declare to [`crate::Spare::intents`].
-pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<Vec<Key>> {
+/// Call with the lease of [`crate::Store::lock_version`]. Writes what differs between two catalogs.
+pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<()> {
     let (key, row) = header("version", new.version as i64);
     let mut writes = vec![(key, Some(row))];
     if new.version != old.version {
@@ -140,8 +138,7 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let spans = writes.iter().map(|(key, _)| Span::Key(key.clone())).collect();
     // `accept-loss` would take a key that is deleted in a forfeited tablet for one that it must bring back.
     txn.lock(INTACT, spans, Locking::without_rows(Mode::Exclusive)).await?;
-    writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))?;
-    Ok(old.edits(new).flat_map(|edit| [edit.old, edit.new]).flatten().map(intents::key_for).collect())
+    writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))
 }
 
 async fn writes_for(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<Changes> {

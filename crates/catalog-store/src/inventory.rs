@@ -14,7 +14,6 @@ use lg_value::Row;
 use crate::archiving::{self, Archiving};
 use crate::changes::{is_forfeited, is_note};
 use crate::format::{encode, entry_key, entry_row, format_of};
-use crate::intents::{Missed, described_by};
 use crate::rows::{self, Definitions, Section, version_of};
 use crate::{Spare, Store};
 
@@ -35,29 +34,15 @@ pub struct Storage {
     pub table: TableId,
     /// The process id of the session whose temporary table it is.
     pub session: Option<u32>,
-}
-
-#[derive(Default)]
-pub struct SpareCopy {
-    pub storage: Vec<Storage>,
-    /// The kind and name of each definition that was changed after the copy was made, or was about to be.
-    pub changed: BTreeSet<(String, String)>,
-    /// Others may have been too.
-    pub has_gaps: bool,
+    /// That of its table.
+    pub definition: Arc<lg_catalog::Table>,
 }
 
 impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
-    /// What the latest spare copy of the catalog names, and what it may lack if those keys are `lost`.
-    pub async fn spare(&self, lost: &[KeyRange]) -> Result<Option<SpareCopy>> {
+    /// What the latest spare copy of the catalog names, if any node has one.
+    pub async fn spare(&self) -> Result<Option<Vec<Storage>>> {
         let Some(rows) = self.spare.latest().await? else { return Ok(None) };
-        let catalog = self.store.decode(rows).await?;
-        let Missed { keys, has_gaps } = self.spare.intents.since(catalog.version).await?;
-        let is_lost = |key: &Key| lost.iter().any(|range| range.contains(key));
-        // Without its version, what is left gives way to the copy too.
-        let is_all_lost = is_lost(&rows::header("version", 0).0);
-        let missed = keys.iter().filter_map(described_by).filter(|(key, ..)| is_all_lost || is_lost(key));
-        let changed = missed.map(|(_, kind, name)| (kind, name)).collect();
-        Ok(Some(SpareCopy { storage: storage(&catalog), changed, has_gaps }))
+        Ok(Some(storage(&self.store.decode(rows).await?)))
     }
 
     async fn may_be_lost(&self, key: &Key) -> Result<bool> {
@@ -86,17 +71,13 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         Ok(rows)
     }
 
-    /// The entries that have come from the spare copy, though they may have been changed after it was made.
+    /// The entries that have come from the spare copy, which may lack their last changes.
     async fn outdated<'a>(&self, catalog: &'a Catalog) -> Result<Vec<&'a Entry>> {
         let copied = version_of(&self.spare.latest().await?.unwrap_or_default())?;
-        let Missed { keys, has_gaps } = self.spare.intents.since(copied).await?;
-        let changed = BTreeSet::from_iter(keys.iter().filter_map(described_by).map(|(key, ..)| key));
         let mut outdated = Vec::new();
         for entry in catalog.entries().filter(|entry| entry.role().is_none_or(|role| role.name != ADMIN)) {
-            let key = entry_key(entry.oid());
-            if (has_gaps || changed.contains(&key))
-                && !TEMPORARY_OIDS.contains(&entry.oid())
-                && (catalog.version == copied || self.may_be_lost(&key).await?)
+            if !TEMPORARY_OIDS.contains(&entry.oid())
+                && (catalog.version == copied || self.may_be_lost(&entry_key(entry.oid())).await?)
             {
                 outdated.push(entry);
             }
@@ -105,7 +86,12 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
     }
 
     /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
-    pub async fn restore_catalog(&self) -> Result<Vec<String>> {
+    ///
+    /// Entries of the spare copy lose their rights. `save_rights` gets them first, and says where it has put them.
+    pub async fn restore_catalog<F: Future<Output = Result<String>>>(
+        &self,
+        save_rights: impl FnOnce(&Catalog, &[&Entry]) -> F,
+    ) -> Result<Vec<String>> {
         let (mut txn, mut tasks) = (self.store.gateway.session(ADMIN), Vec::new());
         if txn.confirm_layout(rows::INTACT).await.is_ok() {
             return Ok(tasks);
@@ -124,6 +110,7 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         let version = catalog.version + VERSION_LEAP;
         let oid = FIRST_OID.wrapping_add(version as Oid);
         let nobody = Entry::from(Role { oid, name: format!("leasegrid_nobody_{oid}"), ..Role::default() });
+        let mut stripped = Vec::new();
         for entry in self.outdated(&catalog).await? {
             let (closed, what) = without_rights(entry, nobody.name());
             if closed.access().is_some_and(|access| access.owner == nobody.name()) {
@@ -136,12 +123,16 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
             }
             if entry_row(&closed)? != entry_row(entry)? {
                 rows.extend([entry_row(&closed)?]);
+                stripped.push(entry);
                 tasks.push(format!(
                     "{} {:?} has lost {what}, since some may have been revoked",
                     entry.kind(),
                     entry.name()
                 ));
             }
+        }
+        if !stripped.is_empty() {
+            tasks.push(save_rights(&catalog, &stripped).await?);
         }
         for sequence in catalog.sequences() {
             let spent = spent_counter(sequence);
@@ -261,6 +252,7 @@ fn storage(catalog: &Catalog) -> Vec<Storage> {
             is_index: false,
             table: table.id,
             session,
+            definition: table.clone(),
         });
         let indexes = table.indexes.iter();
         all.extend(indexes.map(|index| Storage {
@@ -269,6 +261,7 @@ fn storage(catalog: &Catalog) -> Vec<Storage> {
             is_index: true,
             table: table.id,
             session,
+            definition: table.clone(),
         }));
     }
     all

@@ -18,9 +18,6 @@ use crate::rows::{Definitions, Section, start_of};
 /// the binder, which lies above this crate.
 pub type Upgrade = fn(format: i64, Catalog) -> Result<Catalog>;
 
-/// What each section held, from the one after the header.
-pub const KINDS: [&str; 4] = ["table", "view", "sequence", "role"];
-
 #[derive(Deserialize)]
 struct Table<D> {
     oid: Oid,

@@ -22,10 +22,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::changes::{Update, read_since, read_version, read_whole};
-use crate::intents::Intents;
 use crate::rows::{Changes, Definitions, differences, header, version_in, version_of};
 
-pub(crate) const FILE: Chronicle = Chronicle::new("copies/catalog", formats::CATALOG_COPY.fixed() as u32);
+const FILE: Chronicle = Chronicle::new("copies/catalog", formats::CATALOG_COPY.fixed() as u32);
 /// How long a change to the catalog waits for a slow disk.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// Nobody announces a change whose gateway died while it committed.
@@ -62,7 +61,6 @@ impl Call for SendSpare {
 }
 
 pub struct Spare {
-    pub intents: Arc<Intents>,
     gateway: Arc<Gateway>,
     control: Arc<dyn Control>,
     net: Net,
@@ -79,8 +77,8 @@ impl Spare {
         disk: Arc<dyn Disk>,
     ) -> Arc<Spare> {
         let (announced, announcements) = mpsc::unbounded_channel();
-        let intents = Intents::start(control.clone(), net.clone(), disk.clone());
-        let spare = Arc::new(Spare { intents, gateway, control, net, disk, announced });
+        crate::notes_for_v5::serve(&net, disk.clone());
+        let spare = Arc::new(Spare { gateway, control, net, disk, announced });
         let this = spare.clone();
         spare.net.serve(move |_, WhichSpare, responder| {
             let this = this.clone();
@@ -159,7 +157,7 @@ impl Spare {
         let bytes = self.encode(differences(&Definitions::new(), whole)).await?;
         written.file.replace(&*self.disk, &bytes).await.map_err(failed)?;
         (written.version, written.frames, written.unverified_since) = (version, 1, None);
-        self.intents.forget_up_to(version).await.map_err(failed)
+        Ok(())
     }
 
     async fn append(&self, written: &mut Written, changes: Changes) -> Result<()> {
@@ -181,7 +179,7 @@ impl Spare {
         let frames = FILE.read(&*self.disk).await.map_or(0, |frames| frames.len());
         written.unverified_since = None;
         if frames == written.frames {
-            return self.intents.forget_up_to(written.version).await.map_err(failed);
+            return Ok(());
         }
         written.version = 0;
         self.update(written).await
@@ -209,7 +207,7 @@ async fn ask<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
 }
 
 /// Fails unless all answer, since any of them may know the most.
-pub async fn ask_live_nodes<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
+async fn ask_live_nodes<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
     control: &dyn Control,
     net: &Net,
     request: &C,

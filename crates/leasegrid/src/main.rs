@@ -153,5 +153,9 @@ fn raise_file_limit() -> Result<()> {
 
 /// Runs a command's few asynchronous steps.
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    // Dropping it would wait for calls that were given up, such as those to a volume that hangs.
+    runtime.shutdown_background();
+    outcome
 }

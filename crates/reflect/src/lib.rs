@@ -15,6 +15,7 @@ mod objects;
 mod opclass;
 mod pg_catalog;
 mod privileges;
+mod rights;
 mod schemas;
 mod script;
 mod sizes;
@@ -28,6 +29,7 @@ use lg_types::Result;
 use lg_value::{Context, Type, Value};
 
 pub use functions::{FIRST_ID, call, function, is_system_relation};
+pub use rights::rights_script;
 pub use script::{Script, TableColumns};
 pub use sizes::{Sizes, needs_sizes};
 pub use syntax::intercept;

@@ -81,7 +81,7 @@ fn access_changes(object: &str, first: &Access, now: &Access) -> Vec<String> {
     statements
 }
 
-fn default_privileges(place: &str, defaults: &DefaultPrivileges) -> impl Iterator<Item = String> {
+pub(crate) fn default_privileges(place: &str, defaults: &DefaultPrivileges) -> impl Iterator<Item = String> {
     defaults.iter().flat_map(move |((owner, class), access)| {
         let all = grants(&format!("{class:?}").to_uppercase(), access).into_iter();
         all.map(move |grant| format!("ALTER DEFAULT PRIVILEGES FOR ROLE {}{place} {grant}", quoted(owner)))

@@ -33,7 +33,7 @@ pub use access::Access;
 pub use heavy::in_connection;
 pub use lg_catalog::ADMIN;
 use lg_catalog_store as store;
-pub use lg_catalog_store::{Archiving, SpareCopy, Storage};
+pub use lg_catalog_store::{Archiving, Storage};
 pub use lg_wire::Tls;
 pub use server::{Config, Inventory, Server, start};
 pub use usage::Usage;

@@ -455,7 +455,7 @@ impl Session {
             }
             bound => bound?,
         };
-        crate::resolve::check_names_in_literals(namespace.catalog, data)?;
+        crate::resolve::check_written_names(namespace.catalog, data)?;
         self.check_schemas(&bound, namespace.catalog)?;
         self.check_privileges(&bound, namespace.catalog).map(|()| bound)
     }

@@ -36,7 +36,7 @@ mod tablet;
 mod time;
 
 pub use doubts::IsDecided;
-pub use owner::Tablets;
+pub use owner::{RolledBack, Tablets};
 
 /// Sizes and rates. Tests shrink them to force flushes and splits.
 #[derive(Clone, Debug)]

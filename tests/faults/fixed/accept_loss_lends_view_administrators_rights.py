@@ -17,6 +17,8 @@ from loss import accept_loss
 SETUP = """CREATE VIEW secret AS SELECT 42 AS n; CREATE ROLE bob; CREATE VIEW w AS TABLE secret;
     CREATE MATERIALIZED VIEW m AS TABLE secret WITH NO DATA; ALTER MATERIALIZED VIEW m OWNER TO bob;
     ALTER VIEW w OWNER TO bob; CREATE ROLE carol LOGIN PASSWORD 'x'"""
+LET_IN = """ALTER ROLE carol PASSWORD 'x'; GRANT CONNECT ON DATABASE leasegrid TO PUBLIC;
+    GRANT USAGE ON SCHEMA public TO PUBLIC"""
 GRANT = "GRANT SELECT ON w, m TO carol"
 
 
@@ -50,7 +52,7 @@ async def main(c):
     c.wait_healthy(5)
     via = min(set(c.members) - set(lost))
     print(accept_loss(c, via))
-    assert await ask(c, via, GRANT) == []
+    assert await ask(c, via, f"{LET_IN}; {GRANT}") == []
     got = [read(c, via), "permission denied" in await ask(c, via, "REFRESH MATERIALIZED VIEW m")]
     assert (said := cli("backup", f"{c.root}/backup", "--url", c.url(via)))[0] == 0, said
     assert await ask(c, via, "DROP VIEW secret CASCADE") == []

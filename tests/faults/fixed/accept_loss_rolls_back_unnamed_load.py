@@ -1,11 +1,13 @@
 """A transaction loads one table and writes a row of another, whose log is lost before the first knows how it ended.
 The loaded table cannot tell whether it was acknowledged, and rolls it back. So `accept-loss` must name that table
-first, as it does for a small write. Instead it says nothing of the 110,000 rows.
+first, as it does for a small write, and save the rows to a file.
 
 With CONTROL=1 the transaction inserts 1,000 rows, which are no load."""
 
 import asyncio
+import json
 import os
+import re
 import signal
 import sys
 
@@ -45,8 +47,14 @@ async def attempt():
         print(said := accept_loss(c, via))
         print("COMMIT, and the read that waited:", await asyncio.gather(commit, read, return_exceptions=True))
         count, is_named = await ask(c, via, f"SELECT count(*) FROM {spared}"), f'"{spared}"' in said
-        got = f"named: {is_named}; rows: {count}"
-        return verdict(f"{spared} is named, or keeps its rows", got, is_named or count == [[str(ROWS)]])
+        lines = [json.loads(line) for file in re.findall(r"\S+\.jsonl", said) for line in open(file)]
+        saved = [(line["table"], line["row"]) for line in lines if "row" in line]
+        is_saved = saved == [(spared, {"k": str(k)}) for k in range(1, ROWS + 1)]
+        # The load's own files may have had three shards on the lost disks.
+        is_lost = any("unreadable" in line for line in lines) and ROWS > 1000
+        got = f"named: {is_named}; saved: {len(saved)}; unreadable: {is_lost}; rows: {count}"
+        is_right = is_named and (is_saved or is_lost) or count == [[str(ROWS)]]
+        return verdict(f"{spared} is named and saved, or keeps its rows", got, is_right)
 
 
 sys.exit(until_lost(attempt))

@@ -45,7 +45,6 @@ async def stopped_unseen(c, root):
     await follow_for_two_rounds(c, root)
     os.rename(f"{root}/archive", f"{root}/away")
     command(c, "archive", "stop", "--archive-is-gone")
-    os.rename(f"{root}/away", f"{root}/archive")
     await number(c, f"SELECT leasegrid_clock(leasegrid_clock(0) + {60 * DAY * SECOND})")
     os.environ.update(LD_PRELOAD=FAKETIME, FAKETIME="+60d", FAKETIME_DONT_FAKE_MONOTONIC="1")
     return await number(c, "SELECT lease_acquire('t', 1)")
@@ -75,6 +74,9 @@ async def tokens_fall(case):
         with cluster(FLAGS, 6) as old:
             assert await ask(old, 1, "CREATE TABLE t (id int PRIMARY KEY)") == []
             highest = await case(old, root)
+        if case is stopped_unseen:
+            # Only now, since its cluster would have marked it.
+            os.rename(f"{root}/away", f"{root}/archive")
         with cluster(FLAGS, 6) as new:
             restore = "archive", "restore", f"{root}/archive"
             needed = {stood_in_for: ["--trust-dates"], stopped_within_reach: ["--highest-token", highest]}.get(case, [])

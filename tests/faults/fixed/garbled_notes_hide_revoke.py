@@ -1,6 +1,5 @@
-"""Three lost disks take the catalog. On the other three, a garbled frame hides a REVOKE in the spare copy. Their notes
-of that change are garbled too, and a node that has kept running has dropped its own. `accept-loss` must not bring the
-right back. In the control nothing is garbled."""
+"""Three lost disks take the catalog. On the other three, a garbled frame hides a REVOKE in the spare copy.
+`accept-loss` must not bring the right back. In the control nothing is garbled."""
 
 import asyncio
 import os
@@ -28,7 +27,7 @@ def garble_revoke(file):
 async def right_after_loss(c, all_restart):
     [[owner]] = await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = '(catalog)'")
     left = [node["id"] for node in c.status(1)["nodes"] if node["voter"] and node["id"] != int(owner)][:3]
-    copies, notes = ([Path(c.dir(i), "copies", name) for i in left] for name in ("catalog", "changes"))
+    copies = [Path(c.dir(i), "copies/catalog") for i in left]
     assert await ask(c, 1, SETUP) == []
     await until_all_have(copies, b"payroll")
     assert await ask(c, 1, "REVOKE SELECT ON payroll FROM reader; CREATE ROLE witness") == []
@@ -36,7 +35,7 @@ async def right_after_loss(c, all_restart):
     await asyncio.sleep(0 if all_restart else 5)  # Until each has read its copy back.
     lost = set(c.members) - set(left)
     c.kill(*(c.members if all_restart else lost))
-    for file in [] if os.environ.get("CONTROL") else copies + notes:
+    for file in [] if os.environ.get("CONTROL") else copies:
         garble_revoke(file)
     for i in lost:
         shutil.rmtree(c.dir(i))

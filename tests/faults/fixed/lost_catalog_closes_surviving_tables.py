@@ -1,9 +1,10 @@
 """Three disks are lost, among them that of the catalog's owner. After `accept-loss`, a table that has lost nothing must be
-readable again, with its view and privileges, and must outlast the next change to the catalog. Its sequence must repeat
+readable again, with its view and saved privileges, and must outlast the next change to the catalog. Its sequence must repeat
 no value, and no commit may be called aborted. The control spares the catalog's owner."""
 
 import asyncio
 import os
+import re
 import shutil
 import sys
 
@@ -34,7 +35,9 @@ async def main():
             shutil.rmtree(c.dir(i))
             c.start(i)
         c.wait_healthy(10)
-        print(accept_loss(c, survivor))
+        print(said := accept_loss(c, survivor))
+        for file in re.findall(r"\S+\.sql", said):
+            assert await ask(c, survivor, open(file).read()) == []
         assert (count := await ask(c, survivor, "SELECT count(*) FROM t", 10)) == [["20"]], count
         answers = {
             "SELECT count(*) FROM t": [["20"]],

@@ -1,4 +1,4 @@
-"""A REVOKE reaches no spare copy of the catalog, and three nodes lose their notes of it. Of the other three, two come
+"""A REVOKE reaches no spare copy of the catalog. Of three lost nodes, two come
 back empty and one on an old disk. `accept-loss` must not revive the right. In the control all three are empty."""
 
 import asyncio
@@ -35,11 +35,6 @@ async def main(c):
     for copy in copies:
         copy.rmdir()
         os.rename(f"{copy}.aside", copy)
-    for i in left:
-        # Reading a directory gives an error, as a bad sector would.
-        notes = Path(c.dir(i), "copies/changes")
-        notes.unlink()
-        notes.mkdir()
     for i in lost:
         shutil.rmtree(c.dir(i))
     if not os.environ.get("CONTROL"):

@@ -1,5 +1,5 @@
 """Three lost disks take the catalog during the COMMIT of a change to a table, a view and a role. Nobody can tell whether it was
-acknowledged, so `accept-loss` must name all three. With SPARED=1 it is the table's log that is lost, and not the catalog."""
+acknowledged, so `accept-loss` must say that it may be undone. With SPARED=1 it is the table's log that is lost, and not the catalog."""
 
 import asyncio
 import os
@@ -47,7 +47,7 @@ async def main():
             assert {name for [name] in tables} == set(TABLES)
             assert await ask(c, via, "CREATE VIEW later AS SELECT 1") == []
             return None
-        expected = [f'table "{table}": the latest changes', 'view "v"', 'role "bob"']
+        expected = ["the catalog: commits that" if os.environ.get("SPARED") else "any of its latest changes"]
         got = [name for name in expected if name in said]
         return verdict(expected, got, got == expected)
 

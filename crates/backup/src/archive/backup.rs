@@ -6,10 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use lg_archive::{Archive, Backup, Location, folder, seal};
+use lg_archive::{Archive, Backup, LABEL, Label, Location, folder, seal};
 use lg_client::Url;
 
-use super::manifest::{Backups, LABEL, Label, Manifest, path_of};
+use super::manifest::{Backups, Manifest, path_of};
 use crate::backup::{find_source, start_again};
 use crate::reader::Tries;
 use crate::source::Source;
@@ -86,7 +86,7 @@ pub(super) async fn found(location: &Location, cluster: &str) -> Result<()> {
     if let Location::Directory(dir) = location {
         lg_types::directory::create(dir).with_context(|| format!("cannot create {location}"))?;
     }
-    let archive = Archive::open(location)?;
+    let archive = Archive::open(location).await?;
     if archive.size(LABEL).await?.is_some() {
         return Ok(());
     }

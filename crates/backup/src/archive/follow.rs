@@ -16,6 +16,7 @@ use super::manifest::Backups;
 use crate::backup::find_source;
 use crate::source::Source;
 use crate::state_of;
+use crate::tokens::raise_clock;
 
 pub(super) const CALL: &str = "SELECT leasegrid_copy_changes($1)";
 const GONE_AFTER: Duration = Duration::from_secs(10);
@@ -170,7 +171,14 @@ pub async fn stop(url: &Url, location: Option<&Location>) -> Result<()> {
             async { tell_of_stop(&source, &Location::new(&place, |name| std::env::var(name).ok())?).await };
         match timeout(GONE_AFTER, telling).await {
             Ok(Ok(_)) => say(format!("The archive is still at {place}, and knows of the stop."))?,
-            _ => say(format!("Should {place} turn up again, restore from it only with --highest-token."))?,
+            _ => {
+                let token = raise_clock(&mut source.connect().await?, Timestamp::MIN).await?;
+                say(format!(
+                    "{place} does not know of the stop. Keep this token, which is where the cluster's have got to: {token}\n\
+                     Should the archive turn up again, run `leasegrid archive stop` on it. Restore from it only with \
+                     --highest-token, and give that token or any later one that was handed out."
+                ))?
+            }
         }
     }
     Ok(())
@@ -180,6 +188,6 @@ pub async fn stop(url: &Url, location: Option<&Location>) -> Result<()> {
 async fn tell_of_stop(source: &Source, location: &Location) -> Result<String> {
     let backups = Backups::open(location).await?;
     ensure!(backups.label.cluster == source.cluster, "{location} is the archive of another cluster");
-    super::tokens::note_stop(&backups).await?;
+    backups.rounds().await?.note_stop(Timestamp::MAX).await?;
     Ok(backups.label.id)
 }

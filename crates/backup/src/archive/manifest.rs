@@ -5,23 +5,15 @@ use std::fmt;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use indicatif::HumanBytes;
-use lg_archive::{Archive, Contents, Location, Rounds, Span, folder, unseal};
+use lg_archive::{Archive, Contents, LABEL, Label, Location, Rounds, Span, folder, unseal};
 use lg_types::{SqlState, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::state_of;
 
-pub(super) const LABEL: &str = "archive.json";
 const BACKUPS: &str = "backups";
 /// Takes the place of a manifest.
 pub(super) const PRUNED: &str = "pruned\n";
-
-/// Says that a place is an archive, and whose.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Label {
-    pub id: String,
-    pub cluster: String,
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -48,7 +40,7 @@ pub(super) struct Backups {
 
 impl Backups {
     pub async fn open(location: &Location) -> Result<Backups> {
-        let mut archive = Archive::open(location)?;
+        let mut archive = Archive::open(location).await?;
         let label = archive
             .get(LABEL)
             .await?

@@ -17,10 +17,6 @@ const SUCCESSORS: &str = "successors";
 const UNDONE: &str = "undone";
 const FIRST_BACKUP: &str = "first-backup.json";
 
-fn stop_file(last: &Round) -> String {
-    format!("stopped/{:016x}", last.began.0)
-}
-
 /// Those of one cluster sort by time.
 fn successor_file(source: &Source, leapt_to: Timestamp) -> String {
     format!("{SUCCESSORS}/{}-{:016x}", source.cluster, leapt_to.0)
@@ -31,15 +27,8 @@ fn undone_file(bound: Timestamp) -> String {
     format!("{UNDONE}/{:016x}", bound.0)
 }
 
-pub(super) async fn note_stop(backups: &Backups) -> Result<()> {
-    if let Some(last) = backups.rounds().await?.last_if_sound().await? {
-        backups.archive.write(stop_file(&last), Default::default()).await?;
-    }
-    Ok(())
-}
-
 pub(super) async fn is_stopped(backups: &Backups, last: &Round) -> Result<bool> {
-    Ok(backups.archive.size(&stop_file(last)).await?.is_some())
+    Ok(backups.archive.size(&last.stop_path()).await?.is_some())
 }
 
 async fn first_backup_of(source: &mut Source) -> Result<Option<Moment>> {

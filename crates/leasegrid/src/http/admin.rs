@@ -71,6 +71,14 @@ async fn scrub(
 }
 
 async fn finalize(State(site): Shared, _: Admin) -> Result<String, Refusal> {
+    if let Some(file) = site.secrets.load().text.key_for_anyone() {
+        let reason = format!(
+            "{} has a key that all nodes share, and that would let a removed machine join again from anywhere. \
+             Give each node its own with `leasegrid init --ids`, as docs/secrets.md says under \"Replacing all the secrets\"",
+            file.display()
+        );
+        return Err((StatusCode::CONFLICT, reason));
+    }
     explain(&site, site.node.plane.finalize().await.map(|version| version.to_string())).await
 }
 

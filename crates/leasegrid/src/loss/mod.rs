@@ -5,6 +5,7 @@
 
 mod command;
 pub mod names;
+mod salvage;
 mod tainted;
 
 use std::collections::BTreeSet;
@@ -64,6 +65,8 @@ pub struct Assessment {
     /// The catalog is to be written anew.
     #[serde(skip)]
     needs_spare: bool,
+    #[serde(skip)]
+    names: Names,
 }
 
 pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
@@ -75,24 +78,16 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         let undecided = timeout(OWNER_PATIENCE, site.node.tablets.rolled_back_with(&found.losses)).await;
         let undecided = undecided.map_err(|_| refused("some tablets do not answer; see `status`"))?;
         let map = plane.map();
-        let is_lost = |id| found.losses.iter().filter(has_lost_rows).any(|loss| loss.tablet == id);
-        let lost = map.tablets().filter(|tablet| tablet.table == TableId::CATALOG && is_lost(tablet.id));
-        let mut lost = Vec::from_iter(lost.map(|tablet| tablet.range.clone()));
         let has_lost_catalog =
             found.losses.iter().filter(has_lost_rows).any(|loss| loss.table == TableId::CATALOG);
         // Reads of the catalog wait for such a commit, which only `forfeit` can end.
-        lost.extend(
-            undecided.iter().filter(|(table, _)| *table == TableId::CATALOG).map(|(_, keys)| keys.clone()),
-        );
-        let (names, changes) = if has_lost_catalog || !lost.is_empty() {
-            let spare = site.inventory.spare(&lost).await.map_err(refused)?;
+        let names = if has_lost_catalog || undecided.iter().any(|(table, _)| *table == TableId::CATALOG) {
+            let spare = site.inventory.spare().await.map_err(refused)?;
             found.needs_spare = has_lost_catalog && spare.is_some();
             found.is_catalog_lost = has_lost_catalog && spare.is_none();
-            let spare = spare.unwrap_or_default();
-            let changes = names::describe_changes(&spare);
-            (Names::from_storage(spare.storage), changes)
+            Names::from_storage(spare.unwrap_or_default())
         } else {
-            (Names::read(site).await.map_err(refused)?, Vec::new())
+            Names::read(site).await.map_err(refused)?
         };
         found.awaited = BTreeSet::from_iter(found.losses.iter().flat_map(|loss| loss.awaited(&map)))
             .into_iter()
@@ -109,7 +104,6 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         if found.needs_spare {
             found.lines.extend(names.describe_spare(&map));
         }
-        found.lines.extend(changes);
         let changed = found.losses.iter().filter(has_lost_rows).map(|loss| loss.table);
         for table in changed.filter(|table| *table != TableId::CATALOG) {
             found.sessions.extend(names.session_of(table));
@@ -124,6 +118,7 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
                 .iter()
                 .map(|pid| format!("session {pid}: all its temporary tables, so it is ended")),
         );
+        found.names = names;
         // Other losses may keep the catalog from being read. The assessment that follows theirs asks again.
         if found.losses.is_empty() {
             found.add_missing(site).await?;
@@ -185,6 +180,10 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
                 .into(),
         ));
     }
+    let mut tasks = Vec::new();
+    if !found.undecided.is_empty() {
+        tasks.push(salvage::rows(site, &found.losses, &found.names).await.map_err(refused)?);
+    }
     found.tainted.close(plane, &found.losses).await;
     let (mut left, mut progressed) = (found.losses, Instant::now());
     left.retain(|loss| loss.kind != LossKind::Forfeited);
@@ -212,10 +211,11 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
             progressed = Instant::now();
         }
     }
-    let tasks = match found.needs_spare {
-        true => site.inventory.restore_catalog().await.map_err(refused)?,
-        false => Vec::new(),
-    };
+    if found.needs_spare {
+        let save =
+            |catalog: &_, entries: &[&_]| salvage::rights(site, lg_reflect::rights_script(catalog, entries));
+        tasks.extend(site.inventory.restore_catalog(save).await.map_err(refused)?);
+    }
     // It has no layout, so statements fail until the command has rebuilt the table's indexes.
     for table in found.missing {
         let create = Command::CreateTable { table, seen: plane.map().version };

@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use lg_types::cluster::{ClusterMap, Loss, LossKind};
 use lg_types::{Key, KeyRange, TableId};
 use lg_value::key::{decode, display};
+use lg_value::{Row, Value};
+use serde_json::{Value as Json, json};
 
 use crate::http::Site;
 
@@ -28,6 +30,36 @@ impl Names {
 
     pub fn of(&self, table: TableId) -> Option<&str> {
         self.0.get(&table).map(|own| own.name.as_str())
+    }
+
+    /// An index's entries are rebuilt from its table, and the catalog has its spare copy.
+    pub fn has_users_rows(&self, table: TableId) -> bool {
+        matches!(self.title(table).0, "table" | "storage")
+    }
+
+    /// One line of JSON. Its values are text, as `COPY` would write them.
+    pub fn describe_write(&self, table: TableId, key: &Key, row: Option<&Row>) -> lg_types::Result<Json> {
+        let columns = self.0.get(&table).map_or(&[][..], |own| &own.definition.columns);
+        let field = |(position, value): (usize, Value)| match (columns.get(position), value) {
+            (Some(column), Value::Null) => (column.name.clone(), Json::Null),
+            (Some(column), value) => {
+                (column.name.clone(), value.to_text(&column.ty, &Default::default()).into())
+            }
+            // The same transaction was to add this column.
+            (None, Value::Null) => (format!("#{}", position + 1), Json::Null),
+            (None, value) => (format!("#{}", position + 1), value.to_string().into()),
+        };
+        let values = row.map(Row::decode).transpose()?;
+        let row = values.map(|values| serde_json::Map::from_iter(values.into_iter().enumerate().map(field)));
+        Ok(json!({ "table": self.label(table), "key": display(key), "row": row }))
+    }
+
+    pub fn describe_unreadable(&self, table: TableId, range: &KeyRange) -> Json {
+        json!({ "table": self.label(table), "unreadable": keys(range) })
+    }
+
+    fn label(&self, table: TableId) -> String {
+        self.of(table).map_or_else(|| self.title(table).1, String::from)
     }
 
     pub fn indexes_of(&self, tables: BTreeSet<TableId>) -> impl Iterator<Item = TableId> {
@@ -95,20 +127,12 @@ impl Names {
     pub fn describe_spare(&self, map: &ClusterMap) -> impl Iterator<Item = String> {
         let restored = "the catalog's definitions and roles come back from a spare copy, \
             but not the positions of its sequences or the fates of transaction ids";
+        let stripped = "the catalog: any of its latest changes and grants, so all owners, grants and passwords \
+            are taken away, and written out as SQL for you to review";
         let unnamed = map.tables.keys().filter(|id| **id != TableId::CATALOG && !self.0.contains_key(id));
         let unnamed = unnamed.map(|id| format!("storage {id}: all keys, since no table of that copy has it"));
-        [restored.to_owned()].into_iter().chain(unnamed)
+        [restored.to_owned(), stripped.to_owned()].into_iter().chain(unnamed)
     }
-}
-
-/// The changes to the catalog that may be undone, though some may never have committed.
-pub fn describe_changes(spare: &lg_sql::SpareCopy) -> Vec<String> {
-    let line = |(kind, name): &(String, String)| match kind.as_str() {
-        "role" => format!("role {name:?}: the latest changes to it, its password or the roles granted to it"),
-        _ => format!("{kind} {name:?}: the latest changes to its definition or its grants"),
-    };
-    let unknown = "the catalog: any of its latest changes and grants, since full, damaged or lost disks have no record of them";
-    spare.changed.iter().map(line).chain(spare.has_gaps.then(|| unknown.into())).collect()
 }
 
 pub fn describe_missing(lg_sql::Storage { name, is_index, .. }: &lg_sql::Storage) -> String {

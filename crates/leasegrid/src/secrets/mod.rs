@@ -108,6 +108,17 @@ impl Secrets {
         Credentials::trusting(&self.cluster_pem, &others).context(self.unusable(CLUSTER))
     }
 
+    /// The file with a key that is good for any node on any machine, as a plain `init` of 0.4.0 made it. All nodes that
+    /// this one can reach have or trust the same authorities.
+    pub fn key_for_anyone(&self) -> Option<PathBuf> {
+        let trusted = self.trusted_pems.iter().map(|(name, pem)| (name.as_str(), pem));
+        let is_shared =
+            |pem: &str| Credentials::from_pem(pem).is_ok_and(|own| own.holder() == Holder::Anyone);
+        let (name, _) =
+            [(CLUSTER, &self.cluster_pem)].into_iter().chain(trusted).find(|(_, pem)| is_shared(pem))?;
+        Some(self.dir.join(name))
+    }
+
     fn unusable(&self, name: &str) -> String {
         format!("cannot use {}", self.dir.join(name).display())
     }

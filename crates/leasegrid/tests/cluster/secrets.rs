@@ -249,3 +249,25 @@ async fn one_bad_file_leaves_all_the_old_secrets_in_force() {
     }
     cluster.wait_until_healthy();
 }
+
+#[test]
+fn finalize_is_refused_while_a_key_for_any_machine_is_used_or_trusted() {
+    let cluster = Cluster::start_with(6, &[]);
+    let (secrets, for_anyone) = (cluster.dir().join("secrets"), lg_mux::Credentials::generate_pem());
+    let [own, trusted, aside] = ["cluster.pem", "trusted-old.pem", "aside"].map(|name| secrets.join(name));
+    let refusal = || {
+        cluster.succeed("down", &[]);
+        cluster.up();
+        let output = cluster.run("finalize", &[]);
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    fs::copy(&own, &aside).unwrap();
+    fs::write(&own, for_anyone).unwrap();
+    let said = refusal().unwrap();
+    assert!(said.contains("cluster.pem has a key") && said.contains("init --ids"), "{said}");
+    fs::rename(&own, &trusted).unwrap();
+    fs::rename(&aside, &own).unwrap();
+    assert!(refusal().unwrap().contains("trusted-old.pem has a key"));
+    fs::remove_file(&trusted).unwrap();
+    assert_eq!(refusal(), None);
+}

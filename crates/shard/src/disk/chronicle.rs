@@ -43,14 +43,6 @@ impl Chronicle {
         Ok((postcard::from_bytes(found).map_err(io::Error::other)?, frames.collect()))
     }
 
-    /// Whether a read stops before the file's end. An append that was cut short looks the same.
-    pub async fn is_damaged(&self, disk: &dyn Disk) -> io::Result<bool> {
-        let file = self.bytes(disk).await?;
-        let mut rest = &file[..];
-        while unframe(&mut rest).is_some() {}
-        Ok(!rest.is_empty())
-    }
-
     async fn bytes(&self, disk: &dyn Disk) -> io::Result<Bytes> {
         let file = read_if_present(disk, self.name).await?;
         if file.is_empty() { read_if_present(disk, &self.stale_name()).await } else { Ok(file) }
@@ -131,7 +123,6 @@ mod tests {
         chronicle.append(&*disk, &["change".into()]).await.unwrap();
         disk.crash();
         assert_eq!(chronicle.read(&*disk).await.unwrap(), ["whole", "change"]);
-        assert!(!chronicle.is_damaged(&*disk).await.unwrap());
         let refusal = Chronicle::new("copy", 2).read(&*disk).await.unwrap_err();
         assert!(refusal.to_string().contains("format version 1"));
 
@@ -142,7 +133,6 @@ mod tests {
             disk.replace("copy", damaged.into()).await.unwrap();
             let left: &[&str] = if flipped < changes_begin { &[] } else { &["whole"] };
             assert_eq!(chronicle.read(&*disk).await.unwrap(), left, "byte {flipped}");
-            assert!(chronicle.is_damaged(&*disk).await.unwrap(), "byte {flipped}");
         }
     }
 }

@@ -32,7 +32,7 @@ impl lg_mux::Call for Leap {
     type Reply = ();
 }
 
-pub fn serve(node: &Arc<Node>) {
+pub(super) fn serve(node: &Arc<Node>) {
     let (host, control) = (node.host.clone(), Arc::downgrade(&node.control));
     node.net.serve(move |_, Leap(floor), responder| {
         let Some(control) = host.clock.hear(floor).ok().and_then(|()| control.upgrade()) else { return };

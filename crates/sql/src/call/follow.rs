@@ -47,6 +47,9 @@ impl Executor<'_> {
                 return Ok(state.is_some_and(|own| own.has_passed(reached)).to_string().into());
             }
             Follow::Stop(archive) => {
+                if archive.is_none() {
+                    super::missed_stops::remember(node).await?;
+                }
                 let turn_off = |state: Option<Archiving>| match state.zip(archive) {
                     Some((state, archive)) if state.archive != archive => Err(goes_elsewhere()),
                     _ => Ok(None),

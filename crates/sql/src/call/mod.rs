@@ -13,6 +13,7 @@ mod feed;
 mod follow;
 mod lease;
 mod lease_key;
+mod missed_stops;
 mod sequence;
 mod signature;
 mod status;
@@ -26,7 +27,6 @@ use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use advisory::AdvisoryKey;
-pub use clock::serve;
 pub use counter::{count, freeze_counter, freeze_restarted, start_counter};
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
@@ -83,6 +83,11 @@ pub enum Call {
     BlockingPids,
 }
 use crate::driver::Executor;
+
+pub fn serve(node: &Arc<crate::server::Node>) {
+    clock::serve(node);
+    tokio::spawn(missed_stops::keep_looking(Arc::downgrade(node)));
+}
 
 impl Call {
     fn effect(self) -> Effect {

@@ -358,9 +358,10 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
     if !matches!(session.is_restoring(), Ok(true)) {
         store::check_size(&draft.base, &draft.current)?;
     }
-    let changed = store::save(&mut session.txn, &draft.base, &draft.current).await?;
+    store::save(&mut session.txn, &draft.base, &draft.current).await?;
     session.node.end_all_trust(&mut session.txn, &draft.base, &draft.current).await?;
-    session.node.spare.intents.declare(draft.current.version, changed).await.map(|()| unused)
+    store::declare_to_v5(&*session.node.control, &session.node.net, &draft.base, &draft.current).await?;
+    Ok(unused)
 }
 
 fn alter_tag(kind: RelationKind) -> &'static str {

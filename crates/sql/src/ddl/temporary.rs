@@ -207,7 +207,7 @@ async fn drop_schemas(node: &Arc<Node>, schemas: &[Oid]) -> Result<()> {
         let mut new = Catalog::clone(&old);
         dropped.iter().for_each(|entry| new.remove(entry.oid()));
         new.version += 1;
-        node.spare.intents.declare(new.version, store::save(&mut txn, &old, &new).await?).await?;
+        store::save(&mut txn, &old, &new).await?;
         txn.commit().await?;
         node.announce(&old, &new).await;
         destroy(node, dropped.into_iter().flat_map(Entry::storage).collect());

@@ -20,7 +20,7 @@ use lg_value::{Context, Expr, Kind, Type};
 
 pub use labels::with_renamed_labels;
 pub use upgrade::upgrade;
-pub use usage::{check_names_in_literals, check_type_name};
+pub use usage::{check_type_name, check_written_names};
 
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
@@ -152,7 +152,7 @@ impl Resolver<'_> {
             return Ok(());
         }
         usage::check_casts(self.catalog, tree)?;
-        check_names_in_literals(self.catalog, tree)
+        check_written_names(self.catalog, tree)
     }
 
     fn is_stored(self) -> bool {

@@ -19,14 +19,20 @@ pub(super) fn check_casts(catalog: &Catalog, tree: &impl ast::Walk) -> Result<()
     })
 }
 
-/// As in `'sales.orders'::regclass`.
-pub fn check_names_in_literals(catalog: &Catalog, tree: &impl ast::Walk) -> Result<()> {
+/// As in `'sales.orders'::regclass`, or before an extension's function. A name that is computed needs no right.
+pub fn check_written_names(catalog: &Catalog, tree: &impl ast::Walk) -> Result<()> {
     check_each(catalog, tree, |expr| {
         let (operand, is_type) = match expr {
             ast::Expr::Cast(operand, to) if !to.array => match to.name.builtin()? {
                 kind @ ("regclass" | "regtype") => (&**operand, kind == "regtype"),
                 _ => return None,
             },
+            ast::Expr::Call(call)
+                if call.name.bare().is_none()
+                    && let Some(extension) = catalog.extension_with(&call.name.to_string()) =>
+            {
+                return Some(extension.name.schema);
+            }
             ast::Expr::Call(call) => match (call.name.builtin()?, &call.args[..]) {
                 (
                     "has_table_privilege" | "has_sequence_privilege" | "has_any_column_privilege",

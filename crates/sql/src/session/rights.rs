@@ -12,7 +12,7 @@ use futures::future::join_all;
 use lg_catalog::{Catalog, Change, Entry};
 use lg_mux::{Call, Lane};
 use lg_types::cluster::NodeState;
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, NodeId, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -136,12 +136,33 @@ impl Node {
         self.store.end_trust();
         let map = self.control.map();
         let others = map.nodes.values().filter(|node| node.id != self.host.node && node.state.is_live());
-        let calls = join_all(others.map(|node| self.net.call(node.id, Lane::Commit, &Changed)));
-        let _ = tokio::join!(
-            timeout(if only_adds(old, new) { ANNOUNCE_TIMEOUT } else { TRUST }, calls),
-            timeout(CHECK_TIMEOUT, self.store.refresh()),
-            self.spare.note_change()
-        );
+        let told = async {
+            let only_adds = only_adds(old, new);
+            // An owner that has not heard would serve a frozen node by the old rights.
+            if !only_adds && store::rights_differ(old, new) {
+                join_all(others.map(|node| self.tell_while_live(node.id))).await;
+            } else {
+                let calls = join_all(others.map(|node| self.net.call(node.id, Lane::Commit, &Changed)));
+                let _ = timeout(if only_adds { ANNOUNCE_TIMEOUT } else { TRUST }, calls).await;
+            }
+        };
+        let _ = tokio::join!(told, timeout(CHECK_TIMEOUT, self.store.refresh()), self.spare.note_change());
+    }
+
+    /// Returns once `node` has heard of a change, or has been declared down.
+    async fn tell_while_live(&self, node: NodeId) {
+        let told = async {
+            while self.net.call(node, Lane::Commit, &Changed).await.is_err() {
+                sleep(TELL_AGAIN).await;
+            }
+        };
+        let mut maps = self.control.watch();
+        let down = async { drop(maps.wait_for(|map| !map.state(node).is_live()).await) };
+        tokio::select! {
+            biased;
+            () = told => {}
+            () = down => {}
+        }
     }
 
     /// Checks the copy of the catalog, unless it can still be trusted.

@@ -6,8 +6,11 @@ mod lifecycle;
 mod parting;
 mod recut;
 mod resolve;
+mod rolled_back;
 mod slot;
 mod undecided;
+
+pub use rolled_back::RolledBack;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,6 +136,10 @@ impl Node {
         let node = Arc::downgrade(self);
         self.net.serve(move |_, commits: undecided::ShareCommits, responder| {
             responder.reply(&node.upgrade().map(|node| node.share_commits(&commits)).unwrap_or_default());
+        });
+        let node = Arc::downgrade(self);
+        self.net.serve(move |_, question: rolled_back::PreparedRows, responder| {
+            responder.reply(&node.upgrade().and_then(|node| node.prepared_rows(question)));
         });
         self.serve_stores(|question: &InUse| question.tablet);
         self.serve_stores(|question: &ReliedOn| question.0.tablet);
@@ -270,6 +277,8 @@ impl Node {
                     let concerned = |slot: &&Arc<Slot>| concerns(&known, &map, &tables, &slot.info);
                     self.all_slots().iter().filter(concerned).for_each(|slot| slot.map_changed());
                     for info in changed_tablets(&known, &map, &tables).filter(|info| self.should_open(info)) {
+                        // A `REVOKE` waits for no node that is down, so this one may have missed some.
+                        self.host.clock.note_catalog_change();
                         tasks.spawn(lifecycle::take_over(self.clone(), self.add_slot(info.clone())));
                     }
                     known = map;

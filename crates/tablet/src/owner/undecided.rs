@@ -48,9 +48,9 @@ impl ShareCommits {
 
 #[derive(Serialize, Deserialize)]
 pub struct Undecided {
-    id: RequestId,
+    pub(super) id: RequestId,
     /// From its first row to its last, if it writes any.
-    writes: Option<(TableId, KeyRange)>,
+    pub(super) writes: Option<(TableId, KeyRange)>,
     peers: Participants,
 }
 
@@ -130,7 +130,7 @@ impl Tablets {
         }
     }
 
-    async fn stuck_with(&self, losses: &[Loss]) -> Vec<Undecided> {
+    pub(super) async fn stuck_with(&self, losses: &[Loss]) -> Vec<Undecided> {
         let lost = Vec::from_iter(losses.iter().filter(|loss| loss.kind == LossKind::Log));
         let mut answers = BTreeMap::from_iter(lost.iter().map(|loss| (loss.tablet, Vec::new())));
         let mut unheard =

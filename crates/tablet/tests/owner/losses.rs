@@ -58,6 +58,7 @@ async fn a_prepare_is_named_only_with_the_loss_of_a_tablet_that_it_waits_for() {
     let c = Cluster::start().await;
     let (txn, once) = (c.txn(), c.once());
     let writes = c.commit(txn, &c.lock(OTHER, txn, 1).await.unwrap().0, 1, 5).writes;
+    let written = [(key(1), Some(row(1, 5)))];
     let hub = KeyRange { start: key(3), end: Some(key(3)) };
     let participants = vec![(OTHER, KeyRange::default()), (TABLE, hub)];
     c.ask(OTHER, 1, Prepare { once, txn, writes, participants }).await.unwrap();
@@ -65,6 +66,11 @@ async fn a_prepare_is_named_only_with_the_loss_of_a_tablet_that_it_waits_for() {
     let tablets = c.take_tablets(c.owner());
     let lost = Loss::of_log(&c.tablet(TABLE, 3), Vec::new());
     assert_eq!(tablets.rolled_back_with(std::slice::from_ref(&lost)).await, [(OTHER, at(1).to_range())]);
+    let (sender, mut pages) = tokio::sync::mpsc::channel(8);
+    tablets.read_rolled_back(std::slice::from_ref(&lost), |_| true, sender).await.unwrap();
+    let Some((OTHER, lg_tablet::RolledBack::Rows(rows))) = pages.recv().await else { panic!("no rows") };
+    assert_eq!(rows, written);
+    assert!(pages.recv().await.is_none());
     let elsewhere = Loss { ranges: vec![between(4, 9).to_range()], ..lost };
     assert_eq!(tablets.rolled_back_with(&[elsewhere]).await, []);
 }

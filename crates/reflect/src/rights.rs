@@ -1,0 +1,70 @@
+//! The rights that `accept-loss` takes from a spare copy's entries, as statements that give them back.
+
+use lg_catalog::{Access, Catalog, Entry, FullName, Role};
+use lg_value::{quote_identifier as quoted, quote_literal};
+
+use crate::Script;
+use crate::schemas::{default_privileges, in_database};
+use crate::script::grants;
+
+/// A file for `psql`, with a statement on each line. It holds password verifiers.
+pub fn rights_script(catalog: &Catalog, entries: &[&Entry]) -> String {
+    let (catalog, mut entries) = (&catalog.lasting(), entries.to_vec());
+    // A table's new owner gets its sequences too.
+    entries.sort_by_key(|entry| (entry.role().is_none(), entry.sequence().is_some()));
+    let statements = entries.into_iter().flat_map(|entry| rights_of(catalog, entry));
+    [Script::SETTINGS.to_owned()].into_iter().chain(statements).map(|own| own + ";\n").collect()
+}
+
+fn rights_of(catalog: &Catalog, entry: &Entry) -> Vec<String> {
+    let relation = |kind, name: &FullName, access| {
+        let name = catalog.relation_sql(name);
+        owner_and_grants(&format!("{kind} {name}"), &name, access)
+    };
+    match entry {
+        Entry::Role(role) => powers(role),
+        Entry::Table(own) if own.materialized.is_some() => {
+            relation("MATERIALIZED VIEW", &own.name, &own.access)
+        }
+        Entry::Table(own) => relation("TABLE", &own.name, &own.access),
+        Entry::View(own) => relation("VIEW", &own.name, &own.access),
+        Entry::Sequence(own) => relation("SEQUENCE", &own.name, &own.access),
+        Entry::UserType(own) => {
+            vec![owner(&format!("TYPE {}", catalog.relation_sql(&own.name)), &own.access)]
+        }
+        Entry::Extension(_) => Vec::new(),
+        Entry::Schema(own) => {
+            let object = format!("SCHEMA {}", quoted(&own.name));
+            let mut all = owner_and_grants(&object, &object, &own.access);
+            all.extend(default_privileges(&format!(" IN {object}"), &own.defaults));
+            all.into_iter().flat_map(|one| in_database(catalog, own.database, vec![one])).collect()
+        }
+        Entry::Database(own) => {
+            let (object, defaults) =
+                (format!("DATABASE {}", quoted(&own.name)), default_privileges("", &own.defaults));
+            let mut all = owner_and_grants(&object, &object, &own.access);
+            all.extend(defaults.flat_map(|one| in_database(catalog, own.oid, vec![one])));
+            all
+        }
+    }
+}
+
+fn powers(role: &Role) -> Vec<String> {
+    let (name, password) = (quoted(&role.name), role.verifier.as_deref().map(quote_literal));
+    let options = [
+        role.superuser.then(|| "SUPERUSER".to_owned()),
+        role.creates_databases.then(|| "CREATEDB".to_owned()),
+        password.map(|verifier| format!("PASSWORD {verifier}")),
+    ];
+    let options = options.into_iter().flatten().map(|option| format!("ALTER ROLE {name} {option}"));
+    options.chain(role.member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group)))).collect()
+}
+
+fn owner(object: &str, access: &Access) -> String {
+    format!("ALTER {object} OWNER TO {}", quoted(&access.owner))
+}
+
+/// `ALTER` and `GRANT` may name one object differently.
+fn owner_and_grants(altered: &str, granted: &str, access: &Access) -> Vec<String> {
+    [owner(altered, access)].into_iter().chain(grants(granted, access)).collect()
+}
