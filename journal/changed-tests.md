@@ -105,3 +105,9 @@ These follow [the new rule](rights.md#after-a-lost-catalog), and rules that the 
 | `open/one_damaged_note_strips_all_rights` | Replaced by `lost_catalog_writes_out_rights`, in which the file must give back every right |
 | `open/name_from_a_row_needs_no_usage`, `open/guarded_name_needs_no_usage` | Replaced by `computed_name_gives_no_access`: the lookup answers, and each use gets `42501` |
 | `open/sequence_leaves_its_tables_owner` | Deleted, as a documented difference |
+
+## Answers under leases
+
+| Test | Change | Verdict |
+|---|---|---|
+| `generated/stories.py`, `model.py` | Demands `55L01` from a statement that would show a write of one who has passed the block's lease, and has stories that aim at it. Excuses that error from any statement with rows or a count, where it was those with `FROM`, `RETURNING`, `FETCH` or `LOCK`, and all at SERIALIZABLE | Stricter about answers, and wider about the error. No other model has checked it yet |

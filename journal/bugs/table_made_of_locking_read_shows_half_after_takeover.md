@@ -1,8 +1,7 @@
-# A table made of a locking read shows half of a transaction (open)
+# A block that has lost a lease sees half of a transaction
 
-- **Found by** a model that tested the latest fixes to table locks and locking reads.
-- **Shows:** after an owner's death, a block's `CREATE TABLE AS .. FOR SHARE` copies rows that disagree with its earlier ones.
-- **Cause,** by reading: it does not confirm earlier leases, as `may_show_later_rows` has other statements do.
-- **Drafted, and not merged:** a newer row under an explicit lease, a search, a table lock and a definition all put a block's leases in doubt, and any statement on a table
-  then confirms them before it answers. It adds a round to blocks on busy rows, and had not been through the full checks. 47 nearby scripts and the generated stories passed before its last edit.
-- **Test:** `tests/faults/open/table_made_of_locking_read_shows_half_after_takeover.py`. Its other forms are `leased_rows_show_half_after_takeover.py`, and `locking_read_by_key_shows_half_after_takeover.py` from a model that tested the core.
+- **Found by** models that tested the fixes to locking reads, and the promises.
+- **Shows:** after an owner's death, a block is shown rows or counts that disagree with the rows that it has locked: in `CREATE TABLE AS .. FOR SHARE`, in a plain `SELECT` of the locked row, and in 44 other forms.
+- **Cause:** leases were confirmed only for a list of statement shapes.
+- **Fix:** [one check before every answer](../answers-under-leases.md). It also ends `index_read_checks_all_leases_of_its_transaction`, where each read of an index asked every leased tablet.
+- **Tests,** in `tests/faults/fixed`: this name and that one, `lost_lease_forms`, `leased_rows_show_half_after_takeover`, `locking_read_by_key_shows_half_after_takeover` and `locked_row_changes_in_plain_read_after_takeover`. The generated stories demand the error.

@@ -9,7 +9,7 @@ from generated import statements as say
 from generated.model import READ_COMMITTED, REPEATABLE_READ
 from generated.player import Stage
 from generated.search import FORK, Search, seeds
-from generated.stories import AdvisoryAuthor, Author, Rehearsal, Step, Story, simpler
+from generated.stories import AdvisoryAuthor, Author, LossAuthor, Rehearsal, Step, Story, simpler
 
 
 def play(cluster, seeds, flushes, author=Author):
@@ -25,6 +25,12 @@ def play(cluster, seeds, flushes, author=Author):
 def test_stories(own_cluster):
     play(own_cluster, seeds(500), flushes=False)
     play(own_cluster, seeds(60), flushes=False, author=AdvisoryAuthor)
+    play(own_cluster, seeds(60), flushes=False, author=LossAuthor)
+
+
+def test_most_stories_of_losses_demand_the_error():
+    worlds = [Rehearsal(LossAuthor(seed).story()).world for seed in range(40)]
+    assert sum(any(client.has_met_loss for client in world.clients.values()) for world in worlds) > 20
 
 
 def test_lock_table_after_a_skipped_insert(own_cluster):

@@ -466,6 +466,19 @@ pub struct Vouch {
     pub holds: Vec<Hold>,
 }
 
+/// A [`Vouch`] for each of several tablets of one node. The answer says which succeeded: the others are to be asked alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VouchAll(pub Vec<Request<Vouch>>);
+
+impl VouchAll {
+    pub const SINCE: lg_types::release::Version = 6;
+}
+
+impl lg_mux::Call for VouchAll {
+    const METHOD: u16 = 0x4c0;
+    type Reply = Vec<bool>;
+}
+
 /// An owner tells a gateway that others have begun to wait for these transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspects {

@@ -14,7 +14,7 @@ use crate::deadline::Deadline;
 use crate::few::FewMap;
 use crate::load::find_among;
 use crate::route::{Leg, Route};
-use crate::{Isolation, Locking, Session, Table};
+use crate::{Locking, Session, Table};
 
 /// With more keys in a table, a round saves less than a try that fails would cost.
 const FEW_KEYS: usize = 256;
@@ -101,8 +101,6 @@ impl Session {
                 found.retain(|own| !freed.contains(own));
             }
             occupied.extend(found);
-        } else if self.txn.isolation == Isolation::Serializable {
-            Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
         // With a lease of any kind in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
         let owed_rows = later.first().map(|claims| claims.table.id).filter(|&id| Some(id) == first_table);
@@ -197,7 +195,7 @@ impl Session {
 
     /// No round waits in two tables in which there may be rivals. But most keys are free, so the first may try for all.
     async fn take_in_rounds(&mut self, mut all: Vec<Claims>, wait: Wait, in_order: bool) -> Result<Occupied> {
-        let (mut occupied, mut newest, mut in_time) = (Vec::new(), Timestamp::MIN, Ok(()));
+        let (mut occupied, mut in_time) = (Vec::new(), Ok(()));
         while !all.is_empty() {
             all.sort_unstable_by_key(|claims| (claims.rivals, claims.table.id));
             let contested = all.iter().find(|claims| claims.rivals != Rivals::None);
@@ -227,7 +225,6 @@ impl Session {
                             footprint.granted(table, span.clone(), Mode::Exclusive, grant.token);
                         }
                     }
-                    newest = newest.max(grant.page.newest);
                     let found = grant.page.rows.into_iter().map(|(key, _)| key);
                     occupied
                         .extend(found.filter(|key| must_be_vacant(&keys, key)).map(|key| (table.id, key)));
@@ -238,9 +235,6 @@ impl Session {
                 }
             }
             in_time.clone()?;
-        }
-        if self.txn.isolation == Isolation::Serializable {
-            Box::pin(self.vouch_for(newest)).await?;
         }
         Ok(occupied)
     }

@@ -12,6 +12,7 @@ use crate::claim::Owed;
 use crate::few::FewMap;
 use crate::key_writes::Intent;
 use crate::load::Staged;
+use crate::route::reaching;
 use crate::{Table, Unsaved};
 
 #[derive(Default)]
@@ -49,6 +50,8 @@ pub(crate) struct Footprint {
     pub was_redefined: bool,
     /// The oldest lease in each tablet that has vouched. Later grants there have higher tokens, so it stays the oldest.
     pub oldest: Mutex<HashMap<KeyRange, Hold>>,
+    /// Whoever writes keys of its leases, should it lose any, does so after this time.
+    pub whole_at: Option<Timestamp>,
     /// The latest saved write of the keys that it has leased, as far as it has read them.
     pub newest: Timestamp,
     pub owed: Option<Box<Owed>>,
@@ -127,6 +130,7 @@ impl Footprint {
 
     pub fn granted(&mut self, table: Table, span: Span, mode: Mode, token: Token) {
         self.version = table.version.filter(|&version| version != Layout::UNSAVED).or(self.version);
+        self.rely_on(token);
         match span {
             Span::Key(key) => {
                 if let Some(replaced) = &mut self.replaced {
@@ -256,9 +260,13 @@ impl Footprint {
         normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
     }
 
-    /// Whether it has a lease of its own among these keys.
-    pub fn reaches(&self, keys: &KeyRange) -> bool {
-        self.own_holds(keys).next().is_some()
+    /// The first of these keys that it has leased, or that lies in `explicit`, which is sorted.
+    pub fn first_leased_in(&self, keys: &KeyRange, explicit: &[Span]) -> Option<Key> {
+        let key = self.keys.range(keys).next().map(|(key, _)| key);
+        let ranges =
+            modes().filter_map(|mode| self.ranges_in(keys, mode).next()).map(|(range, _)| &range.start);
+        let first = ranges.chain(key).chain(reaching(explicit, keys).first().map(Span::start)).min()?;
+        Some(first.max(&keys.start).clone())
     }
 
     fn own_holds(&self, keys: &KeyRange) -> impl Iterator<Item = Hold> {

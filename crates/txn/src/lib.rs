@@ -36,6 +36,7 @@ mod load;
 mod local;
 mod lock;
 mod named;
+pub mod news;
 mod once;
 mod one_key;
 mod outwait;

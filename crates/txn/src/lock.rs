@@ -161,8 +161,6 @@ impl Session {
         }
         if progress.met_conflict() && !locking.to_fill {
             return Err(concurrent_update());
-        } else if isolation == Isolation::Serializable {
-            Box::pin(self.vouch_for(progress.newest)).await?;
         }
         let mut locked = progress.locked;
         locked.rows.sort_by(|(a, _), (b, _)| a.cmp(b));

@@ -5,7 +5,7 @@
 use std::pin::pin;
 
 use lg_tablet::protocol::{Lock, Page, Read, Wait, Window};
-use lg_types::{Key, Result, Span, Timestamp};
+use lg_types::{Key, Result, Span};
 use lg_value::Row;
 
 use crate::deadline::Deadline;
@@ -90,10 +90,6 @@ impl Session {
         };
         let route = Route::reading(table);
         let (_, grant) = holder.wait(asker, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
-        if self.txn.tables.is_empty() {
-            // A first lease vouches for itself.
-            self.txn.whole_at = Timestamp(grant.token.0);
-        }
         let in_time = self.note_grant(table, &grant);
         let footprint = self.txn.footprint(table.id);
         footprint.granted(table, span.clone(), mode, grant.token);

@@ -13,7 +13,7 @@ use lg_value::Row;
 use crate::footprint::{clip, normalize};
 use crate::load::Staged;
 use crate::route::{Leg, Route, Spanned, reaching};
-use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table, Unsaved};
+use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table, Unsaved, news};
 
 /// Under a limit of up to this many rows, a SERIALIZABLE scan leases only as far as it reads.
 const SHORT_SCAN: usize = 4096;
@@ -112,9 +112,6 @@ impl Session {
             scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
         }
         self.acted_under(table, &scan.under);
-        if locks {
-            Box::pin(self.vouch_for(scan.snapshot.as_ref().map_or(scan.newest, Snapshot::at))).await?;
-        }
         Ok(scan)
     }
 
@@ -177,9 +174,6 @@ impl Session {
         };
         drop(place);
         scans.iter().for_each(|scan| self.acted_under(table, &scan.under));
-        if self.isolation_for(table) == Isolation::Serializable {
-            Box::pin(self.vouch_for(scans.iter().map(|scan| scan.newest).max().unwrap_or_default())).await?;
-        }
         Ok(pages.into_iter().map(Option::unwrap_or_default).collect())
     }
 
@@ -275,9 +269,8 @@ impl Session {
             self.check_not_newer_copy(table.id)?;
             self.check_leased_keys(*table, &[Span::Range(range.clone())], &snapshot).await?;
         }
-        if ranges.iter().any(|(table, _)| self.isolation_for(*table) == Isolation::Serializable) {
-            self.vouch_for(snapshot.at()).await?;
-        }
+        // The workers read in tasks of their own, so nothing else dates their rows.
+        news::note(snapshot.at());
         Ok(snapshot)
     }
 
@@ -419,9 +412,12 @@ impl Session {
         if !under.is_empty() {
             self.txn.leased_requests += 1;
             self.txn.share_holds(table.id, under);
-            let explicit = &mut self.txn.footprint(table.id).explicit;
+            let own = self.txn.footprint(table.id);
             for hold in under {
-                explicit.or_insert_with(hold.token, || hold.clone());
+                if !own.explicit.contains_key(&hold.token) {
+                    own.explicit.insert(hold.token, hold.clone());
+                    own.rely_on(hold.token);
+                }
             }
         }
     }

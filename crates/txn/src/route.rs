@@ -19,7 +19,7 @@ use lg_types::warrant::{self, WARRANTED};
 use lg_types::{Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Token, error};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Gateway;
+use crate::{Gateway, news};
 
 /// How long a tablet may have no reachable owner before its requests fail.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
@@ -300,15 +300,15 @@ impl Gateway {
             Lane::Lease => Either::Left(Box::pin(self.call_renewal(tablet, request))),
             _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
         };
-        Either::Right(self.answer(tablet, reply, retry))
+        Either::Right(self.answer::<O>(tablet, reply, retry))
     }
 
-    async fn answer<T>(
+    async fn answer<O: Op>(
         &self,
         tablet: &Arc<TabletInfo>,
-        reply: impl Future<Output = Result<Response<T>, NetError>>,
+        reply: impl Future<Output = Result<Response<O::Output>, NetError>>,
         retry: &mut Retry,
-    ) -> Result<Option<T>> {
+    ) -> Result<Option<O::Output>> {
         let earlier = retry.sent_to.replace((tablet.id, tablet.epoch));
         let is_only_copy = !std::mem::replace(&mut retry.route.may_have_run, true);
         if earlier != retry.sent_to {
@@ -353,7 +353,10 @@ impl Gateway {
             warrant::discard();
         }
         match response.result {
-            Ok(answer) => Ok(Some(answer)),
+            Ok(answer) => {
+                news::note_answer::<O>(&answer, response.clock);
+                Ok(Some(answer))
+            }
             Err(Refusal::Moved) => Ok(None),
             Err(Refusal::Unserved) => {
                 // On the lease lane a request is hedged, and so has other copies.

@@ -21,7 +21,7 @@ use crate::leases::{Asker, Leases};
 use crate::load::Staged;
 use crate::read::concurrent_update;
 use crate::route::Route;
-use crate::{Gateway, Snapshot, Table, Unsaved};
+use crate::{Gateway, Snapshot, Table, Unsaved, news};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
 pub const MAX_TRANSACTION_BYTES: usize = 1 << 30;
@@ -83,8 +83,6 @@ pub(crate) struct Transaction {
     pub leased_requests: usize,
     /// The latest change of a row's key that a grant has told of.
     pub rekeyed: Timestamp,
-    /// All its leases were still held after this time.
-    pub whole_at: Timestamp,
     pub has_loaded: bool,
     /// What `leased_requests` was once it had leased their keys.
     pub leased_loads_at: Option<usize>,
@@ -148,7 +146,6 @@ impl Session {
     /// Call before the transaction's first read.
     pub fn set_isolation(&mut self, isolation: Isolation) {
         self.txn.isolation = isolation;
-        self.txn.whole_at = self.gateway.host.clock.now();
     }
 
     /// Lets a transaction that has its level take a look at another, on which nothing that it does will rely.
@@ -349,9 +346,11 @@ impl Session {
     }
 
     /// [`Session::commit`] for a statement outside a transaction block. It skips the last check of a
-    /// statement that made one request and wrote nothing.
+    /// statement that made one request and wrote nothing, unless it has read later rows since that grant.
     pub async fn commit_statement(&mut self) -> Result<()> {
-        if self.txn.leased_requests <= 1 && !self.txn.tables.values().any(Footprint::has_writes) {
+        let needs_check =
+            |own: &Footprint| own.has_writes() || own.explicit.is_empty() && own.is_behind(news::newest());
+        if self.txn.leased_requests <= 1 && !self.txn.tables.values().any(needs_check) {
             self.txn.tables = FewMap::default();
         }
         self.commit().await

@@ -97,6 +97,8 @@ class Transaction:
     # The turn in which it read or wrote under each lease.
     relies_on: dict = field(default_factory=dict)
     may_rely_on: dict = field(default_factory=dict)
+    # When it first did.
+    relies_since: dict = field(default_factory=dict)
     borrowed: list = field(default_factory=list)
     releases_at_end: list = field(default_factory=list)
     releases_at_commit: list = field(default_factory=list)
@@ -129,6 +131,8 @@ class Client:
         self.is_alone, self.is_last_statement = False, False
         # Other outcomes that the running statement may have, each with the reason.
         self.tolerated = {}
+        # One of its statements had to fail for what it would have shown.
+        self.has_met_loss = False
 
     def others(self):
         return [client for client in self.world.clients.values() if client is not self]
@@ -334,6 +338,22 @@ class Client:
             # A savepoint may not make the transaction forget that.
             self.txn.may_rely_on[lease] = None
             raise Fails("55L01")
+        self.txn.relies_since.setdefault(lease, self.world.time)
+
+    def show(self, keys):
+        """Its answer depends on the latest rows at `keys`. None may be from one who has passed its leases."""
+        txn, world = self.txn, self.world
+        passed = [
+            write
+            for lease in txn.relies_on
+            for write in world.writes_since(txn.relies_since[lease], lease.keys)
+            if write.client is not self
+        ]
+        for write in passed if txn.level != REPEATABLE_READ else ():
+            later = world.writes_since(write.time - 1, keys - set(txn.writes))
+            if any(own.client is write.client for own in later):
+                self.has_met_loss = True
+                raise Fails("55L01")
 
     def acquire(self, name, keys, mode, attach, has_request_id, waits):
         overlapping = [lease for lease in self.carried() if lease.keys & keys]

@@ -156,7 +156,9 @@ def select(where, order="id"):
 
     @statement(f"SELECT id, n FROM {where.name}{where.sql} ORDER BY {order}", *where.ids, keys=where.keys)
     def effect(client):
-        return lines((yield from client.read(where.keys)))
+        rows = yield from client.read(where.keys)
+        client.show(where.keys)
+        return lines(rows)
 
     return effect
 
@@ -174,7 +176,9 @@ def select_for(where, mode, waits):
 def lock_where(client, where, mode=EXCLUSIVE, waits=True):
     require(not (where.is_range and client.txn.level == REPEATABLE_READ))
     client.txn.tables_read.add(where.table)
-    return (yield from client.lock_rows(where.keys, mode, waits))
+    rows = yield from client.lock_rows(where.keys, mode, waits)
+    client.show(where.keys)
+    return rows
 
 
 # Writes
@@ -233,6 +237,7 @@ def insert(table, id, n, on_conflict=""):
             yield from client.lock(keys_of(table, [NO_ID]), SHARED)
             return ["AFFECTS 0"]
         yield from client.lock(frozenset([key]), EXCLUSIVE)
+        client.show(frozenset([key]))
         old = client.latest(key)
         # What a newer row does to a snapshot's insert is PostgreSQL's to judge, in tests/stories.
         require(
@@ -287,6 +292,7 @@ def update_even(table, amount):
         rows = yield from client.lock_rows(found, EXCLUSIVE)
         # A row that was deleted meanwhile may make it start again.
         require(not any(write.deletes for write in client.world.writes_since(since, found)))
+        client.show(found)
         rows = {key: n + amount for key, n in rows.items() if n % 2 == 0}
         for key, n in rows.items():
             client.write(key, n)

@@ -29,8 +29,7 @@ from .statements import Where
 SCRIPT, PREPARED, PARSED = "", " prepared", " parsed"
 INDEXES = {"plain": None, "indexed": "INDEX ON {0} (n)", "unique": "UNIQUE INDEX ON {0} (code)"}
 WAITS = ["WAITS"]
-SHOWS_ROWS = "RETURNING", "FROM", "FETCH", "LOCK"
-STEPS = 45
+SHOWS_NOTHING = "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "CLOSE", "LOCK"
 
 
 @dataclass(frozen=True)
@@ -74,10 +73,9 @@ def run_message(client, step):
         try:
             if txn.failed and not statement.revives:
                 return [*lines, "ERROR 25P02"]
-            if txn.level == SERIALIZABLE and txn.may_have_lost_a_lease() and not statement.revives:
-                client.tolerated["55L01"] = "SERIALIZABLE may notice a lost lease at any time"
-            elif txn.may_have_lost_a_lease() and any(word in statement.sql for word in SHOWS_ROWS):
-                client.tolerated["55L01"] = "a block may notice a lost lease before it is shown later rows"
+            # `Client.show` demands this error wherever the answer would disagree with the lease.
+            if txn.may_have_lost_a_lease() and not statement.sql.startswith(SHOWS_NOTHING):
+                client.tolerated["55L01"] = "a block may notice a lost lease before any answer"
             answer = statement.effect(client)
             answer = (yield from answer) if isgenerator(answer) else answer
             if not had_snapshot:
@@ -161,6 +159,8 @@ class Rehearsal:
 class Author:
     """Gives each client things to do that real ones do, interleaves them, and throws in anything else."""
 
+    steps = 45
+
     def __init__(self, seed):
         self.random = dice = random.Random(seed)
         rows = {(table, id): 10 * id for table in TABLES for id in IDS if self.chance(0.75)}
@@ -174,7 +174,7 @@ class Author:
 
     def story(self):
         dice, doing, partners, name = self.random, {}, {}, "a"
-        for _ in range(3 * STEPS):
+        for _ in range(3 * self.steps):
             name = name if self.chance(self.streak) else dice.choice("abc")
             client = self.rehearsal.world.clients[name]
             if client in self.rehearsal.world.waiting:
@@ -191,7 +191,7 @@ class Author:
                 idlest = min(client.others(), key=lambda other: (bool(other.txn), dice.random()))
                 client, message = partners.setdefault(name, idlest), message[1:]
             self.rehearsal.add(Step(client.name, tuple(message), dice.choice([SCRIPT, PREPARED, PREPARED, PARSED])))
-            if len(self.rehearsal.steps) == STEPS:
+            if len(self.rehearsal.steps) == self.steps:
                 break
         return self.rehearsal.story
 
@@ -377,6 +377,28 @@ class AdvisoryAuthor(Author):
         yield [self.advisory()]
         yield from self.work(lambda: self.pick(self.advisory(), self.advisory(), self.write()))
         yield from ([self.end()], [self.pick(self.advisory(), say.advisory_unlock_all, say.advisory_unlock_all)])
+
+
+class LossAuthor(Author):
+    """Its blocks go on after another client has passed their leases."""
+
+    steps = 18
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.levels = [READ_COMMITTED, READ_COMMITTED, SERIALIZABLE]
+        self.habits, self.noise, self.streak = [self.lose], 0.05, 0.9
+
+    def lose(self):
+        key, other = self.key(), Where(self.pick(*TABLES), (self.pick(*IDS),))
+        yield from ([self.acquire(key)], [self.begin(), say.select(key)], [None, say.revoke(key)])
+        deletes = self.chance(0.5) and min(other.keys) in self.rehearsal.world.rows
+        change = say.delete(other) if deletes else say.insert(other.table, *other.ids, self.amount(), "add")
+        yield [None, say.insert(key.table, *key.ids, self.amount(), "add"), change]
+        around = self.pick(other, other, Where(other.table))
+        reads = say.select(around, self.pick("id", "id + 0")), say.select_for(other, self.pick(EXCLUSIVE, SHARED), True)
+        yield from self.work(lambda: self.pick(*reads, self.write(other)))
+        yield from ([self.end()], [say.release_attached])
 
 
 def with_literals(statement):

@@ -176,7 +176,7 @@ impl Client {
     async fn erase_set(&mut self, set: i64) -> Result<()> {
         let (pair, before) = (self.pair().await?, self.workload.shared.lock().loads.additions.clone());
         let found = [self.lock_set(pair[0], set).await?, self.lock_set(pair[1], set).await?];
-        self.session.vouch().await?;
+        self.check_answer().await?;
         let Some(op) = self.check_set(set, &found, &before) else { return Ok(()) };
         let is_load = self.rng.bool();
         for (id, rows) in pair.into_iter().zip(found) {

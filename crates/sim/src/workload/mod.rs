@@ -126,7 +126,7 @@ impl Client {
     pub async fn run(self, temper: Temper) {
         let (workload, services, rng) = (self.workload.clone(), self.services.clone(), self.rng.clone());
         let feeds = matches!(temper, Temper::Reader).then(|| workload.follow_feeds(&services, rng));
-        futures::future::join(self.work(temper), OptionFuture::from(feeds)).await;
+        futures::future::join(lg_txn::news::scope(self.work(temper)), OptionFuture::from(feeds)).await;
     }
 
     async fn work(mut self, temper: Temper) {

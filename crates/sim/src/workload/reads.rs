@@ -41,6 +41,11 @@ impl Client {
         Ok(rows)
     }
 
+    /// What a connection does before it shows rows.
+    pub(super) async fn check_answer(&mut self) -> Result<()> {
+        if self.session.must_vouch() { self.session.vouch(&[]).await } else { Ok(()) }
+    }
+
     /// Reads every register at one snapshot, in one of the three ways that there are.
     pub(super) async fn snapshot(&mut self) -> Option<OpId> {
         let op = self.workload.history.begin(Kind::Snapshot, &self.workload.shape.all(), None);
@@ -62,6 +67,7 @@ impl Client {
         let (cut, mut rows) = (self.rng.i64(1..end), Vec::new());
         for span in [table::range(0, cut), table::range(cut, end), table::range(end, i64::MAX)] {
             rows.extend(self.fetch(vec![span], Reading::default()).await?);
+            self.check_answer().await?;
             self.think().await;
         }
         Ok(rows)

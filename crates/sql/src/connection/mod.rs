@@ -156,7 +156,7 @@ impl Connection {
 
     pub async fn serve(mut self: Box<Self>) {
         self.greet();
-        let ended = lg_types::warrant::scope(self.converse()).await;
+        let ended = lg_types::warrant::scope(lg_txn::news::scope(self.converse())).await;
         Box::pin(self.close(ended)).await;
     }
 
@@ -308,7 +308,11 @@ impl Connection {
         }
         // The other classes tell of no rows, and their cause might hold a snapshot up too.
         if ["0A", "21", "22", "23", "25", "42"].contains(&error.state.class()) {
-            match watch!(self).over(self.session.fix_snapshot_after_failure()).await {
+            let check = async {
+                self.session.fix_snapshot_after_failure().await?;
+                self.session.check_error().await
+            };
+            match watch!(self).over(check).await {
                 Err(cause) if is_fatal(&cause) => return Err(cause),
                 fixed => error = fixed.err().unwrap_or(error),
             }

@@ -203,6 +203,7 @@ impl Connection {
         let Some((row, columns)) = output.only.take().zip(columns) else {
             return self.finish(output, columns, formats, limit, last).await;
         };
+        self.check_answer().await?;
         let encoder = Encoder { columns, formats, context: self.output_context() };
         encoder.only_row(self.writer.buffer(), row, bound.statement.point())?;
         self.conclude(output, 1, false, last).await
@@ -263,6 +264,9 @@ impl Connection {
         }
         if last || self.owes_commit() && Box::pin(self.sync_follows()).await? {
             self.end_implicit().await?;
+        }
+        if !matches!(output.count, Count::None) {
+            self.check_answer().await?;
         }
         self.attempt.resets_session = false;
         self.session.txn.statement_succeeded();
@@ -329,7 +333,12 @@ impl Connection {
         if output.basis.is_some() {
             watch!(self).over(Box::pin(executor!(self).check_next_rows(output, wanted))).await?;
         }
-        Ok(())
+        self.check_answer().await
+    }
+
+    /// Every row, count and error about data passes here before it is written.
+    pub(super) async fn check_answer(&mut self) -> Result<()> {
+        watch!(self).over(self.session.check_answer()).await
     }
 
     pub(super) async fn refill(&mut self, output: &mut Output, wanted: usize) -> Result<()> {

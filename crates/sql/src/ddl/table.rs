@@ -244,7 +244,7 @@ impl Editor<'_> {
         if program.bodies().any(|body| body.source().lock().is_some()) {
             self.session.confirm_views(meanings.as_deref()).await?;
         }
-        self.session.keep_serial(&self.session.catalog(), meanings.as_deref()).await.map(|()| count)
+        self.session.keep_serial(meanings.as_deref()).await.map(|()| count)
     }
 
     pub(super) async fn truncate(

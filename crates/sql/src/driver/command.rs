@@ -166,7 +166,6 @@ impl Executor<'_> {
         self.session.follow_rights()?;
         self.session.follow_catalog(&self.session.catalog())?;
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.session.patience() };
-        let had_leases = self.session.txn.holds_leases();
         for name in tables {
             let stored = Stored::new(Viewer::of(self.session).namespace().table_to_write(name)?);
             let (catalog, crate::session::Session { role, transaction, .. }) =
@@ -194,10 +193,6 @@ impl Executor<'_> {
             }
         }
         self.session.transaction.holds_tables = true;
-        if had_leases {
-            // Plain reads under this lock must agree with what those have shown.
-            self.session.txn.vouch().await?;
-        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use lg_types::{Error, Result};
 
 use super::{Attempt, Executor, Later, Restart, Unit, Work};
 use crate::connection::Connection;
-use crate::program::{Body, Point, Program};
+use crate::program::{Body, Point};
 use crate::run::{Arguments, Count, Output};
 use crate::session::{Block, may_meet_later_rows};
 use crate::settings::Isolation;
@@ -64,10 +64,6 @@ impl Planning {
     fn reads_views(&self) -> bool {
         self.meanings.as_ref().is_some_and(|own| own.has_views())
     }
-}
-
-fn searches(program: &Program) -> bool {
-    program.bodies().any(|body| body.source().needs_snapshot())
 }
 
 impl Executor<'_> {
@@ -193,27 +189,6 @@ impl Executor<'_> {
             && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))
     }
 
-    /// Whether `output` may tell of writes that have followed the unnoticed loss of a lease.
-    fn may_show_later_rows(&self, program: &Program, output: &Output) -> bool {
-        let leases = program.write_command.is_some();
-        // No grant says since when the rows are gone that a search did not find.
-        let has_searched = || {
-            leases
-                && (!self.attempt.is_first || self.session.transaction.holds_tables)
-                && self.session.transaction.level.is_read_committed()
-                && searches(program)
-        };
-        let returns = || program.bodies().filter_map(Body::writing).any(|own| own.returning.is_some());
-        if matches!(output.count, Count::Returned) || !output.rows.is_empty() || returns() {
-            (leases || !program.sources.is_empty())
-                && (self.session.txn.has_unvouched_rows() || has_searched())
-        } else {
-            // A later statement may show what it has copied.
-            let inserts = program.bodies().any(|body| matches!(body, Body::Insert(_)));
-            (inserts || !program.sources.is_empty()) && has_searched()
-        }
-    }
-
     /// The end of a statement: it has all its leases, and has buffered all its writes. Nothing is saved or sent yet.
     async fn check_outcome(&mut self, planning: &Planning, output: &Output) -> Result<()> {
         let (Planning { program, catalog, meanings, reliance, .. }, alone) = (planning, self.attempt.alone);
@@ -226,9 +201,9 @@ impl Executor<'_> {
         if alone && !self.session.transaction.deferred.is_empty() {
             Box::pin(self.check_deferred(true)).await?;
         }
-        // A lone statement's commit does that, unless rows are sent before it.
-        if (!alone || output.more.is_some()) && self.may_show_later_rows(&planning.program, output) {
-            Box::pin(self.session.txn.vouch()).await?;
+        // The connection would ask too, but only here can the statement start again. A lone one's commit does as well.
+        if !alone || output.more.is_some() {
+            self.session.check_answer().await?;
         }
         if planning.reads_views() && program.bodies().any(may_meet_later_rows) {
             Box::pin(self.session.confirm_views(meanings.as_deref())).await?;
@@ -242,7 +217,7 @@ impl Executor<'_> {
             && *reliance != Reliance::None
             && (!alone || planning.writes().is_some() && meanings.is_some())
         {
-            Box::pin(self.session.keep_serial(catalog, meanings.as_deref())).await?;
+            Box::pin(self.session.keep_serial(meanings.as_deref())).await?;
         }
         Ok(())
     }

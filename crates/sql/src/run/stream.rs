@@ -171,12 +171,7 @@ impl Executor<'_> {
                 let error = self.conflict_if_reached(error);
                 Err(self.session.txn.cause_of(error).await)
             }
-            rows => {
-                if stream.pipeline.lock().is_some() && self.session.txn.has_unvouched_rows() {
-                    Box::pin(self.session.txn.vouch()).await?;
-                }
-                self.session.confirm_views(stream.meanings.as_deref()).await.and(rows)
-            }
+            rows => self.session.confirm_views(stream.meanings.as_deref()).await.and(rows),
         }
     }
 

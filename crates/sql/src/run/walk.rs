@@ -321,7 +321,6 @@ impl Trial<'_> {
     /// Puts each row in the place of its index entry.
     async fn stored_rows(&mut self, walk: &Walk, mut pages: Vec<Page>) -> Tried<Vec<Page>> {
         if let Some(index) = &walk.access.index {
-            self.session.txn.vouch_for_entries(rows_of(&walk.table)).await?;
             if !self.reads_twice(walk) {
                 for entry in pages.iter_mut().flatten() {
                     *entry = index.sketch(&entry.1)?;

@@ -185,15 +185,10 @@ impl Session {
         Ok(())
     }
 
-    /// Call before a SERIALIZABLE transaction shows or saves what it has read by `catalog`. Its leases keep out no change to a view
-    /// or a name, and rows in new storage may look older than a loss of those leases.
-    pub async fn keep_serial(&mut self, catalog: &Catalog, own: Option<&Meanings>) -> Result<()> {
+    /// Call before a SERIALIZABLE transaction shows or saves what it has read. Its leases keep out no change to a view or a name.
+    pub async fn keep_serial(&mut self, own: Option<&Meanings>) -> Result<()> {
         if self.transaction.isolation() != Isolation::Serializable {
             return Ok(());
-        }
-        let earlier = std::mem::replace(&mut self.transaction.meanings.version, catalog.version);
-        if earlier != 0 && earlier != catalog.version {
-            self.txn.vouch().await?;
         }
         self.confirm_earlier_meanings().await?;
         if let Some(own) = own.filter(|_| !self.transaction.holds_catalog()) {

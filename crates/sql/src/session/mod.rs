@@ -1,5 +1,6 @@
 //! One client's state.
 
+mod answers;
 mod configure;
 mod exported;
 mod granted;
@@ -191,9 +192,14 @@ impl Session {
             .map_or_else(|| self.node.store.is_current(catalog), |own| Arc::ptr_eq(own, catalog))
     }
 
+    fn has_followed(&self, catalog: &Arc<Catalog>) -> bool {
+        self.followed.as_ptr() == Arc::as_ptr(catalog)
+    }
+
     /// Call before reading or writing by `catalog`.
     pub fn follow_catalog(&mut self, catalog: &Arc<Catalog>) -> Result<()> {
-        if self.followed.as_ptr() != Arc::as_ptr(catalog) {
+        if !self.has_followed(catalog) {
+            self.note_new_catalog();
             self.check_role(catalog)?;
             // That of an imported snapshot may be older than the leases.
             let latest = self.node.store.known().catalog.clone();

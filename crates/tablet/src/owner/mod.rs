@@ -12,6 +12,7 @@ mod undecided;
 
 pub use rolled_back::RolledBack;
 mod upkeep;
+mod vouch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -141,6 +142,7 @@ impl Node {
         self.net.serve(move |_, question: rolled_back::PreparedRows, responder| {
             responder.reply(&node.upgrade().and_then(|node| node.prepared_rows(question)));
         });
+        self.serve_vouch_all();
         self.serve_stores(|question: &InUse| question.tablet);
         self.serve_stores(|question: &ReliedOn| question.0.tablet);
     }

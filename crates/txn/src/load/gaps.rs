@@ -30,7 +30,7 @@ impl Session {
         if !self.txn.has_only_loads {
             return Ok(());
         }
-        self.vouch().await?;
+        self.vouch(&[]).await?;
         for staged in all {
             let Some(anchor) = staged.rivalry.as_ref().map(|rivalry| &rivalry.anchor) else { continue };
             if self.holds_any_in(staged.table.id) {

@@ -236,7 +236,6 @@ impl Session {
         // All else stays, such as its level and its snapshot.
         let (holder, tables) = (self.txn.holder.take(), std::mem::take(&mut self.txn.tables));
         self.txn.shares_entries = false;
-        self.txn.whole_at = self.gateway.host.clock.now();
         for staged in tables.values().flat_map(|own| &own.loads) {
             self.txn.add_load(staged.table.id, staged.clone());
         }
@@ -251,7 +250,7 @@ impl Session {
 
 impl Footprint {
     /// An anchor only keeps out changes of the table's definition, and `LOCK TABLE`. A load checks both again.
-    fn has_only_loads(&self) -> bool {
+    pub(crate) fn has_only_loads(&self) -> bool {
         let is_anchor =
             |key: &Key| self.loads.iter().flat_map(|own| &own.rivalry).any(|own| own.anchor == *key);
         let has_no_leases = self.keys.keys().all(is_anchor) && self.ranges.is_empty();
