@@ -438,11 +438,11 @@ impl Serve for Retire {
         if tablet.rows.end_history() {
             tablet.log_manifest();
         }
-        progress.ticket = None;
         if tablet.is_participant() {
-            Err(Need::Change.into())
-        } else {
-            Ok((tablet.rows.end_of_history(), After::Settled))
+            return Err(Need::Change.into());
         }
+        // Only now: a new confirmation for each step would wake the next one at once.
+        progress.ticket = None;
+        Ok((tablet.rows.end_of_history(), After::Settled))
     }
 }
