@@ -122,15 +122,21 @@ impl Venue {
         }
     }
 
-    /// Runs `work` at `home`, or on another thread while it asks for that. Its `state` is prefetched with it.
-    pub fn start(self, home: &Home, work: impl Future<Output = ()> + Send + 'static, state: &[Lines]) {
+    /// Runs `work` at `home`, or in `pool` while it asks for that. Its `state` is prefetched with it.
+    pub fn start(
+        self,
+        home: &Home,
+        pool: Handle,
+        work: impl Future<Output = ()> + Send + 'static,
+        state: &[Lines],
+    ) {
         let work = Box::pin(work);
         let own = [Lines::of(&*work), Lines::of(&*self.0), Lines::of(self.work().shared_state())];
-        home.spawn(self.drive(work), [&own, state].concat());
+        home.spawn(self.drive(pool, work), [&own, state].concat());
     }
 
     /// Runs `work` to its end, on whichever thread it asks for. `None` if it panicked on another.
-    pub async fn drive<T: Send + 'static>(self, mut work: Work<T>) -> Option<T> {
+    async fn drive<T: Send + 'static>(self, pool: Handle, mut work: Work<T>) -> Option<T> {
         loop {
             if let Poll::Ready(done) =
                 poll_fn(|context| Poll::Ready(self.poll_marked(&mut work, context))).await
@@ -138,7 +144,7 @@ impl Venue {
                 return Some(done);
             } else if self.0.heavy.load(Relaxed) {
                 let away = self.clone().while_heavy(work, Handle::current());
-                match pools::statements().spawn(away).await.ok()? {
+                match pool.spawn(away).await.ok()? {
                     ControlFlow::Break(done) => return Some(done),
                     ControlFlow::Continue(unfinished) => work = unfinished,
                 }
@@ -196,7 +202,12 @@ mod tests {
             venue.light().await;
             report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
         };
-        venue.clone().start(&Home::start(Handle::current(), 0).unwrap(), work(venue), &[]);
+        venue.clone().start(
+            &Home::start(Handle::current(), 0).unwrap(),
+            pools::statements().clone(),
+            work(venue),
+            &[],
+        );
         assert_eq!(threads.await.unwrap(), [false, true, true]);
     }
 
@@ -211,7 +222,7 @@ mod tests {
                 venue.starts_statement();
                 venue.awaits_statement();
             }
-            venue.start(&home, woken.map(move |_| ran.send(nth).unwrap()), &[]);
+            venue.start(&home, Handle::current(), woken.map(move |_| ran.send(nth).unwrap()), &[]);
             waker
         }));
         home.wait_in_line().await;

@@ -188,14 +188,19 @@ async fn accept(node: Arc<Node>, listener: TcpListener, home: Home) {
         };
         match listener.accept().await.and_then(move_home) {
             Ok((socket, address)) => {
-                let (venue, at) = (Venue::default(), home.clone());
+                let (venue, at, pool) = (Venue::default(), home.clone(), node.host.statement_runtime());
                 let (login, own) =
                     (receive(node.clone(), venue.clone(), socket, address, arrival), venue.clone());
                 let serve = |connection: Box<Connection>| {
                     let state = connection.state();
-                    own.start(&{ at }, connection.serve(), &state);
+                    own.start(&{ at }, pool, connection.serve(), &state);
                 };
-                venue.start(&home, async { login.await.map_or((), serve) }, &[]);
+                venue.start(
+                    &home,
+                    node.host.statement_runtime(),
+                    async { login.await.map_or((), serve) },
+                    &[],
+                );
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;

@@ -129,6 +129,10 @@ impl Host {
         join(self.background_runtime().spawn(async { work() })).await
     }
 
+    pub fn statement_runtime(&self) -> Handle {
+        self.runtime(pools::statements)
+    }
+
     pub fn prompt_runtime(&self) -> Handle {
         self.runtime(pools::prompt)
     }

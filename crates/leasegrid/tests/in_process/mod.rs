@@ -1,4 +1,4 @@
-//! Six nodes inside a test's own process, where it can count what they do.
+//! Nodes inside a test's own process, where it can count what they do.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,35 +12,55 @@ use lg_threads::crowd::Home;
 use lg_types::{Host, NodeId};
 use tokio::net::TcpListener;
 
-/// Gives `test` a connection, and the node that it leads to.
-pub async fn with_cluster<T>(home: Home, test: impl AsyncFnOnce(Client, Arc<Host>) -> T) -> T {
-    let network = MemoryNetwork::new(1);
-    let nodes = join_all((1..=6).map(|id| start_node(&network, id))).await;
-    let servers = join_all(nodes.iter().map(|node| serve_sql(node, home.clone()))).await;
-    test(Client::connect(&servers[0].1.parse().unwrap()).await.unwrap(), nodes[0].0.host.clone()).await
+pub struct Member {
+    pub node: Node,
+    pub disk: Arc<MemoryDisk>,
 }
 
-async fn start_node(network: &MemoryNetwork, id: u16) -> (Node, Arc<MemoryDisk>) {
+/// Gives `test` a connection to one of six nodes, and that node.
+#[allow(dead_code, reason = "each test program has its own copy of this module")]
+pub async fn with_cluster<T>(home: Home, test: impl AsyncFnOnce(Client, Arc<Host>) -> T) -> T {
+    let nodes = start_nodes(&MemoryNetwork::new(1), 6, Default::default(), Default::default()).await;
+    let servers = join_all(nodes.iter().map(|node| serve_sql(node, home.clone()))).await;
+    test(Client::connect(&servers[0].1.parse().unwrap()).await.unwrap(), nodes[0].node.host.clone()).await
+}
+
+pub async fn start_nodes(
+    network: &MemoryNetwork,
+    count: u16,
+    rows: lg_rows::Config,
+    tablet: lg_tablet::Config,
+) -> Vec<Member> {
+    join_all((1..=count).map(|id| start_node(network, id, count, rows.clone(), tablet.clone()))).await
+}
+
+async fn start_node(
+    network: &MemoryNetwork,
+    id: u16,
+    count: u16,
+    rows: lg_rows::Config,
+    tablet: lg_tablet::Config,
+) -> Member {
     let control = lg_control::Config {
         zone: None,
         machine: format!("machine-{id}"),
         peer_addr: format!("node-{id}"),
         sql_addr: String::new(),
         http_addr: String::new(),
-        seeds: (1..=6).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
+        seeds: (1..=count).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
         remove_after: Duration::from_secs(3600),
     };
-    let (rows, tablet) = Default::default();
     let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
     let (config, disk) = (lg_node::Config { control, store, rows, tablet }, MemoryDisk::new(id.into()));
     let host = Host::simulated(NodeId(id), Duration::from_secs(1_800_000_000), id.into());
     let node = Node::start(host, network.start(NodeId(id)), disk.clone(), config);
     let node = node.await.unwrap();
     node.join().await.unwrap();
-    (node, disk)
+    Member { node, disk }
 }
 
-async fn serve_sql((node, disk): &(Node, Arc<MemoryDisk>), home: Home) -> (lg_sql::Server, String) {
+/// Returns the server, and its URL.
+pub async fn serve_sql(Member { node, disk }: &Member, home: Home) -> (lg_sql::Server, String) {
     let (host, net, control) = (node.host.clone(), node.net.clone(), node.plane.clone());
     let queries = lg_query::Config { memory_bytes: 1 << 30, spill_dir: "/nonexistent".into() };
     let engine =
