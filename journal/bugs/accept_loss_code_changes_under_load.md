@@ -5,4 +5,4 @@
 - **Cause.** Each insert stayed undecided in the table's tablet and added its key to the list that the code stood for.
 - **Fix.** The code stands for the tables of such commits, and their keys are shown after the list. A commit that turns up between two runs
   began after the loss, so it was never acknowledged. No key is left out, since any of the others may have been.
-- **Test.** `tests/faults/long/accept_loss_code_changes_under_load.py`.
+- **Test.** `tests/faults/fixed/accept_loss_code_changes_under_load.py`.

@@ -4,4 +4,4 @@
 - **Showed:** a rename that waited for a lost tablet of the catalog was acknowledged, and afterwards the table had both names.
 - **Cause:** it committed in the forfeited tablet before the catalog was restored, which took its deleted keys for gaps.
 - **Fix:** a change to the catalog fails in a forfeited tablet.
-- **Test:** `tests/faults/long/accept_loss_half_undoes_a_waiting_change.py`.
+- **Test:** `tests/faults/fixed/accept_loss_half_undoes_a_waiting_change.py`.

@@ -5,4 +5,4 @@
 - **Cause:** a writer could pass one of the lock's places after its turn had come there. The lock then took the other tablets, and waited with them in hand.
 - **Fix:** it takes its tablets without queueing. If one is taken, it turns the rest back into places and waits again.
 - **Cost:** three more rounds each time that it is passed.
-- **Test:** `tests/faults/long/busy_writers_deadlock_with_lock_table.py`.
+- **Test:** `tests/faults/fixed/busy_writers_deadlock_with_lock_table.py`.

@@ -4,4 +4,4 @@
 - **Showed:** beside a small cursor, a lease on a million rows had expired when its token came.
 - **Cause:** the whole range was read between the grant and the reply.
 - **Fix:** only the keys that the cursor may read are compared, and not within the acquire.
-- **Test:** `tests/faults/long/open_cursor_uses_up_term_of_range_lease.py`.
+- **Test:** `tests/faults/fixed/open_cursor_uses_up_term_of_range_lease.py`.

@@ -4,4 +4,4 @@
 - **Showed:** an old row under a new lease, if the cursor had read under an explicit one that then ended.
 - **Cause:** such a read takes no lease of its own, and the cursor was not checked.
 - **Fix:** that change was undone.
-- **Test:** `tests/faults/long/serializable_cursor_hides_write_after_lease_ends.py`.
+- **Test:** `tests/faults/fixed/serializable_cursor_hides_write_after_lease_ends.py`.

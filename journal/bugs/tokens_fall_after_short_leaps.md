@@ -7,4 +7,4 @@
 - **Fix.** A short leap waits until six other nodes have the time that it starts from. So leaps cannot add up unheard: the margin has to cover one, and a takeover's minute.
 - **What is left.** It is still a margin, since the ceiling is lost with the log.
 - **Cost.** One round trip for such a leap.
-- **Test.** `tests/faults/long/tokens_fall_after_short_leaps.py`. Before the fix it failed in two runs of three. In the third, `accept-loss` seems to have added its margin twice.
+- **Test.** `tests/faults/fixed/tokens_fall_after_short_leaps.py`. Before the fix it failed in two runs of three. In the third, `accept-loss` seems to have added its margin twice.

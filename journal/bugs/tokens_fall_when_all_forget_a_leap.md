@@ -6,4 +6,4 @@
 - **Cause:** every live node [is told of a long leap](tokens_fall_after_a_long_leap.md), but answered before it had saved that time.
 - **Fix:** it answers once it has saved it, or after 1.5 s, so that one full disk stops no restore.
 - **Cost:** up to half a second for a long leap.
-- **Test:** `tests/faults/long/tokens_fall_when_all_forget_a_leap.py`.
+- **Test:** `tests/faults/fixed/tokens_fall_when_all_forget_a_leap.py`.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -36,8 +37,11 @@ def demands(script):
 
 
 def scripts(folder, *marks):
-    """The slow ones come first, and then those that can share a cluster, next to each other."""
-    paths = sorted(HERE.glob(f"{folder}/*.py"), key=lambda path: (shared_with(path), path))
+    """Those that share a cluster are next to each other. The commonest settings have the quickest scripts and come
+    last, so that all workers end together."""
+    settings = {path: tuple(shared_with(path)) for path in HERE.glob(f"{folder}/*.py")}
+    users = Counter(filter(None, settings.values()))
+    paths = sorted(settings, key=lambda path: (users[settings[path]], settings[path], path))
     return [pytest.param(path, id=f"{folder}/{path.stem}", marks=[*marks, *demands(path)]) for path in paths]
 
 

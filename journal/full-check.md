@@ -1,0 +1,45 @@
+# The time of the full check
+
+**The problem.** `scripts/check` took 1,380 s on 32 cores, so most changes went in without it. It stopped at the first stage that failed, and ran without overflow checks.
+
+## Where the time went
+
+No stage's time had been kept. These counts are from a quick build, on a host at a load of 25 to 130.
+
+| | |
+|---|---|
+| Starting six nodes | 2.3 s, and 1.5 s of CPU |
+| Six idle nodes | 0.2 cores |
+| 142 scripts that only send SQL, on shared clusters | 3.2 s each, and 0.4 cores while one runs |
+| The 234 that shared a cluster already | 4.4 s each. One, `nested_subquery_changes_between_runs`, took a quarter of that |
+
+So the 691 fault scripts mostly wait, and six at a time used about three cores. **Wrong guess:** that starting clusters is most of their time. Sharing saves about 330 s of
+scripts' time, which was 55 s of the check's. Running 16 at once should save several times that.
+
+## What changed
+
+- Five lanes run side by side, not three. The Rust tests on real clusters no longer wait for the others, nor the clients' tests for both.
+  Only the unit tests and the simulator keep cores busy. The former get a third of the cores, and the latter runs under `nice`.
+- The open bugs' scripts joined a lane, but for the two that fill the machine. `nice` would not tame those, since Linux shares the CPU by session first.
+- Scripts are handed out one at a time, with the quickest last.
+- The build compiles all tests beside the program, and only then the program that plays the next release.
+- A stage is skipped if it has passed with the same hash of the program and of the files that it may read. The hashes are in `target`, so a fresh clone has none.
+- The profile `checked` adds overflow checks to our own crates. It has its own folder, so that nobody times or ships that build by mistake.
+
+## Options that lost
+
+- **A new database for each script.** The first database cannot be dropped, and scripts and commands name it. So it is emptied, and its catalogs are compared with those of the
+  new cluster. If they differ, or a lease is in the way, the next script starts another. That happened after 31 of 376 scripts.
+- **One run of Clippy.** With all features it does not see the code that ships.
+- **Sharing for all 156 scripts that only send SQL.** Six make or name databases, and eight have settings that few others have.
+
+## Fixes that only `long/` guards
+
+Sixteen of its scripts bound no time closely, and passed twice in under 50 s at a load of over 100. They moved to `fixed/` unchanged. CI still guards none of these, going by their notes in `bugs/`:
+
+| Why | Scripts |
+|---|---|
+| Needs an earlier release | `feed_cursor_repeats_copy_on_older_node`, `old_backup_makes_restore_ask_for_dates`, `old_view_grouped_by_merged_column_breaks`, `old_view_of_aliased_row_breaks`, `old_view_with_using_breaks`, `older_node_and_small_dial_decline_each_other`, `removes_before_finalize_break_cursor`, `restore_before_finalize_expires_changes` |
+| Bounds a time, or races with one | `clean_stop_renews_abandoned_leases`, `copy_spends_the_cpu_quota`, `queries_spend_the_cpu_quota`, `full_disk_slows_each_ddl`, `index_read_slows_with_leases_held`, `index_wait_for_memory_outlasts_lease`, `wait_for_memory_outlasts_lease`, `slow_batch_outlasts_lease`, `lock_timeout_grows_with_tablets`, `paged_lookup_scans_all_leased_rows`, `subquery_joined_to_top_rows_runs_row_by_row`, `late_reservation_holds_free_rows`, `waiters_reordered` |
+| Needs special disks, links or users | `backup_refuses_a_new_volume`, `full_btrfs_stops_nodes`, `full_snapshotted_disks_stop_nodes`, `start_on_full_disk_breaks_spills`, `short_disk_stall_fails_reads`, `sort_waits_for_hung_disk`, `node_without_large_packets_gets_no_detour` |
+| Long or large | `accept_loss_drops_unnamed_table`, `alter_replaces_table_by_copy_given_up`, `backup_waits_past_its_snapshot`, `keyless_ids_repeat_beside_a_silent_owner`, `moved_load_makes_worker_skip_free_row` |
