@@ -3,7 +3,7 @@
 import select
 import time
 from collections import Counter
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 from psycopg import pq
@@ -16,6 +16,12 @@ from .stories import INDEXES, PREPARED, SCRIPT, WAITS, Rehearsal, with_literals
 PATIENCE = 60
 # A request may queue for a moment behind a lease whose end is on its way.
 LONGEST_PASSING_WAIT = 3
+MOST_PLAYS = 4
+
+
+class Overtaken(Exception):
+    """A key came free while its tablet changed hands, and went to the first waiter to reach the new owner.
+    docs/guarantees.md allows that. The model knows no moves, so the story must pass in another play."""
 
 
 class Connection:
@@ -121,6 +127,13 @@ class Stage:
 
     def check(self, story):
         """Returns the first Mismatch, if there is one."""
+        for _ in range(MOST_PLAYS - 1):
+            with suppress(Overtaken):
+                return self.play(story, may_be_overtaken=True)
+            self.counts["played again"] += 1
+        return self.play(story, may_be_overtaken=False)
+
+    def play(self, story, may_be_overtaken):
         rehearsal, tables = Rehearsal(story), self.tables(story.index)
         self.db.execute("".join(f"DELETE FROM {name}; " for name in tables.values()) + first_rows(story, tables))
         self.plays += 1
@@ -135,12 +148,19 @@ class Stage:
             for step in rehearsal.steps:
                 for statement in step.statements if step.form == PREPARED else ():
                     clients[step.client].prepare(statement.sql.format_map(tables))
-            return self.follow(story, rehearsal, clients, dict(tables))
+            return self.follow(story, rehearsal, clients, dict(tables), may_be_overtaken)
 
-    def follow(self, story, rehearsal, clients, names):
-        tokens = {}
+    def owners(self, names):
+        """The tablets of the tables, each with its owner's term."""
+        listing = "SELECT id, owner, epoch FROM leasegrid.tablets WHERE table_name = ANY(%s)"
+        return set(self.db.execute(listing, [list(names.values())]))
+
+    def follow(self, story, rehearsal, clients, names, may_be_overtaken):
+        tokens, waiting, owners = {}, [], None
         for place, scene in enumerate(rehearsal.scenes):
             client = clients[scene.client]
+            if scene.lines == WAITS and waiting:
+                owners = self.owners(names)
             if scene.step:
                 client.send(scene.step, lambda text: text.format_map(names | tokens))
             got = client.outcome(self.db, 0 if scene.lines == WAITS else LONGEST_PASSING_WAIT)
@@ -152,6 +172,16 @@ class Stage:
                 ):
                     tokens.setdefault(line[2:], int(value))
             expected = [str(tokens.get(line.removeprefix("= "), line)) for line in scene.lines]
+            if scene.lines == WAITS:
+                waiting.append(client)
+            elif not scene.step:
+                waiting.remove(client)
+                if owners and may_be_overtaken and self.owners(names) != owners:
+                    # The other waiter may have been served first: by this answer, or since it has one too soon.
+                    waits_on = waiting and all(later.step for later in rehearsal.scenes[place + 1 : place + 2])
+                    if got != expected or waits_on and waiting[0].outcome(self.db, 0.2) != WAITS:
+                        raise Overtaken
+                owners = owners if waiting else None
             self.counts[brief(scene.lines)] += 1
             if got == expected:
                 continue

@@ -20,9 +20,10 @@ OBJECTS = f"""
     WHERE {OWN_SCHEMAS} OR s.oid = pg_my_temp_schema() ORDER BY 1, 2, 3"""
 
 # Leasegrid allows these, or refuses what PostgreSQL only warns of. They are left out.
+# A refusal of a schema that points at no place in CREATE TABLE comes from a statement that PostgreSQL derived from it.
 DIFFERENCES = re.compile(
-    "(INSERT|ALTER TABLE|SELECT).* permission denied for sequence [^\\n]*_id_seq|.* unsafe use of new value|.* 0A000 "
-    "|CREATE TABLE .*(id |INCLUDING|KEY|UNIQUE|REFERENCES).* permission denied for schema|.* no privileges"
+    "(INSERT|ALTER TABLE).* permission denied for sequence [^\\n]*_id_seq|.* unsafe use of new value"
+    "|CREATE TABLE .*(id |INCLUDING|KEY|UNIQUE|REFERENCES).* permission denied for schema [^\\n]*\\s*$|.* no privileges"
     "|(GRANT|REVOKE) .* is not a sequence|.* permission denied .* ONLY |(ALTER|CREATE .*INDEX) .* schema pg_temp",
     re.DOTALL,
 )
