@@ -72,6 +72,20 @@ public class Jdbc {
     }
 
     static void leases(Connection db) throws SQLException {
+        // The driver sends a call's result as one more argument.
+        CallableStatement lock = db.prepareCall("{? = call pg_try_advisory_xact_lock(?)}");
+        lock.registerOutParameter(1, Types.BOOLEAN);
+        lock.setLong(2, 77);
+        lock.execute();
+        expect(true, lock.getBoolean(1));
+        CallableStatement call = db.prepareCall("{? = call lease_acquire(?, ?)}");
+        call.registerOutParameter(1, Types.BIGINT);
+        call.setString(2, "jdbc_rows");
+        call.setInt(3, 4);
+        call.execute();
+        expect(true, call.getLong(1) > 0);
+        db.createStatement().execute("SELECT lease_release()");
+
         PreparedStatement acquire = db.prepareStatement("SELECT lease_acquire(?, ?, ttl => ?) AS token");
         acquire.setString(1, "jdbc_rows");
         acquire.setInt(2, 3);

@@ -56,3 +56,24 @@ def test_leases_through_a_pool_lose_no_update(url):
             assert await pool.fetchval("SELECT n FROM asyncpg_counter") == 40
 
     asyncio.run(main())
+
+
+def test_every_catalog_and_type_can_be_read(url):
+    async def main():
+        db = await asyncpg.connect(url)
+        await db.execute(
+            "CREATE TABLE asyncpg_index (k int PRIMARY KEY, v text); CREATE INDEX ON asyncpg_index (v DESC)"
+        )
+        for (name,) in await db.fetch("SELECT relname FROM pg_class WHERE relnamespace = 11"):
+            await db.fetch(f"SELECT * FROM pg_catalog.{name}")
+        types = "SELECT typname FROM pg_type WHERE typnamespace = 11 AND typtype = 'b' AND typname !~ '^_reg'"
+        for (name,) in await db.fetch(types):
+            assert await db.fetchval(f'SELECT NULL::pg_catalog."{name}"') is None
+        index = "SELECT indkey, indoption, indclass FROM pg_index WHERE indexrelid = 'asyncpg_index_v_idx'::regclass"
+        assert tuple(await db.fetchrow(index)) == ([2], [3], [3126])
+        others = "SELECT 'pg_class'::regclass, 'int'::regtype, 'r'::\"char\", 'n'::name, 7::oid, pg_sleep(0)"
+        assert tuple(await db.fetchrow(others)) == ("pg_class", "integer", b"r", "n", 7, None)
+        await db.execute("DROP TABLE asyncpg_index")
+        await db.close()
+
+    asyncio.run(main())

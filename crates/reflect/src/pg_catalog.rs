@@ -550,7 +550,7 @@ fn types(catalog: &Catalog) -> Rows {
             ty.size(),
             kind,
             category,
-            0,
+            ty.element().map_or(0, Type::oid),
             array,
             input,
             collation(&ty, None),

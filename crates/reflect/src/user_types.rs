@@ -79,9 +79,12 @@ pub fn types(catalog: &Catalog) -> Rows {
 
 pub fn category(ty: &Type) -> &'static str {
     match ty {
-        _ if ty.is_number() || matches!(ty, Type::Oid | Type::Reference) => "N",
+        _ if ty.is_number() || ty.is_reference() || *ty == Type::Oid => "N",
         _ if ty.is_string() => "S",
-        Type::Array(_) => "A",
+        Type::Array(_) | Type::Vector => "A",
+        Type::Byte => "Z",
+        Type::Void => "P",
+        Type::Unknown => "X",
         Type::Bool => "B",
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
         Type::Enum(_) => "E",

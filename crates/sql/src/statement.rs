@@ -540,7 +540,7 @@ impl Session {
         earlier: Option<&Context>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Statement>> {
-        let (data, purpose): (Box<Data>, _) = match command {
+        let (mut data, purpose): (Box<Data>, _) = match command {
             Command::Data(data) => (data, Purpose::Send),
             Command::Explain { how, data } => (data, Purpose::Explain(how)),
             Command::Declare { name, binary, hold, data } => {
@@ -569,6 +569,7 @@ impl Session {
                 return Ok(Statement::new(self, text, params, columns, Kind::Utility(utility)));
             }
         };
+        syntax::drop_void_arguments(&mut data, declared);
         self.transaction.has_query = true;
         let (system, held_before) = (Viewer::with(self, catalog), lg_memory::held());
         let declared = Vec::from_iter(declared.iter().map(|ty| catalog.refreshed(ty)));

@@ -2,9 +2,11 @@
 
 use lg_catalog::{Catalog, Relation, Search, Space};
 
+use lg_syntax::ast::{self, VisitorMut, WalkMut};
 pub use lg_syntax::ast::{Admin, Command, CopyOption, Grant, GrantOn, Modes, RoleOption, TransactionControl};
 pub use lg_syntax::{parse, statements};
 use lg_types::{Error, Result};
+use lg_value::Type;
 
 /// The relation that a function's argument names: `Orders`, `public."Orders"`.
 pub fn relation_in_text<'a>(catalog: &'a Catalog, search: &Search, text: &str) -> Result<Relation<'a>> {
@@ -20,6 +22,36 @@ pub fn relation_in_text<'a>(catalog: &'a Catalog, search: &Search, text: &str) -
             .and_then(|own| catalog.find(search, Space::Relations, &own.qualifier, &own.name))
     };
     found.ok().flatten().ok_or_else(|| lg_catalog::no_such_relation(text))
+}
+
+/// JDBC sends `{? = call f(?)}` as `f($1, $2)`, where `$1` is `void` and stands for the result. PostgreSQL drops it too.
+pub fn drop_void_arguments(statement: &mut ast::Data, declared: &[Type]) {
+    if declared.contains(&Type::Void) {
+        statement.walk_mut(&mut VoidArguments(declared));
+    }
+}
+
+struct VoidArguments<'a>(&'a [Type]);
+
+impl VoidArguments<'_> {
+    fn drop_from(&self, call: &mut ast::Call) {
+        let is_void = |number: usize| self.0.get(number.wrapping_sub(1)) == Some(&Type::Void);
+        call.args.retain(|own| !matches!(own.value, ast::Expr::Param(number) if is_void(number)));
+    }
+}
+
+impl VisitorMut for VoidArguments<'_> {
+    fn expr(&mut self, expr: &mut ast::Expr) {
+        if let ast::Expr::Call(call) = expr {
+            self.drop_from(call);
+        }
+    }
+
+    fn item(&mut self, item: &mut ast::FromItem) {
+        if let ast::Source::Function { call, .. } = &mut item.source {
+            self.drop_from(call);
+        }
+    }
 }
 
 /// Refuses the first feature that is present.

@@ -93,8 +93,9 @@ fn write_list(items: &[Value], ty: &Type, out: &mut Vec<u8>) {
         return;
     }
     let element = ty.element().unwrap_or(ty);
-    let header = [count.min(1), items.iter().any(Value::is_null).into(), element.oid(), count, 1];
-    out.extend(header[..if count == 0 { 3 } else { 5 }].iter().flat_map(|word| word.to_be_bytes()));
+    let (dimensions, first) = if *ty == Type::Vector { (1, 0) } else { (count.min(1), 1) };
+    let header = [dimensions, items.iter().any(Value::is_null).into(), element.oid(), count, first];
+    out.extend(header[..if dimensions == 0 { 3 } else { 5 }].iter().flat_map(|word| word.to_be_bytes()));
     items.iter().for_each(|item| item.write_binary_field(element, out));
 }
 
@@ -142,7 +143,7 @@ impl<'a> Input<'a> {
             .ok_or_else(|| self.malformed())
     }
 
-    fn array(&mut self, element: &Type, context: &Context) -> Result<Value> {
+    fn array(&mut self, element: &Type, first: i32, context: &Context) -> Result<Value> {
         let (dimensions, _has_nulls, oid) = (self.i32()?, self.i32()?, self.i32()?);
         // An enum has another number in each database.
         if oid as u32 != element.oid() && element.enumeration().is_none() {
@@ -151,8 +152,10 @@ impl<'a> Input<'a> {
         let count = match dimensions {
             0 => 0,
             1 => match (self.i32()?, self.i32()?) {
-                (count @ 0.., 1) => count,
-                (0.., _) => return Err(Error::unsupported("an array that does not start at 1")),
+                (count @ 0.., start) if start == first => count,
+                (0.., _) => {
+                    return Err(Error::unsupported(format_args!("an array that does not start at {first}")));
+                }
                 _ => return Err(self.malformed()),
             },
             2..=6 => return Err(Error::unsupported("a multidimensional array")),
@@ -203,7 +206,8 @@ fn read(bytes: &[u8], ty: &Type, context: &Context) -> Result<Value> {
             Interval { micros: input.i64()?, days: input.i32()?, months: input.i32()? }.finite()?.into()
         }
         Type::Uuid => Value::Uuid(input.chunk()?),
-        Type::Array(element) => input.array(element, context)?,
+        Type::Array(element) => input.array(element, 1, context)?,
+        Type::Vector => input.array(&Type::Int2, 0, context)?,
         Type::Byte if bytes == [0] => return Ok("".into()),
         Type::Jsonb if input.chunk()? != [JSONB_VERSION] => return Err(input.malformed()),
         _ => return text::parse(utf8(input.rest)?, ty, context),
