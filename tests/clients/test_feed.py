@@ -102,6 +102,33 @@ def test_values_are_as_to_json_gives_them(cluster, db):
     db.execute("DROP TABLE motley")
 
 
+def test_a_null_of_json_differs_from_that_of_sql(cluster, db):
+    db.execute(f"CREATE TABLE nulls (id int PRIMARY KEY, j json, b jsonb, many jsonb[]) {KEPT}")
+    db.execute("""INSERT INTO nulls VALUES (1, NULL, NULL, '{NULL}'), (2, ' null', 'null', '{NULL,"null"}'),
+        (3, '"null"', '[null]', NULL)""")
+    texts = {"j": " null", "b": "null", "many": '{NULL,"null"}'}
+    assert [row.get("as_text") for row in Feed(cluster, "nulls", snapshot=True).read()[1:]] == [None, texts, None]
+    db.execute("ALTER TABLE nulls ADD late jsonb DEFAULT 'null'")
+    definition, first, *_ = Feed(cluster, "nulls", snapshot=True).read()
+    assert [own.get("missing_as_text") for own in definition["definition"]["columns"]] == [None] * 4 + ["null"]
+    assert first["as_text"] == {"late": "null"}
+    db.execute("DROP TABLE nulls")
+
+
+@pytest.mark.parametrize(
+    ("left", "kept"),
+    [('{}\n{"op":"' + "x" * 100_000, "{}\n"), ('{"a":1', ""), ("{}\n{}", "{}\n{}\n"), ("note", "note\n")],
+    ids=["long half", "only a half", "whole", "other text"],
+)
+def test_the_command_begins_on_a_line_of_its_own(cluster, db, tmp_path, left, kept):
+    db.execute(f"CREATE TABLE appended (id int PRIMARY KEY) {KEPT}")
+    (path := tmp_path / "lines").write_text(left)
+    with path.open("a") as output:
+        subprocess.run([PROGRAM, "feed", "appended", "--once", "--dir", cluster.dir], stdout=output, check=True)
+    assert path.read_text().startswith(kept + '{"definition"')
+    db.execute("DROP TABLE appended")
+
+
 def test_a_key_has_one_spelling_from_its_insert_to_its_deletion(cluster, db):
     columns = "a interval, b numeric, c numeric(6, 2), d float8, e char(3), f numeric[], g interval"
     db.execute(f"CREATE TABLE spelt ({columns}, PRIMARY KEY (a, b, c, d, e, f, g)) {KEPT}")

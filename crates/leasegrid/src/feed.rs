@@ -1,9 +1,9 @@
 //! The `feed` command, which prints what `leasegrid_feed` returns, and goes on through another node if one fails.
 
 use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::{BufReader, ErrorKind, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use lg_backup::Source;
 use lg_client::{Client, Param, Url};
 use lg_types::SqlState;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::backup::Target;
 use crate::secrets::write_private;
@@ -57,6 +58,10 @@ pub async fn feed(mut args: FeedArgs) -> Result<()> {
             text => Some(text.with_context(|| format!("cannot read {}", path.display()))?.trim().into()),
         };
     }
+    // A file that it may only append to is no reason to stop.
+    if let Err(error) = end_half_line() {
+        eprintln!("cannot check that the output ends with a whole line: {error}");
+    }
     let (url, mut source, mut last_page) = (args.target.url().await?, None, Instant::now());
     loop {
         let Err(error) = follow(&mut args, &url, &mut source, &mut last_page).await else { return Ok(()) };
@@ -71,6 +76,42 @@ pub async fn feed(mut args: FeedArgs) -> Result<()> {
         source.iter_mut().for_each(|source| source.note_broken_connection(&error));
         tokio::time::sleep(BETWEEN_TRIES.max(last_page.elapsed() / 20)).await;
     }
+}
+
+/// A crash or a full disk can leave half a line in the output file, to which the repeated page would be glued. That half
+/// is cut off. Any other text only gets its newline.
+fn end_half_line() -> std::io::Result<()> {
+    let mut output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    let (kind, end) = output.metadata().map(|own| (own.file_type(), own.len()))?;
+    if !kind.is_file() || end == 0 {
+        return Ok(());
+    }
+    // A shell opens it only for writing.
+    let mut file = File::open("/proc/self/fd/1")?;
+    let start = last_line_start(&file, end)?;
+    if start == end {
+        return Ok(());
+    }
+    file.seek(SeekFrom::Start(start))?;
+    if serde_json::from_reader::<_, IgnoredAny>(BufReader::new(file)).is_err_and(|error| error.is_eof()) {
+        output.set_len(start)?;
+        output.seek(SeekFrom::End(0)).map(drop)
+    } else {
+        writeln!(output)
+    }
+}
+
+fn last_line_start(file: &File, mut end: u64) -> std::io::Result<u64> {
+    while end > 0 {
+        let start = end.saturating_sub(64 << 10);
+        let mut block = vec![0; (end - start) as usize];
+        file.read_exact_at(&mut block, start)?;
+        if let Some(newline) = block.iter().rposition(|&byte| byte == b'\n') {
+            return Ok(start + newline as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(0)
 }
 
 /// Failures of a connection, a node or a tablet's owner.

@@ -45,6 +45,14 @@ fn json(value: &Value, ty: &Type) -> String {
     if text.contains(['\n', '\r']) { text.replace(['\n', '\r'], " ") } else { text }
 }
 
+/// SQL's text for a value that is JSON's null, or an array with one, since [`json`] shows NULL in the same way.
+fn text_if_json_null(value: &Value, ty: &Type) -> Option<String> {
+    let is_null = |value: &Value| value.as_str().is_some_and(|text| text.trim() == "null");
+    let has_null = matches!(ty.element().unwrap_or(ty), Type::Json | Type::Jsonb)
+        && if let Value::Array(items) = value { items.iter().any(is_null) } else { is_null(value) };
+    has_null.then(|| quote(&value.to_text(ty, &Context::default())))
+}
+
 /// A key's value, in the one spelling of all that equal it. A deletion knows only the encoded key, in which
 /// 1.50 is 1.5 and 24 hours are a day, and a reader must find the row by that text.
 fn key_json(value: &Value, ty: &Type) -> Result<String> {
@@ -98,7 +106,9 @@ impl Lines {
                 let labels = Vec::from_iter(own.labels.names().map(quote));
                 format!(r#","labels":[{}]"#, labels.join(","))
             });
-            format!(r#"{{"id":{id},"name":{name},"type":{ty},"missing":{missing}{labels}}}"#)
+            let text = text_if_json_null(&column.missing, &column.ty);
+            let text = text.map_or(String::new(), |text| format!(r#","missing_as_text":{text}"#));
+            format!(r#"{{"id":{id},"name":{name},"type":{ty},"missing":{missing}{text}{labels}}}"#)
         });
         let columns = Vec::from_iter(columns).join(",");
         let key = Vec::from_iter(of.shape.key.iter().map(|&column| &*of.names[column])).join(",");
@@ -121,27 +131,32 @@ impl Lines {
 
     fn new_row(&mut self, of: &Envelope, op: &str, row: &Row) -> Result<()> {
         self.text.extend([r#"{"op":""#, op, r#"","before":null,"after":{"#]);
-        let (mut fields, mut comma, mut respelt) = (row.fields()?, "", Vec::new());
+        let (mut fields, mut comma, mut respelt, mut texts) = (row.fields()?, "", Vec::new(), Vec::new());
         for (nth, Column { ty, missing, hidden, .. }) in of.shape.columns.iter().enumerate() {
             let (name, field) = (&of.names[nth], fields.next().transpose()?);
             if !hidden {
                 self.text.extend([std::mem::replace(&mut comma, ","), name, ":"]);
-                match field {
-                    Some(field) if self.plain_field(field, ty) => {}
-                    Some(field) if of.shape.key.contains(&nth) => {
-                        let value = field.value()?.into();
-                        let (shown, stored) = (key_json(&value, ty)?, json(&value, ty));
-                        self.text += &shown;
-                        respelt.extend((shown != stored).then(|| format!("{name}:{stored}")));
-                    }
-                    Some(field) => self.text += &json(&field.value()?.into(), ty),
-                    None => self.text += &json(missing, ty),
+                let value = match field {
+                    Some(field) if self.plain_field(field, ty) => continue,
+                    Some(field) => field.value()?.into(),
+                    None => missing.clone(),
+                };
+                let stored = json(&value, ty);
+                if of.shape.key.contains(&nth) {
+                    let shown = key_json(&value, ty)?;
+                    self.text += &shown;
+                    respelt.extend((shown != stored).then(|| format!("{name}:{stored}")));
+                } else {
+                    self.text += &stored;
                 }
+                texts.extend(text_if_json_null(&value, ty).map(|text| format!("{name}:{text}")));
             }
         }
         self.text.push('}');
-        if !respelt.is_empty() {
-            let _ = write!(self.text, r#","as_stored":{{{}}}"#, respelt.join(","));
+        for (member, columns) in [("as_stored", respelt), ("as_text", texts)] {
+            if !columns.is_empty() {
+                let _ = write!(self.text, r#","{member}":{{{}}}"#, columns.join(","));
+            }
         }
         Ok(())
     }
