@@ -111,3 +111,14 @@ These follow [the new rule](rights.md#after-a-lost-catalog), and rules that the 
 | Test | Change | Verdict |
 |---|---|---|
 | `generated/stories.py`, `model.py` | Demands `55L01` from a statement that would show a write of one who has passed the block's lease, and has stories that aim at it. Excuses that error from any statement with rows or a count, where it was those with `FROM`, `RETURNING`, `FETCH` or `LOCK`, and all at SERIALIZABLE | Stricter about answers, and wider about the error. No other model has checked it yet |
+
+## Changes for stricter rules on domains and refills
+
+These await a reader who did not write them.
+
+| Test | What changed | Why |
+|---|---|---|
+| `fixed/null_passes_domain_over_null.py` | Demands a base type for the copy, and `23502` from eight writes | [Copies have no domains](bugs/null_passes_domain_over_null.md), so its former state cannot arise |
+| `fixed/create_table_as_drops_domain_and_precision.py`, `.._of_expression.py` | Demand base types. `.._that_rejects_null.py` is gone | They demanded the former rule. Their precisions are checked as before |
+| `test_differential_conversions.py`, `test_differential_copies.py`, `definitions/author.py` | Leave out the NULLs that PostgreSQL spares and copies of domains' columns, or compare base types. A cast to a domain with a scale became one to that scale | These are now documented differences, which the first script pins |
+| `indexes_and_snapshots.story`, `fixed/load_of_freed_key_doubles_row_by_index.py` | Reads after a refill must give `40001`, and the commit must still succeed | They demanded answers without the snapshot's row, which PostgreSQL shows |

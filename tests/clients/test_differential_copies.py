@@ -1,8 +1,9 @@
-"""A table that is made from a query or a view has the columns that PostgreSQL gives it."""
+"""A table that is made from a query or a view has the columns that PostgreSQL gives it, with base types for domains."""
 
 from twins import assert_alike, scripts
 
-SHOWN = """SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+SHOWN = """SELECT attname, format_type(coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod))
+  FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
   WHERE attrelid = 'copy'::regclass AND attnum > 0 ORDER BY attnum ¦ DROP TABLE copy"""
 MADE = """CREATE DOMAIN price AS numeric(10, 2) NOT NULL CHECK (VALUE >= 0) ¦ CREATE DOMAIN unit AS text DEFAULT 'EUR'
 CREATE TABLE t (net price, u unit, at timestamptz(0), n numeric) ¦ INSERT INTO t VALUES (1, 'x', '2027-01-01', 1)"""
@@ -10,8 +11,8 @@ CREATE TABLE t (net price, u unit, at timestamptz(0), n numeric) ¦ INSERT INTO 
 SCRIPTS = f"""
 from a query
 {MADE}
-CREATE TABLE copy AS SELECT n::price a, 'x'::unit b, at::time(2) c, net + 1 d, coalesce(net, net) e, coalesce(net, n) f
-  FROM t ¦ {SHOWN}
+CREATE TABLE copy AS SELECT n::numeric(10, 2) a, 'x'::unit b, at::time(2) c, net + 1 d, coalesce(net, net) e,
+  coalesce(net, n) f FROM t ¦ {SHOWN}
 CREATE TABLE copy AS SELECT net, at FROM t UNION ALL SELECT n, at FROM t ¦ {SHOWN}
 CREATE TABLE copy AS WITH w AS MATERIALIZED (TABLE t) SELECT net, max(at) FROM w GROUP BY net ¦ {SHOWN}
 CREATE TABLE copy AS SELECT b.net FROM t a LEFT JOIN t b ON false

@@ -41,6 +41,11 @@ pub struct Claims {
 }
 
 impl Claims {
+    /// The keys that must have no row.
+    pub fn vacant(&self) -> Vec<Key> {
+        self.keys.iter().filter(|(_, vacant)| *vacant).map(|(key, _)| key.clone()).collect()
+    }
+
     fn wanted(&self) -> Wanted {
         let max_rows = if self.keys.iter().any(|(_, vacant)| *vacant) { u32::MAX } else { 0 };
         let spans = self.keys.iter().map(|(key, _)| Span::Key(key.clone())).collect();
@@ -183,8 +188,7 @@ impl Session {
 
     /// Where the transaction's own loads have a row or a deletion, it does not matter what the owner has.
     async fn look_among_loads(&self, claims: &mut Claims, occupied: &mut Occupied) -> Result<()> {
-        let vacant = claims.keys.iter().filter(|(_, vacant)| *vacant).map(|(key, _)| key.clone());
-        let (found, _) = find_among(self.staged(claims.table.id), vacant.collect()).await?;
+        let (found, _) = find_among(self.staged(claims.table.id), claims.vacant()).await?;
         for (key, row) in found {
             let position = claims.keys.partition_point(|(own, _)| *own < key);
             claims.keys[position].1 = false;

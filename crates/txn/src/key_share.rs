@@ -69,6 +69,17 @@ impl Session {
         Ok(answers)
     }
 
+    /// At REPEATABLE READ, fails if another transaction may have deleted one of these rows since the snapshot, or changed
+    /// one of its keys. Whatever row has its key by now is then another.
+    pub async fn check_keys_kept(&mut self, table: Table, mut keys: Vec<Key>) -> Result<()> {
+        let snapshot = self.transaction_snapshot().await?;
+        keys.retain(|key| !self.has_written(table.id, key));
+        let mut doubts = self.key_writes(table.id, keys, snapshot.at()).await?;
+        doubts.retain(|_, news| news.has_key_write != Some(false));
+        // An owner that cannot tell, as after a takeover, still knows a row that nobody has written.
+        self.check_unchanged(table, doubts.into_keys().map(Span::Key).collect(), &snapshot).await
+    }
+
     /// Whether a lease of the transaction's own has kept `key` from before `time` on.
     fn has_shared_since(&self, table: TableId, key: &Key, time: Timestamp) -> bool {
         let oldest =

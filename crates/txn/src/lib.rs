@@ -42,6 +42,7 @@ mod one_key;
 mod outwait;
 mod own_writes;
 mod read;
+mod refill;
 mod release;
 mod route;
 mod session;

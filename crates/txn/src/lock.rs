@@ -123,7 +123,7 @@ impl Session {
         if isolation == Isolation::RepeatableRead && locking.fetch {
             progress.snapshot = Some(self.transaction_snapshot().await?.at());
             if !locking.to_fill {
-                self.check_not_newer_copy(table.id)?;
+                self.check_snapshot_shows(table.id, spans)?;
             }
         }
         let table = self.as_saved(table)?;
@@ -163,6 +163,11 @@ impl Session {
             return Err(concurrent_update());
         }
         let mut locked = progress.locked;
+        if progress.snapshot.is_some() && !locked.skipped.is_empty() {
+            // A row that has changed since the snapshot is a conflict, whoever holds it by now.
+            let snapshot = self.transaction_snapshot().await?;
+            Box::pin(self.check_unchanged(table, locked.skipped.clone(), &snapshot)).await?;
+        }
         locked.rows.sort_by(|(a, _), (b, _)| a.cmp(b));
         Ok(locked)
     }

@@ -234,7 +234,7 @@ impl Session {
             Isolation::RepeatableRead => {
                 let snapshot = self.transaction_snapshot().await?;
                 snapshot.check_covers(table.id)?;
-                self.check_not_newer_copy(table.id)?;
+                self.check_snapshot_shows(table.id, spans)?;
                 Box::pin(self.check_leased_keys(table, spans, &snapshot)).await?;
                 Some(snapshot)
             }
@@ -266,8 +266,9 @@ impl Session {
         // The query's workers know nothing of explicit leases, so their keys are checked from here.
         for (table, range) in ranges {
             snapshot.check_covers(table.id)?;
-            self.check_not_newer_copy(table.id)?;
-            self.check_leased_keys(*table, &[Span::Range(range.clone())], &snapshot).await?;
+            let spans = [Span::Range(range.clone())];
+            self.check_snapshot_shows(table.id, &spans)?;
+            self.check_leased_keys(*table, &spans, &snapshot).await?;
         }
         // The workers read in tasks of their own, so nothing else dates their rows.
         news::note(snapshot.at());

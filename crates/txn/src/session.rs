@@ -76,6 +76,8 @@ pub(crate) struct Transaction {
     pub snapshot: Option<Snapshot>,
     /// Storage that it has filled from rows that are newer than that snapshot.
     pub newer_copies: Vec<TableId>,
+    /// In each table or index, one range around [its refills](Session::note_refills).
+    pub refilled: FewMap<TableId, KeyRange>,
     pub tables: FewMap<TableId, Footprint>,
     /// See [`Session::note_sources`].
     pub sources: FewMap<TableId, Timestamp>,

@@ -84,37 +84,13 @@ pub enum Write {
 }
 
 impl Constraint {
-    /// Tests the row that `row` supplies. `was_null` tells of the columns of the row that it replaces.
-    pub fn check(&self, table: &str, row: &dyn Env, was_null: impl Fn(usize) -> bool) -> Result<()> {
+    /// Tests the row that `row` supplies.
+    pub fn check(&self, table: &str, row: &dyn Env) -> Result<()> {
         let is_broken = match self {
             Constraint::NotNull { column, .. } => row.column(*column)?.is_null(),
-            Constraint::Check { condition, .. } => match condition.eval(row) {
-                Ok(outcome) => outcome == Value::Bool(false),
-                // `CREATE TABLE AS` may have stored a NULL that its domain never saw.
-                Err(_)
-                    if let Some(column) = self.domain_column()
-                        && was_null(column)
-                        && row.column(column)?.is_null() =>
-                {
-                    false
-                }
-                Err(error) => return Err(error),
-            },
+            Constraint::Check { condition, .. } => condition.eval(row)? == Value::Bool(false),
         };
         if is_broken { Err(self.violation(table)) } else { Ok(()) }
-    }
-
-    /// The column whose domain it is a rule of, if it is one.
-    pub fn domain_column(&self) -> Option<usize> {
-        let Constraint::Check { condition, .. } = self else { return None };
-        let mut column = None;
-        condition.any(&mut |part| {
-            if let Kind::Column(own) = part.kind {
-                column = Some(own);
-            }
-            column.is_some()
-        });
-        column.filter(|_| matches!(condition.kind, Kind::Call(own) if own.name() == "domain_check"))
     }
 
     #[cold]
@@ -183,7 +159,7 @@ impl Change {
         match (&plan.action, proposed, current) {
             (Action::Insert(_), None, _) => Err(Error::internal("an insert has no row")),
             (Action::Insert(conflict), Some(proposed), _) => {
-                plan.check(&over(proposed), None)?;
+                plan.check(&over(proposed))?;
                 match (conflict, current) {
                     (_, None) => plan.outcome(&over(proposed), Write::Put(proposed.clone())),
                     (Conflict::Fail { constraint, columns }, _) => {
@@ -235,7 +211,7 @@ impl ChangePlan {
                 let row = old.updated(&update.set)?;
                 row.check_size()?;
                 let new = Encoded { row: &row, ..*old };
-                self.check(&new, Some(old))?;
+                self.check(&new)?;
                 let returned = new.values(&self.returning)?;
                 Ok(Outcome { write: Write::Put(row), returned })
             }
@@ -244,17 +220,16 @@ impl ChangePlan {
         }
     }
 
-    fn check(&self, row: &Encoded, old: Option<&Encoded>) -> Result<()> {
+    fn check(&self, row: &Encoded) -> Result<()> {
         // One pass clears most columns, without decoding them.
         let filled =
             row.row.fields()?.take_while(|field| field.as_ref().is_ok_and(|field| !field.is_null())).count();
         let may_break =
             |own: &&Constraint| !matches!(own, Constraint::NotNull { column, .. } if *column < filled);
-        let was_null = |column| old.is_some_and(|old| old.column(column).is_ok_and(|own| own.is_null()));
         self.constraints
             .iter()
             .filter(may_break)
-            .try_for_each(|constraint| constraint.check(&self.table, row, was_null))
+            .try_for_each(|constraint| constraint.check(&self.table, row))
     }
 
     fn outcome(&self, row: &Encoded, write: Write) -> Result<Outcome> {

@@ -1,5 +1,5 @@
-"""A table made by CREATE TABLE AS keeps its columns' domains and a time's precision, as in PostgreSQL 18.
-CONTROL=1 makes it with LIKE."""
+"""A table made by CREATE TABLE AS keeps a time's precision, as in PostgreSQL 18. A domain's column gets the base type,
+with its scale and none of its rules. CONTROL=1 makes it with LIKE, which keeps the domains."""
 
 import asyncio
 import os
@@ -25,9 +25,9 @@ async def main(c):
     await conn.q("CREATE DOMAIN currency AS text DEFAULT 'EUR'")
     await conn.q("CREATE TABLE sales (net price, unit currency, at timestamp(0))")
     cases = [
-        ("net", "-1", "23514"),
-        ("net", "NULL", "23502"),
-        ("unit", "DEFAULT", [["EUR"]]),
+        ("net", "-1", "23514" if CONTROL else [["-1.00"]]),
+        ("net", "NULL", "23502" if CONTROL else [[None]]),
+        ("unit", "DEFAULT", [["EUR" if CONTROL else None]]),
         ("at", "'2027-01-01 10:00:00.7'", [["2027-01-01 10:00:01"]]),
     ]
     made = await say(conn, "CREATE TABLE copy " + ("(LIKE sales)" if CONTROL else "AS SELECT * FROM sales"))

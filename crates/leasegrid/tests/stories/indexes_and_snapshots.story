@@ -3,20 +3,24 @@ a> CREATE TABLE crates (id int PRIMARY KEY, dock int, seal int UNIQUE); CREATE I
 a> INSERT INTO crates SELECT n, n * 10, n * 100 FROM generate_series(1, 1000) n
 a> PREPARE at_dock AS SELECT id, dock FROM crates WHERE dock = 10
 
-# The snapshot's entry of a deleted row does not lead to the row that has since filled its key.
+# The snapshot's entry of a deleted row does not lead to the row that has since filled its key. No read could show both.
 a> BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE at_dock
 1|10
 b> DELETE FROM crates WHERE id = 1
 a> INSERT INTO crates VALUES (1, 777, 7)
-a> EXECUTE at_dock
-a> SELECT id, dock FROM crates WHERE dock = 10
-a> SELECT id FROM crates WHERE seal = 100
-a> SELECT min(dock) FROM crates
-20
-a> DELETE FROM crates WHERE dock = 10
-AFFECTS 0
-a> SELECT id FROM crates WHERE dock = 10 ORDER BY dock LIMIT 1 FOR UPDATE
-a> COMMIT; SELECT dock FROM crates WHERE id = 1
+a> SAVEPOINT s; EXECUTE at_dock
+ERROR 40001
+a> ROLLBACK TO s; SELECT id, dock FROM crates WHERE dock = 10
+ERROR 40001
+a> ROLLBACK TO s; SELECT id FROM crates WHERE seal = 100
+ERROR 40001
+a> ROLLBACK TO s; SELECT min(dock) FROM crates
+ERROR 40001
+a> ROLLBACK TO s; DELETE FROM crates WHERE dock = 10
+ERROR 40001
+a> ROLLBACK TO s; SELECT id FROM crates WHERE dock = 10 ORDER BY dock LIMIT 1 FOR UPDATE
+ERROR 40001
+a> ROLLBACK TO s; COMMIT; SELECT dock FROM crates WHERE id = 1
 777
 
 # A unique value that is filled again does not hide the snapshot's row, even once the new row has gone.

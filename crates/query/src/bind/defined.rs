@@ -81,12 +81,10 @@ impl Binder<'_> {
             self.param_domains.retain(|&(own, domain)| own != param || column.domain == Some(domain));
         }
         let may_have_spaces = !matches!(value.ty.element().unwrap_or(&value.ty), Type::Char(_));
-        self.give(table, position, value, |binder, value| {
-            if refuses_spaces(table, position) && may_have_spaces && !binder.varies(&value) {
-                return binder.without_spaces(column, value);
-            }
-            column.assign(&mut binder.typer, value)
-        })
+        if refuses_spaces(table, position) && may_have_spaces && !self.varies(&value) {
+            return self.without_spaces(column, value);
+        }
+        column.assign(&mut self.typer, value)
     }
 
     fn without_spaces(&mut self, column: &Column, value: Expr) -> Result<Expr> {

@@ -108,11 +108,6 @@ impl Binder<'_> {
             return Err(error!(SYNTAX_ERROR, "INSERT has more target columns than expressions"));
         }
         let mut row = shape.defaults.clone();
-        let is_given =
-            |at| values.iter().zip(&shape.targets).any(|(value, &own)| own == at && value.is_some());
-        for (at, _) in shape.table.visible().filter(|(at, own)| own.domain.is_some() && !is_given(*at)) {
-            row[at] = self.give(&shape.table, at, row[at].clone(), |_, default| Ok(default))?;
-        }
         for (value, &position) in values.into_iter().zip(&shape.targets) {
             let (Some(value), column) = (value, &shape.table.columns[position]) else { continue };
             if column.identity == Some(Identity::Always) && !shape.overriding_identity

@@ -19,7 +19,6 @@ mod lock;
 mod merge;
 mod modify;
 mod notes;
-mod own_domain;
 mod query;
 mod recursion;
 mod row;
@@ -105,10 +104,8 @@ struct Binder<'a> {
     notes: Option<Notes>,
     /// Only for [`Namespace::collations`].
     marks_collations: bool,
-    /// Likewise, for the sake of domains and times' precisions.
+    /// Likewise, for the sake of times' precisions.
     marks_casts: bool,
-    given: Vec<own_domain::Given>,
-    spared: own_domain::Spared,
 }
 
 /// A query's plan and result. Each output is a column of the plan, or else is still untyped.
@@ -233,8 +230,6 @@ impl<'a> Binder<'a> {
             notes: None,
             marks_collations: false,
             marks_casts: false,
-            given: Vec::new(),
-            spared: Default::default(),
         }
     }
 

@@ -182,11 +182,7 @@ impl Binder<'_> {
         let required = table.visible().filter(|(position, column)| column.not_null && changes(*position));
         let mut all = Vec::new();
         for (position, column) in table.visible().filter(|(at, own)| own.domain.is_some() && changes(*at)) {
-            let value = Expr::column(position, column.ty.clone());
-            let mut tests = self.domain_tests(column.domain, &value)?;
-            if self.spared.columns.contains(&(table.oid, position)) {
-                tests = vec![expr::only_if(expr::not(expr::is_null(value)), expr::all(tests))];
-            }
+            let tests = self.domain_tests(column.domain, &Expr::column(position, column.ty.clone()))?;
             all.extend(
                 tests.into_iter().map(|condition| Constraint::Check { name: column.name.clone(), condition }),
             );

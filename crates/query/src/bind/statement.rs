@@ -60,21 +60,14 @@ pub enum Effort {
 impl<'a> Namespace<'a> {
     /// `params` are the declared types, `Type::Unknown` where there is none.
     pub fn statement(self, statement: &ast::Data, params: &[Type], effort: Effort) -> Result<Bound> {
-        let fresh = || Binder {
+        let mut binder = Binder {
             effort,
             typer: Typer { params: params.into(), ..Typer::default() },
             with_may_write: true,
             ..Binder::new(self)
         };
-        let bind = |mut binder: Binder<'a>| {
-            binder.foresee_whole_rows(statement);
-            binder.data(statement).map(|data| (binder, data))
-        };
-        let first = bind(fresh())?;
-        let (binder, (relation, returns)) = match first.0.spared_in(statement, fresh) {
-            Some(spared) => bind(Binder { spared, ..fresh() })?,
-            None => first,
-        };
+        binder.foresee_whole_rows(statement);
+        let (relation, returns) = binder.data(statement)?;
         binder.finish(relation, returns)
     }
 

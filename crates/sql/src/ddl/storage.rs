@@ -211,7 +211,7 @@ impl Editor<'_> {
         for column in copy.columns.iter_mut().filter(|column| !self.can_generate(table, column)) {
             column.generated = None;
         }
-        // As in PostgreSQL, a stored value meets its domain only once. An outer join's NULL never has.
+        // As in PostgreSQL, a stored value meets its domain only once. A NULL in a copy that 0.5.0 made may never have.
         for (at, column) in copy.columns.iter_mut().enumerate() {
             let is_kept =
                 computed.iter().all(|(own, value)| *own != at || value.kind == lg_value::Kind::Column(at));

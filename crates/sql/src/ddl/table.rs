@@ -114,9 +114,7 @@ impl Editor<'_> {
     ) -> Result<Output> {
         let (bound, meanings) = self.session.bound_query(query, !create.skips_data).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
-        let declared = self.columns_for(query, &bound, &create.headings)?;
-        // As in PostgreSQL, a domain does not test the query's rows, which an outer join may have padded.
-        table.columns = declared.iter().map(|own| Column { domain: None, ..own.clone() }).collect();
+        table.columns = self.columns_for(query, &bound, &create.headings)?;
         row_id_column(&mut table);
         // Its first rows are part of its creation.
         let require_lease = std::mem::take(&mut table.require_lease);
@@ -129,14 +127,7 @@ impl Editor<'_> {
         if !self.may_create(&table.name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
-        // A table that outlives the session cannot have one of its domains.
-        let is_temporary = |schema| self.catalog.is_temporary_schema(schema);
-        let lasts = |domain: &lg_catalog::Oid| {
-            is_temporary(table.name.schema)
-                || !self.catalog.type_numbered(*domain).is_some_and(|own| is_temporary(own.name.schema))
-        };
-        for (column, Column { domain, .. }) in table.columns.iter_mut().zip(declared) {
-            column.domain = domain.filter(|own| table.materialized.is_none() && lasts(own));
+        for column in &mut table.columns {
             if !self.has_types_of(column) {
                 return Err(super::rebase::concurrent_change());
             }
@@ -147,7 +138,8 @@ impl Editor<'_> {
         Ok(Output::rows(if create.skips_data { "CREATE TABLE AS" } else { "SELECT" }, count, Vec::new()))
     }
 
-    /// Those of a table that is made to hold the rows of `query`. The first have these `headings`.
+    /// Those of a table that is made to hold the rows of `query`. The first have these `headings`. None has a
+    /// domain, which an outer join's NULL might break (journal/bugs/null_passes_domain_over_null.md).
     fn columns_for(
         &self,
         query: &ast::Query,
@@ -167,8 +159,8 @@ impl Editor<'_> {
             .iter_mut()
             .zip(namespace.collations(query))
             .for_each(|(column, own)| column.collation = own);
-        for (column, own) in table.columns.iter_mut().zip(namespace.declarations(query)) {
-            (column.domain, column.time_precision) = (own.domain, own.time_precision);
+        for (column, own) in table.columns.iter_mut().zip(namespace.time_precisions(query)) {
+            column.time_precision = own;
         }
         Ok(table.columns)
     }

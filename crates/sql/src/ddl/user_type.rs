@@ -186,7 +186,7 @@ impl Editor<'_> {
             }
         }
         for table in tables.iter().filter(|_| checks_rows) {
-            // Only the new rule is tested. An outer join's NULL may break an older one.
+            // Only the new rule is tested. A NULL in a copy that 0.5.0 made may break an older one.
             let table = lg_catalog::Table { checks: Vec::new(), ..table.clone() };
             let older = crate::system::Vocabulary::beside(&self.before).constraints(&table)?;
             self.validate_except(&table, &older).await?;

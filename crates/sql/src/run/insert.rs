@@ -282,6 +282,9 @@ impl Executor<'_> {
             }
             rows.retain(|row| locked.is_empty() || !locked.contains(&stored.layout.key_of(row)));
         }
+        if on_conflict.update.is_none() && self.session.transaction.isolation() == Isolation::RepeatableRead {
+            Box::pin(self.await_writers_of_clashes(writing, &on_conflict.arbiters, &rows)).await?;
+        }
         self.lease_likely_rows((writing, on_conflict), &rows, locking, arguments).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
@@ -348,6 +351,29 @@ impl Executor<'_> {
             Box::pin(self.give_up_skipped(writing, on_conflict, &skipped, began)).await?;
         }
         Ok(())
+    }
+
+    /// An update that keeps a unique value leases no entry. But if it commits, a clash with its row is a conflict.
+    async fn await_writers_of_clashes(
+        &mut self,
+        writing: &Writing,
+        arbiters: &[Option<usize>],
+        rows: &[Values],
+    ) -> Result<()> {
+        let (stored, mut clashing) = (&writing.stored, HashSet::default());
+        for index in arbiters.iter().flatten().map(|&position| &writing.indexes[position]) {
+            let values =
+                rows.iter().filter_map(|row| index.unique_key(row).transpose()).collect::<Result<_>>()?;
+            for (_, entry) in self.session.txn.get_all(lg_txn::Table::system(index.id), values, None).await? {
+                clashing.insert(index.row_key(&entry)?);
+            }
+        }
+        // These are leased anyway.
+        if arbiters.contains(&None) {
+            rows.iter().for_each(|row| _ = clashing.remove(&stored.layout.key_of(row)));
+        }
+        let wait = self.session.patience();
+        self.session.txn.await_writers(stored.storage(), Vec::from_iter(clashing), wait).await
     }
 
     /// A check of a foreign key, or a SERIALIZABLE transaction, may rely on the lease of a row that was skipped.

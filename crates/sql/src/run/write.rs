@@ -1,7 +1,7 @@
 //! Buffers changes to rows together with their index entries, and keeps keys unique.
 
 use lg_catalog::{Catalog, Index, Privilege, Table};
-use lg_txn::{Claims, Rivals};
+use lg_txn::{Claims, Isolation, Rivals};
 use lg_types::{Error, HashMap, HashSet, Key, Result, SqlState, error};
 use lg_value::{Context, Row, Type, Value};
 
@@ -143,22 +143,9 @@ impl Writing {
 impl Executor<'_> {
     /// Tests a new row against the table's constraints.
     pub fn check(&self, writing: &Writing, row: &[Value], arguments: &Arguments) -> Result<()> {
-        self.check_replacing(writing, row, None, arguments)
-    }
-
-    pub(super) fn check_replacing(
-        &self,
-        writing: &Writing,
-        row: &[Value],
-        old: Option<&[Value]>,
-        arguments: &Arguments,
-    ) -> Result<()> {
         let (table, env) = (&writing.stored.table, self.env(arguments.over(row)));
-        let was_null = |column: usize| old.is_some_and(|old| old[column].is_null());
-        let broken = writing
-            .constraints
-            .iter()
-            .try_for_each(|constraint| constraint.check(&table.name, &env, was_null));
+        let broken =
+            writing.constraints.iter().try_for_each(|constraint| constraint.check(&table.name, &env));
         broken.map_err(|error| match table.primary_key {
             Some(_) if self.may_show_rows(table) => error.with_detail(format!(
                 "The failing row has the key ({})=({}).",
@@ -189,13 +176,13 @@ impl Executor<'_> {
     ) -> Result<Changes> {
         let (stored, mut moves, mut in_place) = (&writing.stored, Moves::default(), Vec::new());
         for (position, Edit { old, new }) in edits.iter().enumerate() {
-            let (old, before) = old.as_ref().map(|(key, row)| (key, &row[..])).unzip();
+            let old = old.as_ref().map(|(key, _)| key);
             old.map_or(Ok(()), |key| self.check_write(&stored.table, key))?;
             let Some(new) = new else {
                 moves.freed.extend(old.cloned());
                 continue;
             };
-            self.check_replacing(writing, new, before, arguments).inspect_err(|_| self.blame(position))?;
+            self.check(writing, new, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
             // A backup spells out the defaults of added columns, which its rows did not have to store.
             let fits =
@@ -309,6 +296,9 @@ impl Executor<'_> {
             claims.push(Claims { table, rivals, keys });
             to_buffer.push((table, moves));
         }
+        let reads_on =
+            !self.attempt.alone && self.session.transaction.isolation() == Isolation::RepeatableRead;
+        let vacant = Vec::from_iter(claims.iter().filter(|_| reads_on).map(|own| (own.table, own.vacant())));
         let count: usize = claims.iter().map(|claims| claims.keys.len()).sum();
         let (patience, &Attempt { alone, later, .. }) = (self.session.patience(), &*self.attempt);
         if alone && later == Later::All && self.session.transaction.rows_written + count > MAX_OWED {
@@ -338,6 +328,9 @@ impl Executor<'_> {
                 duplicate(&catalog, table, index.map(|at| &table.indexes[at]), row, &arguments.context)?;
             error.detail.take_if(|_| !self.may_show_rows(&writing.stored.table));
             return Err(error);
+        }
+        for (table, keys) in vacant {
+            Box::pin(self.session.txn.note_refills(table, keys)).await?;
         }
         for (table, Moves { freed, filled, .. }) in to_buffer {
             freed.into_iter().try_for_each(|key| self.buffer(table, key, None))?;

@@ -89,13 +89,29 @@ impl Staged {
     }
 
     /// Whether `snapshot` is sure to have none of its keys.
-    pub(super) async fn is_apart_from(&self, gateway: &Gateway, snapshot: &Snapshot) -> Result<bool> {
+    pub(crate) async fn is_apart_from(&self, gateway: &Gateway, snapshot: &Snapshot) -> Result<bool> {
         let (load, none) = (&self.notice.load, HashSet::default());
         let parts = gateway.plan_scan(Table::system(self.table.id), &self.loaded.range(), snapshot).await?;
         let tasks =
             parts.into_iter().flat_map(|part| Clashes::plan(&self.loaded, part.into_stack(), &none, load));
         let runs = Vec::from_iter(tasks.map(|task| load.crew.assign(task)));
         Ok(load.crew.each(runs).await?.iter().all(Vec::is_empty))
+    }
+
+    /// Whether others may have written one of its keys between `since` and its check.
+    pub(crate) async fn may_be_written_since(
+        &self,
+        gateway: &Arc<Gateway>,
+        since: Timestamp,
+    ) -> Result<bool> {
+        let Some(checked) = self.checked.at else { return Ok(true) };
+        for part in gateway.by_tablet(self.table.id, &self.loaded.range()) {
+            match gateway.written(Table::system(self.table.id), &part, [since, checked]).await? {
+                Some(keys) if keys.is_empty() || self.find(&keys).await?.is_empty() => {}
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     /// [`Staged::check_keys`], for another load of its transaction.

@@ -144,12 +144,7 @@ impl Session {
                 return Err(error);
             }
         }
-        if let Some(snapshot) = self.txn.snapshot.as_ref().filter(|_| !staged.loaded.replaces)
-            && !staged.is_apart_from(&self.gateway, snapshot).await.unwrap_or(false)
-        {
-            // See `tables_past_snapshot`.
-            self.txn.footprint(table.id).newest = self.gateway.host.clock.now();
-        }
+        self.note_loaded_refills(table, &staged).await?;
         sorter.load.enter(Phase::Waiting);
         self.txn.add_load(table.id, staged);
         Ok(())

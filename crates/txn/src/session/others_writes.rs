@@ -18,7 +18,7 @@ use crate::load::{Staged, find_among};
 use crate::local::{PerThread, Thread};
 use crate::route::{Leg, Route};
 use crate::session::Transaction;
-use crate::{Gateway, Isolation, Session, Table};
+use crate::{Gateway, Isolation, Locking, Session, Table};
 
 /// Without an answer by then, a key counts as written, and its lease is waited for.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -205,6 +205,19 @@ impl Session {
             }
         }
         Ok(found)
+    }
+
+    /// Waits for the transactions that have written any of `keys`, but for none that has only locked one.
+    pub async fn await_writers(&mut self, table: Table, keys: Vec<Key>, mut wait: Wait) -> Result<()> {
+        let (asking, began) = (Asking::before(wait), self.gateway.host.clock.now());
+        let written = Vec::from_iter(self.held_by_others(table, keys, Mode::Shared, &asking).await?.written);
+        if written.is_empty() {
+            return Ok(());
+        }
+        asking.count_against(&mut wait);
+        let spans = written.iter().cloned().map(Span::Key).collect();
+        self.lock(table, spans, Locking { wait, ..Locking::without_rows(Mode::Shared) }).await?;
+        self.give_up_unwritten(table.id, written, began).await
     }
 
     /// Those of `keys` on which others have leases that conflict with `mode`.

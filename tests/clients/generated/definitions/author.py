@@ -27,6 +27,9 @@ DIFFERENCES = re.compile(
     "|(GRANT|REVOKE) .* is not a sequence|.* permission denied .* ONLY |(ALTER|CREATE .*INDEX) .* schema pg_temp",
     re.DOTALL,
 )
+# Leasegrid gives these columns their base types.
+COPIED_DOMAINS = """SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE typtype = 'd' AND attrelid = (SELECT max(oid) FROM pg_class WHERE relkind = 'r')"""
 
 
 class Lacking(Exception):
@@ -102,6 +105,8 @@ class Author:
         step = Step(self.role, sql)
         answer = self.site.answer(step)
         if DIFFERENCES.match(f"{sql} {answer.state} {answer.said}"):
+            return False
+        if re.match("CREATE TABLE [^ ]* AS ", sql) and not answer.state and self.ask(COPIED_DOMAINS):
             return False
         self.steps.append(step)
         return not answer.state

@@ -175,7 +175,7 @@ impl Executor<'_> {
                 }
                 let mut row = self.acted_on(&old, rule, parent, &arguments, rows_left).await?;
                 writing.generate(&mut row, |at| rule.columns().contains(&at), &arguments.context)?;
-                self.check_replacing(&writing, &row, Some(&old), &arguments)?;
+                self.check(&writing, &row, &arguments)?;
                 for Rule { link, .. } in &*rules {
                     if link.reference_in(&row)? != link.reference_in(&old)? {
                         followed.extend(

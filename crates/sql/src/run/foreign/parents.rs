@@ -135,7 +135,7 @@ impl Executor<'_> {
         Ok(!has_met)
     }
 
-    /// At REPEATABLE READ a parent must be in the snapshot, and one that has gone since is a conflict.
+    /// At REPEATABLE READ a parent must be in the snapshot, and one that has gone or got another key since is a conflict.
     async fn share_visible_parents(&mut self, link: &Link, addresses: Vec<Key>) -> Result<HashSet<Key>> {
         let (transaction, directory) = (&self.session.transaction, link.directory());
         let is_new = transaction.draft.as_ref().is_some_and(|draft| draft.created.contains(&directory.id));
@@ -144,7 +144,20 @@ impl Executor<'_> {
         }
         let visible = Box::pin(self.session.txn.get_all(directory, addresses, None)).await?;
         let found = self.share_parents(link, visible.iter().map(|(key, _)| key.clone()).collect()).await?;
-        if visible.iter().all(|(key, _)| found.contains(key)) { Ok(found) } else { Err(concurrent_change()) }
+        if !visible.iter().all(|(key, _)| found.contains(key)) {
+            return Err(concurrent_change());
+        }
+        let row_key = |(key, entry)| match link.parent_index() {
+            Some(unique) => lg_query::plan::row_key(unique.keys.len(), &entry),
+            None => Ok(key),
+        };
+        let (keys, storage) =
+            (visible.into_iter().map(row_key).collect::<Result<Vec<_>>>()?, link.parent_storage());
+        // A value may have passed to another row, by a commit that this row's owner has yet to hear of.
+        let wait = self.session.patience();
+        Latest::new(self.session).session.txn.share_keys(storage, keys.clone(), wait).await?;
+        Box::pin(self.session.txn.check_keys_kept(storage, keys)).await?;
+        Ok(found)
     }
 
     /// Returns the addresses of the rows whose keys it has shared.
