@@ -53,12 +53,14 @@ At a load of 110, `test_two_followers_keep_one_chain` once saw no round after it
 its lease on the archive's row. It cannot: a `Holder` that is dropped unlocks, and is renewed no more. `tests/faults/long/killed_follower_holds_up_another.py` kills 360
 followers at random moments while it pauses and resumes another. That one went on in each run, also with the program that had the hang's code, at a load near 100.
 
-Three more experiments on 0.5.0's code found nothing. They called the rounds' function directly, so as to hit the few milliseconds in which it holds a lease, or paused real followers where they have a connection open:
+Four more experiments on 0.5.0's code found nothing. They called the rounds' function directly, so as to hit the few milliseconds in which it holds a lease, or paused real followers where they have a connection open:
 
 | Experiment | Result |
 |---|---|
 | 8,990 rounds whose clients vanish after 0 to 60 ms, beside one that goes on | That one made 1,006 rounds, none slower than 1 s |
 | 3,216 more, by the extended protocol, while random nodes pause for up to 4 s | 360 rounds, the slowest in 5.6 s |
 | 20 followers paused for 35 s in the middle of a call, and then each left alone | Each made a round within 12 s |
+| The test's own steps, 35 times, at a load of 100 to 130 | No wait for a round took over 10 s |
 
 The test sees only whether any follower makes rounds, and did not keep the first one's output. So that one may have ended, or stalled, at any time after it was resumed.
+It now prints each follower's exit status and output.

@@ -90,7 +90,10 @@ class Archive:
                 assert command.poll() is None, command.communicate()
                 yield command
             finally:
+                status = command.poll()
                 command.kill()
+                if not command.stdout.closed:
+                    print(f"The follower's exit status was {status}, and it said:", command.communicate()[0])
 
     def refuses(self, *args, cluster=None):
         return self(*args, cluster=cluster, code=1)
