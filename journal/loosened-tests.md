@@ -23,7 +23,7 @@ The runs here were on 32 cores at a load of 70 to 290.
 | `rot_unknown_until_read.py`, `tokens_fall_when_dates_are_behind.py` | Replaced by tests with a setting, a command or a flag | Kept. Their demands had been shown impossible |
 | `scripts/check` | Claimed to hold renewals to their bound | The claim is gone. **CI's lab tests still do not time renewals in a flood** |
 
-By a search of the notes in `bugs/`, nearly 40 other scripts in `long/` name no test outside it, so CI may not guard their fixes. That is not mended.
+By a search of the notes in `bugs/`, nearly 40 other scripts in `long/` name no test outside it, so CI may not guard their fixes. [full-check](full-check.md) lists those that remain.
 
 ## Unsteady
 
@@ -39,3 +39,15 @@ By a search of the notes in `bugs/`, nearly 40 other scripts in `long/` name no 
 | `cluster/main_job.rs` | A run of 1 s, and a demo on two cores | Unchanged. Their commands passed ten runs of ten, and three of three |
 | `cliffs.rs` | Counts the node's own requests | None of 100 counts had one. The median allows for them |
 | Shared clusters | The scripts' order varies | Unchanged, and not examined |
+
+## After 0.5.0
+
+| Test | How it was loosened | Outcome |
+|---|---|---|
+| Generated stories | Left out a `DO NOTHING` on a locked row beside waiters | Judged again. Only 3 of CI's 700 stories reach it, so it also has a story of its own. Under the client's own explicit lease it is still left out |
+| `definitions/author.py` | Dropped every `0A000` of PostgreSQL, and refusals of rights that both give | They are compared now. It drops a schema's refusal in `CREATE TABLE` only where PostgreSQL names no place in the statement. Seeds 0 to 17 pass; on 18 PostgreSQL overflows its stack. Still dropped: a `GRANT` or `REVOKE` that PostgreSQL only warns of, a serial column's sequence, and four rarer differences |
+| `test_differential_conversions.py` | Two undos removed 20 lines | The steps that PostgreSQL and the manual agree on are back. Six are not: four look up a name in a closed schema, which the manual allows, and two give a table's sequence another owner, as `docs/sql.md` does |
+| `shared_key_outlives_removal.py` | Its former steps became an open bug | They stay in `open/`, as a case [outside the promises](../docs/guarantees.md#outside-the-promises) |
+| `long/concurrent_index_stops_writers.py` | Got `NOWAIT` | **Partly restored, and not run.** It also reads a twentieth of the range without `NOWAIT`, as it once did. What stops the whole range is the open bug `ordered_locks_take_many_requests` |
+| `cliffs.rs` | 4 requests for the joined claim | **Not restored.** It is the open bug `joined_claim_takes_another_request` |
+| Simulator, `zone-loss` | Excuses a scan whose owner was lost | **Not restored.** The guarantees allow that `58000` |

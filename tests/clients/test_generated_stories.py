@@ -6,7 +6,7 @@ from itertools import product
 
 import psycopg
 from generated import statements as say
-from generated.model import READ_COMMITTED, REPEATABLE_READ
+from generated.model import EXCLUSIVE, READ_COMMITTED, REPEATABLE_READ, SHARED
 from generated.player import Stage
 from generated.search import FORK, Search, seeds
 from generated.stories import AdvisoryAuthor, Author, LossAuthor, Rehearsal, Step, Story, simpler
@@ -31,6 +31,21 @@ def test_stories(own_cluster):
 def test_most_stories_of_losses_demand_the_error():
     worlds = [Rehearsal(LossAuthor(seed).story()).world for seed in range(40)]
     assert sum(any(client.has_met_loss for client in world.clients.values()) for world in worlds) > 20
+
+
+def test_a_skipped_insert_passes_a_holder_and_its_waiter(own_cluster):
+    stage, row = Stage(own_cluster.urls, os.getpid()), say.Where("t", (1,))
+    for level, mode in product((READ_COMMITTED, REPEATABLE_READ), (SHARED, EXCLUSIVE)):
+        steps = (
+            Step("a", (say.begin(READ_COMMITTED), say.select_for(row, mode, True))),
+            Step("b", (say.update(row, 1),)),
+            Step("c", (say.begin(level), say.insert("t", 1, 1, "skip"))),
+            Step("a", (say.end("COMMIT"),)),
+            Step("c", (say.end("COMMIT"),)),
+        )
+        story = Story("plain", True, {("t", 1): 10}, steps)
+        assert Rehearsal(story).story == story
+        assert not (mismatch := stage.check(story)), mismatch.report
 
 
 def test_lock_table_after_a_skipped_insert(own_cluster):

@@ -264,7 +264,7 @@ def is_only_locked(client, key):
     holders = client.holders(frozenset([key]), EXCLUSIVE)
     if not holders or any(key in other.txn.writes or key[0] in other.txn.table_locks for other in holders):
         return False
-    require(not client.carried() and not client.world.waiting)
+    require(not client.carried())
     return True
 
 

@@ -17,6 +17,7 @@ ROWS = 3500000
 INSERT = "INSERT INTO t SELECT n, n * 7919 % 1000003, repeat(md5(n::text), 8) FROM generate_series({}::int8, {}, 2) n"
 # A lock under a limit reads through the index however many rows it finds. One that may wait takes a round for each.
 LISTED = "SELECT id FROM t WHERE customer < 20000 ORDER BY customer, id LIMIT 999999 FOR SHARE NOWAIT"
+WAITING = "SELECT id FROM t WHERE customer < 1000 ORDER BY customer, id LIMIT 999999 FOR SHARE"
 
 
 async def update(c, node, waits):
@@ -66,6 +67,8 @@ async def main():
         await asyncio.sleep(1)
         listed = await ask(c, 1, LISTED)
         stored = await ask(c, 1, "SELECT id FROM t WHERE customer + 0 < 20000 ORDER BY customer + 0, id")
+        first = await ask(c, 1, "SELECT id FROM t WHERE customer + 0 < 1000 ORDER BY customer + 0, id")
+        assert isinstance(first, list) and await ask(c, 1, WAITING) == first
         if listed != stored:
             print("they differ:", str(listed)[:200], str(stored)[:200], len(listed), len(stored))
         got += [await ask(c, 1, "SELECT count(*) FROM t"), listed == stored, max(waits) < 5]
