@@ -75,6 +75,19 @@ ann> SELECT has_table_privilege('shut.' || 't', 'SELECT') ¦ ann> SELECT pg_get_
 ann> SELECT pg_table_size('shut.' || 't') ¦ ann> SELECT ('shut.' || 'e')::regtype
 ann> SELECT oid::regclass::text, pg_table_size(oid::regclass) >= 0, has_table_privilege(oid, 'SELECT') FROM pg_class
   WHERE relname = 't'
+CREATE TABLE names (place text, name text) ¦ INSERT INTO names VALUES ('public', 'open'), ('shut', 'shut.t')
+GRANT ALL ON names TO ann
+ann> SELECT name::regclass::text FROM names WHERE has_schema_privilege(place, 'USAGE') ORDER BY 1
+ann> SELECT name::regclass::text FROM names JOIN pg_namespace ON nspname = place AND has_schema_privilege(oid, 'USAGE')
+ann> SELECT name::regclass::text FROM names WHERE place IN (SELECT current_schema())
+ann> SELECT CASE WHEN has_schema_privilege(place, 'USAGE') THEN name::regclass::text END FROM names
+ann> SELECT count(name::regclass) FILTER (WHERE has_schema_privilege(place, 'USAGE')) FROM names
+ann> SELECT place FROM names WHERE has_schema_privilege(place, 'USAGE') AND to_regclass(name) IS NOT NULL
+ann> SELECT place FROM names WHERE NOT has_schema_privilege(place, 'USAGE') OR to_regclass(name) IS NOT NULL
+ann> SELECT name::regclass::oid IN (SELECT oid FROM pg_class) FROM names WHERE has_schema_privilege(place, 'USAGE')
+ann> SELECT name::regclass::text FROM names LIMIT 1
+ann> SELECT count(name::regclass) FROM names GROUP BY place HAVING place = current_schema()
+ann> UPDATE names SET name = name::regclass::text WHERE has_schema_privilege(place, 'USAGE')
 GRANT USAGE ON SCHEMA shut TO ann ¦ ann> EXECUTE q('shut.t')
 
 a sequence may be given by its number
@@ -88,6 +101,10 @@ SELECT to_regclass('information_schema.tables'), to_regclass('information_schema
 PREPARE q AS SELECT to_regclass($1)::oid::regclass::text ¦ EXECUTE q('information_schema.columns')
 ann> SELECT has_table_privilege('information_schema.tables', 'SELECT'),
   has_table_privilege('information_schema.tables'::regclass::oid, 'INSERT')
+
+a sequence that has left its table may have another owner
+CREATE TABLE t (a serial) ¦ ALTER SEQUENCE t_a_seq OWNER TO CURRENT_USER ¦ ann> SELECT nextval('t_a_seq')
+ALTER SEQUENCE t_a_seq OWNED BY NONE ¦ ALTER SEQUENCE t_a_seq OWNER TO ann ¦ ann> SELECT nextval('t_a_seq')
 
 so does what is written beside a LIKE that copies the same
 CREATE SCHEMA shut ¦ CREATE SEQUENCE shut.s ¦ CREATE TABLE model (id bigint DEFAULT nextval('shut.s'::regclass))
