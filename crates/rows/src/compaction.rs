@@ -15,8 +15,9 @@ use lg_value::Layout;
 
 use crate::job::{Change, Output};
 use crate::loss::Broken;
-use crate::manifest::{Run, Source, pieces};
+use crate::manifest::{Run, Source};
 use crate::merge;
+use crate::pieces::pieces;
 
 /// The oldest run is rewritten once the newer ones hold a quarter as many rows, which bounds both the
 /// dead rows on disk and the extra work of a scan.

@@ -22,6 +22,7 @@ mod manifest;
 mod memtable;
 mod merge;
 mod needed;
+mod pieces;
 mod read;
 mod recut;
 mod redundancy;

@@ -1,4 +1,4 @@
-//! Which segments hold a tablet's flushed rows, and how to cut them into pieces of bounded size.
+//! Which segments hold a tablet's flushed rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,12 +35,6 @@ pub(crate) struct Run(pub Vec<Arc<Segment>>);
 pub(crate) struct Source {
     pub segment: Arc<Segment>,
     pub position: usize,
-}
-
-/// A key range, and the files that overlap it, oldest first.
-pub(crate) struct Piece {
-    pub range: KeyRange,
-    pub sources: Vec<Source>,
 }
 
 impl Manifest {
@@ -152,30 +146,4 @@ impl Source {
     pub fn file(&self) -> &File {
         &self.segment.files[self.position]
     }
-}
-
-/// Cuts `range` where large files begin, so that a piece has about one file's worth of each run at most.
-pub(crate) fn pieces(sources: &[Source], range: &KeyRange, file_bytes: u64) -> Vec<Piece> {
-    let mut files: Vec<&File> =
-        sources.iter().map(Source::file).filter(|file| file.overlaps(range)).collect();
-    files.sort_by_key(|file| &file.first);
-    let (mut starts, mut gathered) = (vec![&range.start], 0);
-    for file in files {
-        let bytes = u64::from(file.bytes);
-        let is_due = gathered >= file_bytes / 2 || gathered > 0 && bytes >= file_bytes / 8;
-        if is_due && starts.last().is_some_and(|&start| *start < file.first) {
-            starts.push(&file.first);
-            gathered = 0;
-        }
-        gathered += bytes;
-    }
-    let ends = starts[1..].iter().map(|&next| Some(next.clone())).chain([range.end.clone()]);
-    let piece = |(&start, end): (&&Key, _)| {
-        let range = KeyRange { start: start.clone(), end };
-        Piece {
-            sources: sources.iter().filter(|source| source.file().overlaps(&range)).cloned().collect(),
-            range,
-        }
-    };
-    starts.iter().zip(ends).map(piece).collect()
 }

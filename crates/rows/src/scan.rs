@@ -21,8 +21,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 pub use self::scatter::scatter;
-use crate::manifest::{Piece, Source, pieces};
+use crate::manifest::Source;
 use crate::memtable::Recent;
+use crate::pieces::{Piece, pieces};
 use crate::{Loaded, Rows, Stack, Storage, merge};
 
 const BATCH_ROWS: usize = 8192;

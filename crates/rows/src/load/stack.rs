@@ -10,8 +10,9 @@ use lg_value::Layout;
 use serde::{Deserialize, Serialize};
 
 use super::{Loaded, Task};
-use crate::manifest::{Source, pieces};
+use crate::manifest::Source;
 use crate::memtable::Recent;
+use crate::pieces::pieces;
 use crate::{ScanPart, Storage, merge};
 
 /// About so many rows of a file are scanned in the time that one is looked up.
