@@ -124,6 +124,13 @@ impl Cluster {
         Ok(pages * rustix::param::page_size() as f64 / f64::from(1 << 20))
     }
 
+    pub fn cpu_seconds(&self, node: u16) -> Result<f64> {
+        let pid = self.pid(node).with_context(|| self.last_words(node))?.as_raw_nonzero();
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let ticks = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
+        Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
+    }
+
     /// Runs one of the program's commands, such as `status`, on the machine of the first node that is running.
     pub fn ask(&self, arguments: &[&str]) -> Result<std::process::Output> {
         let node = self.all().find(|node| self.pid(*node).is_some()).with_context(|| self.last_words(1))?;

@@ -26,8 +26,11 @@ const JOIN: &str = "SELECT c.region,
         sum(CASE WHEN e.seq > 1 THEN 0 ELSE s.balance_cents END) AS balance_cents
     FROM bench_shipments s
     JOIN bench_customers c ON c.id = s.customer_id
-    LEFT JOIN bench_events e ON e.shipment_id = s.id
-    GROUP BY c.region";
+    LEFT JOIN bench_events e ON e.shipment_id = s.id";
+
+fn join_text(job: &Shared) -> String {
+    format!("{JOIN}{}\n    GROUP BY c.region", job.data.without_history())
+}
 
 /// How long each join took; `None` for one that failed.
 pub type JoinTimes = Vec<Option<Duration>>;
@@ -80,7 +83,7 @@ pub async fn alone(job: &Shared) -> Result<JoinsAlone> {
     let progress = progress_bar("joins alone", 1 + u64::from(TIMED));
     let mut client = job.connect(&mut 0).await?;
     set_workers(job, &mut client).await?;
-    let plan = client.run(&format!("EXPLAIN ANALYZE {JOIN}")).await.context("the first join")?;
+    let plan = client.run(&format!("EXPLAIN ANALYZE {}", join_text(job))).await.context("the first join")?;
     let summary = plan.rows.iter().find_map(|row| row.text(0)?.trim().strip_prefix("Shuffled: "));
     let mut figures =
         summary.into_iter().flat_map(str::split_whitespace).filter_map(|word| word.parse().ok());
@@ -132,7 +135,7 @@ pub async fn join(job: &Shared, client: &mut Client) -> lg_types::Result<Duratio
     set_workers(job, client).await?;
     let (started, least_shipments, least_versions) =
         (Instant::now(), ledger.count.low(), ledger.versions.low());
-    let rows = client.run(JOIN).await?.rows;
+    let rows = client.run(&join_text(job)).await?.rows;
     let time = started.elapsed();
     job.assistants.catch_up().await;
     let (mut unseen, mut shipments, mut versions, mut balance) = (job.scans_by_region, 0, 0, 0);

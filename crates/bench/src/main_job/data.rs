@@ -9,6 +9,9 @@ pub const REGIONS: u64 = 25;
 pub const SCANS_PER_SHIPMENT: u64 = 2;
 pub const STATUSES: [&str; 6] = ["booked", "collected", "sorted", "loaded", "in transit", "out for delivery"];
 
+/// The history was last updated before this, and every other shipment since.
+pub const PRESENT: &str = "timestamptz '2026-01-01 00:00+00'";
+
 pub const TABLES: [&str; 5] =
     ["bench_shipments", "bench_events", "bench_customers", "bench_hubs", "bench_setup"];
 
@@ -54,6 +57,8 @@ pub struct Tidewater {
     pub seed: u64,
     /// Loaded at the start, with ids from 1. Later ones have no scan events.
     pub shipments: u64,
+    /// Shipments of earlier years, with ids from -1 down. No traffic touches them.
+    pub history: u64,
 }
 
 /// The columns that never change.
@@ -70,6 +75,11 @@ pub struct Shipment {
 impl Tidewater {
     pub fn customers(&self) -> u64 {
         self.shipments / 100
+    }
+
+    /// A clause that leaves the history out, by a column that is no part of the key.
+    pub fn without_history(&self) -> String {
+        if self.history == 0 { String::new() } else { format!(" WHERE updated_at >= {PRESENT}") }
     }
 
     fn rng(&self, stream: u64, id: u64) -> Rng {
@@ -149,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_shipment_is_about_300_bytes() {
-        let (data, mut out) = (Tidewater { seed: 7, shipments: 1_000_000 }, String::new());
+        let (data, mut out) = (Tidewater { seed: 7, shipments: 1_000_000, history: 0 }, String::new());
         (999_001..=1_000_000).for_each(|id| data.write_shipment(id, &mut out));
         assert!((280_000..320_000).contains(&out.len()), "{}", out.len());
     }

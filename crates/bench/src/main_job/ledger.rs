@@ -94,8 +94,9 @@ impl Bounds {
 
 impl Ledger {
     /// Starts from what the tables hold now.
-    pub async fn open(client: &mut Client) -> Result<Ledger> {
-        let totals = client.run("SELECT count(*), max(id), sum(version) FROM bench_shipments").await?;
+    pub async fn open(client: &mut Client, data: super::Tidewater) -> Result<Ledger> {
+        let totals = "SELECT count(*), max(id), sum(version) FROM bench_shipments";
+        let totals = client.run(&format!("{totals}{}", data.without_history())).await?;
         let totals = totals.only_row()?;
         let (count, newest): (u64, u64) = (totals.get(0)?, totals.get(1)?);
         if count != newest {

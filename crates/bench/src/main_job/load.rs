@@ -9,12 +9,13 @@ use indicatif::ProgressBar;
 use lg_client::{Client, Url};
 use tokio::time::{Instant, sleep};
 
-use super::data::{HUBS, SCHEMA, TABLES, Tidewater};
+use super::data::{HUBS, PRESENT, SCHEMA, TABLES, Tidewater};
 use super::orders::saved_nothing;
 use super::progress_bar;
 
 const LOADERS: u64 = 16;
 const BATCH: u64 = 5_000;
+const HISTORY_BATCH: u64 = 1_000_000;
 /// How long one batch is tried again while a slow disk pushes back.
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -42,9 +43,47 @@ pub async fn load(urls: &[Url], data: Tidewater) -> Result<()> {
         async move { loader.await?.with_context(|| format!("loading {table}")) }
     });
     try_join_all(loaders).await?;
+    progress.finish_and_clear();
+    add_history(urls, data).await.context("loading the history")?;
     client.run("VACUUM ANALYZE").await?;
     client.run(&format!("INSERT INTO bench_setup VALUES ({}, {})", data.seed as i64, data.shipments)).await?;
+    Ok(())
+}
+
+/// Copies the shipments under earlier ids, a millisecond apart. The nodes do that themselves, since terabytes would
+/// take a client days to make.
+async fn add_history(urls: &[Url], data: Tidewater) -> Result<()> {
+    let (progress, batch) =
+        (progress_bar("loading the history", data.history), data.shipments.min(HISTORY_BATCH));
+    let loaders = urls.iter().zip(0..data.history.div_ceil(batch)).map(async |(url, nth)| {
+        let mut client = Client::connect(url).await?;
+        for before in (nth * batch..data.history).step_by(urls.len() * batch as usize) {
+            let count = batch.min(data.history - before);
+            let insert = format!(
+                "INSERT INTO bench_shipments SELECT id - {shift}, customer_id, hub_id, weight_grams, origin, destination,
+                    manifest, 'delivered', 0, 0, 0, {PRESENT} + (id - {shift}) * interval '1 ms'
+                FROM bench_shipments WHERE id BETWEEN 1 AND {count}",
+                shift = before + count + 1
+            );
+            let started = Instant::now();
+            while let Err(error) = client.run(&insert).await {
+                pause_or_fail(error, started).await?;
+            }
+            progress.inc(count);
+        }
+        anyhow::Ok(())
+    });
+    try_join_all(loaders).await?;
     progress.finish_and_clear();
+    Ok(())
+}
+
+/// Between two tries of a batch that was first sent at `started`.
+async fn pause_or_fail(error: lg_types::Error, started: Instant) -> Result<()> {
+    if !saved_nothing(&error) || started.elapsed() > PATIENCE {
+        return Err(error.into());
+    }
+    sleep(Duration::from_millis(100)).await;
     Ok(())
 }
 
@@ -68,10 +107,7 @@ async fn copy(
         let (text, statement) = (text.await?, format!("COPY {table} FROM STDIN"));
         let started = Instant::now();
         while let Err(error) = client.copy_in(&statement, [Ok(text.clone())]).await {
-            if !saved_nothing(&error) || started.elapsed() > PATIENCE {
-                return Err(error.into());
-            }
-            sleep(Duration::from_millis(100)).await;
+            pause_or_fail(error, started).await?;
         }
         progress.inc(count);
     }
@@ -83,5 +119,7 @@ pub async fn describe(client: &mut Client) -> Result<Tidewater> {
     let context = "--reuse needs the tables of an earlier run";
     let setup = client.run("SELECT seed, shipments FROM bench_setup").await.context(context)?;
     let setup = setup.only_row().context(context)?;
-    Ok(Tidewater { seed: setup.get::<i64>(0)? as u64, shipments: setup.get(1)? })
+    let oldest = client.run("SELECT id FROM bench_shipments ORDER BY id LIMIT 1").await?;
+    let history = oldest.only_row()?.get::<i64>(0)?.min(0).unsigned_abs();
+    Ok(Tidewater { seed: setup.get::<i64>(0)? as u64, shipments: setup.get(1)?, history })
 }

@@ -60,6 +60,9 @@ pub struct Options {
     pub warmup: u32,
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(10_000..=1 << 32))]
     pub shipments: u64,
+    /// Put this many shipments of earlier years under those. Joins then pick the present ones by `updated_at`.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1 << 40))]
+    pub history: u64,
     /// Decides the data and the traffic. Random by default.
     #[arg(long)]
     pub seed: Option<u64>,
@@ -92,7 +95,7 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     /// Offer a share of the orders of the generator that listens there, which sets the job and reports on it.
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = [
-        "rate", "saturate", "seconds", "warmup", "shipments", "seed", "reuse", "connections", "analysts",
+        "rate", "saturate", "seconds", "warmup", "shipments", "history", "seed", "reuse", "connections", "analysts",
         "workers", "long_leases", "assistants", "json",
     ])]
     pub assist: Option<String>,
@@ -152,12 +155,13 @@ impl MainJob {
             let data = Tidewater {
                 seed: options.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)),
                 shipments: options.shipments,
+                history: options.history,
             };
             load::load(&options.url, data).await?;
             data
         };
         let load_time = (!options.reuse).then(|| started.elapsed());
-        let ledger = Arc::new(Ledger::open(&mut client).await?);
+        let ledger = Arc::new(Ledger::open(&mut client, data).await?);
         let assistants = match listener {
             Some(listener) => Assistants::gather(options, listener, data, has_leases, &ledger).await?,
             None => Assistants::default(),

@@ -212,6 +212,7 @@ pub struct Report {
     pub updates_per_second: Option<f64>,
     pub seed: u64,
     pub shipments: u64,
+    pub history: u64,
     pub load_seconds: Option<f64>,
     pub joins_alone: Option<JoinsAlone>,
     pub trials: Vec<Trial>,
@@ -229,11 +230,12 @@ impl Report {
     ) -> Report {
         let good = trials.iter().filter(|trial| trial.meets_limit());
         let updates_per_second = good.map(|trial| trial.updates_per_second).reduce(f64::max);
-        let (Tidewater { seed, shipments }, (wrong_answers, first_wrong_answers)) = (data, wrong);
+        let (Tidewater { seed, shipments, history }, (wrong_answers, first_wrong_answers)) = (data, wrong);
         Report {
             updates_per_second,
             seed,
             shipments,
+            history,
             load_seconds,
             joins_alone,
             trials,
@@ -268,6 +270,9 @@ impl fmt::Display for Latency {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} shipments from seed {}", self.shipments, self.seed)?;
+        if self.history > 0 {
+            write!(f, ", over {} old ones", self.history)?;
+        }
         match self.load_seconds {
             Some(seconds) => writeln!(f, ", loaded in {seconds:.1} s")?,
             None => writeln!(f)?,

@@ -133,7 +133,7 @@ fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<
 }
 
 /// Waits until quiet tablets have flushed and splitting has stopped. Counts the tablets and the segments.
-async fn settle(cluster: &Cluster, client: &mut Client) -> Result<[usize; 2]> {
+pub async fn settle(cluster: &Cluster, client: &mut Client) -> Result<[usize; 2]> {
     let files = |node| std::fs::read_dir(cluster.file(node, "").join("segments")).map_or(0, Iterator::count);
     let mut before = [0; 2];
     loop {
@@ -148,13 +148,8 @@ async fn settle(cluster: &Cluster, client: &mut Client) -> Result<[usize; 2]> {
     }
 }
 
-async fn idle(cluster: &Cluster, span: Duration, report: &mut Report) -> Result<()> {
-    let cpu_seconds = |node| {
-        let pid = cluster.pid(node).context("a node has ended")?.as_raw_nonzero();
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        let ticks = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
-        Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
-    };
+pub async fn idle(cluster: &Cluster, span: Duration, report: &mut Report) -> Result<()> {
+    let cpu_seconds = |node| cluster.cpu_seconds(node);
     let before = cluster.all().map(cpu_seconds).collect::<Result<Vec<_>>>()?;
     sleep(span).await;
     let percent = |(node, before)| Ok(100.0 * (cpu_seconds(node)? - before) / span.as_secs_f64());

@@ -12,6 +12,7 @@ mod placement;
 mod shuffle_flood;
 mod slow_coordinator;
 mod slow_node;
+mod stand_in;
 mod upheaval;
 mod writers;
 
@@ -55,6 +56,8 @@ enum Scenario {
     Restart,
     /// Loads rows, then times routing, takeover, restart, cold reads and rebuild. For tiny tablets, add `-- --split-kib 1`
     Growth,
+    /// Counts what scans, cold updates, old snapshots and an absent node cost on tiny segments. A `--size` of 10000000 is 7 TB's worth
+    StandIn,
     /// Loads rows, then times the rebuild of a dead node and the filling of an empty one. `--updates` adds the main job
     Placement,
 }
@@ -87,6 +90,9 @@ impl Options {
         if self.scenario == Scenario::ZoneLoss {
             let Layout { machines, zones, .. } = &mut self.layout;
             (*machines, *zones) = (9.max(*machines), Some(3).max(*zones));
+        }
+        if self.scenario == Scenario::StandIn && self.layout.node_flags.is_empty() {
+            self.layout.node_flags.extend(stand_in::NODE_FLAGS.split(' ').map(String::from));
         }
         if self.scenario == Scenario::PacketLoss {
             let Layout { shape, node_flags, .. } = &mut self.layout;
@@ -149,6 +155,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::Overload => overload::run(options, &cluster, &mut report).await,
                 Scenario::MachineLoss => upheaval::machine_loss(options, &cluster, &mut report).await,
                 Scenario::Restart => upheaval::restart(options, &cluster, &mut report).await,
+                Scenario::StandIn => stand_in::run(options, &cluster, &mut report).await,
                 Scenario::Growth => growth::run(options, &cluster, &mut report).await,
             }
         })
