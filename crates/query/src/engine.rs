@@ -14,6 +14,7 @@ use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use crate::deal::Pull;
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
@@ -108,6 +109,15 @@ impl Engine {
         engine.net.serve(move |_, Publish { site, sieve, part, summary }, responder| {
             responder.reply(&());
             own.at_site(site, move |site| site.sieves[&sieve].fill(part, summary))
+        });
+        let own = engine.clone();
+        engine.net.serve(move |_, pull: Pull, responder| {
+            own.at_site(SiteId { index: 0, ..pull.from }, move |site| {
+                site.clone().spawn(async move {
+                    responder.reply(&pull.answer(&site).await);
+                    Ok(())
+                })
+            })
         });
         let own = engine.clone();
         engine.net.serve(move |_, draw: Draw, responder| {

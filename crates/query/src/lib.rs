@@ -6,12 +6,14 @@
 //!   to the `engine`.
 //! - `shortcut` plans a small job as lookups, which the session tries first.
 //! - `optimize` rewrites it, and decides which operators run on workers.
-//! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each.
+//! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each. A large scan's
+//!   parts follow by `deal`.
 //! - `operator` and `eval` do a worker's computing, and `exchange` moves rows between workers.
 //! - `schedule` decides which threads all of that runs on.
 
 mod batch;
 mod bind;
+mod deal;
 mod engine;
 mod eval;
 mod exchange;
@@ -39,7 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_catalog::Table;
-use lg_rows::ScanPart;
+use lg_rows::{ColumnBounds, ScanPart, Stretch};
 use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Context, Row, Type, Value};
 
@@ -109,7 +111,22 @@ impl Query {
 /// What one statement sees. It stays pinned for as long as this lives.
 #[async_trait::async_trait]
 pub trait Snapshot: Send + Sync + 'static {
-    async fn plan_scan(&self, table: &Table, range: &KeyRange) -> Result<Vec<ScanPart>>;
+    /// Tablet by tablet, with parts for about so many `files` at most. Rows outside `bounds` may be left out.
+    async fn survey(
+        &self,
+        table: &Table,
+        range: &KeyRange,
+        bounds: &[ColumnBounds],
+        files: usize,
+    ) -> Result<Vec<Stretch>>;
+
+    /// All the parts of a range that has been surveyed.
+    async fn plan_scan(
+        &self,
+        table: &Table,
+        range: &KeyRange,
+        bounds: &[ColumnBounds],
+    ) -> Result<Vec<ScanPart>>;
 
     /// The transaction's own writes from before the statement, sorted by key. `None` deletes.
     fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)>;

@@ -1,37 +1,27 @@
 //! How many workers a query gets, on which nodes, with which parts and how much memory.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use lg_rows::{ScanOptions, ScanPart};
+use lg_rows::ScanOptions;
 use lg_types::cluster::NodeState;
-use lg_types::{HashMap, Key, NodeId};
+use lg_types::{HashMap, NodeId};
 
-use crate::Engine;
+use crate::deal::Dealer;
 use crate::exchange::split::MAX_BUFFERED;
 use crate::operator::ScanWork;
 use crate::optimize::{Estimator, Width};
 use crate::plan::{Op, Plan};
 use crate::replan::reads_all_first;
 use crate::site::Roster;
+use crate::statement::Located;
+use crate::{Engine, MAX_WORKERS};
 
-/// Without `leasegrid.workers`, a query gets no more than this.
+/// Without `leasegrid.workers`, a query gets no more than this, unless more nodes have its data.
 const DEFAULT_MAX_WORKERS: u64 = 64;
 /// Every pair of workers exchanges a message or more, so more workers must each have enough to do.
 const ROWS_PER_WORKER: u64 = 400_000;
 /// The gateway fetches and processes this much sooner than workers could start.
 const GATEWAY_BYTES: u64 = 1 << 20;
-
-/// A scan, and the parts that it must read.
-pub struct Located {
-    pub options: ScanOptions,
-    pub parts: Vec<ScanPart>,
-}
-
-impl Located {
-    pub fn rows(&self) -> u64 {
-        self.parts.iter().map(|part| part.rows).sum::<u64>() + self.options.overlay.len() as u64
-    }
-}
 
 /// Prefers the nodes that hold the most of what the query reads.
 pub fn roster(
@@ -42,19 +32,26 @@ pub fn roster(
     avoided: &[NodeId],
 ) -> Roster {
     let mut held: HashMap<NodeId, u64> = HashMap::default();
-    for part in scans.iter().flat_map(|scan| &scan.parts) {
+    for part in scans.iter().flat_map(Located::parts) {
         *held.entry(part.node).or_default() += part.bytes;
     }
+    let (map, own) = (engine.control.map(), engine.host.node);
+    // Thousands of files, which are yet to be listed, lie on every node.
+    let is_everywhere = !scans.iter().all(Located::is_planned);
+    let holders = if is_everywhere {
+        map.nodes.values().filter(|node| node.state == NodeState::Up).count()
+    } else {
+        held.len()
+    };
     let workers = match setting {
         _ if !plan.nodes().iter().any(|node| Width::spreads(&node.op)) => 0,
         Some(workers) => workers,
-        None if held.values().sum::<u64>() <= GATEWAY_BYTES => 0,
+        None if !is_everywhere && held.values().sum::<u64>() <= GATEWAY_BYTES => 0,
         None => {
             let wanted = scans.iter().map(Located::rows).sum::<u64>() / ROWS_PER_WORKER;
-            wanted.max(held.len() as u64).min(DEFAULT_MAX_WORKERS) as usize
+            holders.max(wanted.min(DEFAULT_MAX_WORKERS) as usize).min(MAX_WORKERS)
         }
     };
-    let (map, own) = (engine.control.map(), engine.host.node);
     let mut nodes = Vec::new();
     if workers > 0 {
         nodes.extend(
@@ -76,36 +73,41 @@ pub fn roster(
 }
 
 /// Each site's share of each scan. A part goes to the node that holds it, or else to the least loaded.
+/// The gateway's own site gets a dealer for the tablets that are yet to be planned.
 pub fn share_out(scans: Vec<Located>, roster: &Roster, plan: &Plan) -> Vec<Vec<ScanWork>> {
-    let sites = if roster.workers == 0 { 0..1 } else { roster.worker_sites() };
     let mut shares: Vec<Vec<ScanWork>> = roster.nodes.iter().map(|_| Vec::new()).collect();
-    for Located { mut options, mut parts } in scans {
+    for Located { table, options, stretches } in scans {
+        let (mut parts, mut unplanned) = (Vec::new(), VecDeque::new());
+        for stretch in stretches {
+            unplanned.extend((!stretch.is_planned()).then_some(stretch.range));
+            parts.extend(stretch.parts.into_iter().filter(|part| part.may_have_rows(&options)));
+        }
         // Scattered parts cannot be planned again one by one.
-        if roster.workers > 1 && options.overlay.is_empty() && reads_all_first(plan) {
+        let scatters = roster.workers > 1 && options.overlay.is_empty() && reads_all_first(plan);
+        if scatters {
             parts = lg_rows::scatter(&parts);
         }
-        let home = |part: &ScanPart| sites.clone().find(|&site| roster.nodes[site] == part.node);
         let (mut dealt, mut loads) = (vec![Vec::new(); shares.len()], vec![0; shares.len()]);
-        parts.iter().for_each(|part| home(part).into_iter().for_each(|site| loads[site] += part.bytes));
+        for part in &parts {
+            roster.scan_site_on(part.node).into_iter().for_each(|site| loads[site] += part.bytes);
+        }
         for part in parts {
-            let site = home(&part).unwrap_or_else(|| {
-                let lightest = sites.clone().min_by_key(|&site| loads[site]).unwrap_or(0);
+            let site = roster.scan_site_on(part.node).unwrap_or_else(|| {
+                let lightest = roster.scan_sites().min_by_key(|&site| loads[site]).unwrap_or(0);
                 loads[lightest] += part.bytes;
                 lightest
             });
             dealt[site].push(part);
         }
-        let overlay = std::mem::take(&mut options.overlay);
         for (share, parts) in shares.iter_mut().zip(dealt) {
+            let overlay = parts.iter().flat_map(|part| options.overlay_in(&part.range)).cloned().collect();
             // People expect a small table in key order.
-            let mut options = ScanOptions { ordered: roster.workers == 0, ..options.clone() };
-            for part in &parts {
-                let first = |test: &dyn Fn(&Key) -> bool| overlay.partition_point(|(key, _)| test(key));
-                options.overlay.extend_from_slice(
-                    &overlay[first(&|key| *key < part.range.start)..first(&|key| part.range.ends_after(key))],
-                );
-            }
-            share.push(ScanWork { options: Arc::new(options), parts, taken: 0.into() });
+            let options = ScanOptions { ordered: roster.workers == 0, ..options.with_overlay(overlay) };
+            share.push(ScanWork::new(options, parts));
+        }
+        if !unplanned.is_empty() {
+            let dealer = Dealer::new(table, options, scatters, unplanned, shares.len());
+            shares[0].last_mut().expect("each site has a share").dealer = Some(dealer);
         }
     }
     shares

@@ -10,7 +10,6 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use lg_mux::{Call, Lane};
 use lg_rows::{ScanOptions, ScanPart};
-use lg_types::release::Version;
 use lg_types::{KeyRange, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +17,6 @@ use crate::Engine;
 use crate::plan::{Op, Plan};
 use crate::site::{Site, SiteId};
 
-const SINCE: Version = 5;
 const MAX_REPLANS: usize = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +42,7 @@ impl Engine {
             own.scheduler.tasks().spawn(async move {
                 let site = engine.sites.lock().get(&site).cloned();
                 if let Some(Ok(statement)) = site.map(|site| site.statement()) {
-                    responder.reply(&statement.plan_scan(table, &range).await);
+                    responder.reply(&statement.plan_scan(table, &range, &[]).await);
                 }
             });
         });
@@ -70,7 +68,7 @@ pub fn scan(
     Box::pin(try_stream! {
         let mut unread = vec![(part, 0)];
         while let Some((part, replans)) = unread.pop() {
-            let may_replan = part.is_whole() && replans < MAX_REPLANS && site.engine.host.active_version() >= SINCE;
+            let may_replan = part.is_whole() && replans < MAX_REPLANS;
             let again = Replan { site: SiteId { index: 0, ..site.id }, table, range: part.range.clone() };
             let mut batches = site.engine.storage.scan_coded(part, options.clone());
             // A part fetches all that it needs before its first batch.

@@ -13,10 +13,10 @@ use tokio::sync::{Mutex, Semaphore};
 
 use crate::batch::{Batch, Batches};
 use crate::operator::Worker;
-use crate::placement::{self, Located, Memory};
+use crate::placement::{self, Memory};
 use crate::plan::{Column, Names, Rooted};
 use crate::site::{self, Assign, Assignment, OpenSite, Order, Report, Roster, Site, SiteId, lost};
-use crate::statement::Statement;
+use crate::statement::{Located, Statement};
 
 /// Past these, a client is better told to come back later than kept waiting.
 pub const MAX_QUEUED: usize = 256;
@@ -63,6 +63,7 @@ impl Run {
         let own = assignments.next().expect("the gateway has a site");
         let open = Site::open(engine, own, statement.budget.clone(), Some(statement.clone()));
         let (site, counted, mut orders) = (open.0.clone(), Arc::new(Semaphore::new(0)), Vec::new());
+        let dealt = Vec::from_iter((0..site.scans.len()).filter(|&slot| site.scans[slot].dealer.is_some()));
 
         if roster.workers > 0 {
             site.spawn(watch_map(site.clone()));
@@ -77,11 +78,16 @@ impl Run {
             let admitted = unless_failed(&site, admit(statement, assigns)).await;
             statement.progress.queued.store(false, Relaxed);
             for (node, mut sender, reports) in admitted? {
-                sender.send(site::encode(&Order::Start)).await.map_err(|cause| lost(node, cause))?;
+                let pull = (!dealt.is_empty()).then(|| Order::Pull(dealt.clone()));
+                for order in pull.into_iter().chain([Order::Start]) {
+                    sender.send(site::encode(&order)).await.map_err(|cause| lost(node, cause))?;
+                }
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));
                 orders.push((node, sender));
             }
             statement.progress.workers.fetch_max(roster.workers, Relaxed);
+        } else {
+            site.expect_deals(&dealt);
         }
         let orders = Arc::new(Mutex::new(orders));
         for &side in site.reached.keys() {

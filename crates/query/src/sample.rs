@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Call, Lane};
-use lg_rows::{ScanOptions, ScanPart};
+use lg_rows::{ScanOptions, ScanPart, Stretch};
 use lg_types::{KeyRange, Result, TableId};
 use lg_value::Type;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use crate::Engine;
 use crate::batch::{self, Batch};
 use crate::exchange::codec;
 use crate::hash;
+use crate::statement::{Located, Statement};
 
 const SAMPLE_ROWS: u64 = 2048;
 /// Each is read whole, and values cluster by part, so this weighs the cost against the spread.
@@ -62,17 +63,12 @@ impl Samples {
         Samples(quick_cache::sync::Cache::new(KEPT_SAMPLES))
     }
 
-    pub async fn get(
-        &self,
-        engine: &Engine,
-        table: TableId,
-        ranges: &[KeyRange],
-        options: &ScanOptions,
-        parts: &[ScanPart],
-    ) -> Option<Batch> {
+    /// Of all rows in `ranges`, whatever the scan's filter, so that other filters can use it too.
+    pub async fn get(&self, statement: &Statement, ranges: &[KeyRange], located: &Located) -> Option<Batch> {
+        let (table, options) = (statement.part.common.tables[located.table].id, &located.options);
         let columns = options.columns.iter().map(|&at| (at, options.layout.columns[at].ty.clone())).collect();
         let (key, rows) =
-            ((table, columns, ranges.to_vec()), parts.iter().map(|part| part.rows).sum::<u64>());
+            ((table, columns, ranges.to_vec()), located.stretches.iter().map(all_rows).sum::<u64>());
         let is_fresh = |kept: &Kept| {
             kept.taken.elapsed() < LIFETIME && (kept.of_rows / 2..=kept.of_rows * 2).contains(&rows)
         };
@@ -86,28 +82,48 @@ impl Samples {
             ordered: false,
             ..options.clone()
         });
-        let (stride, mut passed) = (rows.div_ceil(SAMPLED_PARTS).max(1), 0);
-        let crosses_stride = |part: &&ScanPart| {
-            passed += part.rows;
-            (passed + stride / 2) / stride > (passed - part.rows + stride / 2) / stride
-        };
-        let chosen: Vec<_> = parts.iter().filter(crosses_stride).collect();
+        let chosen = tokio::time::timeout(PATIENCE, choose(statement, located)).await.ok()?.ok()?;
         let one_in = (chosen.iter().map(|part| part.rows).sum::<u64>() / SAMPLE_ROWS).max(1);
         let schema = schema(&options);
         let draw = |part: &ScanPart| {
-            let reply = engine.net.call(
+            let reply = statement.engine.net.call(
                 part.node,
                 Lane::Exchange,
                 &Draw { options: options.clone(), part: part.clone(), one_in },
             );
             async { codec::decode(&reply.await??, &schema, &Default::default()) }
         };
-        let drawn =
-            tokio::time::timeout(PATIENCE, try_join_all(chosen.into_iter().map(draw))).await.ok()?.ok()?;
+        let drawn = tokio::time::timeout(PATIENCE, try_join_all(chosen.iter().map(draw))).await.ok()?.ok()?;
         let sample = Batch::concat(drawn, &schema).ok()?;
         self.0.insert(key, Kept { sample: sample.clone(), taken: Instant::now(), of_rows: rows });
         Some(sample)
     }
+}
+
+fn all_rows(stretch: &Stretch) -> u64 {
+    stretch.size.rows + stretch.skipped_rows
+}
+
+/// Parts from all over the scan's ranges. If it lacks some, a few tablets are planned for this.
+async fn choose(statement: &Statement, located: &Located) -> Result<Vec<ScanPart>> {
+    let among = |parts: Vec<&ScanPart>| Vec::from_iter(spaced(parts, |part| part.rows).cloned());
+    if located.is_planned() && located.skipped_rows() == 0 {
+        return Ok(among(located.parts().collect()));
+    }
+    let stretches = Vec::from_iter(spaced(located.stretches.iter().collect(), all_rows));
+    let plans = stretches.iter().map(|stretch| statement.plan_scan(located.table, &stretch.range, &[]));
+    let plans = try_join_all(Vec::from_iter(plans)).await?;
+    Ok(among(plans.iter().flatten().collect()))
+}
+
+/// At most [`SAMPLED_PARTS`] of `all`, with about as many rows between each and the next.
+fn spaced<T>(all: Vec<&T>, rows: fn(&T) -> u64) -> impl Iterator<Item = &T> {
+    let (stride, mut passed) =
+        (all.iter().map(|own| rows(own)).sum::<u64>().div_ceil(SAMPLED_PARTS).max(1), 0);
+    all.into_iter().filter(move |own| {
+        passed += rows(own);
+        (passed + stride / 2) / stride > (passed - rows(own) + stride / 2) / stride
+    })
 }
 
 impl Draw {

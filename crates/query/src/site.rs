@@ -60,6 +60,15 @@ impl Roster {
         1..self.nodes.len()
     }
 
+    /// Without workers, the gateway's own site scans.
+    pub fn scan_sites(&self) -> Range<usize> {
+        if self.workers == 0 { 0..1 } else { self.worker_sites() }
+    }
+
+    pub fn scan_site_on(&self, node: NodeId) -> Option<usize> {
+        self.scan_sites().find(|&site| self.nodes[site] == node)
+    }
+
     /// With all its workers on the gateway's node, where no other's fault can stop them.
     pub fn at_home(self) -> Roster {
         let nodes = vec![self.nodes[0]; self.nodes.len().min(2)];
@@ -109,6 +118,8 @@ pub enum Order {
     Count,
     /// A union has come to its side of this number.
     Reach(usize),
+    /// Since version 6, before the start. The gateway has more parts of the scans in these slots.
+    Pull(Vec<usize>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -221,6 +232,11 @@ impl Site {
         });
         engine.sites.lock().insert(id, site.clone());
         OpenSite(site)
+    }
+
+    /// Call it before the start.
+    pub fn expect_deals(&self, slots: &[usize]) {
+        slots.iter().for_each(|&slot| self.scans[slot].feed.expect());
     }
 
     /// Starts every fragment that runs here and ends in an exchange.
@@ -384,6 +400,7 @@ pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut
             let Ok(Some(order)) = order else { return Ok(()) };
             match decode(&order)? {
                 Order::Start => site.start()?,
+                Order::Pull(slots) => site.expect_deals(&slots),
                 Order::Reach(side) => site.reach(side),
                 Order::Count => reports.send(encode(&site.count())).await?,
             }

@@ -3,6 +3,7 @@
 
 mod extremes;
 mod growth;
+mod locate;
 mod rehearse;
 
 use std::sync::Arc;
@@ -12,17 +13,17 @@ use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
 use futures::future::{join_all, try_join_all};
-use lg_rows::{ScanOptions, ScanPart};
-use lg_types::{Error, KeyRange, NodeId, Result, SqlState, shrunk};
+use lg_types::{Error, NodeId, Result, SqlState, shrunk};
 use parking_lot::Mutex;
 
+pub use self::locate::Located;
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
 use crate::held::HeldRows;
 use crate::memory::Budget;
-use crate::optimize::{self, Doubt, Doubts, Estimator, ScanFacts, Width, bounds};
+use crate::optimize::{self, Doubt, Doubts, Estimator, ScanFacts, Width};
 use crate::part::{Holds, Reading};
-use crate::placement::{self, Located};
+use crate::placement;
 use crate::plan::{Held, Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
@@ -202,10 +203,10 @@ impl Statement {
     pub async fn rows_read(&self, root: Rooted) -> Result<u64> {
         let (root, _) = self.simplify(root, None)?;
         let scans = root.plan.nodes().into_iter().filter_map(|node| match &node.op {
-            Op::Scan(scan) => Some(self.locate(scan)),
+            Op::Scan(scan) => Some(async { self.survey(scan, usize::MAX).await.map(|found| found.rows()) }),
             _ => None,
         });
-        Ok(try_join_all(scans).await?.iter().map(Located::rows).sum())
+        Ok(try_join_all(scans).await?.iter().sum())
     }
 
     /// Finishes planning, now that the snapshot tells where the rows are and how many.
@@ -231,7 +232,7 @@ impl Statement {
             Op::Held(own) if own.batches.is_none() => own.batches = held.next(),
             _ => {}
         });
-        let located = try_join_all(scans.iter().map(|scan| self.locate(scan))).await?;
+        let located = try_join_all(scans.iter().map(|scan| self.locate(scan, scans.len()))).await?;
         let roster =
             placement::roster(&self.engine, &root.plan, &located, self.request.workers, &self.avoided.lock());
         let roster = if self.stays_home.load(Relaxed) { roster.at_home() } else { roster };
@@ -249,37 +250,10 @@ impl Statement {
         Ok(Staged { root, names, roster, located, memory })
     }
 
-    async fn locate(&self, scan: &Scan) -> Result<Located> {
-        let table = &self.part.common.tables[scan.table];
-        let parts: Vec<Vec<ScanPart>> =
-            try_join_all(scan.ranges.iter().map(|range| self.snapshot.plan_scan(table, range))).await?;
-        let options = ScanOptions {
-            layout: table.layout(),
-            columns: scan.columns.iter().map(|(_, position)| *position).collect(),
-            bounds: bounds::column_bounds(scan),
-            overlay: scan
-                .ranges
-                .iter()
-                .flat_map(|range| self.snapshot.unsaved_writes(table.id, range))
-                .collect(),
-            ordered: false,
-        };
-        lg_memory::check()?;
-        Ok(Located { options, parts: parts.into_iter().flatten().collect() })
-    }
-
-    pub async fn plan_scan(&self, table: usize, range: &KeyRange) -> Result<Vec<ScanPart>> {
-        self.snapshot.plan_scan(&self.part.common.tables[table], range).await
-    }
-
     async fn facts(&self, scan: &Scan, located: &Located, sampled: bool) -> ScanFacts {
-        let (table, engine) = (self.part.common.tables[scan.table].clone(), &self.engine);
-        let sample = if sampled {
-            engine.samples.get(engine, table.id, &scan.ranges, &located.options, &located.parts).await
-        } else {
-            None
-        };
-        ScanFacts { table, rows: located.rows() as f64, sample }
+        let (table, read) = (self.part.common.tables[scan.table].clone(), located.rows());
+        let sample = if sampled { self.engine.samples.get(self, &scan.ranges, located).await } else { None };
+        ScanFacts { table, rows: (read + located.skipped_rows()) as f64, read: read as f64, sample }
     }
 
     /// Makes it a shared query, which runs when it is first read.

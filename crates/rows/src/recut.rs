@@ -51,6 +51,7 @@ impl Rows {
             rows_scanned: 0,
             opened_at: Instant::now(),
             heads: Default::default(),
+            outline: None,
             range,
             ..*self
         };

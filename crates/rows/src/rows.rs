@@ -74,6 +74,7 @@ pub struct Rows {
     /// From its first upkeep on.
     pub(crate) account: Option<Arc<crate::scales::Account>>,
     pub(crate) heads: Heads,
+    pub(crate) outline: Option<crate::scan::Outline>,
     pub(crate) tally: parking_lot::Mutex<Option<crate::tally::Tally>>,
 }
 
@@ -127,6 +128,7 @@ impl Rows {
             tally: Default::default(),
             account: None,
             heads: Heads::default(),
+            outline: None,
             kept: Needed::new(),
             vacated: Vec::new(),
             kept_from: 0,
@@ -288,6 +290,13 @@ impl Rows {
     pub fn give_up_snapshots_before(&mut self, at: Timestamp) {
         let needed = self.states.iter().find(|state| state.replaced_at >= at);
         self.keep_memtables_from(needed.unwrap_or(self.current()).unflushed);
+    }
+
+    /// For a manifest that has lost rows. A scan that is under way must fail, and not go on without them.
+    pub fn refuse_earlier_snapshots(&mut self) {
+        let mut next = self.current().clone();
+        next.manifest.newest = self.storage.host.clock.now();
+        self.advance(next);
     }
 
     fn keep_memtables_from(&mut self, needed_from: u64) {

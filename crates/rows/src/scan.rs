@@ -6,6 +6,7 @@
 
 pub mod packed;
 mod scatter;
+mod survey;
 
 use std::sync::Arc;
 
@@ -21,6 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 pub use self::scatter::scatter;
+pub(crate) use self::survey::Outline;
+pub use self::survey::{Size, Stretch};
 use crate::manifest::Source;
 use crate::memtable::Recent;
 use crate::pieces::{Piece, pieces};
@@ -92,12 +95,17 @@ impl ScanPart {
         !self.shares.is_empty() || self.loaded > 0
     }
 
+    /// Only the one part of a plan that found nothing may have none.
+    pub fn may_have_rows(&self, options: &ScanOptions) -> bool {
+        !self.sources.is_empty() || self.recent.is_some() || !options.overlay_in(&self.range).is_empty()
+    }
+
     pub fn into_stack(self) -> Stack {
         Stack { range: self.range, sources: self.sources, recent: self.recent }
     }
 
     /// Parts that also have the rows of a transaction's own loads.
-    pub fn with_loads(self, loads: &[Arc<Loaded>], storage: &Storage) -> Vec<ScanPart> {
+    fn with_loads(self, loads: &[Arc<Loaded>], storage: &Storage) -> Vec<ScanPart> {
         let own = Vec::from_iter(loads.iter().flat_map(|loaded| loaded.run.sources_in(&self.range)));
         if own.is_empty() {
             return vec![self];
@@ -145,19 +153,40 @@ pub struct ScanOptions {
     pub ordered: bool,
 }
 
+impl ScanOptions {
+    pub fn with_overlay(&self, overlay: Vec<Entry>) -> ScanOptions {
+        let (layout, columns, bounds) = (self.layout.clone(), self.columns.clone(), self.bounds.clone());
+        ScanOptions { layout, columns, bounds, overlay, ordered: self.ordered }
+    }
+
+    pub fn overlay_in(&self, range: &KeyRange) -> &[Entry] {
+        let overlay = &self.overlay[self.overlay.partition_point(|(key, _)| *key < range.start)..];
+        &overlay[..overlay.partition_point(|(key, _)| range.ends_after(key))]
+    }
+}
+
 impl Rows {
     /// Every write at or below `at` must have been applied, and no more may come.
     pub fn plan_scan(&mut self, range: &KeyRange, at: Timestamp) -> Result<Vec<ScanPart>> {
         let Some(range) = range.intersect(&self.range) else { return Ok(Vec::new()) };
+        let (sources, _) = survey::needed(&self.state_at(at)?.manifest.runs, &range, &[]);
+        self.plan_sources(&sources, &range, at)
+    }
+
+    /// `sources` are of the manifest that `at` reads, oldest first.
+    fn plan_sources(&mut self, sources: &[Source], range: &KeyRange, at: Timestamp) -> Result<Vec<ScanPart>> {
         self.last_scan = Some(Instant::now());
         if let [oldest, _, ..] = &self.current().manifest.runs[..] {
+            let is_oldest = |source: &&Source| {
+                oldest
+                    .file_at(&source.file().first)
+                    .is_some_and(|(segment, _)| segment.id == source.segment.id)
+            };
             self.rows_scanned +=
-                oldest.sources_in(&range).map(|source| u64::from(source.file().rows)).sum::<u64>();
+                sources.iter().filter(is_oldest).map(|source| u64::from(source.file().rows)).sum::<u64>();
         }
         self.storage.host.clock.observe(at);
-        let state = self.state_at(at)?;
-        let sources: Vec<_> = state.manifest.runs.iter().flat_map(|run| run.sources_in(&range)).collect();
-        let pieces = pieces(&sources, &range, self.storage.file_bytes());
+        let (state, pieces) = (self.state_at(at)?, pieces(sources, range, self.storage.file_bytes()));
         let mut sharers = HashMap::<_, u64>::default();
         for source in pieces.iter().flat_map(|piece| &piece.sources) {
             *sharers.entry(source.fingerprint()).or_default() += 1;
@@ -277,9 +306,8 @@ impl Storage {
         options: &'a ScanOptions,
         keeps_codes: bool,
     ) -> Result<Layers<'a>> {
-        let ScanOptions { layout, columns, overlay, ordered, .. } = options;
-        let overlay = &overlay[overlay.partition_point(|(key, _)| *key < part.range.start)..];
-        let overlay = &overlay[..overlay.partition_point(|(key, _)| part.range.ends_after(key))];
+        let (ScanOptions { layout, columns, ordered, .. }, overlay) =
+            (options, options.overlay_in(&part.range));
         let files: Vec<&File> = part.sources.iter().map(Source::file).collect();
         let meets = |a: &File, b: &File| a.first <= b.last && b.first <= a.last;
         let hides_older = |nth: usize| files[..nth].iter().any(|older| meets(older, files[nth]));

@@ -8,6 +8,8 @@ use lg_shard::coding::SHARDS;
 use lg_types::{Key, KeyRange, NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::Summary;
+
 /// Random, and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId(pub u64);
@@ -43,6 +45,7 @@ pub struct Segment {
     /// Each shard's coded part: all but its label.
     pub(crate) bodies: [Extent; SHARDS],
     /// The data shards that have rows, by position and so in key order. There is at least one.
+    #[serde(with = "crate::summary")]
     pub files: Arc<[File]>,
 }
 
@@ -58,6 +61,9 @@ pub struct File {
     pub(crate) index: Extent,
     pub(crate) filter: Extent,
     pub(crate) bounds: Extent,
+    /// Its segment encodes this.
+    #[serde(skip)]
+    pub summary: Summary,
 }
 
 impl File {

@@ -19,6 +19,7 @@ mod rebuild;
 mod scan;
 mod scrub;
 mod store;
+mod summary;
 mod transfer;
 mod upkeep;
 mod writer;
@@ -36,6 +37,7 @@ pub use placement::Placer;
 pub use protocol::{InUse, ReliedOn, ScrubNow, ScrubProgress};
 pub use rebuild::BULK_PATIENCE;
 pub use scan::{Projection, Scan};
+pub use summary::Summary;
 pub use writer::Aim;
 
 #[derive(Clone, Debug)]

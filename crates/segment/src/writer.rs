@@ -19,7 +19,7 @@ use crate::descriptor::Extent;
 use crate::format::Label;
 use crate::placement::Former;
 use crate::protocol::{HasRoom, Put};
-use crate::{Destinations, Encoded, Segment, SegmentId, Segments};
+use crate::{Destinations, Encoded, File, Segment, SegmentId, Segments, Summary};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -79,7 +79,13 @@ impl Segments {
         lane: Lane,
     ) -> Result<Segment> {
         let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
-        let files = encoded.files.as_slice().into();
+        let is_summarised = self.host.active_version() >= Summary::SINCE;
+        let bare = |file: &File| File { summary: Summary::default(), ..file.clone() };
+        let files = if is_summarised {
+            encoded.files.as_slice().into()
+        } else {
+            encoded.files.iter().map(bare).collect()
+        };
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
         let bodies = encoded.bodies.iter().cloned().map(Source::Body).enumerate().collect();

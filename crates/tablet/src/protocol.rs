@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use lg_lease::WaitsFor;
 use lg_mux::{Lane, Room};
-use lg_rows::{ChangePlan, LoadId, Loaded, Position, ScanPart};
+use lg_rows::{ChangePlan, ColumnBounds, LoadId, Loaded, Position, ScanPart, Stretch};
 use lg_types::cluster::TabletInfo;
 use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, SqlState, TableId, TabletId, Timestamp,
@@ -129,6 +129,7 @@ ops! {
     0x41b Keep => (),
     0x418 Unpin => (),
     0x410 PlanScan => Vec<ScanPart>,
+    0x4d8 Survey => Stretch,
     0x411 ListLeases => Vec<LeaseInfo>,
     0x480 OutlineLeases => Outline,
     0x481 Measure => u64,
@@ -835,6 +836,19 @@ pub const SNAPSHOT_TERM: Duration = Duration::from_secs(5);
 pub struct PlanScan {
     pub ranges: Vec<KeyRange>,
     pub at: Timestamp,
+}
+
+/// The same for one range, less the files that have no row inside `bounds`. Past `most_files`, it gives only their totals.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub range: KeyRange,
+    pub at: Timestamp,
+    pub bounds: Vec<ColumnBounds>,
+    pub most_files: usize,
+}
+
+impl Survey {
+    pub const SINCE: lg_types::release::Version = 6;
 }
 
 /// Has the tablet keep its changes for so long, or not at all, and answers once that is saved.

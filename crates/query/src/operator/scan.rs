@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Worker, paced, positions};
 use crate::batch::{Batch, Batches};
+use crate::deal::{Dealer, Feed};
 use crate::exchange::sieve::Sifter;
 use crate::plan::{Column, Plan, Scan, expr, passing};
 use crate::replan;
@@ -36,7 +37,31 @@ pub struct ScanWork {
     #[serde(with = "lg_rows::packed_parts")]
     pub parts: Vec<ScanPart>,
     #[serde(skip)]
-    pub taken: AtomicUsize,
+    taken: AtomicUsize,
+    /// Brings any further parts.
+    #[serde(skip)]
+    pub feed: Feed,
+    /// At the gateway, the source of those.
+    #[serde(skip)]
+    pub dealer: Option<Dealer>,
+}
+
+impl ScanWork {
+    pub fn new(options: ScanOptions, parts: Vec<ScanPart>) -> ScanWork {
+        ScanWork { options: Arc::new(options), parts, taken: 0.into(), feed: Feed::default(), dealer: None }
+    }
+
+    /// The next part, if one is at hand, and how to read it.
+    fn take(&self, options: &Arc<ScanOptions>) -> Option<(ScanPart, Arc<ScanOptions>)> {
+        if let Some(part) = self.parts.get(self.taken.fetch_add(1, Relaxed)) {
+            return Some((part.clone(), options.clone()));
+        }
+        let (part, overlay) = self.feed.take()?;
+        Some((
+            part,
+            if overlay.is_empty() { options.clone() } else { Arc::new(options.with_overlay(overlay)) },
+        ))
+    }
 }
 
 pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
@@ -48,17 +73,24 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
     let sifted = Box::pin(try_stream! {
         let work = &site.scans[slot];
         let (mut options, mut range, mut sifters) = (work.options.clone(), Some(KeyRange::default()), Vec::new());
-        for (sieve, keys) in sieves.into_iter().filter(|_| !work.parts.is_empty()) {
+        let has_parts = !work.parts.is_empty() || work.feed.is_expected();
+        for (sieve, keys) in sieves.into_iter().filter(|_| has_parts) {
             let sifter = site.sieves[&sieve].sifter(keys).await?;
             narrow(&sifter, &mut options, &mut range);
             sifters.push(sifter);
         }
-        let mut opener = Opener::new(&site, table, options);
-        let mut parts = std::iter::from_fn(|| work.parts.get(work.taken.fetch_add(1, Relaxed)))
-            .filter(|part| range.as_ref().is_some_and(|range| range.overlaps(&part.range)));
-        while let Some(mut batches) = opener.next(&mut parts).await {
-            while let Some(batch) = batches.try_next().await? {
-                yield sifters.iter_mut().try_fold(Batch::from(batch), |batch, sifter| sifter.sift(batch, &site.eval))?;
+        let Some(range) = range else { return };
+        work.feed.start(&site, slot, &options.bounds, &range);
+        let mut opener = Opener::new(&site, table, options.ordered);
+        let mut parts = std::iter::from_fn(|| work.take(&options)).filter(|(part, _)| range.overlaps(&part.range));
+        loop {
+            while let Some(mut batches) = opener.next(&mut parts).await {
+                while let Some(batch) = batches.try_next().await? {
+                    yield sifters.iter_mut().try_fold(Batch::from(batch), |batch, sifter| sifter.sift(batch, &site.eval))?;
+                }
+            }
+            if !work.feed.has_more().await {
+                break;
             }
         }
     });
@@ -71,28 +103,32 @@ type Stored = BoxStream<'static, Result<RecordBatch>>;
 struct Opener {
     site: Arc<Site>,
     table: usize,
-    options: Arc<ScanOptions>,
+    /// How much it may open ahead.
+    room: u64,
     /// Each comes with its weight. They have tasks of their own, since each may need several round trips.
     waiting: FuturesUnordered<oneshot::Receiver<(Stored, u64)>>,
     weight: u64,
 }
 
 impl Opener {
-    fn new(site: &Arc<Site>, table: usize, options: Arc<ScanOptions>) -> Opener {
-        Opener { site: site.clone(), table, options, waiting: FuturesUnordered::new(), weight: 0 }
+    fn new(site: &Arc<Site>, table: usize, is_ordered: bool) -> Opener {
+        let room = if is_ordered { 1 } else { AHEAD_BYTES };
+        Opener { site: site.clone(), table, room, waiting: FuturesUnordered::new(), weight: 0 }
     }
 
-    async fn next<'p>(&mut self, parts: &mut (impl Iterator<Item = &'p ScanPart> + Send)) -> Option<Stored> {
-        let room = if self.options.ordered { 1 } else { AHEAD_BYTES };
+    async fn next(
+        &mut self,
+        parts: &mut (impl Iterator<Item = (ScanPart, Arc<ScanOptions>)> + Send),
+    ) -> Option<Stored> {
         let (batches, weight) = loop {
             if let Poll::Ready(Some(opened)) = poll!(self.waiting.next()) {
                 break opened;
             }
-            let Some(part) = (self.weight < room).then(|| parts.next()).flatten() else {
+            let Some((part, options)) = (self.weight < self.room).then(|| parts.next()).flatten() else {
                 break self.waiting.next().await?;
             };
-            let mut opening =
-                replan::scan(self.site.clone(), self.table, part.clone(), self.options.clone()).into_future();
+            let weight = part.bytes.max(AHEAD_BYTES / AHEAD_PARTS);
+            let mut opening = replan::scan(self.site.clone(), self.table, part, options).into_future();
             let rejoin = |(first, rest): (Option<_>, Stored)| {
                 first.map_or_else(
                     || stream::empty().boxed(),
@@ -102,7 +138,7 @@ impl Opener {
             if let Poll::Ready(opened) = poll!(&mut opening) {
                 return Some(rejoin(opened));
             }
-            let (weight, (done, opened)) = (part.bytes.max(AHEAD_BYTES / AHEAD_PARTS), oneshot::channel());
+            let (done, opened) = oneshot::channel();
             self.site.spawn(async move {
                 let _ = done.send((rejoin(opening.await), weight));
                 Ok(())

@@ -26,6 +26,8 @@ const LEAST_STRETCHES: f64 = 512.0;
 pub struct ScanFacts {
     pub table: Arc<Table>,
     pub rows: f64,
+    /// Those of the files that its filter does not exclude.
+    pub read: f64,
     /// Rows from all over those ranges, with the scan's columns.
     pub sample: Option<Batch>,
 }
@@ -165,7 +167,7 @@ impl Estimator {
     }
 
     fn scan(&mut self, scan: &Scan) -> f64 {
-        let ScanFacts { table, rows, sample } = &self.scans[scan.slot];
+        let ScanFacts { table, rows, read, sample } = &self.scans[scan.slot];
         let sample = sample.as_ref().filter(|sample| sample.rows > 0);
         for (index, (column, position)) in scan.columns.iter().enumerate() {
             let unique = table.key == [*position];
@@ -192,7 +194,7 @@ impl Estimator {
                 (self.eval.filter(&filter, sample, &[]).ok()?.rows as f64 + 0.5) / (sample.rows as f64 + 0.5),
             )
         });
-        rows * passing.unwrap_or_else(|| guess(&scan.filter))
+        read.min(rows * passing.unwrap_or_else(|| guess(&scan.filter)))
     }
 }
 

@@ -12,6 +12,9 @@ use crate::plan::{JoinKind, Op, Plan, expr};
 const MAX_KEYS: f64 = 8e6;
 /// The greatest expected share of passing rows that repays testing them all.
 const MAX_PASSING: f64 = 0.4;
+/// A sample cannot tell a share this small from none, so the keys may be few however large the table. If they prove
+/// too many, the join sends a summary that passes everything.
+const UNSEEN_SHARE: f64 = 1e-3;
 
 pub fn add_sieves(plan: &mut Plan, estimator: &Estimator, width: Width) {
     let mut count = 0;
@@ -19,7 +22,8 @@ pub fn add_sieves(plan: &mut Plan, estimator: &Estimator, width: Width) {
         let Op::Join(join) = &mut node.op else { return };
         let rows = [node.inputs[0].rows, node.inputs[1].rows];
         let pairs: Vec<_> = join.keys.iter().map(|pair| pair.each_ref()).collect();
-        let selective = rows[1] < MAX_KEYS && rows[1] < estimator.combinations(rows, &pairs) * MAX_PASSING;
+        let share = rows[1] / estimator.combinations(rows, &pairs);
+        let selective = share < if rows[1] < MAX_KEYS { MAX_PASSING } else { UNSEEN_SHARE };
         if selective && !join.kind.keeps()[0] && (node.spread || width.workers == 0) {
             let keys = join.keys.iter().map(|[left, _]| left.clone()).collect();
             if place(&mut node.inputs[0], count, keys) {

@@ -128,7 +128,7 @@ impl Statement {
         let mut rows = 0_u64;
         for op in ops {
             rows = rows.saturating_add(match op {
-                Op::Scan(scan) => self.locate(scan).await?.rows(),
+                Op::Scan(scan) => self.survey(scan, usize::MAX).await?.rows(),
                 Op::Series { count, .. } => *count,
                 _ => 0,
             });

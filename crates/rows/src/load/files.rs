@@ -100,7 +100,7 @@ impl Target {
         files: Vec<(File, Bytes)>,
         range: KeyRange,
     ) -> Result<Vec<Arc<Segment>>> {
-        let (id, encoded, sent) = (self.ids().take(1)?, Encoded::of_files(files), self.sent(storage));
+        let (id, encoded, sent) = (self.ids().take(1)?, Encoded::of_files(files)?, self.sent(storage));
         let whole = storage.segments.write(self.table, id, &encoded, Aim::Durable, sent, Lane::Background);
         let whole = Arc::new(whole.await?);
         if whole.files.iter().all(|file| file.is_within(&range)) {

@@ -220,6 +220,18 @@ impl Cluster {
         Ok(plans?.concat())
     }
 
+    pub fn survey(
+        &self,
+        range: &KeyRange,
+        at: Timestamp,
+        bounds: &[lg_rows::ColumnBounds],
+    ) -> Vec<lg_rows::Stretch> {
+        let survey = |(own, rows): &mut (KeyRange, Rows)| {
+            Some(rows.survey_scan(&range.intersect(own)?, at, bounds, usize::MAX).unwrap())
+        };
+        self.tablets.lock().iter_mut().filter_map(survey).collect()
+    }
+
     pub fn options(&self) -> ScanOptions {
         let (layout, columns) = ((*self.layout).clone(), (0..self.layout.columns.len()).collect());
         ScanOptions { layout, columns, bounds: Vec::new(), overlay: Vec::new(), ordered: true }

@@ -11,4 +11,5 @@ mod placement;
 mod queues;
 mod slow_store;
 mod space;
+mod surveys;
 mod twins;

@@ -20,7 +20,7 @@ struct Run {
     /// Those that must still be readable, oldest first.
     snapshots: Vec<Timestamp>,
     edits: Vec<(Key, Edit)>,
-    plans: Vec<(KeyRange, Timestamp, Vec<ScanPart>)>,
+    plans: Vec<(KeyRange, Timestamp, ColumnBounds, Vec<ScanPart>)>,
     merges: usize,
 }
 
@@ -169,12 +169,21 @@ impl Run {
         let start = self.rng.i64(-KEYS..KEYS);
         let range =
             KeyRange { start: key(start), end: self.rng.bool().then(|| key(start + self.rng.i64(1..KEYS))) };
-        self.plans.push((range.clone(), at, self.cluster.plan(&range, at).unwrap()));
+        let min = self.rng.i64(0..KEYS / 50 + 5);
+        let [min, max] = self.rng.choice([[3, 5], [0, KEYS], [min, min]]).unwrap();
+        let bounds = ColumnBounds { column: 1, min, max };
+        let parts = match self.rng.bool() {
+            true => {
+                self.cluster.survey(&range, at, &[bounds]).into_iter().flat_map(|own| own.parts).collect()
+            }
+            false => self.cluster.plan(&range, at).unwrap(),
+        };
+        self.plans.push((range, at, bounds, parts));
     }
 
     /// Runs a plan that was made some steps ago.
     async fn scan(&mut self) {
-        let Some((range, at, parts)) = self.plans.pop() else { return };
+        let Some((range, at, bounds, parts)) = self.plans.pop() else { return };
         let (mut options, mut expected) = (self.cluster.options(), self.table_at(at));
         options.ordered = self.rng.bool();
         options.columns.reverse();
@@ -186,8 +195,8 @@ impl Run {
             };
             options.overlay.push((key(id), row));
         }
-        let wanted = if self.rng.bool() { 3..=5 } else { 0..=KEYS };
-        options.bounds.push(ColumnBounds { column: 1, min: *wanted.start(), max: *wanted.end() });
+        let wanted = bounds.min..=bounds.max;
+        options.bounds.push(bounds);
         let is_wanted = |values: &Vec<Value>| matches!(values[1], Value::Int(n) if wanted.contains(&n));
 
         let mut found = self.cluster.run(parts.clone(), &options).await.unwrap();
@@ -224,8 +233,8 @@ impl Run {
         self.snapshots.drain(..self.rng.usize(..=self.snapshots.len()));
         // A tablet that has split or moved keeps its memtables for a minute only.
         let fresh = self.cluster.now().minus(50 * SECOND);
-        self.plans.retain(|(_, at, _)| *at >= fresh && self.rng.u8(..4) > 0);
-        let pins = self.plans.iter().map(|(_, at, _)| at).chain(&self.snapshots);
+        self.plans.retain(|(_, at, ..)| *at >= fresh && self.rng.u8(..4) > 0);
+        let pins = self.plans.iter().map(|(_, at, ..)| at).chain(&self.snapshots);
         let horizon = pins.min().copied().unwrap_or(self.cluster.now());
         self.cluster.tablets.lock().iter_mut().for_each(|(_, rows)| rows.set_horizon(horizon));
         tokio::time::sleep(3 * SECOND).await;

@@ -227,6 +227,7 @@ impl Builder {
             index: append(&mut body, &index.encode()),
             filter: append(&mut body, &to_section(&filter)),
             bounds: append(&mut body, &to_section(&bounds)),
+            summary: crate::Summary::new(&self.layout, &bounds),
         };
         let types = stored_types(&self.layout).zip(&index.symbols);
         let types = types.map(|(ty, symbols)| if symbols.is_some() { DataType::Binary } else { ty });

@@ -45,7 +45,7 @@ pub(crate) struct Index {
 pub struct Bounds(pub(super) Vec<Option<Vec<(i64, i64)>>>);
 
 /// `min <= column <= max`, for a column that Arrow holds as an integer (dates, times and decimals too).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnBounds {
     pub column: usize,
     pub min: i64,
@@ -150,6 +150,13 @@ impl Weighed for Arc<Bounds> {
 }
 
 impl Bounds {
+    /// Over all blocks. `column` is a position in the layout.
+    pub(crate) fn of_column(&self, column: usize) -> Option<ColumnBounds> {
+        let blocks = self.0.get(FIRST_VALUE + column)?.as_ref()?;
+        let (min, max) = blocks.iter().copied().reduce(|all, own| (all.0.min(own.0), all.1.max(own.1)))?;
+        Some(ColumnBounds { column, min, max })
+    }
+
     pub fn admit(&self, block: usize, wanted: &[ColumnBounds]) -> bool {
         wanted.iter().all(|wanted| match self.0.get(FIRST_VALUE + wanted.column) {
             Some(Some(blocks)) => blocks[block].0 <= wanted.max && wanted.min <= blocks[block].1,

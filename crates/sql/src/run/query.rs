@@ -6,10 +6,10 @@ use std::sync::Arc;
 use lg_catalog::Table;
 use lg_query::shortcut::{Bypass, Pieces};
 use lg_query::{Part, Query, Request, Rows};
-use lg_rows::{Loaded, ScanPart};
+use lg_rows::{ColumnBounds, Loaded, ScanPart, Stretch};
 use lg_txn::{Isolation, Unsaved};
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
-use lg_value::Row;
+use lg_value::{Layout, Row};
 
 use super::{Execution, Values, index};
 use crate::call;
@@ -30,17 +30,54 @@ pub(super) struct Seen {
 
 pub(super) type Reads = Vec<(lg_txn::Table, KeyRange)>;
 
-#[async_trait::async_trait]
-impl lg_query::Snapshot for Seen {
-    async fn plan_scan(&self, table: &Table, range: &KeyRange) -> Result<Vec<ScanPart>> {
-        let saved = self.tables.get(&table.id).map_or(storage(table), |(saved, ..)| *saved);
+impl Seen {
+    fn saved(&self, table: &Table) -> lg_txn::Table {
+        self.tables.get(&table.id).map_or(storage(table), |(saved, ..)| *saved)
+    }
+
+    async fn stretches(
+        &self,
+        table: lg_txn::Table,
+        range: &KeyRange,
+        bounds: &[ColumnBounds],
+        files: usize,
+    ) -> Result<Vec<Stretch>> {
         let piece = self.piece.as_ref().filter(|(limited, _)| *limited == table.id);
         let Some(range) = &piece.map_or(Some(range.clone()), |(_, piece)| piece.intersect(range)) else {
             return Ok(Vec::new());
         };
-        let parts = self.node.gateway.plan_scan(saved, range, &self.snapshot).await?;
+        let stretches = self.node.gateway.survey(table, range, &self.snapshot, bounds, files).await?;
         let loads = self.tables.get(&table.id).map_or(&[][..], |(.., loads)| loads);
-        Ok(parts.into_iter().flat_map(|part| part.with_loads(loads, &self.node.engine.storage)).collect())
+        Ok(stretches
+            .into_iter()
+            .map(|stretch| stretch.with_loads(loads, &self.node.engine.storage))
+            .collect())
+    }
+}
+
+#[async_trait::async_trait]
+impl lg_query::Snapshot for Seen {
+    async fn survey(
+        &self,
+        table: &Table,
+        range: &KeyRange,
+        bounds: &[ColumnBounds],
+        files: usize,
+    ) -> Result<Vec<Stretch>> {
+        self.stretches(self.saved(table), range, bounds, files).await
+    }
+
+    async fn plan_scan(
+        &self,
+        table: &Table,
+        range: &KeyRange,
+        bounds: &[ColumnBounds],
+    ) -> Result<Vec<ScanPart>> {
+        // The survey has checked the layout. Columns keep their positions, so a scan may outlast a migration.
+        let any_layout =
+            lg_txn::Table { id: table.id, version: self.saved(table).version.map(|_| Layout::UNSAVED) };
+        let stretches = self.stretches(any_layout, range, bounds, usize::MAX).await?;
+        Ok(stretches.into_iter().flat_map(|stretch| stretch.parts).collect())
     }
 
     fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)> {

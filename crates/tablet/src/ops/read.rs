@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lg_lease::Holder;
-use lg_rows::{InUse, Limit, Loaded, ReliedOn, Rows, ScanPart, ShardRef};
+use lg_rows::{InUse, Limit, Loaded, ReliedOn, Rows, ScanPart, ShardRef, Stretch};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Key, NodeId, Span, Timestamp};
 
@@ -11,7 +11,7 @@ use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
     Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NodeNow, Now, PAGE_BYTES, Page, Pin, PlanScan, Read,
-    Unpin, Window,
+    Survey, Unpin, Window,
 };
 use crate::tablet::Tablet;
 
@@ -93,6 +93,14 @@ impl Tablet {
         }
         let all = [self.rows.stores_of_broken_snapshots(map), self.rows.stores_of_inherited_copies()];
         Vec::from_iter(BTreeSet::from_iter(all.concat()))
+    }
+
+    /// The rows to plan a scan of `spans` from.
+    fn begin_scan(&mut self, at: Timestamp, spans: &[Span]) -> Step<&mut Rows> {
+        self.check_inside(spans.iter())?;
+        self.snapshots.pin_for_scan(at, self.uptime.instant(), false);
+        self.fix_snapshot(at, spans)?;
+        Ok(self.snapshots.rows_to_scan(at, &mut self.rows)?)
     }
 
     fn arrival(&self, progress: &mut Progress) -> Timestamp {
@@ -185,15 +193,25 @@ impl Serve for PlanScan {
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<ScanPart>, After)> {
         check_count(self.ranges.len(), MAX_SPANS)?;
         let spans: Vec<_> = self.ranges.iter().cloned().map(Span::Range).collect();
-        tablet.check_inside(spans.iter())?;
-        tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), false);
-        tablet.fix_snapshot(self.at, &spans)?;
-        let (mut parts, rows) = (Vec::new(), tablet.snapshots.rows_to_scan(self.at, &mut tablet.rows)?);
+        let (mut parts, rows) = (Vec::new(), tablet.begin_scan(self.at, &spans)?);
         for range in &self.ranges {
             parts.extend(rows.plan_scan(range, self.at)?);
         }
         tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), true);
         Ok((parts, After::Confirmed))
+    }
+}
+
+impl Serve for Survey {
+    type Answer = Stretch;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Stretch, After)> {
+        let rows = tablet.begin_scan(self.at, &[Span::Range(self.range.clone())])?;
+        let stretch = rows.survey_scan(&self.range, self.at, &self.bounds, self.most_files)?;
+        tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), stretch.is_planned());
+        // As for a read, even a deposed owner has a fixed snapshot's rows. But its successor may delete the segments.
+        let names_files = stretch.is_planned() && stretch.size.files > 0;
+        Ok((stretch, if names_files { After::Confirmed } else { After::Nothing }))
     }
 }
 

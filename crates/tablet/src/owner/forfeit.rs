@@ -52,6 +52,9 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
     let edit = job.run().await?;
     let save = |tablet: &mut Tablet| {
         tablet.rows.install(edit);
+        if !agreed.ranges.is_empty() {
+            tablet.rows.refuse_earlier_snapshots();
+        }
         // A reader's copy would keep the rows that are gone.
         tablet.rows.forget_changes_until(tablet.host.clock.now(), lg_rows::Cutoff::Loss);
         tablet.log(Entry::Segments { manifest: tablet.rows.manifest(), flushed: Lsn::default() });

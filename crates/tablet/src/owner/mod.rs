@@ -106,7 +106,7 @@ impl Node {
             ($($op:ident)*) => { $(self.serve::<protocol::$op>();)* };
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Release Use);
-        serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Vouch);
+        serve!(FindLeases Revoke Now Pin Keep PlanScan Survey ListLeases Inquire OpenPrepares Retire Vouch);
         serve!(Unpin Count CountOnce AcquireRow FindNamed LockNamed AreLive RenewAll ReleaseLocal Convert GiveUp);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst GiveBack Watch BarWatchers KeyWrites Claimants);
         serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure AdmitSharers);
