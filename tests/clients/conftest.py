@@ -116,7 +116,8 @@ def postgres_url():
             run(PG_BIN / name, "-D", f"{directory}/data", *args, cwd=directory, **as_user)
 
         port = free_ports()
-        program("initdb", "-U", "postgres", "-A", "trust", "--locale=C", "-E", "UTF8", "--no-sync")
+        locale = "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"
+        program("initdb", "-U", "postgres", "-A", "trust", *locale, "-E", "UTF8", "--no-sync")
         settings = f"-p {port} -h 127.0.0.1 -k {directory} -c fsync=off -c jit=off -c timezone=UTC"
         program("pg_ctl", "-o", settings, "-l", f"{directory}/log", "-w", "start")
         try:

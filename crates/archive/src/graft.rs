@@ -43,7 +43,9 @@ impl Graft {
         let may_replace = restore.only.is_none()
             && present.lasting().tables().next().is_none()
             && (!restore.is_in_place || present.version < saved.version);
-        let (initial, mut present) = (Catalog::initial(), present.clone());
+        let (mut initial, mut present) = (Catalog::initial(), present.clone());
+        initial.put(initial.with_letters(initial.database(DATABASE)?, present.database(DATABASE)?.letters)?);
+        saved.databases().try_for_each(|database| database.letters.check_active())?;
         let is_untouched =
             |own: &Entry| may_replace && initial.entry(own.oid()).is_some_and(|first| first.is_like(own));
         let removed = present.schema(DATABASE_OID, SCHEMA).map(|own| own.oid).filter(|&oid| {
@@ -109,7 +111,13 @@ impl Graft {
             if let Some((own, other)) = entry.sequence().zip(other.sequence()) {
                 namesakes.push([own, other].map(|sequence| Sequence::clone(sequence)));
             }
-            added.extend((is_untouched(other) && !entry.is_like(other)).then_some(entry));
+            let mut relettered = None;
+            if let Some((own, other)) = entry.database().zip(other.database())
+                && own.letters != other.letters
+            {
+                relettered = Some(present.with_letters(other, own.letters)?.into());
+            }
+            added.extend((is_untouched(other) && !entry.is_like(other)).then_some(entry).or(relettered));
         }
         for entry in new {
             let entry = added.push_mut(renumbering.entry(entry.clone()));

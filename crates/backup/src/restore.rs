@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
+use lg_catalog::{DATABASE, Letters};
 use lg_client::{Client, Url};
 use lg_reflect::Script;
 use lg_syntax::ast::{Command, Define, Name, RelationKind, TableChange};
@@ -118,6 +119,9 @@ async fn prepare(
     // A new role keeps others from the catalog, so all that appears after it is this restore's.
     run_each(&mut client, new_roles.map(|(_, create)| create)).await?;
     let others = objects(&mut client).await?;
+    let [ascii, unicode] = [Letters::Ascii, Letters::Unicode].map(|own| Script::letters(DATABASE, own));
+    let to_ascii = present.before_rows.contains(&unicode) && !script.before_rows.contains(&unicode);
+    run_each(&mut client, to_ascii.then_some(&ascii)).await?;
     run_each(&mut client, script.before_rows.iter().chain(rights.with_roles).chain(&marks)).await?;
     let made = &objects(&mut client).await? - &others;
     for (earlier, _) in present.roles.iter().filter(|(name, _)| name.starts_with(&stem)) {

@@ -177,17 +177,16 @@ impl Binder<'_> {
                 let record = self.bind(record).and_then(|record| self.typer().settle(record))?;
                 self.scope.field(record, field)
             }
-            E::Collate(operand, collation) => match collation.builtin() {
-                Some("default" | "C" | "POSIX" | "ucs_basic") => self.collated(operand),
-                _ => Err(Error::unsupported(format_args!("the collation \"{collation}\""))),
-            },
+            E::Collate(operand, collation) => self.collated(operand, collation),
         }
     }
 
-    fn collated(&mut self, operand: &ast::Expr) -> Result<Expr> {
-        let value = self.bind(operand)?;
+    fn collated(&mut self, operand: &ast::Expr, name: &ast::Name) -> Result<Expr> {
+        let (collation, value) = (crate::collation(name)?, self.bind(operand)?);
         match value.ty.element().unwrap_or(&value.ty) {
-            ty if ty.is_string() || *ty == Type::Unknown => Ok(value),
+            ty if ty.is_string() || *ty == Type::Unknown => {
+                Ok(value.collated(lg_value::Derived::Explicit(collation)))
+            }
             ty => Err(error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}")),
         }
     }

@@ -14,7 +14,7 @@ use lg_value::{Expr, Type};
 
 pub use call::function_name;
 pub use expr::qualified_interval;
-pub use names::{column_name, data_type, time_precision};
+pub use names::{collation, column_name, data_type, time_precision};
 
 /// As a function, or as a subquery's alias, it has what is inside bound as 0.2.0 did: see [`Typer::narrow`].
 pub const AS_BEFORE: &str = "leasegrid_as_before";

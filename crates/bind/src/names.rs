@@ -104,3 +104,8 @@ fn named_type(name: &ast::Name) -> Result<Type> {
         None => Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
     }
 }
+
+pub fn collation(name: &ast::Name) -> Result<lg_value::Collation> {
+    let found = name.builtin().map_or(Ok(None), lg_value::Collation::named)?;
+    found.ok_or_else(|| lg_types::Error::unsupported(format_args!("the collation \"{name}\"")))
+}

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use lg_catalog::{ADMIN, Catalog};
+use lg_catalog::{ADMIN, Catalog, DATABASE, Letters};
 use lg_txn::{Gateway, Locking, Watched, Watchers};
 use lg_types::warrant::{self, Warrant};
 use lg_types::{KeyRange, Mode, Result, Span, error};
@@ -140,8 +140,9 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
             let version =
                 if row.is_some() { version_in(row.as_ref())? } else { read_version(&mut txn).await? };
             let (old, mut spell) = (self.known().catalog.clone(), self.known().spell.clone());
-            if version != old.version {
-                let catalog = self.updated(&mut txn, &old).await?;
+            if version != old.version || version == 0 && old.letters() != self.first()?.letters() {
+                let catalog =
+                    if version == 0 { self.first()?.into() } else { self.updated(&mut txn, &old).await? };
                 // Until its trust expires, a change commits only once this node has been told.
                 if clock.latest() >= self.trust.expiry() && rights_differ(&old, &catalog) {
                     spell = Arc::new(spell.next());
@@ -166,6 +167,14 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
             (Update::Whole(rows), _) => self.decode(rows).await,
         };
         catalog.map(Arc::new)
+    }
+
+    /// The catalog of a cluster that has stored none yet.
+    fn first(&self) -> Result<Catalog> {
+        let (mut first, letters) =
+            (Catalog::initial(), Letters::usual_at(self.gateway.host.active_version()));
+        first.put(first.with_letters(first.database(DATABASE)?, letters)?);
+        Ok(first)
     }
 
     /// It passes over counters, and all that follows them.
@@ -227,7 +236,7 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
         match txn.lock(TABLE, vec![Span::Range(KeyRange::default())], locking).await {
             Ok(locked) if locked.rows.is_empty() => {
                 txn.set_layout(TABLE.id, layout());
-                let mut first = Catalog::initial();
+                let mut first = self.first()?;
                 first.version = 1;
                 for (key, row) in format::encode(&first)? {
                     txn.write(TABLE.id, key, Some(row))?;

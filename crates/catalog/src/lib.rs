@@ -35,11 +35,12 @@ pub use extension::{Available, Extension};
 pub use feed::{Feed, Shape};
 pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
+pub use lg_value::{Collation, Letters};
 pub use names::{FullName, Relation, Space, no_such_relation};
 pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
 pub use schema::{Class, Database, DefaultPrivileges, Presets, Schema};
 pub use search::{SYSTEM_SCHEMAS, Search, TEMPORARY_SCHEMA, no_such_schema};
-pub use table::{Check, Collation, Column, Identity, Materialized, OnCommit, PrimaryKey, Table};
+pub use table::{Check, Column, Identity, Materialized, OnCommit, PrimaryKey, Table};
 pub use user_type::{Domain, UserType, Values};
 
 /// The first database, which cannot be dropped.

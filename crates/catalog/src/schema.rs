@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lg_value::Letters;
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Catalog, Comments, Entry, Oid, PUBLIC, Privilege, SCHEMA, Subject, is_default};
@@ -16,6 +17,8 @@ pub struct Database {
     pub defaults: DefaultPrivileges,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Presets,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub letters: Letters,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comments: Comments,
 }
@@ -91,6 +94,38 @@ impl Catalog {
         let mut lasting = self.searched_by(Default::default());
         self.entries().filter(|entry| self.is_temporary(entry)).for_each(|entry| lasting.remove(entry.oid()));
         lasting
+    }
+
+    /// Those of the session's database.
+    pub fn letters(&self) -> Letters {
+        self.letters_in(self.search.database())
+    }
+
+    /// Those of the table's database, in which a restore's session need not be. A domain's one-column table is in none.
+    pub fn letters_of(&self, table: &crate::Table) -> Option<Letters> {
+        self.schema_numbered(table.name.schema).map(|own| self.letters_in(own.database))
+    }
+
+    pub fn letters_in(&self, database: Oid) -> Letters {
+        self.entry(database).and_then(Entry::database).map_or(Letters::Ascii, |own| own.letters)
+    }
+
+    /// The database with these letters. Its indexes and checks would be wrong under others, so it may have none.
+    pub fn with_letters(&self, database: &Database, letters: Letters) -> lg_types::Result<Database> {
+        letters.check_active()?;
+        let mut contents = self.contents(database.oid).flat_map(|schema| self.contents(schema.oid()));
+        match contents.find(|entry| entry.extension().is_none()) {
+            Some(entry) if letters != database.letters => Err(lg_types::error!(
+                OBJECT_IN_USE,
+                "database \"{}\" has LC_CTYPE '{}', and can change to '{}' only while it is empty: it has the {} \"{}\"",
+                database.name,
+                database.letters.locale(),
+                letters.locale(),
+                entry.kind(),
+                entry.name()
+            )),
+            _ => Ok(Database { letters, ..database.clone() }),
+        }
     }
 
     /// Who may use a new object of `owner`'s. It lies `within` a schema, or else a database.

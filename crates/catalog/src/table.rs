@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lg_types::{Error, Result, TableId, error};
 use lg_value::typing::Typer;
-use lg_value::{Expr, Layout, Type, Value};
+use lg_value::{Collation, Expr, Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -101,15 +101,6 @@ pub struct Materialized {
     pub query: Definition,
     /// Otherwise it cannot be read.
     pub is_populated: bool,
-}
-
-/// All of these order text by its bytes. They only decide which later definitions are legal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Collation {
-    Default,
-    C,
-    Posix,
-    UcsBasic,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -276,22 +267,6 @@ impl Column {
     /// The sequence that numbers it, if it is an identity column.
     pub fn identity_sequence(&self) -> Option<Oid> {
         self.identity.and(self.default.as_ref())?.relations().next()
-    }
-}
-
-impl Collation {
-    pub fn named(name: &str) -> Option<Collation> {
-        use Collation::*;
-        [Default, C, Posix, UcsBasic].into_iter().find(|own| own.name() == name)
-    }
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Collation::Default => "default",
-            Collation::C => "C",
-            Collation::Posix => "POSIX",
-            Collation::UcsBasic => "ucs_basic",
-        }
     }
 }
 

@@ -60,7 +60,9 @@ impl UserType {
 impl Domain {
     /// What its checks are about: a table whose one column is `VALUE`.
     pub fn as_table(&self) -> Table {
-        Table { columns: vec![self.value.clone()], ..Table::new(0, FullName::default()) }
+        // As in PostgreSQL, the domain's own collation does not hold in its checks.
+        let value = Column { collation: None, ..self.value.clone() };
+        Table { columns: vec![value], ..Table::new(0, FullName::default()) }
     }
 }
 

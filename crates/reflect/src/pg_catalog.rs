@@ -11,8 +11,13 @@ use crate::{PG_CATALOG, Rows, Table, acl, comments, row, schemas, user_types};
 
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
-const COLLATIONS: [(Oid, Collation); 4] =
-    [(100, Collation::Default), (950, Collation::C), (951, Collation::Posix), (962, Collation::UcsBasic)];
+const COLLATIONS: [(Oid, Collation); 5] = [
+    (100, Collation::Default),
+    (950, Collation::C),
+    (951, Collation::Posix),
+    (962, Collation::UcsBasic),
+    (811, Collation::CUtf8),
+];
 /// The one function that clients look for: it tells them that a type is an array.
 pub const ARRAY_IN: (Oid, &str) = (750, "array_in");
 pub const ARRAY_IN_SIGNATURE: &str = "array_in(cstring,oid,integer)";
@@ -29,8 +34,8 @@ pub static TABLES: &[Table] = &[
     table("pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", schemas::namespaces),
     table(
         "pg_database",
-        "datname name, datdba oid, oid oid, datacl text[], encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
-         datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C, \
+        "datname name, datdba oid, oid oid, datacl text[], encoding int4, datlocprovider char, datistemplate bool, \
+         datallowconn bool, datconnlimit int4, dattablespace oid, datcollate text, datctype text, \
          datlocale text, daticulocale text, daticurules text, \
          datcollversion text, datfrozenxid int8=0, datminmxid int8=0",
         schemas::databases,

@@ -33,7 +33,12 @@ pub fn schemata(catalog: &Catalog, role: &str) -> Rows {
 
 pub fn databases(catalog: &Catalog) -> Rows {
     let describe = |own: &Database| {
-        row![&*own.name, role_oid(catalog, &own.access.owner), own.oid, acl::of_database(&own.access)]
+        // The provider is libc, since clients of version 16 know no builtin one.
+        [
+            row![&*own.name, role_oid(catalog, &own.access.owner), own.oid, acl::of_database(&own.access)],
+            row![6, "c", false, true, -1, 1663, "C", own.letters.locale()],
+        ]
+        .concat()
     };
     catalog.databases().map(|own| describe(own)).collect()
 }
@@ -99,12 +104,20 @@ pub fn in_database(catalog: &Catalog, database: lg_catalog::Oid, statements: Vec
 }
 
 impl Script {
+    /// Gives an empty database its letters. A script leaves it out for the locale `C`, which was once the only one.
+    pub fn letters(database: &str, letters: lg_catalog::Letters) -> String {
+        format!("ALTER DATABASE {} LC_CTYPE '{}'", quoted(database), letters.locale())
+    }
+
     pub(crate) fn database(&mut self, catalog: &Catalog, database: &Database) {
         let object = format!("DATABASE {}", quoted(&database.name));
         let first = Database::new(0, String::new(), ADMIN);
         if database.oid != DATABASE_OID {
             self.relations.push(("DATABASE".into(), database.name.clone()));
             self.before_rows.push(format!("CREATE {object} OWNER {ADMIN}"));
+        }
+        if database.letters != first.letters {
+            self.before_rows.push(Script::letters(&database.name, database.letters));
         }
         self.after_rows.extend(access_changes(&object, &first.access, &database.access));
         self.after_rows.extend(preset_statements(&object, &database.settings));

@@ -7,14 +7,23 @@ use lg_types::{Error, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Arithmetic, Coercion, Context, Function, Type, Value};
+use crate::{Arithmetic, Coercion, Context, Derived, Function, Type, Value};
 
 /// Built by [`typing`](crate::typing), which inserts every cast that the operands need.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Expr {
     pub kind: Kind,
     pub ty: Type,
     pub args: Vec<Expr>,
+    /// It chooses the functions that are called on this value, and so is no part of the value.
+    #[serde(skip)]
+    pub collation: Derived,
+}
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        self.kind == other.kind && self.ty == other.ty && self.args == other.args
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,7 +170,7 @@ impl Env for Inputs<'_> {
 
 impl Expr {
     pub fn new(kind: Kind, ty: Type, args: Vec<Expr>) -> Expr {
-        Expr { kind, ty, args }
+        Expr { collation: Derived::of(&kind, &ty, &args), kind, ty, args }
     }
 
     pub fn constant(value: impl Into<Value>, ty: Type) -> Expr {

@@ -28,6 +28,8 @@ pub struct Typer {
     pub doubtful: Vec<Expr>,
     /// A call has become a constant that holds only for now, as the database's name does.
     pub has_passing_constant: bool,
+    /// The database's.
+    pub letters: crate::Letters,
 }
 
 impl Expr {
@@ -180,7 +182,12 @@ impl Typer {
     }
 
     /// Converts to `to`, with its length or scale, or fails if `how` does not allow that.
-    pub fn coerce(&mut self, mut expr: Expr, to: &Type, how: Coercion) -> Result<Expr> {
+    pub fn coerce(&mut self, expr: Expr, to: &Type, how: Coercion) -> Result<Expr> {
+        let collation = expr.collation;
+        Ok(self.convert(expr, to, how)?.collated(collation))
+    }
+
+    fn convert(&mut self, mut expr: Expr, to: &Type, how: Coercion) -> Result<Expr> {
         if let (Kind::Param(index), Type::Unknown) = (&expr.kind, &expr.ty) {
             let known = self
                 .params
@@ -290,9 +297,11 @@ impl Typer {
         self.note_literal(&mut expr, &Type::Text);
         match (&expr.kind, &expr.ty) {
             (&Kind::Param(index), Type::Unknown) if self.params.get(index) != Some(&Type::Unknown) => {
-                self.param(index)
+                Ok(self.param(index)?.collated(expr.collation))
             }
-            (Kind::Const(value), Type::Unknown) => Ok(Expr::constant(value.clone(), Type::Text)),
+            (Kind::Const(value), Type::Unknown) => {
+                Ok(Expr::constant(value.clone(), Type::Text).collated(expr.collation))
+            }
             (Kind::Param(_), Type::Unknown) => self.coerce(expr, &Type::Text, Coercion::Implicit),
             _ if expr.is_row() => {
                 expr.args.into_iter().map(|field| self.settle(field)).collect::<Result<_>>().map(Expr::row)
@@ -346,7 +355,13 @@ impl Typer {
         });
         let args: Vec<Expr> = args.collect::<Result<_>>()?;
         let ty = if found.result == Type::Numeric(None) { numeric_result(name, &args) } else { found.result };
-        Ok(Expr::new(Kind::Call(found.function), ty, args))
+        let function = match found.function.in_unicode() {
+            Some(twin) if crate::Derived::among(&args).letters(self.letters)? == crate::Letters::Unicode => {
+                twin
+            }
+            _ => found.function,
+        };
+        Ok(Expr::new(Kind::Call(function), ty, args))
     }
 
     /// Converts an operand to the type that was chosen for it, unless it is already held as `to` is. A number keeps its known scale.

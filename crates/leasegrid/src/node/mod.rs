@@ -55,7 +55,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     }
 
     let host = Host::real(config.id);
-    lg_value::Tzdata::follow(host.clone());
+    lg_value::follow_version_of(host.clone());
     let ended = lg_threads::busy::run(config.threads, |home| serve(config, host, home));
     log::flush();
     ended?

@@ -238,6 +238,7 @@ impl Binder<'_> {
 
     /// The column that holds one reduction. Equal ones share it.
     fn reduce(&mut self, call: &Use, reduce: Reduce, args: Vec<Expr>, ty: Type) -> Expr {
+        let collation = lg_value::Derived::among(&args);
         let args = args.into_iter().map(|arg| guarded(arg, &call.template.filter)).collect();
         if let Some(over) = &call.over {
             return self.window_column(
@@ -249,11 +250,11 @@ impl Binder<'_> {
         }
         let wanted = Call { reduce, args, ..call.template.clone() };
         if let Some((column, _)) = self.level().aggregates.iter().find(|(_, known)| *known == wanted) {
-            return column.expr();
+            return column.expr().collated(collation);
         }
         let column = self.names.column(&format!("{reduce:?}").to_lowercase(), ty);
         self.level().aggregates.push((column.clone(), wanted));
-        column.expr()
+        column.expr().collated(collation)
     }
 
     fn sum(&mut self, call: &Use, arg: Expr) -> Expr {

@@ -339,7 +339,7 @@ impl Binder<'_> {
         let mut held = self.held(
             Source::System { schema: table.schema, name: table.name },
             &headings,
-            types.into_iter(),
+            types.into_iter().map(|ty| Column::new(0, ty)),
         );
         let Some(oid) = table.oid else { return Ok(item((headings, held))) };
         let (column, mut headings) = (self.names.column("tableoid", Type::Oid), headings);
@@ -366,7 +366,10 @@ impl Binder<'_> {
         for (position, stored) in
             table.columns.iter().enumerate().filter(|(_, c)| !c.hidden || c.name == ROW_ID)
         {
-            let column = self.names.column(&stored.name, stored.ty.clone());
+            let column = self
+                .names
+                .column(&stored.name, stored.ty.clone())
+                .collated(lg_value::Derived::declared(stored.collation));
             self.stored.insert(column.id, stored.domain);
             if !stored.hidden {
                 self.origins.insert(column.id, (table.oid, table.column_number(position) as i16));

@@ -70,7 +70,7 @@ impl Binder<'_> {
         expr::substitute(&mut value, |id| {
             around().find(|(_, own)| expr::as_column(own) == Some(id)).map(|(stand_in, _)| stand_in.expr())
         });
-        value
+        value.collated(field.expr.collation)
     }
 
     /// The columns of the queries around this one.
@@ -170,7 +170,7 @@ impl Binder<'_> {
                 let own = id.filter(|id| ungrouped.contains(id) && sets.iter().all(|set| set.contains(key)));
                 let stand_in =
                     stand_ins.extract_if(.., |(_, own)| own == key).next().map(|(column, _)| column);
-                let column = stand_in.or(own.map(|id| Column { id, ty: key.ty.clone() }));
+                let column = stand_in.or(own.map(|id| Column::new(id, key.ty.clone())));
                 keys.push((column.unwrap_or_else(|| self.names.column(&name, key.ty.clone())), key.clone()));
             }
         }

@@ -102,9 +102,7 @@ struct Binder<'a> {
     casts_to_own_domain: bool,
     /// Only while a view is defined.
     notes: Option<Notes>,
-    /// Only for [`Namespace::collations`].
-    marks_collations: bool,
-    /// Likewise, for the sake of times' precisions.
+    /// Only to follow the declarations of times' precisions.
     marks_casts: bool,
 }
 
@@ -201,7 +199,7 @@ impl<'a> Binder<'a> {
         Binder {
             catalog,
             system,
-            typer: Typer::default(),
+            typer: Typer { letters: catalog.letters(), ..Typer::default() },
             names: Names::default(),
             origins: HashMap::default(),
             tables: Vec::new(),
@@ -228,9 +226,12 @@ impl<'a> Binder<'a> {
             returned_params: Vec::new(),
             casts_to_own_domain: false,
             notes: None,
-            marks_collations: false,
             marks_casts: false,
         }
+    }
+
+    fn with_typer(namespace: Namespace<'a>, typer: Typer) -> Binder<'a> {
+        Binder { typer: Typer { letters: namespace.catalog.letters(), ..typer }, ..Binder::new(namespace) }
     }
 
     fn namespace(&self) -> Namespace<'a> {
@@ -282,9 +283,9 @@ impl<'a> Binder<'a> {
         let mut columns = Vec::new();
         for (name, expr) in exprs {
             columns.push(match expr::as_column(&expr).filter(|id| own.contains(id)) {
-                Some(id) => Column { id, ty: expr.ty },
+                Some(id) => Column::new(id, expr.ty).collated(expr.collation),
                 None => {
-                    let column = self.names.column(name, expr.ty.clone());
+                    let column = self.names.column(name, expr.ty.clone()).collated(expr.collation);
                     computed.push((column.clone(), expr));
                     column
                 }
@@ -308,7 +309,8 @@ impl<'a> Binder<'a> {
         let (mut seen, mut copies) = (Ids::default(), Vec::new());
         for (column, name) in columns.iter_mut().zip(&headings).filter(|(column, _)| !seen.insert(column.id))
         {
-            let original = std::mem::replace(column, self.names.column(name, column.ty.clone()));
+            let copy = self.names.column(name, column.ty.clone()).collated(column.collation);
+            let original = std::mem::replace(column, copy);
             self.pass_origin(original.id, column.id);
             copies.push((column.clone(), original.expr()));
         }
@@ -422,7 +424,9 @@ impl Scope for Binder<'_> {
     }
 
     fn constrain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
-        let result = self.within_domain(value, to)?;
+        let domain = to.name.user_type(self.catalog).and_then(|own| own.domain());
+        let declared = domain.map(|own| lg_value::Derived::declared(own.value.collation)).unwrap_or_default();
+        let result = self.within_domain(value, to)?.collated(declared);
         Ok(if self.marks_casts { self.mark_cast(result, to) } else { result })
     }
 
@@ -438,16 +442,6 @@ impl Scope for Binder<'_> {
             && let Some(own) = to.name.user_type(self.catalog).filter(|own| own.domain().is_some())
         {
             self.before_cast_to_domain(operand, own.oid)?;
-        }
-        if let ast::Expr::Collate(operand, name) = expr
-            && self.marks_collations
-        {
-            return self.mark_collation(operand, name).map(Some);
-        }
-        if self.marks_collations
-            && let Some(mark) = collation::mark_name(expr)
-        {
-            return Ok(Some(mark));
         }
         refuse([(
             self.marks_casts && declaration::leaves_no_mark(expr),

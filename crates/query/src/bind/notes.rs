@@ -52,7 +52,7 @@ pub fn take_notes(
     catalog: &Catalog,
     system: &dyn System,
 ) -> Result<(Vec<(String, Type)>, Notes)> {
-    let mut binder = Binder { typer: Typer::noting_literals(), ..Binder::new(Namespace { catalog, system }) };
+    let mut binder = Binder::with_typer(Namespace { catalog, system }, Typer::noting_literals());
     binder.notes = Some(Notes::default());
     let (headings, root) = binder.settled_query(query)?;
     let declared = declared_columns(&root.plan, &binder.shared);

@@ -118,8 +118,8 @@ impl Binder<'_> {
         for (index, name) in headings.iter().enumerate() {
             let exprs = parts.iter().map(|part| part.outputs[index].1.clone()).collect();
             let (exprs, ty) = self.typer.unify(exprs, construct)?;
+            columns.push(self.names.column(name, ty).collated(lg_value::Derived::among(&exprs)));
             sources.iter_mut().zip(exprs).for_each(|(source, expr)| source.push(expr));
-            columns.push(self.names.column(name, ty));
         }
         let inputs = parts.into_iter().map(|part| part.plan).collect();
         let plan = Plan::new(Op::Union { columns: columns.clone(), sources }, inputs);
@@ -206,9 +206,9 @@ impl Binder<'_> {
             || self.leases(&rooted.plan)
             || mentions(within, &name) > 1 && rooted.plan.depends_on_order();
         if differs && rooted.plan.stands_alone() {
-            let types = Vec::from_iter(rooted.columns.iter().map(|column| column.ty.clone()));
+            let like = rooted.columns.clone();
             let source = Source::Shared(self.share(rooted));
-            rooted = self.held(source, &headings, types.into_iter());
+            rooted = self.held(source, &headings, like.into_iter());
         } else if cte.materialized == Some(true) {
             // No condition moves beneath a limit, so none sees a row that this query rejects.
             rooted.plan = rooted.plan.then(Op::Limit { offset: expr::int(0), count: expr::null(Type::Int8) });
@@ -221,11 +221,11 @@ impl Binder<'_> {
         let (relation, returns) = self.data(write)?;
         let (mut headings, rooted) = self.settle(relation)?;
         rename(&mut headings, alias)?;
-        let types = Vec::from_iter(rooted.columns.iter().map(|column| column.ty.clone()));
+        let like = rooted.columns.clone();
         self.writes.push(self.shared.len());
         let source = Source::Shared(self.shared.len());
         self.shared.push(rooted);
-        let rooted = returns.then(|| self.held(source, &headings, types.into_iter()));
+        let rooted = returns.then(|| self.held(source, &headings, like.into_iter()));
         Ok(Cte { name: alias.name.clone(), headings, rooted })
     }
 
@@ -255,7 +255,7 @@ impl Binder<'_> {
             if declared.contains(&own.id) && own.ty.modifier() != -1 { &own.ty } else { ty }
         });
         let seen: Vec<_> = seen.cloned().collect();
-        let mut step = self.recursive_term(name, &headings, table, &seen, right)?;
+        let mut step = self.recursive_term(name, &headings, table, &first.columns, &seen, right)?;
         let mut pairs = seen.iter().zip(&step.outputs);
         if let Some((ty, (heading, next))) =
             pairs.find(|(ty, (_, next))| ty.modifier() != -1 && next.ty != **ty)
@@ -266,7 +266,7 @@ impl Binder<'_> {
             if !may_agree && !self.typer.keeps_old_rule() {
                 return Err(changes_type(name, heading, ty, &next.ty));
             }
-            step = self.recursive_term(name, &headings, table, &types, right)?;
+            step = self.recursive_term(name, &headings, table, &first.columns, &types, right)?;
         }
         let mut sources = [Vec::new(), Vec::new()];
         for ((ty, start), (heading, next)) in types.iter().zip(&first.columns).zip(step.outputs) {
@@ -276,8 +276,12 @@ impl Binder<'_> {
             sources[0].push(expr::cast(start.expr(), ty));
             sources[1].push(self.typer.coerce(next, ty, Coercion::Implicit)?);
         }
-        let columns: Vec<_> =
-            headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
+        let columns: Vec<_> = headings
+            .iter()
+            .zip(types)
+            .zip(&first.columns)
+            .map(|((name, ty), start)| self.names.column(name, ty).collated(start.collation))
+            .collect();
         let distinct = !all;
         columns.iter().filter(|_| distinct).try_for_each(|column| check_equality(&column.ty))?;
         let recursive =
@@ -291,11 +295,12 @@ impl Binder<'_> {
         name: &str,
         headings: &[String],
         table: usize,
+        first: &[Column],
         seen: &[Type],
         term: &ast::Query,
     ) -> Result<Relation> {
-        let Rooted { plan, columns } =
-            self.held(Source::Working(table), headings, seen.iter().map(Type::unlimited));
+        let like = first.iter().zip(seen).map(|(start, ty)| Column { ty: ty.unlimited(), ..*start });
+        let Rooted { plan, columns } = self.held(Source::Working(table), headings, like);
         let values = columns.iter().zip(seen).map(|(column, ty)| expr::cast(column.expr(), ty));
         let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(values));
         self.ctes.push(Cte { name: name.into(), headings: headings.into(), rooted: Some(rooted) });
@@ -311,10 +316,13 @@ impl Binder<'_> {
         &mut self,
         source: Source,
         headings: &[String],
-        types: impl Iterator<Item = Type>,
+        like: impl Iterator<Item = Column>,
     ) -> Rooted {
-        let columns: Vec<_> =
-            headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
+        let columns: Vec<_> = headings
+            .iter()
+            .zip(like)
+            .map(|(name, own)| self.names.column(name, own.ty).collated(own.collation))
+            .collect();
         Rooted { plan: Plan::held(source, &columns), columns }
     }
 

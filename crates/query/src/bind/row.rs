@@ -7,7 +7,7 @@ use lg_catalog::{Check, Definition, Index, Indexed, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
-use lg_value::{Constraint, Expr};
+use lg_value::{Constraint, Derived, Expr};
 
 use super::{Binder, Clause, Level, Namespace, Reach};
 use crate::plan::{BoundIndex, expr};
@@ -22,7 +22,7 @@ impl Namespace<'_> {
         written: &ast::Expr,
         clause: &'static str,
     ) -> Result<Expr> {
-        let mut binder = Binder { typer: std::mem::take(typer), ..Binder::new(self) };
+        let mut binder = Binder::with_typer(self, std::mem::take(typer));
         let bound = binder.over_row(table, clause, |binder| lg_bind::bind(binder, written));
         *typer = binder.typer;
         match typer.params.len() {
@@ -83,10 +83,12 @@ impl Binder<'_> {
         clause: &'static str,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
+        self.typer.letters = self.catalog.letters_of(table).unwrap_or(self.typer.letters);
         let mut fields = Vec::new();
         for (number, alias) in aliases.iter().enumerate() {
             fields.extend(table.visible().map(|(position, column)| {
-                let expr = Expr::column(number * table.columns.len() + position, column.ty.clone());
+                let expr = Expr::column(number * table.columns.len() + position, column.ty.clone())
+                    .collated(Derived::declared(column.collation));
                 let reach = if number == 0 { Reach::Plain } else { Reach::Qualified };
                 super::Field::new(Some(alias.to_string()), column.name.clone(), expr, reach)
             }));
@@ -133,6 +135,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn default(&mut self, table: &Table, position: usize) -> Result<Expr> {
+        self.typer.letters = self.catalog.letters_of(table).unwrap_or(self.typer.letters);
         let column = &table.columns[position];
         let inherited =
             self.catalog.domains(column.domain).next().and_then(|(_, own)| own.value.default.as_ref());

@@ -60,6 +60,8 @@ impl Binder<'_> {
             targets.all.push((name, expr));
             targets.written.push(written);
         }
+        // Grouping and projecting replace the outputs with columns, which two of them may share.
+        let collations = Vec::from_iter(targets.all.iter().map(|(_, expr)| expr.collation));
         // The first use of a parameter decides its type, so these are bound in PostgreSQL's order, not as they run.
         let output_steps = std::mem::take(&mut self.level().steps);
         if let Some(selection) = &select.filter {
@@ -134,7 +136,7 @@ impl Binder<'_> {
             .collect::<Result<Vec<_>>>()?;
         if distinct {
             let column =
-                |(_, expr): &(String, Expr)| Some(Column { id: expr::as_column(expr)?, ty: expr.ty.clone() });
+                |(_, expr): &(String, Expr)| Some(Column::new(expr::as_column(expr)?, expr.ty.clone()));
             plan = query::distinct(plan, &Vec::from_iter(targets.all.iter().filter_map(column)))?;
         } else if !distinct_on.is_empty() {
             plan = self.first_of_each(plan, distinct_on.iter().map(column).collect(), &keys)?;
@@ -144,6 +146,7 @@ impl Binder<'_> {
         if let Some(expand) = self.level().expand.take() {
             plan = self.project(plan.then(expand), &mut targets, |_| true);
         }
+        targets.all.iter_mut().zip(collations).for_each(|((_, expr), own)| expr.collation = own.of_column());
         Ok((Relation { plan, outputs: targets.all }, attempts))
     }
 

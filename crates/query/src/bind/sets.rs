@@ -87,13 +87,14 @@ impl Binder<'_> {
             SetCall::Series([start, ..]) => start.ty.clone(),
             SetCall::Unnest(array) => array.ty.element().cloned().unwrap_or(Type::Text),
         };
-        let column = self.names.column(name, ty);
+        let collation = if let SetCall::Unnest(array) = &call { array.collation } else { Default::default() };
+        let column = self.names.column(name, ty).collated(collation);
         match &mut self.level().expand {
             Some(Op::Expand { calls, .. }) => {
                 if let Some((known, _)) =
                     calls.iter().find(|(_, known)| *known == call && !varies && clause == Clause::Select)
                 {
-                    return Ok(Some(known.expr()));
+                    return Ok(Some(known.expr().collated(collation)));
                 }
                 refuse([(
                     calls.iter().any(|(inner, _)| read.contains(&inner.id)),

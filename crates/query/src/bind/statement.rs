@@ -62,7 +62,7 @@ impl<'a> Namespace<'a> {
     pub fn statement(self, statement: &ast::Data, params: &[Type], effort: Effort) -> Result<Bound> {
         let mut binder = Binder {
             effort,
-            typer: Typer { params: params.into(), ..Typer::default() },
+            typer: Typer { params: params.into(), letters: self.catalog.letters(), ..Typer::default() },
             with_may_write: true,
             ..Binder::new(self)
         };
@@ -74,7 +74,7 @@ impl<'a> Namespace<'a> {
     /// As [`Typer::literals`].
     pub fn literal_types(self, statement: &ast::Data, params: &[Type]) -> Result<Vec<(usize, Type)>> {
         let typer = Typer { params: params.into(), ..Typer::noting_literals() };
-        let mut binder = Binder { typer, with_may_write: true, ..Binder::new(self) };
+        let mut binder = Binder { with_may_write: true, ..Binder::with_typer(self, typer) };
         binder.data(statement)?;
         Ok(binder.typer.literals.unwrap_or_default())
     }

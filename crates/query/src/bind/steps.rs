@@ -54,7 +54,7 @@ impl Binder<'_> {
 
     /// It deepens the plan as a subquery does, and counts as one. The caller checks the count.
     pub(super) fn computed(&mut self, name: &str, expr: Expr) -> Expr {
-        let column = self.names.column(name, expr.ty.clone());
+        let column = self.names.column(name, expr.ty.clone()).collated(expr.collation);
         self.relation_count += 1;
         self.steps().push(Op::Compute(vec![(column.clone(), expr)]));
         column.expr()

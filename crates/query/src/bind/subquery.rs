@@ -76,13 +76,13 @@ impl Binder<'_> {
             ast::Expr::Subquery(Yield::Array, query) => {
                 let (plan, item) = self.one_column(query)?;
                 if let Some(array) = self.first(&plan, &item, Yields::Array) {
-                    return Ok(Some(array));
+                    return Ok(Some(array.collated(item.collation)));
                 }
                 let ty = super::aggregate::array_of(&item.ty)?;
                 self.failing_if_reached(|binder| {
                     let [array] =
                         binder.summarize(plan, [(Call::new(Reduce::Array, vec![item.expr()]), ty.clone())]);
-                    let empty = Expr::constant(Value::Array(Vec::new()), ty.clone());
+                    let empty = Expr::constant(Value::Array(Vec::new()), ty.clone()).collated(item.collation);
                     Ok(Expr::new(Kind::Coalesce, ty, vec![array, empty]))
                 })?
             }
@@ -163,9 +163,11 @@ impl Binder<'_> {
     fn scalar(&mut self, query: &ast::Query) -> Result<Expr> {
         let (plan, column) = self.one_column(query)?;
         if let Some(value) = self.first(&plan, &column, Yields::Value) {
-            return Ok(value);
+            return Ok(value.collated(column.collation));
         }
-        self.failing_if_reached(|binder| Ok(binder.only_value(plan, &column)))
+        self.failing_if_reached(|binder| {
+            Ok(Expr { collation: column.collation, ..binder.only_value(plan, &column) })
+        })
     }
 
     fn only_value(&mut self, plan: Plan, column: &Column) -> Expr {

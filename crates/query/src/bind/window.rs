@@ -188,8 +188,14 @@ impl Binder<'_> {
         Ok(self.window_column(name, over, over.call(function, args, None), ty))
     }
 
-    /// The column that holds one call. Calls over the same rows in the same order share an operator.
+    /// The column that holds one call.
     pub(super) fn window_column(&mut self, name: &str, over: &Over, call: WindowCall, ty: Type) -> Expr {
+        let collation = lg_value::Derived::among(&call.args);
+        self.shared_window_column(name, over, call, ty).collated(collation)
+    }
+
+    /// Calls over the same rows in the same order share an operator.
+    fn shared_window_column(&mut self, name: &str, over: &Over, call: WindowCall, ty: Type) -> Expr {
         let column = self.names.column(name, ty);
         let varies = call.args.iter().any(|arg| self.varies(arg));
         let stages = &mut self.level().windows;

@@ -16,7 +16,7 @@ mod values;
 mod write;
 
 use lg_types::{HashMap, HashSet};
-use lg_value::{Expr, Kind, Type};
+use lg_value::{Derived, Expr, Kind, Type};
 use serde::{Deserialize, Serialize};
 
 pub use access::{Access, Reach};
@@ -31,15 +31,33 @@ pub use write::*;
 pub type Id = usize;
 pub type Ids = HashSet<Id>;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
     pub id: Id,
     pub ty: Type,
+    /// As [`Expr::collation`].
+    #[serde(skip)]
+    pub collation: Derived,
+}
+
+impl PartialEq for Column {
+    fn eq(&self, other: &Column) -> bool {
+        self.id == other.id && self.ty == other.ty
+    }
 }
 
 impl Column {
+    pub fn new(id: Id, ty: Type) -> Column {
+        Column { id, collation: Expr::column(id, ty.clone()).collation, ty }
+    }
+
+    /// For a column that holds a value with this collation.
+    pub fn collated(self, collation: Derived) -> Column {
+        if self.ty.is_collatable() { Column { collation: collation.of_column(), ..self } } else { self }
+    }
+
     pub fn expr(&self) -> Expr {
-        Expr::column(self.id, self.ty.clone())
+        Expr { collation: self.collation, ..Expr::column(self.id, self.ty.clone()) }
     }
 }
 
@@ -50,7 +68,7 @@ pub struct Names(Vec<std::sync::Arc<str>>);
 impl Names {
     pub fn column(&mut self, name: &str, ty: Type) -> Column {
         self.0.push(name.into());
-        Column { id: self.0.len() - 1, ty }
+        Column::new(self.0.len() - 1, ty)
     }
 
     pub fn name(&self, id: Id) -> &str {

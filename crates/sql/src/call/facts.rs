@@ -18,6 +18,7 @@ pub struct Facts {
     pub settings: Arc<Settings>,
     pub isolation: Isolation,
     pub read_only: bool,
+    pub letters: lg_catalog::Letters,
     /// In microseconds since 1970.
     pub statement_start: i64,
 }
@@ -27,6 +28,7 @@ impl Facts {
         match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => Ok(self.isolation.name()),
             "transaction_read_only" => Ok(settings::on_off(self.read_only)),
+            "lc_ctype" => Ok(self.letters.locale()),
             "session_authorization" => Ok(&self.role),
             "is_superuser" => Ok(settings::on_off(self.superuser)),
             _ => self.settings.get(name).ok_or_else(|| settings::unknown(name)),

@@ -294,9 +294,10 @@ impl Editor<'_> {
         let is_kept = |(at, value): &(usize, Expr)| {
             keeps_values(value, *at) && takes_all_of(&table.columns[*at].ty, &old.columns[*at].ty)
         };
-        // Beside a `char(n)`, text and varchar compare differently.
+        // Beside a `char(n)`, text and varchar compare differently. A collation decides what has case.
         let is_retyped = |table: &Table, at: usize| {
             (table.columns[at].ty == Type::Text) != (old.columns[at].ty == Type::Text)
+                || old.columns[at].collation.is_some_and(|own| Some(own) != table.columns[at].collation)
         };
         let changes_entries = |index: &Index| index.columns_computed_from().any(|at| is_retyped(table, at));
         if computed.iter().all(is_kept) && !table.indexes.iter().any(changes_entries) {

@@ -2,7 +2,7 @@
 
 use lg_catalog::{Catalog, Collation, Column, Definition, Identity, MAX_NAME_BYTES, Oid, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
-use lg_types::{Error, Result, error};
+use lg_types::{Result, error};
 use lg_value::{Expr, Type};
 
 use super::constraint::check_unused;
@@ -56,8 +56,7 @@ pub(super) fn reset_collation(column: &mut Column, catalog: &Catalog) {
 }
 
 fn collate(table: &mut Table, position: usize, name: &ast::Name) -> Result<()> {
-    let collation = name.builtin().and_then(Collation::named);
-    let collation = collation.ok_or_else(|| Error::unsupported(format_args!("the collation \"{name}\"")))?;
+    let collation = lg_bind::collation(name)?;
     let ty = &table.columns[position].ty;
     if !ty.element().unwrap_or(ty).is_string() {
         return Err(error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lg_catalog::{DATABASE_OID, Database, Entry, Presets, Privilege, Schema};
+use lg_catalog::{DATABASE_OID, Database, Entry, Letters, Presets, Privilege, Schema};
 use lg_syntax::ast::{Commented, Define, Name, ObjectKind, Preset};
 use lg_types::{Error, Result, SqlState, error};
 use tokio::time::{Instant, sleep};
@@ -26,13 +26,31 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn create_database(&mut self, name: &str, owner: &Option<String>) -> Result<()> {
+    pub(super) fn create_database(
+        &mut self,
+        name: &str,
+        owner: &Option<String>,
+        letters: Option<Letters>,
+    ) -> Result<()> {
         let owner = self.role_or_own(owner);
         self.check_may_give_to(&owner)?;
         self.check_database_name(name)?;
-        let database = Database::new(self.new_oid(), name.into(), &owner);
+        let letters = match letters {
+            Some(letters) => letters.check_active().map(|()| letters)?,
+            // A backup names any other.
+            None if self.session.is_restoring()? => Letters::Ascii,
+            None => Letters::usual_at(self.session.node.host.active_version()),
+        };
+        let database = Database { letters, ..Database::new(self.new_oid(), name.into(), &owner) };
         let public = Schema::public(self.new_oid(), &database);
         self.catalog.put(public);
+        self.catalog.put(database);
+        Ok(())
+    }
+
+    pub(super) fn set_letters(&mut self, name: &str, letters: Letters) -> Result<()> {
+        self.own_object(ObjectKind::Database, &Name::new(name))?;
+        let database = self.catalog.with_letters(self.catalog.database(name)?, letters)?;
         self.catalog.put(database);
         Ok(())
     }
@@ -111,6 +129,7 @@ pub(super) fn defines_outside(statement: &Define) -> bool {
         statement,
         Define::CreateDatabase { .. }
             | Define::ConfigureDatabase { .. }
+            | Define::SetLetters { .. }
             | Define::AlterType { kind: ObjectKind::Database, .. }
             | Define::DropObjects { kind: ObjectKind::Database, .. }
             | Define::Comment { on: Commented::Role(_) | Commented::Object(ObjectKind::Database, _), .. }

@@ -535,8 +535,11 @@ impl<'a> Editor<'a> {
             Define::CreateSchema { name, owner, if_not_exists } => {
                 self.create_schema(name, owner, *if_not_exists).map(|()| "CREATE SCHEMA")?
             }
-            Define::CreateDatabase { name, owner } => {
-                self.create_database(name, owner).map(|()| "CREATE DATABASE")?
+            Define::CreateDatabase { name, owner, letters } => {
+                self.create_database(name, owner, *letters).map(|()| "CREATE DATABASE")?
+            }
+            Define::SetLetters { database, letters } => {
+                self.set_letters(database, *letters).map(|()| "ALTER DATABASE")?
             }
             Define::ConfigureDatabase { name, preset } => {
                 self.configure_database(name, preset).map(|()| "ALTER DATABASE")?

@@ -33,7 +33,7 @@ pub(super) struct Laid {
 /// A row of `table`, of which `named` has some columns with their positions.
 pub(super) fn whole_row(table: &Table, named: &[(Column, usize)]) -> Vec<Column> {
     let mut row: Vec<_> =
-        table.columns.iter().map(|column| Column { id: UNNAMED, ty: column.ty.clone() }).collect();
+        table.columns.iter().map(|column| Column::new(UNNAMED, column.ty.clone())).collect();
     named.iter().for_each(|(column, position)| row[*position].id = column.id);
     row
 }
@@ -47,7 +47,7 @@ pub(super) fn with_read<'a>(columns: &[Column], exprs: impl IntoIterator<Item = 
             all.extend(
                 expr::as_column(part)
                     .filter(|&id| known.insert(id))
-                    .map(|id| Column { id, ty: part.ty.clone() }),
+                    .map(|id| Column::new(id, part.ty.clone())),
             );
             false
         });

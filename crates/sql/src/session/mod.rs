@@ -146,6 +146,7 @@ impl Session {
             settings: self.settings.clone(),
             isolation,
             read_only,
+            letters: self.catalog().letters_in(self.database),
             // The first statement arrives just before its transaction starts.
             statement_start: self.activity.doing().statement_started.unwrap_or(0).max(self.transaction.now),
         }

@@ -36,6 +36,12 @@ pub enum Define {
     CreateDatabase {
         name: String,
         owner: Option<String>,
+        letters: Option<lg_value::Letters>,
+    },
+    /// `ALTER DATABASE .. LC_CTYPE`, which PostgreSQL lacks.
+    SetLetters {
+        database: String,
+        letters: lg_value::Letters,
     },
     ConfigureDatabase {
         name: String,

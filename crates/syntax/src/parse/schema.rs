@@ -1,29 +1,37 @@
 //! `CREATE`, `ALTER` and `DROP` of a schema or a database.
 
 use lg_types::Result;
+use lg_value::Letters;
 
 use super::{Parser, unsupported};
 use crate::ast::{Command, Define, Name, ObjectKind, Preset, TypeChange};
 
-const C_LOCALES: &[&str] = &["c", "posix"];
 /// `C.UTF-8` sorts as `C` does, but knows more letters.
-const C_ORDERS: &[&str] = &["c", "posix", "c.utf-8", "c.utf8"];
+const LOCALES: &[&str] = &["c", "posix", "c.utf-8", "c.utf8"];
 
-/// A database's options, each with the values that all databases have.
+/// A database's options, each with the values that it may have.
 const FIXED_OPTIONS: [(&str, &[&str]); 12] = [
     ("allow_connections", &["true"]),
-    ("builtin_locale", C_LOCALES),
+    ("builtin_locale", LOCALES),
     ("connection limit", &["-1"]),
     ("encoding", &["utf8", "utf-8", "unicode"]),
     ("is_template", &["false"]),
-    ("lc_collate", C_ORDERS),
-    ("lc_ctype", C_LOCALES),
-    ("locale", C_LOCALES),
+    ("lc_collate", LOCALES),
+    ("lc_ctype", LOCALES),
+    ("locale", LOCALES),
     ("locale_provider", &["libc", "builtin"]),
     ("strategy", &["wal_log", "file_copy"]),
     ("tablespace", &["pg_default"]),
     ("template", &["template0", "template1"]),
 ];
+
+fn letters_of(locale: &str) -> Result<Letters> {
+    match &*locale.to_lowercase() {
+        "c" | "posix" => Ok(Letters::Ascii),
+        other if LOCALES.contains(&other) => Ok(Letters::Unicode),
+        _ => unsupported(format_args!("the locale {locale}")),
+    }
+}
 
 impl Parser<'_> {
     pub(super) fn create_schema(&mut self) -> Result<Define> {
@@ -35,7 +43,7 @@ impl Parser<'_> {
     }
 
     pub(super) fn create_database(&mut self) -> Result<Define> {
-        let (name, mut owner) = (self.name()?, None);
+        let (name, mut owner, mut given) = (self.name()?, None, std::collections::BTreeMap::new());
         self.eat("with");
         while self.is_name(0, &[]) {
             let option = if self.eat("connection limit") { "connection limit".into() } else { self.name()? };
@@ -48,13 +56,19 @@ impl Parser<'_> {
             }
             match (allowed, self.value()?) {
                 (None, role) => owner = Some(role),
-                (Some(allowed), value) if allowed.contains(&&*value.to_lowercase()) => {}
+                (Some(allowed), value) if allowed.contains(&&*value.to_lowercase()) => {
+                    drop(given.insert(option, value))
+                }
                 (_, value) => {
                     return unsupported(format_args!("a database with {} {value}", option.to_uppercase()));
                 }
             }
         }
-        Ok(Define::CreateDatabase { name, owner })
+        // The builtin provider has no use for `LC_CTYPE`.
+        let is_builtin = given.get("locale_provider").is_some_and(|own| own.eq_ignore_ascii_case("builtin"));
+        let deciding = ["builtin_locale", if is_builtin { "locale" } else { "lc_ctype" }, "locale"];
+        let locale = deciding.into_iter().find_map(|option| given.get(option));
+        Ok(Define::CreateDatabase { name, owner, letters: locale.map(|own| letters_of(own)).transpose()? })
     }
 
     pub(super) fn drop_database(&mut self) -> Result<Define> {
@@ -72,6 +86,10 @@ impl Parser<'_> {
             Some("rename to") => TypeChange::Rename(self.name()?),
             Some(_) => TypeChange::SetOwner(self.owner()?),
             None if kind == ObjectKind::Schema => return Err(self.unexpected()),
+            None if self.eat("lc_ctype") => {
+                self.eat("=");
+                return Ok(Define::SetLetters { database: name, letters: letters_of(&self.value()?)? });
+            }
             None if matches!(self.peek(), "set" | "reset") && !self.sees("set tablespace") => {
                 return Ok(Define::ConfigureDatabase { name, preset: self.preset()? });
             }

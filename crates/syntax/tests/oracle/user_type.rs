@@ -50,9 +50,17 @@ pub fn define(node: &mut Node) -> Read<Option<Define>> {
             if_not_exists: node.flag("if_not_exists"),
         },
         "CreatedbStmt" => {
-            let owner =
-                node.all("options", option)?.into_iter().rfind(|own| own.0 == "owner" && !own.1.is_empty());
-            Define::CreateDatabase { name: node.text("dbname"), owner: owner.map(|own| own.1.concat()) }
+            let options = node.all("options", option)?;
+            let given = |name| {
+                options.iter().rfind(|own| own.0 == name && !own.1.is_empty()).map(|own| own.1.concat())
+            };
+            let is_builtin = given("locale_provider").is_some_and(|own| own.eq_ignore_ascii_case("builtin"));
+            let locale =
+                given("builtin_locale").or(given("lc_ctype").filter(|_| !is_builtin)).or(given("locale"));
+            let letters = locale.map(|own| {
+                if own.contains('.') { lg_value::Letters::Unicode } else { lg_value::Letters::Ascii }
+            });
+            Define::CreateDatabase { name: node.text("dbname"), owner: given("owner"), letters }
         }
         "DropdbStmt" => Define::DropObjects {
             kind: ObjectKind::Database,

@@ -29,7 +29,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 pub use string::{quote_identifier, quote_literal};
 
 use crate::typing::common_type;
-use crate::{Coercion, Context, Expr, Interval, Type, Value, missing};
+use crate::{Coercion, Context, Expr, Interval, Letters, Type, Value, missing};
 
 /// The largest string that a function may build.
 const MAX_BYTES: usize = 64 << 20;
@@ -37,6 +37,9 @@ const SMALL_BYTES: usize = 32 << 10;
 
 /// The most comparisons that one search may make. Most cannot be cancelled, so they must not run for long.
 const MAX_STEPS: usize = 1 << 28;
+
+/// Tells the number of a function with [`Letters::Unicode`] from that of its twin.
+const IN_UNICODE: u32 = 1;
 
 type Code = fn(&Call) -> Result<Value>;
 /// Signatures that share code are separated by `; `.
@@ -46,6 +49,7 @@ type Table = &'static [(&'static str, Code)];
 #[derive(Clone, Copy)]
 pub struct Function(&'static Definition);
 
+#[derive(Clone)]
 struct Definition {
     signature: &'static str,
     id: u32,
@@ -59,6 +63,8 @@ struct Definition {
     /// It may make text of arguments of any type.
     prints: bool,
     code: Code,
+    /// Only for a function that depends on them, which has a definition for each.
+    letters: Option<Letters>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -93,13 +99,20 @@ static DEFINITIONS: LazyLock<Vec<Definition>> = LazyLock::new(|| {
     let overloads = |&(signatures, code): &(&'static str, Code)| {
         signatures.split("; ").map(move |signature| Definition::parse(signature, code).expect(signature))
     };
-    tables.into_iter().flatten().flat_map(overloads).collect()
+    let twins = |own: Definition| {
+        let unicode = Definition { id: own.id ^ IN_UNICODE, letters: Some(Letters::Unicode), ..own.clone() };
+        [Definition { letters: Some(Letters::Ascii), ..own }, unicode]
+    };
+    let by_letters = [string::BY_LETTERS, pattern::BY_LETTERS].into_iter().flatten().flat_map(overloads);
+    tables.into_iter().flatten().flat_map(overloads).chain(by_letters.flat_map(twins)).collect()
 });
 
 static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     let mut registry = Registry { by_name: HashMap::default(), by_id: HashMap::default() };
     for definition in DEFINITIONS.iter() {
-        registry.by_name.entry(definition.name).or_default().push(Function(definition));
+        if definition.letters != Some(Letters::Unicode) {
+            registry.by_name.entry(definition.name).or_default().push(Function(definition));
+        }
         assert!(
             registry.by_id.insert(definition.id, Function(definition)).is_none(),
             "{}",
@@ -136,6 +149,7 @@ impl Definition {
             prints: ["any", "scalar", "record", "T[]"].iter().any(|slot| params.contains(slot))
                 && ["text", "json"].iter().any(|result| rest.starts_with(result)),
             code,
+            letters: None,
         })
     }
 
@@ -237,12 +251,20 @@ fn untyped(ty: &Type) -> bool {
 impl Function {
     /// The signature of every overload.
     pub fn signatures() -> impl Iterator<Item = &'static str> {
-        DEFINITIONS.iter().map(|definition| definition.signature)
+        DEFINITIONS
+            .iter()
+            .filter(|definition| definition.letters != Some(Letters::Unicode))
+            .map(|definition| definition.signature)
     }
 
     /// As SQL spells it: `lower`, `||`, `~~` (LIKE), `extract`.
     pub fn name(self) -> &'static str {
         self.0.name
+    }
+
+    /// The same overload for [`Letters::Unicode`], if those make a difference.
+    pub(crate) fn in_unicode(self) -> Option<Function> {
+        (self.0.letters == Some(Letters::Ascii)).then(|| REGISTRY.by_id[&(self.0.id ^ IN_UNICODE)])
     }
 
     /// Two calls with the same arguments may differ.
@@ -271,7 +293,13 @@ impl Function {
                 within_limit(args.iter().copied().map(crate::json::escape_bytes).sum())?;
             }
         }
-        let result = (self.0.code)(&Call { expr, args, context, name: self.0.name })?;
+        let result = (self.0.code)(&Call {
+            expr,
+            args,
+            context,
+            name: self.0.name,
+            letters: self.0.letters.unwrap_or_default(),
+        })?;
         if result.as_str().is_some_and(|text| text.len() > MAX_BYTES) { Err(too_long()) } else { Ok(result) }
     }
 }
@@ -306,6 +334,7 @@ struct Call<'a> {
     expr: &'a Expr,
     args: &'a [&'a Value],
     context: &'a Context,
+    letters: Letters,
 }
 
 macro_rules! accessors {

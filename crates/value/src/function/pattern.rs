@@ -10,11 +10,7 @@ use crate::regex::{Flags, Regex};
 use crate::{Type, Value};
 
 pub const TABLE: Table = &[
-    ("~~(text, text) bool; ~~*(text, text) bool", |c| {
-        Ok(like(&subject(c)?, c.text(1)?, c.name.ends_with('*'))?.into())
-    }),
-    ("~(text, text) bool", |c| Ok(compile(c, "")?.is_match(&subject(c)?)?.into())),
-    ("~*(text, text) bool", |c| Ok(compile(c, "i")?.is_match(&subject(c)?)?.into())),
+    ("~~(text, text) bool", |c| Ok(like(&subject(c)?, c.text(1)?, |a, b| a == b)?.into())),
     ("like_escape(text, text) text", |c| {
         let mut out = String::new();
         for (x, escaped) in escaped(c, 0)? {
@@ -23,12 +19,21 @@ pub const TABLE: Table = &[
         Ok(out.into())
     }),
     ("similar_to_escape(text) text; similar_to_escape(text, text) text", |c| similar(c, 0).map(Value::from)),
+];
+
+pub const BY_LETTERS: Table = &[
+    ("~~*(text, text) bool", |c| {
+        let (text, pattern, letters) = (subject(c)?, c.text(1)?, c.letters);
+        Ok(like(&text, pattern, |a, b| a == b || letters.lower(a) == letters.lower(b))?.into())
+    }),
+    ("~(text, text) bool", |c| Ok(compile(c, "")?.is_match(&subject(c)?)?.into())),
+    ("~*(text, text) bool", |c| Ok(compile(c, "i")?.is_match(&subject(c)?)?.into())),
     ("regexp_like(text, text) bool; regexp_like(text, text, text) bool", |c| {
         Ok(compile(c, c.text_or(2, ""))?.is_match(c.text(0)?)?.into())
     }),
     ("substring(text, text) text", |c| first_group(&*compile(c, "")?, c.text(0)?)),
     ("substring(text, text, text) text", |c| {
-        first_group(&*Regex::cached(&similar(c, 1)?, Flags::default())?, c.text(0)?)
+        first_group(&*Regex::cached(&similar(c, 1)?, Flags::new(c.letters, c.text(0)?))?, c.text(0)?)
     }),
     ("regexp_match(text, text) text[]; regexp_match(text, text, text) text[]", |c| {
         Ok(groups(&*compile(c, c.text_or(2, ""))?, c.text(0)?)?.into())
@@ -36,7 +41,7 @@ pub const TABLE: Table = &[
     ("regexp_replace(text, text, text) text; regexp_replace(text, text, text, text) text", replace),
     ("regexp_split_to_array(text, text) text[]", |c| {
         let (text, regex) = (c.text(0)?, compile(c, "")?);
-        let (mut search, mut start, mut parts) = (regex.search(text), 0, Vec::new());
+        let (mut search, mut start, mut parts) = (regex.search(text)?, 0, Vec::new());
         while let Some(found) = search.next_match()? {
             if found.end > start && found.start < text.len() {
                 parts.push(text[start..found.start].into());
@@ -55,7 +60,7 @@ fn subject<'a>(call: &Call<'a>) -> Result<std::borrow::Cow<'a, str>> {
 }
 
 /// On a mismatch it only goes back to the last `%`, so the time is at most the product of the lengths.
-fn like(text: &str, pattern: &str, any_case: bool) -> Result<bool> {
+fn like(text: &str, pattern: &str, same: impl Fn(char, char) -> bool) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let (mut retry, mut steps) = (None, 0);
     loop {
@@ -71,9 +76,7 @@ fn like(text: &str, pattern: &str, any_case: bool) -> Result<bool> {
             Some(_) if text.as_str().is_empty() => return Ok(false),
             Some('_') => text.next().is_some(),
             Some(first) => match if first == '\\' { pattern.next() } else { Some(first) } {
-                Some(wanted) => {
-                    text.next().is_some_and(|c| c == wanted || any_case && c.eq_ignore_ascii_case(&wanted))
-                }
+                Some(wanted) => text.next().is_some_and(|c| same(c, wanted)),
                 None => return failure(b"22025", "LIKE pattern must not end with escape character"),
             },
         };
@@ -133,14 +136,14 @@ fn similar(call: &Call, index: usize) -> Result<String> {
 /// The pattern is the second argument.
 fn compile(call: &Call, flags: &str) -> Result<Rc<Regex>> {
     let letters = flags.chars().filter(|&letter| letter != 'g' || call.name != "regexp_replace");
-    Regex::cached(call.text(1)?, Flags::default().with(letters)?)
+    Regex::cached(call.text(1)?, Flags::new(call.letters, call.text(0)?).with(letters)?)
 }
 
 /// The groups of the first match, or the whole match if the pattern has none.
 fn groups(regex: &Regex, text: &str) -> Result<Option<Vec<Value>>> {
-    let mut search = regex.search(text);
+    let mut search = regex.search(text)?;
     let Some(found) = search.next_match()? else { return Ok(None) };
-    let groups = search.groups(found.clone())?;
+    let groups = search.groups()?;
     Ok(Some(if groups.is_empty() {
         vec![text[found].into()]
     } else {
@@ -156,10 +159,10 @@ fn replace(call: &Call) -> Result<Value> {
     let (text, template, flags) = (call.text(0)?, call.text(2)?, call.text_or(3, ""));
     let regex = compile(call, flags)?;
     let uses_groups = template.as_bytes().windows(2).any(|pair| matches!(pair, [b'\\', b'1'..=b'9']));
-    let (mut search, mut out, mut copied) = (regex.search(text), String::new(), 0);
+    let (mut search, mut out, mut copied) = (regex.search(text)?, String::new(), 0);
     while let Some(found) = search.next_match()? {
         out.push_str(&text[std::mem::replace(&mut copied, found.end)..found.start]);
-        let groups = if uses_groups { search.groups(found.clone())? } else { Vec::new() };
+        let groups = if uses_groups { search.groups()? } else { Vec::new() };
         let mut template = template.chars();
         while let Some(c) = template.next() {
             match (c == '\\').then(|| template.next()).flatten() {

@@ -1,4 +1,4 @@
-//! Functions of text and bytes. Letters are those of the C locale, so only ASCII has case.
+//! Functions of text and bytes.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -8,7 +8,13 @@ use md5::{Digest, Md5};
 use super::{Call, Table, affordable, failure, within_limit};
 use crate::arithmetic::integer;
 use crate::text::{parse_hex, utf8};
-use crate::{Coercion, Type, Value};
+use crate::{Coercion, Letters, Type, Value, letters};
+
+pub const BY_LETTERS: Table = &[
+    ("lower(text) text", |c| Ok(c.letters.lowercase(c.text(0)?).into())),
+    ("upper(text) text", |c| Ok(c.letters.uppercase(c.text(0)?).into())),
+    ("initcap(text) text", initcap),
+];
 
 pub const TABLE: Table = &[
     ("||(text, text) text", |c| Ok([c.text(0)?, c.text(1)?].concat().into())),
@@ -27,15 +33,6 @@ pub const TABLE: Table = &[
     }),
     ("length(bytea) int4; octet_length(bytea) int4", |c| Ok((c.bytes(0)?.len() as i64).into())),
     ("octet_length(text) int4", |c| Ok((c.shown(0).len() as i64).into())),
-    ("lower(text) text", |c| Ok(c.text(0)?.to_ascii_lowercase().into())),
-    ("upper(text) text", |c| Ok(c.text(0)?.to_ascii_uppercase().into())),
-    ("initcap(text) text", |c| {
-        let mut text = c.text(0)?.to_ascii_lowercase().into_bytes();
-        text.split_mut(|b| !b.is_ascii_alphanumeric())
-            .flat_map(<[u8]>::first_mut)
-            .for_each(u8::make_ascii_uppercase);
-        Ok(utf8(&text)?.into())
-    }),
     (
         "substring(text, int4) text; substring(text, int4, int4) text; substr(text, int4) text; substr(text, int4, int4) text",
         |c| {
@@ -179,6 +176,27 @@ pub const TABLE: Table = &[
     ("parse_ident(text) text[]", |c| parse_identifiers(c.text(0)?, true)),
     ("parse_ident(text, bool) text[]", |c| parse_identifiers(c.text(0)?, *c.args[1] == true.into())),
 ];
+
+fn initcap(call: &Call) -> Result<Value> {
+    let (text, letters) = (call.text(0)?, call.letters);
+    if letters.for_text(text) == Letters::Ascii {
+        let mut text = text.to_ascii_lowercase().into_bytes();
+        text.split_mut(|b| !b.is_ascii_alphanumeric())
+            .flat_map(<[u8]>::first_mut)
+            .for_each(u8::make_ascii_uppercase);
+        return Ok(utf8(&text)?.into());
+    }
+    let (of_words, mut was_in_word) = (letters::unicode_class("alnum").expect("it exists"), false);
+    let cased = |c| {
+        let is_in_word = letters::contains(of_words, c);
+        if std::mem::replace(&mut was_in_word, is_in_word) == is_in_word {
+            letters.lower(c)
+        } else {
+            letters.upper(c)
+        }
+    };
+    Ok(String::from_iter(text.chars().map(cased)).into())
+}
 
 /// The parts of a name such as `public."Orders"`. Unless it is `strict`, anything may follow.
 fn parse_identifiers(text: &str, strict: bool) -> Result<Value> {

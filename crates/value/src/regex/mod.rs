@@ -1,12 +1,14 @@
-//! PostgreSQL's regular expressions in the C locale, without back-references or look-around.
+//! PostgreSQL's regular expressions, without back-references or look-around.
 //!
 //! A library finds where a match starts. Its length and its groups follow PostgreSQL's rules, which [`tree`] has.
 
+mod alphabet;
 mod automaton;
 mod bracket;
 mod parse;
 mod tree;
 
+use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
@@ -14,6 +16,7 @@ use std::rc::Rc;
 use lg_types::{Error, HashMap, Result, SqlState};
 use regex_automata::{Anchored, Input, meta};
 
+use alphabet::Alphabet;
 use automaton::Automaton;
 pub use parse::Flags;
 use tree::{Node, Prefer, Shape};
@@ -40,6 +43,8 @@ pub struct Regex {
     finder: meta::Regex,
     root: Node,
     groups: usize,
+    /// The automata read a text as this spells it.
+    alphabet: Option<Alphabet>,
     finder_bytes: usize,
     compiled_bytes: Cell<usize>,
 }
@@ -58,15 +63,22 @@ impl Regex {
                 return Ok(regex.clone());
             }
             lg_memory::reserve(pattern.len() * PARSED_BYTES_PER_CHARACTER)?;
-            let (root, groups) = parse::parse(pattern, flags)?;
+            let (root, groups, alphabet) = parse::parse(pattern, flags)?;
             let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
             let finder = meta::Builder::new()
                 .configure(config)
                 .build_from_hir(&root.hir)
                 .map_err(|_| too_complex())?;
             let finder_bytes = finder.memory_usage();
-            let regex =
-                Rc::new(Regex { flags, finder, root, groups, finder_bytes, compiled_bytes: Cell::new(0) });
+            let regex = Rc::new(Regex {
+                flags,
+                finder,
+                root,
+                groups,
+                alphabet,
+                finder_bytes,
+                compiled_bytes: Cell::new(0),
+            });
             let bytes = |(pattern, kept): (&String, &Vec<Rc<Regex>>)| {
                 kept.iter()
                     .map(|regex| pattern.len() + regex.finder_bytes + regex.compiled_bytes.get())
@@ -81,10 +93,10 @@ impl Regex {
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        if self.is_brief(text) {
+        if self.is_brief(text) && self.alphabet.is_none() {
             Ok(self.finder.is_match(text))
         } else {
-            Ok(self.search(text).next_start()?.is_some())
+            Ok(self.search(text)?.next_start()?.is_some())
         }
     }
 
@@ -92,15 +104,33 @@ impl Regex {
         text.len() * self.finder_bytes <= MAX_UNBROKEN_STEPS
     }
 
-    pub fn search<'a>(&'a self, text: &'a str) -> Search<'a> {
-        Search { regex: self, text, from: 0, steps: 0, all_starts: Vec::new() }
+    pub fn search<'a>(&'a self, original: &'a str) -> Result<Search<'a>> {
+        let spelt = self.alphabet.as_ref().map(|alphabet| alphabet.spell(original)).transpose()?;
+        let (text, places) =
+            spelt.map_or((original.into(), Vec::new()), |(text, places)| (text.into(), places));
+        Ok(Search {
+            regex: self,
+            original,
+            text,
+            places,
+            found: 0..0,
+            from: 0,
+            steps: 0,
+            all_starts: Vec::new(),
+        })
     }
 }
 
 /// The matches in one text.
 pub struct Search<'a> {
     regex: &'a Regex,
-    text: &'a str,
+    original: &'a str,
+    /// What the automata read. All private places are in this.
+    text: Cow<'a, str>,
+    /// As [`Alphabet::spell`] gives them. Empty if the two texts are the same.
+    places: Vec<usize>,
+    /// The latest match.
+    found: Range<usize>,
     from: usize,
     steps: usize,
     /// For a search that is not brief: at each place, whether a match starts there.
@@ -114,25 +144,31 @@ impl<'a> Search<'a> {
         let end = self.best_end(&self.regex.root, start..self.text.len(), |_| true)?;
         let empty = end == start;
         self.from = end + if empty { self.text[end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
-        Ok(Some(start..end))
+        self.found = start..end;
+        Ok(Some(self.in_original(start..end)))
+    }
+
+    fn in_original(&self, span: Range<usize>) -> Range<usize> {
+        if self.places.is_empty() { span } else { self.places[span.start]..self.places[span.end] }
     }
 
     fn next_start(&mut self) -> Result<Option<usize>> {
         lg_memory::check()?;
-        let (regex, text) = (self.regex, self.text);
+        let (regex, text) = (self.regex, &*self.text);
         if regex.is_brief(text) {
             return Ok(regex.finder.find(Input::new(text).range(self.from..)).map(|found| found.start()));
         }
         if self.all_starts.is_empty() {
             self.all_starts = self.marked_starts(&regex.root, 0..text.len(), Anchored::No)?;
         }
-        Ok((self.from..=text.len()).find(|&place| self.all_starts[place] && text.is_char_boundary(place)))
+        Ok((self.from..=self.text.len())
+            .find(|&place| self.all_starts[place] && self.text.is_char_boundary(place)))
     }
 
-    /// What each parenthesised group took of a match.
-    pub fn groups(&mut self, found: Range<usize>) -> Result<Vec<Option<&'a str>>> {
+    /// What each parenthesised group took of the latest match.
+    pub fn groups(&mut self) -> Result<Vec<Option<&'a str>>> {
         let mut groups = vec![None; self.regex.groups];
-        self.divide(&self.regex.root, found, &mut groups).map(|()| groups)
+        self.divide(&self.regex.root, self.found.clone(), &mut groups).map(|()| groups)
     }
 
     /// `node` matches all of `span`.
@@ -140,7 +176,7 @@ impl<'a> Search<'a> {
         match &node.shape {
             Shape::Plain => Ok(()),
             Shape::Group(number, inner) => {
-                groups[*number] = Some(&self.text[span.clone()]);
+                groups[*number] = Some(&self.original[self.in_original(span.clone())]);
                 self.divide(inner, span, groups)
             }
             Shape::Sequence(parts) => {
@@ -247,7 +283,7 @@ impl<'a> Search<'a> {
                 slot.get_or_init(|| automaton)
             }
         };
-        self.steps += automaton.scan(self.text, span, anchored, visit)?;
+        self.steps += automaton.scan(&self.text, span, anchored, visit)?;
         affordable(self.steps)
     }
 }

@@ -1,20 +1,27 @@
 //! Reads a regular expression's text.
 
 use lg_types::{Error, Result, error};
-use regex_syntax::hir::{Class, ClassUnicode, Hir, Look};
+use regex_syntax::hir::{Class, ClassUnicode, Hir, Look, LookSet};
 
+use super::alphabet::Alphabet;
 use super::bracket::{self, range};
 use super::tree::{Node, Prefer, Quantifier};
 use super::{invalid, too_complex};
+use crate::Letters;
 
 /// Each group and each lazy quantifier deepens the tree, and holds a copy of what lies below it.
 const MAX_LEVELS: usize = 200;
 const MAX_COPIED_BYTES: usize = 256 << 10;
 const MAX_COUNT: u32 = 255;
+/// A set with more ranges is worth an [`Alphabet`].
+const MANY_RANGES: usize = 100;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Flags {
-    any_case: bool,
+    pub(super) letters: Letters,
+    /// The text is all ASCII, so that the smaller classes of the locale `C` will do.
+    pub(super) reads_ascii: bool,
+    pub(super) any_case: bool,
     /// `.` and `[^..]` do not match a newline.
     stop_at_lines: bool,
     /// `^` and `$` match beside a newline.
@@ -25,6 +32,11 @@ pub struct Flags {
 }
 
 impl Flags {
+    /// For a search in `text`.
+    pub fn new(letters: Letters, text: &str) -> Flags {
+        Flags { letters, reads_ascii: letters.for_text(text) == Letters::Ascii, ..Flags::default() }
+    }
+
     pub fn with(mut self, letters: impl IntoIterator<Item = char>) -> Result<Flags> {
         for letter in letters {
             match letter {
@@ -50,28 +62,26 @@ impl Flags {
     }
 }
 
-/// Returns the tree, and how many groups it has.
-pub fn parse(pattern: &str, flags: Flags) -> Result<(Node, usize)> {
-    let mut parser = Parser { rest: pattern, flags, groups: 0, depth: 0, levels: 0, length: pattern.len() };
-    parser.affords(1)?;
-    parser.options()?;
-    if parser.flags.literal {
-        return Ok((
-            Node::plain(Hir::concat(parser.rest.chars().map(|c| parser.set(range(c, c))).collect())),
-            0,
-        ));
+/// Returns the tree, how many groups it has, and how a text must be spelt for it.
+pub fn parse(pattern: &str, flags: Flags) -> Result<(Node, usize, Option<Alphabet>)> {
+    let mut parser = Parser::new(pattern, flags, None);
+    let mut root = parser.whole()?;
+    if !flags.reads_ascii
+        && (parser.finds_words || parser.sets.iter().any(|set| set.ranges().len() > MANY_RANGES))
+    {
+        parser = Parser::new(pattern, flags, Some(Alphabet::new(&parser.sets, parser.finds_words)?));
+        root = parser.whole()?;
     }
-    let root = parser.choice()?;
-    if parser.rest.is_empty() {
-        Ok((root, parser.groups))
-    } else {
-        Err(invalid("parentheses () not balanced"))
-    }
+    Ok((root, parser.groups, parser.alphabet))
 }
 
 pub struct Parser<'a> {
     pub rest: &'a str,
-    flags: Flags,
+    pub flags: Flags,
+    alphabet: Option<Alphabet>,
+    /// What an alphabet would have to tell apart.
+    sets: Vec<ClassUnicode>,
+    finds_words: bool,
     groups: usize,
     depth: usize,
     levels: usize,
@@ -85,7 +95,32 @@ pub enum Escape {
     Constraint(Look),
 }
 
-impl Parser<'_> {
+impl<'a> Parser<'a> {
+    fn new(pattern: &'a str, flags: Flags, alphabet: Option<Alphabet>) -> Parser<'a> {
+        let (sets, finds_words, groups, depth, levels) = Default::default();
+        Parser {
+            rest: pattern,
+            flags,
+            alphabet,
+            sets,
+            finds_words,
+            groups,
+            depth,
+            levels,
+            length: pattern.len(),
+        }
+    }
+
+    fn whole(&mut self) -> Result<Node> {
+        self.affords(1)?;
+        self.options()?;
+        if self.flags.literal {
+            return Ok(Node::plain(Hir::concat(self.rest.chars().map(|c| self.single(c)).collect())));
+        }
+        let root = self.choice()?;
+        if self.rest.is_empty() { Ok(root) } else { Err(invalid("parentheses () not balanced")) }
+    }
+
     pub fn eat(&mut self, prefix: &str) -> bool {
         self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
     }
@@ -121,6 +156,12 @@ impl Parser<'_> {
                 [b'(', b'?', b'#', ..] => after(')'),
                 [b'#', ..] if self.flags.expanded => after('\n'),
                 [b' ' | b'\t'..=b'\r', ..] if self.flags.expanded => &self.rest[1..],
+                _ if self.flags.expanded
+                    && self.flags.letters == Letters::Unicode
+                    && self.rest.starts_with(char::is_whitespace) =>
+                {
+                    self.rest.trim_start()
+                }
                 _ => return,
             };
         }
@@ -166,23 +207,23 @@ impl Parser<'_> {
 
     /// A constraint, or an atom with its quantifier.
     fn item(&mut self) -> Result<Node> {
-        let look = |look| Ok(Node::plain(Hir::look(look)));
+        lg_memory::check()?;
         let by_line = self.flags.anchor_at_lines;
         let atom = match self.next().ok_or_else(too_complex)? {
-            '^' => return look(if by_line { Look::StartLF } else { Look::Start }),
-            '$' => return look(if by_line { Look::EndLF } else { Look::End }),
-            '[' if self.eat("[:<:]]") => return look(Look::WordStartAscii),
-            '[' if self.eat("[:>:]]") => return look(Look::WordEndAscii),
+            '^' => return self.look(if by_line { Look::StartLF } else { Look::Start }),
+            '$' => return self.look(if by_line { Look::EndLF } else { Look::End }),
+            '[' if self.eat("[:<:]]") => return self.look(Look::WordStartAscii),
+            '[' if self.eat("[:>:]]") => return self.look(Look::WordEndAscii),
             '[' if self.eat("^") => bracket::parse(self).map(|class| Node::plain(self.all_but(class)))?,
             '[' => bracket::parse(self).map(|class| Node::plain(self.set(class)))?,
             '.' => Node::plain(self.all_but(ClassUnicode::empty())),
             '(' => self.group()?,
             '\\' => match self.escape()? {
-                Escape::Char(c) => Node::plain(self.set(range(c, c))),
+                Escape::Char(c) => Node::plain(self.single(c)),
                 Escape::Class(class) => Node::plain(self.set(class)),
-                Escape::Constraint(constraint) => return look(constraint),
+                Escape::Constraint(constraint) => return self.look(constraint),
             },
-            c => Node::plain(self.set(range(c, c))),
+            c => Node::plain(self.single(c)),
         };
         self.skip_comments();
         Ok(match self.quantifier()? {
@@ -244,7 +285,9 @@ impl Parser<'_> {
         let (bad, start) = (|| invalid("invalid escape \\ sequence"), self.rest);
         let letter = self.next().ok_or_else(bad)?;
         let code = match letter {
-            'd' | 's' | 'w' | 'D' | 'S' | 'W' => return Ok(Escape::Class(bracket::shorthand(letter))),
+            'd' | 's' | 'w' | 'D' | 'S' | 'W' => {
+                return Ok(Escape::Class(bracket::shorthand(letter, self.flags)));
+            }
             'A' => return Ok(Escape::Constraint(Look::Start)),
             'Z' => return Ok(Escape::Constraint(Look::End)),
             'm' => return Ok(Escape::Constraint(Look::WordStartAscii)),
@@ -275,20 +318,28 @@ impl Parser<'_> {
         u32::from_str_radix(digits, radix).ok().filter(|_| digits.len() >= fewest)
     }
 
-    fn cased(&self, class: ClassUnicode) -> ClassUnicode {
-        if self.flags.any_case { bracket::in_both_cases(class) } else { class }
+    fn look(&mut self, look: Look) -> Result<Node> {
+        self.finds_words |= LookSet::singleton(look).contains_word();
+        Ok(Node::plain(Hir::look(look)))
     }
 
-    fn set(&self, class: ClassUnicode) -> Hir {
-        Hir::class(Class::Unicode(self.cased(class)))
+    fn single(&mut self, c: char) -> Hir {
+        self.set(bracket::single(c, self.flags))
     }
 
-    fn all_but(&self, class: ClassUnicode) -> Hir {
-        let mut class = self.cased(class);
+    fn set(&mut self, class: ClassUnicode) -> Hir {
+        if let Some(alphabet) = &self.alphabet {
+            return Hir::class(Class::Unicode(alphabet.set(&class)));
+        }
+        self.sets.extend((!self.flags.reads_ascii).then(|| class.clone()));
+        Hir::class(Class::Unicode(class))
+    }
+
+    fn all_but(&mut self, mut class: ClassUnicode) -> Hir {
         if self.flags.stop_at_lines {
             class.union(&range('\n', '\n'));
         }
         class.negate();
-        Hir::class(Class::Unicode(class))
+        self.set(class)
     }
 }

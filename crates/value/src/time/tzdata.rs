@@ -1,10 +1,9 @@
 //! The tz database. A newer release changes answers, so each belongs to a version of the cluster.
 
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{LazyLock, OnceLock};
 
 use chrono::{Offset, TimeZone};
 use chrono_tz::{OffsetComponents, OffsetName, Tz};
-use lg_types::Host;
 
 use super::abbreviation::Period;
 use super::{Civil, DAY, SECOND, weekday};
@@ -16,24 +15,13 @@ pub enum Tzdata {
     Version6,
 }
 
-static NODE: OnceLock<Arc<Host>> = OnceLock::new();
-
 impl Default for Tzdata {
     fn default() -> Tzdata {
-        if NODE.get().is_some_and(|host| host.active_version() < 6) {
-            Tzdata::Version5
-        } else {
-            Tzdata::Version6
-        }
+        if crate::version::is_active(6) { Tzdata::Version6 } else { Tzdata::Version5 }
     }
 }
 
 impl Tzdata {
-    /// Has this process go by the node's active version. Other processes use the newest release.
-    pub fn follow(host: Arc<Host>) {
-        NODE.get_or_init(|| host);
-    }
-
     /// Such as `2025b`.
     pub fn name(self) -> &'static str {
         match self {

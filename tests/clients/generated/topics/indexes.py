@@ -9,7 +9,7 @@ STATEMENTS = 60
 TABLES = """
     CREATE TABLE ix_item (shop int, code varchar(9), no bigint, state text, rank int, price numeric, open bool,
         note text, PRIMARY KEY (shop, code, no));
-    INSERT INTO ix_item SELECT g % 4, (ARRAY['a_1', 'ab', 'Ab', 'a%', '1b'])[g % 5 + 1], g,
+    INSERT INTO ix_item SELECT g % 4, (ARRAY['a_1', 'ab', 'Ab', 'a%', '1bÉ'])[g % 5 + 1], g,
         (ARRAY['new', 'done', 'done', 'held', NULL, 'done', 'New'])[g % 7 + 1], nullif(g % 11 - 2, 7),
         round(nullif(g % 13, 5) / 2.0, 1 + g % 3), nullif(g % 9, 0) < 3, 'n' || g % 6
         FROM generate_series(1, {rows}) g;
@@ -26,12 +26,13 @@ SUBJECTS = {
     "rank": range(-3, 9),
     "price": ["0", "1.5", "3.00", "2.2", "6"],
     "open": ["true", "false"],
-    "lower(code)": ["'ab'", "'a_1'", "'b'"],
+    "lower(code)": ["'ab'", "'a_1'", "'1bé'"],
     "(rank % 3)": range(-1, 3),
     "coalesce(state, note)": ["'new'", "'n2'", "'held'"],
 }
 TEXTS = ["code", "state", "lower(code)", "coalesce(state, note)"]
 PATTERNS = r"""LIKE 'a\_%'|LIKE 'a_%'|LIKE 'a\%'|LIKE 'ne%'|NOT LIKE 'a%'|ILIKE '1B%'|ILIKE 'a%'|LIKE 'a!_1' ESCAPE '!'
+    |ILIKE '%é'|~* '\wé\M'
     |~ '^ab?'|~ '^ne.'|~ '^a\w'|~ '^(?:d)?(n)'|~ '^a{0}n'|^@ 'a'|SIMILAR TO 'ne%'|SIMILAR TO 'ab*%'""".split("|")
 PREDICATES = [
     "state = 'new'",
