@@ -161,24 +161,25 @@ impl Rows {
             return None;
         }
         let (manifest, is_undisturbed) = (self.manifest(), self.is_undisturbed(map));
-        self.update_account(map, is_undisturbed);
-        let needed = self.needed();
-        let work = self.redundancy.next(&self.storage, &needed, map, now, is_undisturbed).or_else(|| {
-            if self.is_retired && self.keeps_changes() && self.is_flushed() && !manifest.runs.is_empty() {
-                return Some(Work::Empty);
-            } else if !std::mem::take(&mut self.is_tidying)
-                && let Some(tidying) = self.next_tidying()
-            {
-                self.is_tidying = true;
-                return Some(Work::Tidy(tidying));
-            }
-            // Spreading and compaction take turns, since either can go on for hours.
-            let compaction = self.next_compaction(is_quiet);
-            let is_due = compaction.is_none() || !self.redundancy.has_spread;
-            let spread = is_due.then(|| self.next_spreading(map, now, is_quiet)).flatten();
-            self.redundancy.has_spread = spread.is_some();
-            spread.map(Work::Spread).or(compaction.map(Work::Compact))
-        })?;
+        let shortfall = self.shortfall(map);
+        self.update_account(map, shortfall.to_rebuild);
+        let work =
+            self.redundancy.next(&self.storage, &shortfall, map, now, is_undisturbed).or_else(|| {
+                if self.is_retired && self.keeps_changes() && self.is_flushed() && !manifest.runs.is_empty() {
+                    return Some(Work::Empty);
+                } else if !std::mem::take(&mut self.is_tidying)
+                    && let Some(tidying) = self.next_tidying()
+                {
+                    self.is_tidying = true;
+                    return Some(Work::Tidy(tidying));
+                }
+                // Spreading and compaction take turns, since either can go on for hours.
+                let compaction = self.next_compaction(is_quiet);
+                let is_due = compaction.is_none() || !self.redundancy.has_spread;
+                let spread = is_due.then(|| self.next_spreading(map, now, is_quiet)).flatten();
+                self.redundancy.has_spread = spread.is_some();
+                spread.map(Work::Spread).or(compaction.map(Work::Compact))
+            })?;
         let work = match work {
             // It may have found no room. A compaction can make some, so those two then take turns as well.
             Work::Repair(_)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lg_segment::{Segment, SegmentId};
 use lg_shard::coding::PARITY;
 use lg_types::cluster::{ClusterMap, Loss, LossKind};
-use lg_types::{KeyRange, TabletId};
+use lg_types::{KeyRange, NodeId, TabletId};
 
 use crate::compaction::Compaction;
 use crate::job::Work;
@@ -24,10 +24,8 @@ impl Rows {
         missing.filter(|(segment, missing)| segment.count_needed(missing) > PARITY)
     }
 
-    pub fn loss(&self, tablet: TabletId, map: &ClusterMap) -> Option<Loss> {
-        if self.is_undisturbed(map) {
-            return None;
-        }
+    /// The keys that broken segments cost, and the nodes whose shards they lack.
+    pub(crate) fn unreadable(&self, map: &ClusterMap) -> (Vec<KeyRange>, Vec<NodeId>) {
         let (mut ranges, mut nodes) = (Vec::new(), BTreeSet::new());
         for (segment, missing) in self.broken(map) {
             nodes.extend(missing.iter().map(|&position| segment.stores[position]));
@@ -37,7 +35,11 @@ impl Rows {
             let files = missing.iter().filter_map(|&position| segment.files.get(position));
             ranges.extend(files.filter_map(|file| file.range().intersect(&self.range)));
         }
-        let (ranges, nodes) = (KeyRange::union(ranges), Vec::from_iter(nodes));
+        (KeyRange::union(ranges), Vec::from_iter(nodes))
+    }
+
+    pub fn loss(&self, tablet: TabletId, map: &ClusterMap) -> Option<Loss> {
+        let (ranges, nodes) = self.shortfall(map).unreadable.clone();
         (!nodes.is_empty()).then_some(Loss {
             table: self.table,
             tablet,

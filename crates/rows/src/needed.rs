@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lg_segment::{Fingerprint, Segment, ShardRef};
-use lg_shard::coding::PARITY;
 use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState};
 use lg_types::release::Version;
 use lg_types::{NodeId, Timestamp};
@@ -135,13 +134,7 @@ impl Rows {
     /// Before [`REPLANS_SINCE`], also those of old copies.
     pub fn stores_of_broken_snapshots(&self, map: &ClusterMap) -> Vec<NodeId> {
         let held = self.stores_of_old_copies().filter(|_| !self.scans_can_follow());
-        if self.is_undisturbed(map) {
-            return Vec::from_iter(BTreeSet::from_iter(held));
-        }
-        let needed = self.needed();
-        let broken =
-            needed.values().filter(|own| own.count_needed(&self.redundancy.missing(own, map)) > PARITY);
-        let stores: BTreeSet<_> = broken.flat_map(|segment| segment.stores).chain(held).collect();
+        let stores: BTreeSet<_> = self.shortfall(map).stores_of_broken.iter().copied().chain(held).collect();
         stores.into_iter().filter(|store| !self.is_stored_on(*store)).collect()
     }
 }

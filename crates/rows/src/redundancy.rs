@@ -1,9 +1,10 @@
 //! Keeping every segment at six shards: finding what is lost, and replacing the most endangered first.
 
 mod absence;
+mod shortfall;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -17,8 +18,8 @@ use tokio::time::Instant;
 
 pub(crate) use self::absence::Absences;
 use self::absence::is_absent;
+pub(crate) use self::shortfall::Shortfall;
 use crate::job::Work;
-use crate::needed::Needed;
 use crate::{Manifest, Rows, Storage};
 
 /// A job's progress is saved only when it ends, and others wait for their turn meanwhile.
@@ -40,6 +41,8 @@ pub(crate) struct Redundancy {
     /// The active version, as last seen. An audit under a later one may find more.
     version: Version,
     last_tried: Option<SegmentId>,
+    /// All that the last search for repairs went by, if it found none.
+    searched: Option<(Weak<Shortfall>, Waits)>,
     /// Holds back spreading, after a try that moved nothing.
     pub spread_at: Option<Instant>,
     /// Likewise for moves into sets and to emptier disks.
@@ -49,6 +52,18 @@ pub(crate) struct Redundancy {
     /// The last repair came to nothing, and no compaction has been tried since.
     pub has_failed_repair: bool,
 }
+
+/// How far the wait for one store has come. Nothing else about a repair depends on the time.
+#[derive(Clone, Copy, PartialEq)]
+struct Wait {
+    is_expected: bool,
+    is_with_its_zone: bool,
+    is_over: bool,
+    /// For a segment that can bear no further loss.
+    is_over_in_danger: bool,
+}
+
+type Waits = BTreeMap<NodeId, Wait>;
 
 /// What a node knew of all stores before others wrote to them. A store that has not restarted since has what it took.
 #[derive(Clone, Debug)]
@@ -154,15 +169,14 @@ impl Redundancy {
         }
     }
 
-    /// The live stores of `needed` that may have lost something unnoticed.
-    fn doubtful(&self, storage: &Storage, needed: &Needed, map: &ClusterMap) -> BTreeSet<NodeId> {
+    /// The live stores that may have lost something unnoticed.
+    fn doubtful(&self, storage: &Storage, shortfall: &Shortfall, map: &ClusterMap) -> BTreeSet<NodeId> {
         let has_news = storage.segments.damage_reports() != self.damage_reports;
-        let stores: BTreeSet<_> = needed.values().flat_map(|segment| segment.stores).collect();
         let is_doubtful = |store: &NodeId| {
             live_boot(map, *store)
                 .is_some_and(|boot| has_news || self.vouched.get(store) != Some(&Some(boot)))
         };
-        stores.into_iter().filter(is_doubtful).collect()
+        shortfall.stores.iter().copied().filter(is_doubtful).collect()
     }
 
     pub fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
@@ -175,7 +189,7 @@ impl Redundancy {
     pub fn next(
         &mut self,
         storage: &Storage,
-        needed: &Needed,
+        shortfall: &Arc<Shortfall>,
         map: &ClusterMap,
         now: Instant,
         is_undisturbed: bool,
@@ -193,24 +207,30 @@ impl Redundancy {
             return None;
         }
         if !self.lost.is_empty() {
-            let current: BTreeSet<_> = needed.values().map(|segment| segment.id).collect();
+            let current: BTreeSet<_> = shortfall.needed.values().map(|segment| segment.id).collect();
             self.lost.retain(|lost| current.contains(&lost.shard.segment));
         }
-        let audit = self.audit(storage, needed, map, now).inspect(|_| self.added.clear());
-        audit.map(Work::Audit).or_else(|| self.repair(storage, needed, map).map(Work::Repair))
+        let audit = self.audit(storage, shortfall, map, now).inspect(|_| self.added.clear());
+        audit.map(Work::Audit).or_else(|| self.repair(storage, shortfall, map).map(Work::Repair))
     }
 
     /// Audits are spaced out, so that a store that never answers cannot hold up repair and compaction.
-    fn audit(&self, storage: &Storage, needed: &Needed, map: &ClusterMap, now: Instant) -> Option<Audit> {
+    fn audit(
+        &self,
+        storage: &Storage,
+        shortfall: &Shortfall,
+        map: &ClusterMap,
+        now: Instant,
+    ) -> Option<Audit> {
         let (every, since) = (storage.config.audit_every, self.audited_at.map(|audited| now - audited));
         let is_due = since.is_none_or(|since| {
-            since >= every || since >= AUDIT_PAUSE && !self.doubtful(storage, needed, map).is_empty()
+            since >= every || since >= AUDIT_PAUSE && !self.doubtful(storage, shortfall, map).is_empty()
         });
         if !is_due {
             return None;
         }
         let mut shards = BTreeMap::<_, Vec<_>>::new();
-        for segment in needed.values() {
+        for segment in shortfall.needed.values() {
             for (position, store) in segment.stores.into_iter().enumerate() {
                 if let Some(boot) = live_boot(map, store) {
                     shards.entry((store, boot)).or_default().push(segment.fingerprint(position));
@@ -223,15 +243,20 @@ impl Redundancy {
         Some(Audit { shards, damage_reports: storage.segments.damage_reports() })
     }
 
-    fn repair(&mut self, storage: &Storage, needed: &Needed, map: &ClusterMap) -> Option<Repair> {
+    fn repair(&mut self, storage: &Storage, shortfall: &Arc<Shortfall>, map: &ClusterMap) -> Option<Repair> {
+        let (waits, now) = (waits(storage, shortfall, map), Arc::downgrade(shortfall));
+        if self.searched.as_ref().is_some_and(|(then, earlier)| then.ptr_eq(&now) && *earlier == waits) {
+            return None;
+        }
         let mut needy = Vec::new();
-        for segment in needed.values() {
+        for segment in shortfall.needed.values() {
             let missing = self.missing(segment, map);
-            let positions = to_replace(storage, segment, &missing, map);
+            let positions = to_replace(segment, &missing, &waits, map);
             if !positions.is_empty() && segment.count_needed(&missing) <= PARITY {
                 needy.push((missing.len(), segment, positions));
             }
         }
+        self.searched = needy.is_empty().then_some((now, waits));
         let worst = needy.iter().map(|(missing, ..)| *missing).max()?;
         needy.retain(|(missing, ..)| *missing == worst);
         // Those that find no room must not keep the others waiting.
@@ -244,21 +269,34 @@ impl Redundancy {
     }
 }
 
+fn waits(storage: &Storage, shortfall: &Shortfall, map: &ClusterMap) -> Waits {
+    let wait = |store: NodeId| {
+        let is_past =
+            |limit| !is_absent(map.state(store)) || storage.absences.down_for(map, store) >= Some(limit);
+        Wait {
+            is_expected: map.placement.maintenance.contains_key(&store),
+            is_with_its_zone: storage.absences.is_with_its_zone(map, store),
+            is_over: is_past(storage.config.rebuild_after),
+            is_over_in_danger: is_past(storage.config.rebuild_after / 4),
+        }
+    };
+    shortfall.stores.iter().map(|&store| (store, wait(store))).collect()
+}
+
 /// The missing shards that are due to be rebuilt, or if there are none, those on draining nodes and on disks that stay stalled.
-fn to_replace(storage: &Storage, segment: &Segment, missing: &[usize], map: &ClusterMap) -> Vec<usize> {
+fn to_replace(segment: &Segment, missing: &[usize], waits: &Waits, map: &ClusterMap) -> Vec<usize> {
     let state = |position: usize| map.state(segment.stores[position]);
     let spares = |state| {
         let others = map.nodes.values().filter(|node| !segment.stores.contains(&node.id));
         others.filter(move |node| node.state == state && map.takes_shards(node))
     };
-    let is_expected = |position: usize| map.placement.maintenance.contains_key(&segment.stores[position]);
+    let wait = |position: usize| waits[&segment.stores[position]];
+    let is_expected = |position: usize| wait(position).is_expected;
     let in_danger = missing.len() >= PARITY;
-    let wait = storage.config.rebuild_after / if in_danger { 4 } else { 1 };
-    let has_waited = |&position: &usize| {
-        !is_absent(state(position)) || storage.absences.down_for(map, segment.stores[position]) >= Some(wait)
-    };
+    let has_waited =
+        |&position: &usize| wait(position).is_over || in_danger && wait(position).is_over_in_danger;
     let is_due = |&position: &usize| match state(position) {
-        NodeState::Down if storage.absences.is_with_its_zone(map, segment.stores[position]) => false,
+        NodeState::Down if wait(position).is_with_its_zone => false,
         NodeState::Down if is_expected(position) => in_danger && missing.iter().all(has_waited),
         _ => has_waited(&position),
     };
@@ -357,7 +395,8 @@ impl Rows {
 
     /// Whether every store that is up has said which of its shards it still has.
     pub fn is_audited(&self, map: &ClusterMap) -> bool {
-        self.is_undisturbed(map) || self.redundancy.doubtful(&self.storage, &self.needed(), map).is_empty()
+        self.is_undisturbed(map)
+            || self.redundancy.doubtful(&self.storage, &self.shortfall(map), map).is_empty()
     }
 
     /// Why its segments are not known to be at full redundancy.
@@ -365,28 +404,11 @@ impl Rows {
         if self.is_undisturbed(map) {
             return None;
         }
-        let needed = &*self.needed();
-        let current = BTreeSet::from_iter(self.current().manifest.segments().map(|segment| segment.id));
-        let (mut short, mut worst, mut stores) = (0, 0, BTreeSet::new());
-        for segment in needed.values() {
-            let missing = self.redundancy.missing(segment, map);
-            let lacks = missing.len().min(segment.count_needed(&missing).max(PARITY));
-            // Nothing can be done for it, and it goes with its snapshot.
-            if lacks > PARITY && !current.contains(&segment.id) {
-                continue;
-            }
-            (short, worst) = (short + usize::from(lacks > 0), worst.max(lacks));
-            stores.extend(missing.into_iter().map(|position| segment.stores[position]));
-        }
-        let doubtful = self.redundancy.doubtful(&self.storage, needed, map);
-        let outlook = match worst {
-            0 if doubtful.is_empty() => return None,
-            0 => return Some(format!("its shards on nodes {} have yet to be checked", list(doubtful))),
-            1 => "one more loss can be borne",
-            2 => "no more losses can be borne",
-            _ => "some rows cannot be read until one returns, or `accept-loss` gives them up",
-        };
-        let all = needed.len();
-        Some(format!("{short} of its {all} segments lack shards on nodes {}; {outlook}", list(stores)))
+        let shortfall = self.shortfall(map);
+        shortfall.summary.clone().or_else(|| {
+            let doubtful = self.redundancy.doubtful(&self.storage, &shortfall, map);
+            (!doubtful.is_empty())
+                .then(|| format!("its shards on nodes {} have yet to be checked", list(doubtful)))
+        })
     }
 }

@@ -73,17 +73,13 @@ impl Rows {
     }
 
     /// Of the tablets that share a segment, the first counts it.
-    fn counted_bytes(&self, segment: &Segment, position: usize) -> i64 {
+    pub(crate) fn counted_bytes(&self, segment: &Segment, position: usize) -> i64 {
         if self.range.contains(segment.first()) { segment.shard_bytes(position) as i64 } else { 0 }
     }
 
     /// Call it only while no job is moving shards, since the account has those moves already.
-    pub(crate) fn update_account(&mut self, map: &ClusterMap, is_undisturbed: bool) {
-        let mut holdings = self.spread(map).holdings.clone();
-        for segment in self.current().manifest.segments().take_while(|_| !is_undisturbed) {
-            let missing = self.redundancy.missing(segment, map).into_iter();
-            holdings.to_rebuild += missing.map(|position| self.counted_bytes(segment, position)).sum::<i64>();
-        }
+    pub(crate) fn update_account(&mut self, map: &ClusterMap, to_rebuild: i64) {
+        let holdings = Holdings { to_rebuild, ..self.spread(map).holdings.clone() };
         self.account.get_or_insert_with(|| self.storage.scales.open_account()).set(holdings);
     }
 

@@ -10,6 +10,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 
 use crate::Rows;
 use crate::needed::Needed;
+use crate::redundancy::Shortfall;
 use crate::spread::Spread;
 
 pub(crate) struct Tally {
@@ -23,6 +24,7 @@ pub(crate) struct Tally {
     pub stores: BTreeSet<NodeId>,
     pub current_stores: BTreeSet<NodeId>,
     pub spread: Option<Arc<Spread>>,
+    pub shortfall: Option<Arc<Shortfall>>,
 }
 
 impl Rows {
@@ -48,6 +50,7 @@ impl Rows {
                     shared_bytes: shared.map(|source| u64::from(source.file().bytes)).sum(),
                     revisions,
                     spread: None,
+                    shortfall: None,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
                     stores: all.flat_map(|segment| segment.stores).collect(),
                     needed: Arc::new(needed),
