@@ -14,6 +14,9 @@ use crate::{Rows, Storage};
 const MAX_FILES: usize = 32;
 /// Any number of clients may ask for long rows at once, so only this much of them is fetched at a time.
 pub(crate) const LONG_LOOKUP_BYTES: u32 = 32 << 20;
+/// Once the cache is full, a filter is copied once for this many of its bytes' worth of lookups in vain, which is about
+/// what one of those sends. Copies can then no more than double the cost, however few of the filters fit.
+const FILTER_BYTES_PER_LOOKUP: u64 = 256;
 
 pub struct Fetch {
     storage: Arc<Storage>,
@@ -195,10 +198,17 @@ impl Storage {
         let found = self.segments.lookup(&source.segment, source.position, spans, limit).await?;
         if found.entries.len() < keys
             && !self.filters.contains_key(&source.segment.fingerprint(source.position))
+            && self.is_worth_copying(source.file().filter_bytes(), keys - found.entries.len())
         {
             self.core.spawn(self.clone().load_filter(source.segment, source.position));
         }
         Ok(found)
+    }
+
+    fn is_worth_copying(&self, filter_bytes: u64, misses: usize) -> bool {
+        // A cache that has just evicted has a little room, which must not count.
+        self.filters.weight() + filter_bytes <= self.filters.capacity() / 16 * 15
+            || self.host.random() % filter_bytes < FILTER_BYTES_PER_LOOKUP * misses as u64
     }
 
     async fn load_filter(self: Arc<Self>, segment: Arc<Segment>, position: usize) {

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::cache::FadingCache;
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
-use crate::protocol::{Damaged, Identify, Lookup, Probe, Released};
+use crate::protocol::{Damaged, Find, Identify, Lookup, Probe, Released};
 use crate::rebuild::ScanPatience;
 use crate::scan::Keys;
 use crate::scrub::Scrubber;
@@ -151,15 +151,22 @@ impl Segments {
             return found;
         }
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
-        let direct = || async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
+        let (find, store) = (Find { lookup, filter: segment.files[file].filter }, segment.stores[file]);
+        let lookup = &find.lookup;
+        let direct = || async {
+            match self.host.active_version() >= Find::SINCE {
+                true => self.ask(store, Lane::Commit, &find).await?,
+                false => self.ask(store, Lane::Commit, lookup).await?,
+            }
+        };
         let access = segment.access(file, Lane::Commit);
         let rebuild = || async {
-            let index = match self.store.cached_index(&lookup) {
+            let index = match self.store.cached_index(lookup) {
                 Some(index) => index,
                 None => {
                     let bytes = self.rebuild(access, &[lookup.index]).await?;
                     let index = self.host.blocking(move || Index::decode(&bytes)).await?;
-                    self.store.cache_index(&lookup, index.clone());
+                    self.store.cache_index(lookup, index.clone());
                     index
                 }
             };

@@ -67,6 +67,10 @@ pub struct File {
 }
 
 impl File {
+    pub fn filter_bytes(&self) -> u64 {
+        self.filter.len.into()
+    }
+
     /// What its rows take on average, if that is so much that reading one is a transfer and no lookup.
     pub fn long_row_bytes(&self) -> Option<u32> {
         Some(self.bytes / self.rows.max(1)).filter(|&bytes| bytes > 64 << 10)

@@ -41,6 +41,7 @@ calls! {
     0x30e Backlog => usize,
     0x30f Identify => Option<Vec<bool>>,
     0x312 ReliedOn => Option<Vec<bool>>,
+    0x318 Find => Result<Found>,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -102,6 +103,17 @@ pub struct Lookup {
     pub index: Extent,
     pub spans: Vec<Span>,
     pub limit: Limit,
+}
+
+/// A lookup that also says where the file's filter is.
+#[derive(Serialize, Deserialize)]
+pub struct Find {
+    pub lookup: Lookup,
+    pub filter: Extent,
+}
+
+impl Find {
+    pub const SINCE: Version = 6;
 }
 
 /// Does the store have each of these, with no damage that it knows of?

@@ -3,6 +3,7 @@
 //! Every copy that is ever written gets a file name of its own. So deleting a copy that nobody wanted
 //! a moment ago cannot remove one that a repair has written since.
 
+mod filters;
 mod notes;
 mod reads;
 mod verify;
@@ -26,11 +27,12 @@ use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
+use self::filters::FilterPages;
 pub(crate) use self::notes::Bookmark;
 use self::reads::{Reader, Reads};
 use crate::descriptor::Extent;
 use crate::format::{Index, Label, QUICK_BYTES, Search};
-use crate::protocol::{HasRoom, HasStalled, Identify, Lookup, Probe, Put, Read, Released, Suspect};
+use crate::protocol::{Find, HasRoom, HasStalled, Identify, Lookup, Probe, Put, Read, Released, Suspect};
 use crate::{Cache, Config, Fingerprint, Found, SegmentId, ShardRef, Weighed};
 
 const DIR: &str = "segments";
@@ -56,6 +58,7 @@ pub(crate) struct Store {
     pub files: ArcSwap<OrdMap<ShardRef, Arc<Stored>>>,
     /// Indexes for lookups, of this store's files and of those that this node rebuilds.
     indexes: Cache<ShardRef, CachedIndex>,
+    filters: Cache<ShardRef, FilterPages>,
     suspects: mpsc::Sender<ShardRef>,
     pub reads: Reads,
     writes: Semaphore,
@@ -109,10 +112,21 @@ impl Store {
         let (suspects, suspects_queue) = mpsc::channel(MAX_NOTICES);
         let (released, released_queue) = mpsc::channel(MAX_NOTICES);
         let indexes = crate::cache(config.index_cache_bytes, 4);
+        let filters = crate::cache(config.index_cache_bytes / 16, 4);
         let (reads, writes) = (Reads::new(host.clone()), Semaphore::new(MAX_WRITES));
         let (files, wrote_at) = (ArcSwap::default(), Instant::now().into());
-        let store =
-            Arc::new(Store { host, disk, control, files, indexes, suspects, reads, writes, wrote_at });
+        let store = Arc::new(Store {
+            host,
+            disk,
+            control,
+            files,
+            indexes,
+            filters,
+            suspects,
+            reads,
+            writes,
+            wrote_at,
+        });
         let (mut copies, mut damaged) = (BTreeMap::<_, Vec<_>>::new(), store.noted_damage().await);
         for file in store.disk.list(DIR).await.map_err(disk_error)? {
             let name = format!("{DIR}/{}", file.name);
@@ -172,6 +186,11 @@ impl Store {
         net.serve(move |_, lookup: Lookup, responder| match store.look_up_quickly(&lookup) {
             Some(found) => responder.reply(&found),
             None => store.off_core(responder, move |store| store.look_up(&lookup)),
+        });
+        let store = self.clone();
+        net.serve(move |_, find: Find, responder| match store.look_up_quickly(&find.lookup) {
+            Some(found) => responder.reply(&found),
+            None => store.off_core(responder, move |store| store.find(&find)),
         });
         let store = self.clone();
         net.serve(move |_, Probe(boot, shards), responder| {
@@ -304,6 +323,7 @@ impl Store {
             _ => files.clone(),
         });
         self.indexes.remove(&file.shard);
+        self.filters.remove(&file.shard);
         self.delete(&file.name).await;
         if file.damaged.load(Relaxed) {
             self.note_damage(&file.name, false).await;

@@ -182,6 +182,8 @@ impl NodeArgs {
         let process_mib = (share_mib / 8 * 7).max(memory_mib + cache_mib as usize + LEAST_OWN_MIB);
         rows.row_cache_bytes = (u64::from(cache_mib) << 20) / 4;
         rows.segments.block_cache_bytes = 3 * rows.row_cache_bytes;
+        rows.filter_cache_bytes = ((share_mib as u64) << 20) / 16;
+        rows.segments.index_cache_bytes = rows.filter_cache_bytes / 2;
         rows.memtable_bytes = rows.memtable_bytes.min(((memory_mib as u64) << 20) / 2);
         if let Some(kib) = self.segment_kib.or(file.segment_kib) {
             ensure!((1..=1 << 18).contains(&kib), "--segment-kib must be from 1 to 262144");

@@ -5,7 +5,9 @@ use std::ops::Range;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_rows::{Config, Read, ScanOptions};
+use lg_shard::Disk;
 use lg_types::KeyRange;
+use lg_types::release::NEWEST;
 
 use crate::cluster::*;
 
@@ -81,5 +83,41 @@ async fn a_large_tablet_is_cached_unasked_only_while_it_is_fresh() {
         tokio::time::sleep(age * SECOND).await;
         cluster.settle(4).await;
         assert_eq!(count_cold(&cluster, 0..1000), cold);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_keys_cost_little_though_no_filter_fits_and_a_damaged_one_hides_no_row() {
+    let mut config = Config { filter_cache_bytes: 1 << 10, ..few_rows_cached() };
+    (config.segments.block_cache_bytes, config.segments.index_cache_bytes) = (0, 16 << 10);
+    let cluster = Cluster::start(1, config).await;
+    cluster.nodes.values().for_each(|(host, _)| _ = host.activate(NEWEST));
+    cluster.load((0..100_000).step_by(2), &mut Table::new()).await;
+    cluster.with(&key(0), |rows| rows.set_horizon(cluster.now()));
+    let sent = async || -> u64 {
+        let totals = join_all(cluster.nets.values().map(|net| net.totals())).await;
+        totals.iter().flatten().map(|lane| lane.bytes_sent).sum()
+    };
+    let before = sent().await;
+    for id in (1..100_000).step_by(50) {
+        assert_eq!(cluster.get(&key(id), None).await.unwrap().row, None);
+    }
+    let each = (sent().await - before) / 2000;
+    assert!((50..1000).contains(&each), "{each} bytes");
+
+    // A filter of zeros would deny every key.
+    let mut zeroed = 0;
+    for disk in cluster.disks.values() {
+        for file in disk.list("segments").await.unwrap() {
+            if file.name.split('-').nth(2) == Some("0") {
+                let (name, zeros) = (format!("segments/{}", file.name), vec![0; file.len as usize]);
+                disk.write(&name, 0, zeros.into()).await.unwrap();
+                zeroed += 1;
+            }
+        }
+    }
+    assert!(zeroed > 0);
+    for id in (0..100_000).step_by(500) {
+        assert!(cluster.get(&key(id), None).await.unwrap().row.is_some(), "row {id}");
     }
 }

@@ -22,13 +22,17 @@ impl Filter {
         })
     }
 
-    pub(super) fn new(hashes: &[u64]) -> Filter {
+    pub(crate) fn new(hashes: &[u64]) -> Filter {
         let mut words = vec![[0; 8]; hashes.len() * BITS_PER_KEY / 64 + 1];
         for &hash in hashes {
             let (word, bits) = Filter::place(hash, words.len());
             words[word] = (u64::from_le_bytes(words[word]) | bits).to_le_bytes();
         }
         Filter(words.into_flattened().into())
+    }
+
+    pub(crate) fn words(&self) -> usize {
+        self.0.len() / size_of::<u64>()
     }
 
     pub fn may_contain(&self, hash: u64) -> bool {

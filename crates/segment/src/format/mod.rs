@@ -46,7 +46,7 @@ pub(crate) const QUICK_BYTES: usize = 24 << 10;
 const VERSION: u8 = formats::SEGMENT_SECTION.fixed();
 
 /// Encodes a part of a file that is ours, not Parquet's.
-fn to_section(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn to_section(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![VERSION]).expect("a vector takes any section")
 }
 
