@@ -128,3 +128,12 @@ These await a reader who did not write them.
 `generated/player.py` plays a story again if two waiters were answered out of turn while a tablet of its tables changed, which the guarantees allow.
 [The note](bugs/story_fails_when_waiter_is_passed_in_a_move.md) has the evidence. It would also excuse a waiter that a move had robbed of its place for a key that stayed held,
 unless that happened in four plays running. Nobody else has checked this change. The tests that were tightened with it are in [loosened-tests](loosened-tests.md#after-050).
+
+## Changes with manifests as edits
+
+No other model has checked these yet.
+
+| Test | Change |
+|---|---|
+| `owner/kept.rs`, `owner/inheritance.rs` | Two tests and one assertion are gone. They were of a cluster at version 4, which this release cannot join |
+| `old_snapshots_multiply_each_flush.py` | Each update also deletes a row. A large tablet no longer flushes for one update, so the script would have passed without a flush |

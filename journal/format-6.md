@@ -35,17 +35,9 @@ its keys must still hide older versions. Unflushed rows always stay. A tablet wi
 
 ## The log: manifests as edits
 
-`Edit { base, revision, newest, runs, flushed }` stands for `Segments`. Each run is a list of stretches, either
-`Same { run, start, len }` of the manifest with revision `base`, or `New(segments)`. That one form covers flushes,
-compactions, repairs and loads, and comes from comparing two manifests, so no job has to describe what it did.
-`History` and `Stamps` follow an edit only if they have changed, and `History` lists its pieces in the same way.
-Replay refuses an edit whose base it does not have.
-
-A kept snapshot is `KeepAt(timestamp, term, revision)`. A frozen one has runs of its own, and so is an edit of the tablet's manifest.
-A checkpoint has one whole manifest, and an edit of that for each *distinct* manifest of its snapshots.
-
-A trim needs a whole manifest after it, so **a flush no longer implies a checkpoint**. It logs an edit, whose `flushed` lets
-replay drop rows. A checkpoint and a trim follow once the log has grown by several times the last checkpoint's size.
+`Edit` stands for `Segments`. Its runs, history and stamps are lists of stretches, either `Same { start, len }` of the manifest before, or `New(items)`.
+That one form covers flushes, compactions, repairs and loads, and comes from comparing two manifests, so no job has to describe what it did.
+A frozen snapshot is an edit too, so a checkpoint has one whole manifest. [Cold tablets](cold-tablets.md) has the figures, and why a flush still begins with a checkpoint.
 
 ## Rows' times
 

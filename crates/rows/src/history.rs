@@ -99,6 +99,14 @@ impl Cutoff {
 }
 
 impl History {
+    pub(crate) fn pieces(&self) -> &[Arc<Piece>] {
+        &self.pieces
+    }
+
+    pub(crate) fn with_pieces(&self, pieces: Vec<Arc<Piece>>) -> History {
+        History { pieces, ..*self }
+    }
+
     pub(crate) fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.pieces.iter().flat_map(|piece| &piece.run.0)
     }

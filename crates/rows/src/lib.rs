@@ -46,7 +46,7 @@ pub use load::{
     Sorted, Sorter, Stack, Target, Task, Unsorted, persist,
 };
 pub use loan::Loans;
-pub use manifest::Manifest;
+pub use manifest::{Manifest, ManifestEdit};
 pub use memtable::Written;
 pub use read::{Page, Read, Version};
 pub use redundancy::Witness;

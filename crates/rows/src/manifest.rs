@@ -1,5 +1,7 @@
 //! Which segments hold a tablet's flushed rows.
 
+mod edit;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use lg_segment::{File, Fingerprint, Segment, ShardRef};
 use lg_types::{Key, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub use self::edit::ManifestEdit;
 use crate::{History, Stamps};
 
 /// What a checkpoint records: the segments that hold every flushed write.

@@ -12,12 +12,12 @@ use crate::{Manifest, Rows};
 /// The first version whose logs have them.
 const SINCE: Version = 5;
 
-/// They are logged with every list of segments.
+/// They are logged with every checkpoint.
 const MAX_BYTES: usize = 16 << 10;
 
 /// In key order. No key from one up to the next was written after its time, and none before the first at all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Stamps(Vec<(Key, Timestamp)>);
+pub struct Stamps(pub(crate) Vec<(Key, Timestamp)>);
 
 impl Stamps {
     /// The ranges come in order, and do not overlap.

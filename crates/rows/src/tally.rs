@@ -34,6 +34,11 @@ impl Rows {
         self.bytes() - others.map(|source| u64::from(source.file().bytes)).sum::<u64>()
     }
 
+    /// Those that it looks after, for snapshots too.
+    pub fn segment_count(&self) -> usize {
+        self.tally().needed.len()
+    }
+
     pub(crate) fn tally(&self) -> MappedMutexGuard<'_, Tally> {
         let revisions = [&self.states[0], self.current()].map(|state| state.manifest.revision);
         MutexGuard::map(self.tally.lock(), |kept| {

@@ -12,7 +12,7 @@ use crate::key_history::KeyHistory;
 use crate::ledger::Ledger;
 use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::TRANSACTION_TERM;
-use crate::record::{EXACT_LEASES, Entry, Record, Terms, TxnLeases, term_key};
+use crate::record::{Bases, EXACT_LEASES, Entry, Record, Terms, TxnLeases, term_key};
 use crate::snapshots::Snapshots;
 use crate::tablet::SLICE;
 
@@ -45,6 +45,7 @@ pub struct Unpacked {
     pub checkpoint: Record,
     /// How much of that is the ledger, which no flush would shorten.
     pub ledger_bytes: u64,
+    pub bases: Bases,
 }
 
 impl Inheritance {
@@ -62,11 +63,12 @@ impl Inheritance {
         self.snapshots.entrust_to(&mut self.rows);
         let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed(&self.snapshots.to_bring()));
         self.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
-        let mut checkpoint = Record::first(active);
-        checkpoint.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&self.ledger), manifest, rows });
-        self.snapshots.entries().chain(self.ledger.load_entries()).for_each(|entry| checkpoint.push(&entry));
+        let (mut checkpoint, mut bases) = (Record::first(active), Bases::default());
+        let mut push = |entry: Entry| bases.write(&entry, &mut checkpoint, || active);
+        push(Entry::Checkpoint { ledger: Cow::Borrowed(&self.ledger), manifest, rows });
+        self.snapshots.entries().chain(self.ledger.load_entries()).for_each(push);
         let ledger_bytes = postcard::experimental::serialized_size(&self.ledger).unwrap_or_default() as u64;
-        Unpacked { from: self, locks, checkpoint, ledger_bytes }
+        Unpacked { from: self, locks, checkpoint, ledger_bytes, bases }
     }
 
     /// Everyone gets a full term, unless the last owner said how much was left.

@@ -1,5 +1,7 @@
 //! What a tablet's log holds, and how a successor replays it. `docs/formats/tablet-log.md` has the format.
 
+mod manifests;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
-use lg_rows::{History, LoadId, Loaded, Manifest, Stamps};
+use lg_rows::{History, LoadId, Loaded, Manifest, ManifestEdit, Stamps};
 use lg_types::release::{self, REHEARSAL, Release, formats};
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
+pub use self::manifests::Bases;
 use crate::key_history::KeyHistory;
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
 use crate::snapshots::{Carried, Kept};
@@ -94,6 +97,10 @@ pub enum Entry<'a> {
     Stamps(Arc<Stamps>),
     /// Part of the handover before it.
     KeyHistory(KeyHistory),
+    /// Stands for [`Entry::Segments`], with its history and stamps. Only [`Bases`] writes or reads it.
+    Edit(Box<ManifestEdit>, Lsn),
+    /// Likewise for an [`Entry::Keep`] with segments.
+    KeepEdit(Timestamp, Duration, Box<ManifestEdit>),
 }
 
 impl Entry<'_> {
@@ -182,11 +189,12 @@ pub struct Replayed {
 }
 
 /// Records before the first checkpoint are leftovers of trimming: that checkpoint replaces the ledger they
-/// built, and their rows are in segments.
+/// built, and their rows are in segments. Only their edits may lack their bases.
 pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed> {
     let mut state = Replayed::default();
     let mut rows: Vec<(Lsn, Version)> = Vec::new();
     let mut found_checkpoint = payloads.is_empty();
+    let (mut bases, mut misfit) = (Bases::default(), None);
     for (lsn, payload) in payloads {
         let mut rest = match &payload[..] {
             [1..=NEWEST, rest @ ..] => rest,
@@ -201,28 +209,26 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
         };
         let mut ahead = Vec::new();
         while !rest.is_empty() {
-            let mut entry: Entry;
-            (entry, rest) = postcard::take_from_bytes(rest)
+            let logged: Entry;
+            (logged, rest) = postcard::take_from_bytes(rest)
                 .map_err(|cause| error!(DATA_CORRUPTED, "log record {} is malformed: {cause}", lsn.0))?;
+            let Some(mut entry) = bases.read(logged) else {
+                misfit = misfit.or(Some(lsn));
+                continue;
+            };
             if let Some(rows) = entry.rows().filter(|_| !ahead.is_empty()) {
                 *rows = std::mem::take(&mut ahead);
             }
             match &mut entry {
                 Entry::Rows(rows) => ahead.append(rows.to_mut()),
-                Entry::Checkpoint { manifest, rows: brought, .. } => {
-                    found_checkpoint = true;
+                Entry::Checkpoint { rows: brought, .. } => {
+                    (found_checkpoint, misfit) = (true, None);
                     state.kept.clear();
-                    state.manifest = manifest.clone();
                     let times = brought.iter().map(|(_, at, _)| *at);
                     state.oldest_snapshot = times.fold(state.oldest_snapshot, Timestamp::max);
                     rows.extend(brought.drain(..).map(|version| (lsn, version)));
                 }
-                Entry::Segments { manifest, flushed } => {
-                    state.manifest = manifest.clone();
-                    rows.retain(|(logged, _)| logged > flushed);
-                }
-                Entry::History(history) => state.manifest.history = Some(history.clone()),
-                Entry::Stamps(stamps) => state.manifest.stamps = Some(stamps.clone()),
+                Entry::Segments { flushed, .. } => rows.retain(|(logged, _)| logged > flushed),
                 Entry::Handover { txns, terms, snapshots, .. } => {
                     (state.is_handed_over, state.terms) = (true, std::mem::take(terms));
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))
@@ -243,6 +249,10 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
     if !found_checkpoint {
         return Err(error!(DATA_CORRUPTED, "its log has no checkpoint"));
     }
+    if let Some(Lsn(lsn)) = misfit {
+        return Err(error!(DATA_CORRUPTED, "log record {lsn} edits a list of segments that the log lacks"));
+    }
+    state.manifest = bases.into_own();
     state.rows = rows.into_iter().map(|(_, version)| version).collect();
     Ok(state)
 }

@@ -1,15 +1,16 @@
 //! The way from a decision to its consequences: entries go into the log, and effects wait until it is saved.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use lg_lease::Holder;
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress, Ticket};
-use lg_types::{Key, Timestamp, Token};
+use lg_types::{Host, Key, Timestamp, Token};
 use lg_value::Row;
 use tokio::sync::oneshot;
 
 use crate::job::Answer;
-use crate::record::{Entry, Record, Version};
+use crate::record::{Bases, Entry, Record, Version};
 
 /// Something to do once everything logged before it is saved.
 pub enum Effect {
@@ -36,10 +37,12 @@ pub enum Effect {
 }
 
 pub struct Saving {
+    host: Arc<Host>,
     log: Log,
     progress: Progress,
     /// All entries of one event share a record.
     record: Record,
+    bases: Bases,
     has_rows_ahead: bool,
     hurries: bool,
     pub fences: Vec<Fence>,
@@ -53,11 +56,13 @@ pub struct Saving {
 }
 
 impl Saving {
-    pub fn new(log: Log, first: Record) -> Saving {
+    pub fn new(host: Arc<Host>, log: Log, first: Record, bases: Bases) -> Saving {
         Saving {
+            host,
             log,
             progress: Progress::default(),
             record: first,
+            bases,
             has_rows_ahead: false,
             hurries: false,
             fences: Vec::new(),
@@ -86,7 +91,7 @@ impl Saving {
     }
 
     pub fn push(&mut self, entry: &Entry) {
-        self.record.push(entry);
+        self.bases.write(entry, &mut self.record, || self.host.active_version());
     }
 
     /// Starts a new open record with a batch's rows. The next batch must be that one.

@@ -135,7 +135,7 @@ pub struct Tablet {
 impl Tablet {
     /// Appends the first checkpoint. The tablet serves nothing until [`Tablet::open`].
     pub fn new(host: Arc<Host>, log: Log, unpacked: Unpacked, flush_after: u64) -> Tablet {
-        let Unpacked { from, locks, checkpoint, ledger_bytes } = unpacked;
+        let Unpacked { from, locks, checkpoint, bases, ledger_bytes } = unpacked;
         host.clock.observe(from.ledger.ceiling);
         let whole = Span::Range(from.range.clone());
         let is_loader = |txn| {
@@ -168,7 +168,7 @@ impl Tablet {
             loaders: prepared_loads.map(|open| open.txn).chain(from.loaders).map(Holder::Txn).collect(),
             logged_rows: LoggedRows::inherited(&from.rows),
             watchers: BTreeMap::new(),
-            host,
+            host: host.clone(),
             range: from.range,
             saved_ceiling: from.ledger.ceiling,
             ceiling_lead: CEILING_LEAD,
@@ -178,7 +178,7 @@ impl Tablet {
             locks,
             lease_room: LeaseRoom::default(),
             rows: from.rows,
-            saving: Saving::new(log, checkpoint),
+            saving: Saving::new(host, log, checkpoint, bases),
             parked: Parked::default(),
             uptime: Uptime::start(),
             snapshots: from.snapshots,

@@ -23,6 +23,12 @@ const FULL_DELAYS: u64 = 24;
 
 /// A quiet tablet flushes after this long, so that its rows take coded columns' space and not a log's.
 const IDLE_FLUSH: Duration = Duration::from_secs(10);
+/// But a flush makes six files, and its checkpoint lists every segment. So past this many, a quiet tablet first waits
+/// for this much log for each, which is several times what the checkpoint has of one.
+const FEW_SEGMENTS: u64 = 8;
+const LOG_PER_SEGMENT: u64 = 1 << 10;
+/// After this long without a write, any row is worth a flush.
+const COLD_FLUSH: Duration = Duration::from_secs(600);
 
 /// A move or split copies the log while requests wait, so a longer one is flushed first.
 const SHORT_LOG: u64 = 256 << 10;
@@ -67,8 +73,8 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         let due = |tablet: &mut Tablet, wish: Option<Wish>| {
             tablet.flush_after = node.flush_after();
             tablet.node_is_busy = node.requests_per_second.load(Relaxed) as f32 > node.config.split_rate;
-            let idle = tablet.unwritten_for() > shrunk(IDLE_FLUSH, Duration::ZERO)
-                && tablet.rows.unflushed_bytes() > 0;
+            let idle = tablet.rows.unflushed_bytes() > 0
+                && tablet.unwritten_for() > shrunk(quiet_before_flush(tablet), Duration::ZERO);
             let change = wanted_change(node, slot, tablet, wish.as_ref());
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
             let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
@@ -126,6 +132,16 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Deletions and retired tables free space only once they are flushed, and so do the logs in a full store.
+fn quiet_before_flush(tablet: &Tablet) -> Duration {
+    let listed = (tablet.rows.segment_count() as u64).saturating_sub(FEW_SEGMENTS);
+    let is_worth_it = tablet.log_growth() >= listed * LOG_PER_SEGMENT
+        || tablet.rows.has_unflushed_deletions()
+        || tablet.ledger.retired
+        || matches!(tablet.saving.health(), Health::Full(_));
+    if is_worth_it { IDLE_FLUSH } else { COLD_FLUSH }
 }
 
 /// Writers go before the readers of changes.

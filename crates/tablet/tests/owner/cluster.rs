@@ -86,6 +86,16 @@ impl Cluster {
         Cluster::with_all(config, store_config, Default::default()).await
     }
 
+    /// One quiet tablet, with over a hundred segments.
+    pub async fn of_many_segments() -> Cluster {
+        let rows = lg_rows::Config { segment_bytes: 4 << 10, ..Default::default() };
+        let c = Cluster::with_all(Config { split_rate: 1e9, ..Config::default() }, Default::default(), rows)
+            .await;
+        c.load(0..20_000, 0).await;
+        sleep(30 * SECOND).await;
+        c
+    }
+
     pub async fn with_all(
         config: Config,
         store_config: lg_shard::Config,
@@ -142,11 +152,6 @@ impl Cluster {
             node,
             (Tablets::start(host, net, control, logs, storage.clone(), self.config.clone()), storage),
         );
-    }
-
-    /// As heartbeats would.
-    pub fn spread_time(&self, time: Timestamp) {
-        self.hosts.lock().iter().for_each(|host| host.clock.observe(time));
     }
 
     pub fn finalize(&self) {

@@ -103,15 +103,6 @@ async fn a_running_transaction_keeps_each_mode_through_moves_and_splits() {
     }
 }
 
-/// That is how 0.4.0 logs a change of a key.
-#[tokio::test(start_paused = true)]
-async fn until_finalize_any_prepared_row_may_be_losing_its_key() {
-    let c = Cluster::start().await;
-    prepare(&c, &[Exclusive], true).await;
-    undergo(&c, Change::Takeover).await;
-    assert_eq!(granted(&c).await, []);
-}
-
 async fn waits_instead_of_skipping(c: &Cluster) -> bool {
     waits(
         SECOND,

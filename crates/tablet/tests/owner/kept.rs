@@ -266,8 +266,6 @@ async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_the
             }
             sleep(38 * SECOND).await;
             if is_drained && nth == 0 {
-                // Before `finalize`, no scan can follow a shard to its new store.
-                assert!(report().stores.unwrap().contains(&store) && report().stores_of_snapshots == [store]);
                 c.finalize();
             }
             sleep(2 * SECOND).await;
@@ -288,33 +286,38 @@ async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_the
 }
 
 #[tokio::test(start_paused = true)]
-async fn before_finalize_a_leaving_store_waits_for_a_snapshot_though_it_restarts() {
-    for plan in [NodePlan::Drain, NodePlan::Leave] {
-        let c = Cluster::with(Config { split_rate: 1e9, flush_bytes: 4 << 10, ..Config::default() }).await;
-        c.load(0..1000, 1).await;
-        sleep(20 * SECOND).await;
-        let at = c.now();
-        c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();
-        c.spread_time(at);
-        let stores = || c.control.reports().remove(&c.tablet(TABLE, 0).id).unwrap().stores.unwrap();
-        let store = stores().into_iter().find(|store| *store != c.owner()).unwrap();
-        c.control.set_plan(store, plan);
-        sleep(40 * SECOND).await;
-        c.kill(store);
-        sleep(10 * SECOND).await;
-        assert!(stores().contains(&store), "{plan:?}, while it is down");
-        c.boot(store).await;
-        c.control.set_plan(store, plan);
-        sleep(10 * SECOND).await;
-        assert!(stores().contains(&store), "{plan:?}, once it is back");
-        let owner = c.owner();
-        c.kill(owner);
-        c.boot(owner).await;
-        c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();
-        sleep(10 * SECOND).await;
-        assert!(stores().contains(&store), "{plan:?}, under a new owner");
-        c.ask(TABLE, 0, Unpin { times: vec![at] }).await.unwrap();
-        sleep(3 * SNAPSHOT_TERM).await;
-        assert!(!stores().contains(&store), "{plan:?}, once the snapshot has ended");
-    }
+async fn old_snapshots_add_little_to_a_checkpoint_and_outlive_a_log_of_both_forms() {
+    let c = Cluster::of_many_segments().await;
+    let alone = c.held_log_bytes();
+    let keep = async |at| c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();
+    let taken = take_many(&c, keep).await;
+    let flush = async || {
+        delete(&c, 100).await;
+        sleep(15 * SECOND).await;
+    };
+    flush().await;
+    flush().await;
+    let whole = c.held_log_bytes();
+    assert!(whole > 10 * alone, "{whole} bytes in the form of version 5, and {alone} without snapshots");
+
+    // These edits follow a checkpoint that has whole manifests.
+    c.finalize();
+    let store = *c.tablet(TABLE, 0).group.iter().find(|node| **node != c.owner()).unwrap();
+    c.kill(store);
+    sleep(30 * SECOND).await;
+    let owner = c.owner();
+    c.kill(owner);
+    check_all(&c, &taken).await;
+    c.boot(owner).await;
+    c.boot(store).await;
+    c.finalize();
+
+    sleep(30 * SECOND).await;
+    flush().await;
+    hand_over(&c).await;
+    flush().await;
+    let edited = c.held_log_bytes();
+    assert!(edited < 2 * alone, "{edited} bytes, and {alone} without snapshots");
+    c.kill(c.owner());
+    check_all(&c, &taken).await;
 }

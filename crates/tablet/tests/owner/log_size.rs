@@ -68,3 +68,24 @@ async fn stores_that_are_full_of_logs_are_emptied_once_flushes_work() {
         assert_eq!((c.get(TABLE, -1).await, c.get(TABLE, saved - 1).await), (Some(8), Some(7)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_quiet_tablet_keeps_a_few_rows_in_its_log_for_a_while() {
+    let c = Cluster::of_many_segments().await;
+    let stored = || c.disks.keys().map(|&node| c.storage(node).stored_bytes()).sum::<u64>();
+    // Moves of shards have lengthened the log, which this first flush trims.
+    c.load(10..11, 1).await;
+    sleep(700 * SECOND).await;
+    let before = stored();
+    for id in 0..10 {
+        c.load(id..id + 1, 1).await;
+        sleep(20 * SECOND).await;
+    }
+    let owner = c.owner();
+    assert_eq!(stored(), before);
+    c.kill(owner);
+    assert_eq!(c.get(TABLE, 9).await, Some(1));
+    c.boot(owner).await;
+    sleep(620 * SECOND).await;
+    assert!(stored() > before);
+}
