@@ -151,6 +151,9 @@ impl Session {
         if let Some((pinned, rights_version)) = self.transaction.pinned.clone()
             && !self.transaction.has_catalog_of_snapshot
         {
+            // An owner whose clock lags could still commit below the snapshot, after the client has had its answer.
+            // Taking another tells each owner the time.
+            Box::pin(self.node.gateway.session("").transaction_snapshot()).await?;
             let is_latest = self.node.store.is_trusted() && self.node.store.is_current(&pinned);
             if !is_latest && store::read_version(&mut self.txn).await? > pinned.version {
                 // With later rights mixed in, it is no version that changes could follow.
