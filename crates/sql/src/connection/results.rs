@@ -16,6 +16,10 @@ use crate::statement::{Bound, Kind, Planning, Purpose};
 use crate::syntax::Command;
 use crate::watch::Watch;
 
+/// These tags have no count, yet tell that rows have passed a test.
+const TESTS_OF_ROWS: [&str; 5] =
+    ["SET CONSTRAINTS", "ALTER TABLE", "ALTER DOMAIN", "CREATE INDEX", "REFRESH MATERIALIZED VIEW"];
+
 pub(super) fn describe(writer: &mut Writer, columns: Option<&Heading>, formats: &Formats) {
     let Some(columns) = columns else { return writer.no_data() };
     writer.row_description(columns.iter().enumerate().map(|(position, (name, ty))| Field {
@@ -265,7 +269,7 @@ impl Connection {
         if last || self.owes_commit() && Box::pin(self.sync_follows()).await? {
             self.end_implicit().await?;
         }
-        if !matches!(output.count, Count::None) {
+        if !matches!(output.count, Count::None) || TESTS_OF_ROWS.contains(&output.command) {
             self.check_answer().await?;
         }
         self.attempt.resets_session = false;
