@@ -110,24 +110,28 @@ These follow [the new rule](rights.md#after-a-lost-catalog), and rules that the 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `generated/stories.py`, `model.py` | Demands `55L01` from a statement that would show a write of one who has passed the block's lease, and has stories that aim at it. Excuses that error from any statement with rows or a count, where it was those with `FROM`, `RETURNING`, `FETCH` or `LOCK`, and all at SERIALIZABLE | Stricter about answers, and wider about the error. No other model has checked it yet |
+| `generated/stories.py`, `model.py` | Demands `55L01` from a statement that would show a write of one who has passed the block's lease, and has stories that aim at it. Excuses that error from any statement with rows or a count, where it was those with `FROM`, `RETURNING`, `FETCH` or `LOCK`, and all at SERIALIZABLE | Stricter about answers. The wider excuse follows the new rule, and applies only to a block that has lost a lease. It demands nothing at REPEATABLE READ, whose snapshot hides those writes |
 
 ## Changes for stricter rules on domains and refills
 
-These await a reader who did not write them.
+A model that had not written them read these.
 
-| Test | What changed | Why |
+| Test | What changed | Verdict |
 |---|---|---|
-| `fixed/null_passes_domain_over_null.py` | Demands a base type for the copy, and `23502` from eight writes | [Copies have no domains](bugs/null_passes_domain_over_null.md), so its former state cannot arise |
-| `fixed/create_table_as_drops_domain_and_precision.py`, `.._of_expression.py` | Demand base types. `.._that_rejects_null.py` is gone | They demanded the former rule. Their precisions are checked as before |
-| `test_differential_conversions.py`, `test_differential_copies.py`, `definitions/author.py` | Leave out the NULLs that PostgreSQL spares and copies of domains' columns, or compare base types. A cast to a domain with a scale became one to that scale | These are now documented differences, which the first script pins |
-| `indexes_and_snapshots.story`, `fixed/load_of_freed_key_doubles_row_by_index.py` | Reads after a refill must give `40001`, and the commit must still succeed | They demanded answers without the snapshot's row, which PostgreSQL shows |
+| `fixed/null_passes_domain_over_null.py` | Demands a base type for the copy, and `23502` from eight writes | Follows the new rule: [copies have no domains](bugs/null_passes_domain_over_null.md), so its former state cannot arise |
+| `fixed/create_table_as_drops_domain_and_precision.py`, `.._of_expression.py` | Demand base types. `.._that_rejects_null.py` is gone | They follow that rule. Their precisions are checked as before |
+| `test_differential_copies.py`, `definitions/author.py` | Compare base types, or leave out copies of domains' columns. A cast to a domain with a scale became one to that scale | They follow that rule, except for the cast. Its lost scale is a documented difference that no test pins |
+| `test_differential_conversions.py` | Left out the NULLs that PostgreSQL spares | Was less strict: `MERGE`'s inserts, upserts that succeed, writes in `WITH` and domains of other base types went with them. **Mended:** they are back, with values in place of those NULLs |
+| `indexes_and_snapshots.story`, `fixed/load_of_freed_key_doubles_row_by_index.py` | Reads after a refill must give `40001`, and the commit must still succeed | As strict. They demanded answers without the snapshot's row, which PostgreSQL shows |
 
 ## The stories beside moves
 
 `generated/player.py` plays a story again if two waiters were answered out of turn while a tablet of its tables changed, which the guarantees allow.
 [The note](bugs/story_fails_when_waiter_is_passed_in_a_move.md) has the evidence. It would also excuse a waiter that a move had robbed of its place for a key that stayed held,
-unless that happened in four plays running. Nobody else has checked this change. The tests that were tightened with it are in [loosened-tests](loosened-tests.md#after-050).
+unless that happened in four plays running. The tests that were tightened with it are in [loosened-tests](loosened-tests.md#after-050).
+
+A model that had not written it found it too lax: any wrong answer of a resumed waiter was played again, a lost update included. **Mended:** the answer must be the model's
+for the other order, unless the documents leave that open. No other model has checked that.
 
 ## Changes with manifests as edits
 

@@ -82,6 +82,19 @@ def test_only_a_snapshot_from_before_a_table_lock_fails_its_block(own_cluster):
         assert not (mismatch := stage.check(story)), mismatch.report
 
 
+def test_a_move_excuses_only_the_answers_of_the_other_order():
+    row, begin = say.Where("t", (1,)), say.begin(READ_COMMITTED)
+    lock = say.select_for(row, EXCLUSIVE, True)
+    for second, fits in ([say.update(row, 5)], ["1|15"]), ([begin, lock], ["WAITS"]):
+        turns = {"a": [begin, lock], "b": [begin, lock], "c": second}
+        steps = [Step(name, (statement,)) for name, statements in turns.items() for statement in statements]
+        rehearsal = Rehearsal(Story("plain", True, {("t", 1): 10}, (*steps, Step("a", (say.end("COMMIT"),)))))
+        place = len(steps) + 1
+        assert rehearsal.scenes[place].lines == ["1|10"]
+        answers = ["1|15"], ["WAITS"], ["1|11"], [], ["ERROR 40001"]
+        assert [got for got in answers if rehearsal.fits_other_order(place, got)] == [fits]
+
+
 def move_tablets(cluster, is_over, emptied):
     """Drains the node that owns the most of the stories' tablets, again and again."""
     owned = "SELECT owner FROM leasegrid.tablets WHERE starts_with(table_name, 't_') GROUP BY 1 ORDER BY count(*) DESC"

@@ -179,7 +179,8 @@ class Stage:
                 if owners and may_be_overtaken and self.owners(names) != owners:
                     # The other waiter may have been served first: by this answer, or since it has one too soon.
                     waits_on = waiting and all(later.step for later in rehearsal.scenes[place + 1 : place + 2])
-                    if got != expected or waits_on and waiting[0].outcome(self.db, 0.2) != WAITS:
+                    is_out_of_turn = got != expected or waits_on and waiting[0].outcome(self.db, 0.2) != WAITS
+                    if is_out_of_turn and rehearsal.fits_other_order(place, got):
                         raise Overtaken
                 owners = owners if waiting else None
             self.counts[brief(scene.lines)] += 1

@@ -132,6 +132,21 @@ class Rehearsal:
         else:
             self.steps.append(step)
 
+    def fits_other_order(self, place, got):
+        """Whether the waiter that resumes in scene `place` gets `got` if the later of two waiters is served first."""
+        *earlier, freeing = [scene.step for scene in self.scenes[:place] if scene.step]
+        other, name = Rehearsal(replace(self.blank, steps=tuple(earlier))), self.scenes[place].client
+        other.world.waiting.reverse()
+        start = len(other.scenes)
+        other.add(freeing)
+        if len(other.steps) == len(earlier):
+            # The documents leave that order's outcome open.
+            return True
+        lines = next((scene.lines for scene in other.scenes[start:] if scene.client == name), WAITS)
+        return len(got) == len(lines) and all(
+            own == line or line.startswith("= ") and own.isdigit() for own, line in zip(got, lines, strict=True)
+        )
+
     def advance(self, client, step):
         """Returns whether its message has ended."""
         waiting = self.world.waiting
