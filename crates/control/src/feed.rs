@@ -186,12 +186,16 @@ impl Feed {
         self.pace.woke(by, Instant::now(), || self.host.thread_time(), || self.host.start_sleeper());
     }
 
+    pub fn note_queue(&self, queue: Duration) {
+        self.lateness.lock().queue = queue;
+    }
+
     /// How much longer to wait for others. A node that waits for a core itself expects that they do too.
     pub fn allowance(&self) -> Duration {
         self.lateness.lock().allowance()
     }
 
-    /// The part of that which repeated stalls explain. A node that is merely busy has none.
+    /// The part of that which repeated stalls explain, or a queue on its link. A node that is merely busy has none.
     pub fn stall_allowance(&self) -> Duration {
         self.lateness.lock().for_stalls()
     }

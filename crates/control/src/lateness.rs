@@ -22,6 +22,8 @@ pub struct Lateness {
     average: Duration,
     /// When each ended, and how long it was.
     stalls: Vec<(Instant, Duration)>,
+    /// The longest that has lately stood on its link, which holds up its beats as a stall does.
+    pub queue: Duration,
 }
 
 impl Lateness {
@@ -36,7 +38,8 @@ impl Lateness {
 
     /// What this node asks of others. The longest stall is left out, since one pause says nothing of the next.
     pub fn for_stalls(&self) -> Duration {
-        self.stalls.get(1).map_or(Duration::ZERO, |(_, stall)| stall.saturating_mul(MARGIN).min(MOST))
+        let stall = self.stalls.get(1).map_or(Duration::ZERO, |(_, stall)| *stall);
+        stall.max(self.queue).saturating_mul(MARGIN).min(MOST)
     }
 
     /// What it grants to others, who may share its machine.

@@ -33,6 +33,7 @@ mod join;
 mod lateness;
 mod leader;
 mod ledger;
+mod link;
 mod local;
 mod pace;
 mod placement;

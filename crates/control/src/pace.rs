@@ -1,6 +1,6 @@
-//! How slow a node's processor and disk have lately been, by its own measure, and how two nodes compare.
+//! How slow a node's processor, disk and [link](crate::link) have lately been, by its own measure, and how two nodes compare.
 //!
-//! Both are timed on work that every node does alike, however many tablets it has. So a node that was set aside can
+//! The first two are timed on work that every node does alike, however many tablets it has. So a node that was set aside can
 //! show that it has recovered. See journal/slow-nodes.md.
 
 use std::pin::pin;
@@ -12,6 +12,8 @@ use lg_shard::disk::BLOCK;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::link::LinkPace;
 
 /// A node is slow only if this many samples in a row are, so one pause or long sync says nothing.
 const SAMPLES: usize = 5;
@@ -37,6 +39,9 @@ pub struct Pace {
     pub lateness: Delays,
     /// How long a block takes to write, sync and read back.
     pub disk: Delays,
+    /// Beats leave it out. The leader asks for it when it judges.
+    #[serde(skip)]
+    pub link: LinkPace,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,14 +50,26 @@ pub struct Delays {
     pub worst: Duration,
 }
 
+impl Delays {
+    pub fn is_far_behind(self, peer: Delays, harmless: Duration) -> bool {
+        self.best > harmless.max(RATIO * peer.worst)
+    }
+
+    pub fn keeps_up_with(self, peer: Delays, harmless: Duration) -> bool {
+        self.worst <= harmless.max(2 * peer.worst)
+    }
+}
+
 impl Pace {
     pub fn is_far_behind(&self, peer: &Pace) -> bool {
-        self.beside(peer).any(|(own, peer, harmless)| own.best > harmless.max(RATIO * peer.worst))
+        self.beside(peer).any(|(own, peer, harmless)| own.is_far_behind(peer, harmless))
+            || self.link.is_far_behind(&peer.link)
     }
 
     /// Far from the opposite of [`Pace::is_far_behind`], so that a node between the two stays as it is.
     pub fn keeps_up_with(&self, peer: &Pace) -> bool {
-        self.beside(peer).all(|(own, peer, harmless)| own.worst <= harmless.max(2 * peer.worst))
+        self.beside(peer).all(|(own, peer, harmless)| own.keeps_up_with(peer, harmless))
+            && self.link.keeps_up_with(&peer.link)
     }
 
     pub fn has_stalled(&self) -> bool {
@@ -72,14 +89,18 @@ impl Pace {
 impl std::fmt::Display for Pace {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let [late, disk] = [self.lateness, self.disk].map(|delays| delays.worst.as_millis());
-        write!(f, "it runs up to {late} ms late, and its disk takes up to {disk} ms")
+        let queue = self.link.longest_queue().as_millis();
+        write!(
+            f,
+            "it runs up to {late} ms late, its disk takes up to {disk} ms, and its link queues for up to {queue} ms"
+        )
     }
 }
 
 #[derive(Default)]
 pub struct PaceMeter {
     beats: Mutex<Beats>,
-    probes: Mutex<Samples>,
+    probes: Mutex<Samples<Duration>>,
 }
 
 #[derive(Default)]
@@ -92,23 +113,32 @@ struct Beats {
     /// time, and only the beats' thread waits: for a lock, or behind its own work on a crowded core.
     sleeper: Option<Box<dyn Fn() -> Duration + Send>>,
     late_in_a_row: u32,
-    late: Samples,
-    starved: Samples,
+    late: Samples<Duration>,
+    starved: Samples<Duration>,
 }
 
-#[derive(Default)]
-struct Samples([Duration; SAMPLES]);
+pub struct Samples<T, const N: usize = SAMPLES>([T; N]);
 
-impl Samples {
-    fn add(&mut self, sample: Duration) {
+impl<T: Copy + Default, const N: usize> Default for Samples<T, N> {
+    fn default() -> Self {
+        Samples([T::default(); N])
+    }
+}
+
+impl<T: Copy + Ord, const N: usize> Samples<T, N> {
+    pub fn add(&mut self, sample: T) {
         self.0.rotate_right(1);
         self.0[0] = sample;
     }
 
-    fn delays(&self) -> Delays {
-        let mut sorted = self.0;
-        sorted.sort_unstable();
-        Delays { best: sorted[0], worst: sorted[SAMPLES - 1] }
+    pub fn most(&self) -> T {
+        self.0.into_iter().fold(self.0[0], T::max)
+    }
+}
+
+impl<const N: usize> Samples<Duration, N> {
+    pub fn delays(&self) -> Delays {
+        Delays { best: self.0.into_iter().fold(Duration::MAX, Duration::min), worst: self.most() }
     }
 }
 
@@ -116,7 +146,7 @@ impl PaceMeter {
     pub fn read(&self) -> Pace {
         let beats = self.beats.lock();
         let lateness = Delays { best: beats.starved.delays().best, worst: beats.late.delays().worst };
-        Pace { lateness, disk: self.probes.lock().delays() }
+        Pace { lateness, disk: self.probes.lock().delays(), link: LinkPace::default() }
     }
 
     /// `run_time` is how long the calling thread has run.

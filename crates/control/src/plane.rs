@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::copy::SavedMap;
 use crate::feed::Feed;
 use crate::identity::Identity;
+use crate::link::LinkWatch;
 use crate::protocol::{
     Answer, Ask, Condition, IsDiskFull, Recency, Reign, ReportOf, Reports, Request, Survey, WhichCluster,
     Wished,
@@ -111,7 +112,9 @@ impl Plane {
         let (route, misfit, tasks) = Default::default();
         let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, misfit, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
-        plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone()));
+        let link = LinkWatch::serve(host.clone(), net.clone(), feed.clone());
+        plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone(), link.clone()));
+        plane.spawn(link.hold_trials());
         let maps = feed.watch();
         plane.spawn(reach::serve(net.clone(), move |node| maps.borrow().state(node).is_live()));
         plane.spawn(voter.clone().run());

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::delta::Delta;
 use crate::history::Mark;
 use crate::identity::Marks;
+use crate::link::LinkPace;
 use crate::pace::Pace;
 use crate::raft::Floor;
 use crate::vitals::Vitals;
@@ -43,6 +44,7 @@ calls! {
     0x20e PingFor => Pong,
     0x20f Wished => (),
     0x260 SeemsSlow => (),
+    0x261 ReadLink => LinkPace,
     0x26f MayStore => Option<Vec<bool>>,
 }
 
@@ -213,7 +215,15 @@ pub struct Pong {
     pub pace: Pace,
 }
 
-/// Tells the leader that a node is far slower than this witness. It is repeated for as long as that is so.
+#[derive(Serialize, Deserialize)]
+pub struct ReadLink;
+
+impl ReadLink {
+    pub const SINCE: Version = 6;
+}
+
+/// Tells the leader that a node is far slower than this witness, or that the sender's own link is far weaker than a
+/// peer's. It is repeated for as long as that is so.
 #[derive(Serialize, Deserialize)]
 pub struct SeemsSlow(pub NodeId);
 

@@ -25,6 +25,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use crate::Plane;
 use crate::feed::Feed;
+use crate::link::LinkWatch;
 use crate::placement::{MIN_NODES, Ring};
 use crate::protocol::{Accuse, Alarm, Ping, PingFor, Pong, SeemsSlow};
 use crate::raft::VOTERS;
@@ -52,7 +53,7 @@ const IGNORED: Duration = Duration::from_secs(3);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// Answers pings, from before the node has joined.
-pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
+pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>, link: Arc<LinkWatch>) {
     let (boot, timed) = (host.boot, feed.clone());
     let pong = move || Pong {
         boot,
@@ -83,6 +84,7 @@ pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
     loop {
         let late = beats.tick().await.elapsed();
         timed.woke_late(late);
+        link.beat();
         // Beats that it slept through count too, or a far witness would wait for seven stalls.
         let (mut waiting, passed) =
             (waiting.lock(), 1 + late.div_duration_f32(BEAT).min(FAR_BEATS.into()) as u8);

@@ -36,6 +36,7 @@ pub struct Network {
 #[derive(Clone, Copy, Default, serde::Deserialize)]
 pub struct Counters {
     pub bytes: u64,
+    pub packets: u64,
     pub drops: u64,
 }
 

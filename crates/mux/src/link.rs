@@ -16,6 +16,7 @@ use crate::budget::Class;
 use crate::command::{Caller, Commands, Encoded, Handler, Session, StreamCommand, Waiter, decode, encode};
 use crate::credit::{Pool, Window};
 use crate::frame::{self, Header, Kind, Violation};
+use crate::gauge::Gauge;
 use crate::outbox::{LINES, Outbox};
 use crate::pacing::{Budgets, Pacing};
 use crate::stream::{Delivery, Ends, cost};
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub now: u64,
     /// How long the bytes being read waited on this machine before the transport got to run.
     pub idle: u32,
+    pub gauge: Arc<Gauge>,
 }
 
 impl Shared {
@@ -54,6 +56,7 @@ impl Shared {
             past_bytes: [(0, 0); 4],
             now: 0,
             idle: 0,
+            gauge: Arc::default(),
         }
     }
 }
@@ -288,7 +291,12 @@ impl Link {
                     self.receive_piece((lane, line), kind, payload, rest as usize, shared)?;
                 }
                 Header::Credit { key, bytes } => self.outbox.add_credit(key ^ 1, bytes),
-                Header::Report(report) => self.state.pacing.hear(report, shared.idle, shared.now),
+                Header::Report(report) => {
+                    self.state.pacing.hear(report, shared.idle, shared.now);
+                    if report.lag.is_some() && !self.state.nearby {
+                        shared.gauge.note(self.session.peer, &self.state.pacing.delays);
+                    }
+                }
                 Header::Goodbye { frames_received } => {
                     self.receive_goodbye(frames_received);
                     continue;

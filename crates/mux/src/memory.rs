@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
+use crate::gauge::PacketCounter;
 use crate::wire::{
     CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Packets, Socket, UNACKNOWLEDGED_TIMEOUT, Wire,
 };
@@ -27,10 +28,42 @@ use crate::{Net, node};
 #[derive(Clone)]
 pub struct MemoryNetwork(Arc<Mutex<World>>);
 
+/// What a node's link carries in a second, each way.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    pub packets: u64,
+    pub bits: u64,
+}
+
+const PACKET_BYTES: u64 = 1448;
+
+/// One direction of a node's link.
+#[derive(Default)]
+struct Line {
+    capacity: Option<Capacity>,
+    free_at: Duration,
+    packets: u64,
+}
+
+impl Line {
+    /// How long a write takes to get through.
+    fn pass(&mut self, bytes: u64, now: Duration) -> Duration {
+        let packets = bytes.div_ceil(PACKET_BYTES);
+        self.packets += packets;
+        let Some(capacity) = self.capacity else { return Duration::ZERO };
+        let nanos = (packets * 1_000_000_000 / capacity.packets).max(bytes * 8_000_000_000 / capacity.bits);
+        self.free_at = self.free_at.max(now) + Duration::from_nanos(nanos);
+        self.free_at - now
+    }
+}
+
 struct World {
     clock: Box<dyn Fn() -> Duration + Send>,
     rng: fastrand::Rng,
     delay: (Duration, Duration),
+    distances: HashMap<(NodeId, NodeId), Duration>,
+    /// Inbound, then outbound.
+    lines: HashMap<NodeId, [Line; 2]>,
     nodes: HashMap<NodeId, Running>,
     blocked: HashSet<(NodeId, NodeId)>,
     paused: HashSet<NodeId>,
@@ -69,6 +102,8 @@ impl MemoryNetwork {
             clock: Box::new(clock),
             rng: fastrand::Rng::with_seed(seed),
             delay: Default::default(),
+            distances: HashMap::default(),
+            lines: HashMap::default(),
             nodes: HashMap::default(),
             blocked: HashSet::default(),
             paused: HashSet::default(),
@@ -112,6 +147,16 @@ impl MemoryNetwork {
     /// Delays each write by a random time in this range, keeping each connection's order.
     pub fn set_delay(&self, min: Duration, max: Duration) {
         self.0.lock().delay = (min, max.max(min));
+    }
+
+    /// Adds this to the delay of what `from` sends to `to`.
+    pub fn set_distance(&self, from: NodeId, to: NodeId, delay: Duration) {
+        self.0.lock().distances.insert((from, to), delay);
+    }
+
+    /// What the node's link cannot carry waits in a queue, which drops nothing.
+    pub fn set_capacity(&self, node: NodeId, capacity: Option<Capacity>) {
+        self.0.lock().lines.entry(node).or_default().iter_mut().for_each(|line| line.capacity = capacity);
     }
 
     /// Silently holds what `from` sends to `to`.
@@ -201,7 +246,12 @@ impl World {
     /// Writes from the end `id`.
     fn write(&mut self, id: u64, bytes: Bytes) {
         let now = (self.clock)();
-        let arrival = now + self.draw_delay();
+        let mut arrival = now + self.draw_delay();
+        if let Some(&Pipe { from, to, .. }) = self.pipes.get(&(id ^ 1)) {
+            let [inbound, outbound] = [(to, 0), (from, 1)]
+                .map(|(node, way)| self.lines.entry(node).or_default()[way].pass(bytes.len() as u64, now));
+            arrival += inbound.max(outbound) + self.distances.get(&(from, to)).copied().unwrap_or_default();
+        }
         let cut = self.pipes.get(&id).is_some_and(|own| self.is_cut(own.from, own.to));
         if let Some(own) = self.pipes.get_mut(&id).filter(|own| cut && own.unacknowledged.is_none()) {
             own.unacknowledged = Some(now);
@@ -242,6 +292,15 @@ impl Wire for Port {
                 let socket = timeout(CONNECT_TIMEOUT, connect).await??;
                 Ok(Box::pin(async { Ok(socket) }) as Connecting)
             })
+        })
+    }
+
+    fn packet_counter(&self) -> PacketCounter {
+        let (world, node) = (Arc::downgrade(&self.network.0), self.node);
+        Box::new(move || {
+            let count =
+                |world: &mut World| world.lines.entry(node).or_default().each_ref().map(|line| line.packets);
+            world.upgrade().map_or([0; 2], |world| count(&mut world.lock()))
         })
     }
 

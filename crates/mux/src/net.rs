@@ -11,6 +11,7 @@ use lg_types::{ClusterId, NodeId};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
+use crate::gauge::{Gauge, LinkReading};
 use crate::stream::Ends;
 use crate::{
     Arrived, Call, Credentials, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder,
@@ -48,6 +49,7 @@ pub(crate) struct Paths {
     pub round_trip_micros: AtomicU64,
     pub micros_a_mib: AtomicU64,
     pub turn_nanos: AtomicU64,
+    pub gauge: Arc<Gauge>,
 }
 
 struct Inner {
@@ -239,6 +241,11 @@ impl Net {
     /// How long this much bulk takes to leave while the link is full. A time limit on a large write allows for it.
     pub fn time_to_send(&self, bytes: u64) -> Duration {
         Duration::from_micros(self.0.paths.micros_a_mib.load(Relaxed).saturating_mul(bytes) >> 20)
+    }
+
+    /// What this machine's link has done since the last reading. `None` until enough paths have been timed.
+    pub fn read_link(&self) -> Option<LinkReading> {
+        self.0.paths.gauge.take()
     }
 
     /// The open connections, by peer.

@@ -23,6 +23,7 @@ use self::handshake::{Event, Phase};
 use self::inputs::{Inputs, News};
 use crate::command::{Chore, Command, Commands, check_size};
 use crate::detour::Detours;
+use crate::gauge::Gauge;
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::net::Paths;
 use crate::wire::Wire;
@@ -85,7 +86,8 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let news = News::new(commands.bell.clone());
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
-    let paths = Arc::<Paths>::default();
+    let gauge = Arc::new(Gauge::new(wire.packet_counter()));
+    let paths = Arc::new(Paths { gauge: gauge.clone(), ..Paths::default() });
     let net = Net::new(id, boot, commands.clone(), changes.clone(), paths.clone());
     let relayed = events.clone();
     let accept = move |socket| handshake::greet(Box::pin(async { Ok(socket) }), relayed.clone());
@@ -100,7 +102,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         started: Instant::now(),
         wire: Box::new(wire),
         peers: HashMap::default(),
-        shared: Shared::new(commands),
+        shared: Shared { gauge, ..Shared::new(commands) },
         detours,
         failed_dials: HashMap::default(),
         counter: 0,

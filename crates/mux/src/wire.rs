@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use lg_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::gauge::{PacketCounter, tcp_packets};
 use crate::tls::{Credentials, Proof};
 
 /// A dial that the peer's machine has not answered by then fails.
@@ -54,6 +55,10 @@ pub(crate) type Dialler =
 
 pub(crate) trait Wire: Send + 'static {
     fn dialler(&self) -> Dialler;
+
+    fn packet_counter(&self) -> PacketCounter {
+        Box::new(tcp_packets)
+    }
 
     /// For the connections that are made from now on.
     fn set_credentials(&mut self, _: Credentials) {}

@@ -36,6 +36,8 @@ const LASTING: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)]
 const REST: Duration = Duration::from_secs(5);
 /// A new owner's measure of requests starts from nothing, so the old one stands for this long.
 const WARM_UP: Duration = Duration::from_secs(3);
+/// A node that was wrongly taken for dead may be about to be set aside, so it is given no tablets for this long.
+const DOUBTED: Duration = Duration::from_secs(3);
 /// Groups follow a change of nodes after this long, unless they have no spare left.
 const SETTLE: Duration = Duration::from_secs(2);
 /// They wait longer for a member that is down. It may be back, and until then its clients' leases are running
@@ -78,6 +80,8 @@ pub struct Balancer {
     busy_since: HashMap<NodeId, Instant>,
     /// The nodes as last seen, and since when they have been so.
     nodes: Option<(ClusterMap, Instant)>,
+    /// When each node came back without a restart.
+    doubted: HashMap<NodeId, Instant>,
     full_disks: BTreeSet<NodeId>,
 }
 
@@ -168,6 +172,9 @@ impl Balancer {
                 moves.push(hand_over(tablet, tablet.owner.node, "its group is out of date"));
             }
         }
+        if shares.keys().any(|node| !self.doubted.contains_key(node)) {
+            shares.retain(|node, _| !self.doubted.contains_key(node));
+        }
         let balancing_from = moves.len();
         for (tablet, weight) in homeless {
             let by = if weight[LOAD] >= QUIET_TABLET { LOAD } else { SIZE };
@@ -198,7 +205,11 @@ impl Balancer {
     }
 
     fn remember(&mut self, map: &ClusterMap, accounts: &Accounts, now: Instant) {
+        self.doubted.retain(|_, since| now - *since < DOUBTED);
         if self.nodes.as_ref().is_none_or(|(seen, _)| seen.nodes != map.nodes) {
+            let seen = self.nodes.iter().flat_map(|(seen, _)| seen.nodes.values());
+            let back = seen.filter(|node| node.state == NodeState::Down && map.is_live(node.member()));
+            self.doubted.extend(back.map(|node| (node.id, now)));
             self.nodes = Some((ClusterMap { nodes: map.nodes.clone(), ..ClusterMap::default() }, now));
         }
         let update = |tablet: &Arc<TabletInfo>| {

@@ -1,21 +1,22 @@
 //! Sets aside a node that is far slower than its peers, and takes it back once it has kept up for a while.
 //!
-//! Witnesses only raise the question. The leader answers it by comparing the node with a jury of the next ones on the
+//! Witnesses only raise the question, as a node does of its own link. The leader answers it by comparing the node with a jury of the next ones on the
 //! ring, so a cluster that is slow all over sets nobody aside.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use lg_mux::Lane;
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Event, Leader};
+use crate::link::LinkPace;
 use crate::pace::Pace;
 use crate::placement::Ring;
-use crate::protocol::Ping;
+use crate::protocol::{Ping, ReadLink};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// The further witnesses hear from a node about once a second.
@@ -65,7 +66,9 @@ impl Slowness {
             !witnesses.is_empty()
         });
         let is_suspect = |node| {
-            self.suspicions.get(&node).is_some_and(|witnesses| witnesses.len() > 1)
+            self.suspicions
+                .get(&node)
+                .is_some_and(|witnesses| witnesses.len() > 1 || witnesses.contains_key(&node))
                 && can_spare_one(map, NodeState::Stalled)
         };
         let nodes = map.nodes.values();
@@ -118,11 +121,18 @@ impl Leader {
 
     async fn review_pace(&self, member @ Member { node, .. }: Member, map: &ClusterMap, ring: &Ring) {
         let ask = async |node| {
-            let pong = timeout(ANSWER_WITHIN, self.net.call(node, Lane::Lease, &Ping { beats: 0 })).await;
-            pong.ok()?.ok().filter(|pong| pong.boot == map.nodes[&node].boot).map(|pong| pong.pace)
+            let link = async {
+                match self.host.active_version() >= ReadLink::SINCE {
+                    true => self.net.call(node, Lane::Lease, &ReadLink).await,
+                    false => Ok(LinkPace::default()),
+                }
+            };
+            let answers = join(self.net.call(node, Lane::Lease, &Ping { beats: 0 }), link);
+            let (Ok(pong), Ok(link)) = timeout(ANSWER_WITHIN, answers).await.ok()? else { return None };
+            (pong.boot == map.nodes[&node].boot).then_some(Pace { link, ..pong.pace })
         };
         let jurors = ring.after(node).filter(|peer| !map.state(*peer).is_set_aside()).take(JURY);
-        let (Some(pace), jury) = futures::future::join(ask(node), join_all(jurors.map(ask))).await else {
+        let (Some(pace), jury) = join(ask(node), join_all(jurors.map(ask))).await else {
             return;
         };
         let old = map.state(node);

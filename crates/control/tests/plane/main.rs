@@ -3,6 +3,7 @@ mod cluster;
 mod failures;
 mod history;
 mod identity;
+mod links;
 mod releases;
 mod removal;
 mod slowness;

@@ -11,6 +11,7 @@ mod paused_holder;
 mod placement;
 mod shuffle_flood;
 mod slow_coordinator;
+mod slow_link;
 mod slow_node;
 mod stand_in;
 mod upheaval;
@@ -44,6 +45,8 @@ enum Scenario {
     ZoneLoss,
     /// The main job while one node runs a tenth of the time, and until that has its tablets back
     SlowNode,
+    /// The same without joins, while one machine's link carries a fifth of its usual packets
+    SlowLink,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,
     /// The main job on capped links
@@ -117,6 +120,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::Failover
             | Scenario::ZoneLoss
             | Scenario::SlowNode
+            | Scenario::SlowLink
             | Scenario::Rebuild
             | Scenario::MainJob
             | Scenario::Overload
@@ -149,6 +153,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                     failover::failover(options, &cluster, &mut report).await
                 }
                 Scenario::SlowNode => slow_node::run(options, &cluster, &mut report).await,
+                Scenario::SlowLink => slow_link::run(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
                 Scenario::Placement => placement::run(options, &cluster, &mut report).await,

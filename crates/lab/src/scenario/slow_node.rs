@@ -65,7 +65,7 @@ async fn throttle(cluster: &Cluster, node: u16) -> Result<()> {
 }
 
 /// The seconds until the node is in `state`, with a count of tablets that passes `test`.
-async fn until_tablets(admin: &mut Client, node: u16, state: &str, test: &str) -> Result<f64> {
+pub async fn until_tablets(admin: &mut Client, node: u16, state: &str, test: &str) -> Result<f64> {
     let sql =
         format!("SELECT 1 FROM leasegrid.nodes WHERE id = {node} AND state = '{state}' AND tablets {test}");
     let started = Instant::now();

@@ -1,0 +1,218 @@
+//! Whether a node's link is far weaker than its peers', and whether it has healed.
+//!
+//! A queue alone proves nothing, since among equal links the busiest has one. A weak link queues while it carries far
+//! fewer packets than others have. Relieved, it has no queue, so it must pass a trial. See journal/slow-links.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use lg_mux::{Lane, LinkReading, Net};
+use lg_types::cluster::NodeState;
+use lg_types::{Host, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::feed::Feed;
+use crate::pace::{Delays, Samples};
+use crate::protocol::{Ping, ReadLink, SeemsSlow};
+
+/// Two beats, in which the transport times every busy path once.
+const SAMPLE: Duration = Duration::from_millis(200);
+/// Fewer than for a processor or a disk, since the count of packets must agree too.
+const SAMPLES: usize = 3;
+/// Longer than any queue that the bulk budget lets stand.
+const HARMLESS_QUEUE: Duration = Duration::from_millis(25);
+/// A peer must have carried this many times the packets.
+const WEAKER: u64 = 2;
+const TRIAL_EVERY: Duration = Duration::from_secs(2);
+const TRIAL_MILLIS: u64 = 500;
+/// A trial sends each of these at most a ping a millisecond, so that none share a packet.
+const MOST_PEERS: usize = 16;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkPace {
+    /// Inbound, then outbound.
+    ways: [Way; 2],
+    /// The packets a second at which it was set aside, if it has passed no trial since. That outlasts a leader, and
+    /// being taken for dead.
+    ceiling: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Way {
+    queue: Delays,
+    /// The most packets a second during those samples.
+    packets: u64,
+    /// The most since it last had a queue, which showed its limit.
+    peak: u64,
+}
+
+impl LinkPace {
+    pub fn is_far_behind(&self, peer: &LinkPace) -> bool {
+        let peak = peer.ways[0].peak.max(peer.ways[1].peak);
+        self.ceiling.is_some_and(|ceiling| ceiling < peak / WEAKER) || self.chokes_at(peer).is_some()
+    }
+
+    pub fn keeps_up_with(&self, peer: &LinkPace) -> bool {
+        let keeps_up = |(own, peer): (&Way, &Way)| own.queue.keeps_up_with(peer.queue, HARMLESS_QUEUE);
+        self.ways.iter().zip(&peer.ways).all(keeps_up)
+    }
+
+    pub fn longest_queue(&self) -> Duration {
+        self.ways[0].queue.worst.max(self.ways[1].queue.worst)
+    }
+
+    fn chokes_at(&self, peer: &LinkPace) -> Option<u64> {
+        let weak = self.ways.iter().zip(&peer.ways).filter(|(own, peer)| {
+            own.queue.is_far_behind(peer.queue, HARMLESS_QUEUE) && own.packets < peer.peak / WEAKER
+        });
+        weak.map(|(own, _)| own.packets).max()
+    }
+}
+
+#[derive(Default)]
+struct Meter {
+    /// When the last sample ended, and the counts of packets then.
+    last: Option<(Instant, [u64; 2])>,
+    queues: [Samples<Duration, SAMPLES>; 2],
+    packets: [Samples<u64, SAMPLES>; 2],
+    peaks: [u64; 2],
+    /// The packets a second at which it last seemed weak beside a peer.
+    ceiling: Option<u64>,
+    is_on_trial: bool,
+    questions: usize,
+}
+
+impl Meter {
+    fn add(&mut self, reading: LinkReading, now: Instant) {
+        let Some((then, before)) = self.last.replace((now, reading.packets)) else { return };
+        for (way, before) in before.into_iter().enumerate() {
+            let rate =
+                (reading.packets[way].saturating_sub(before) as f64 / (now - then).as_secs_f64()) as u64;
+            self.queues[way].add(reading.queues[way]);
+            self.packets[way].add(rate);
+            self.peaks[way] = if has_queue(&reading) { rate } else { self.peaks[way].max(rate) };
+        }
+    }
+
+    fn read(&self) -> LinkPace {
+        let ways = [0, 1].map(|way| Way {
+            queue: self.queues[way].delays(),
+            packets: self.packets[way].most(),
+            peak: self.peaks[way],
+        });
+        LinkPace { ways, ceiling: self.ceiling.filter(|_| self.is_on_trial) }
+    }
+}
+
+fn has_queue(reading: &LinkReading) -> bool {
+    reading.queues.iter().any(|queue| *queue > HARMLESS_QUEUE)
+}
+
+/// Measures this node's link, and tells the leader if it is weak.
+pub struct LinkWatch {
+    host: Arc<Host>,
+    net: Net,
+    feed: Arc<Feed>,
+    meter: Arc<Mutex<Meter>>,
+}
+
+impl LinkWatch {
+    pub fn serve(host: Arc<Host>, net: Net, feed: Arc<Feed>) -> Arc<LinkWatch> {
+        let meter = Arc::<Mutex<Meter>>::default();
+        let served = meter.clone();
+        net.serve::<ReadLink>(move |_, ReadLink, responder| responder.reply(&served.lock().read()));
+        Arc::new(LinkWatch { host, net, feed, meter })
+    }
+
+    pub fn beat(self: &Arc<Self>) {
+        let (now, mut meter) = (Instant::now(), self.meter.lock());
+        let is_due = meter.last.is_none_or(|(then, _)| now - then >= SAMPLE);
+        let Some(reading) = is_due.then(|| self.net.read_link()).flatten() else { return };
+        let has_queue = has_queue(&reading);
+        meter.add(reading, now);
+        let (queue, state) = (meter.read().longest_queue(), self.feed.map().state(self.host.node));
+        self.feed.note_queue(if queue > HARMLESS_QUEUE { queue } else { Duration::ZERO });
+        meter.is_on_trial |= state.is_set_aside() && meter.ceiling.is_some();
+        if state.is_set_aside() || self.host.active_version() < ReadLink::SINCE {
+            return;
+        }
+        if meter.ceiling.is_some() {
+            self.tell_leader();
+        }
+        if has_queue {
+            meter.questions += 1;
+            let peer = self.peers().into_iter().cycle().nth(meter.questions % MOST_PEERS);
+            drop(meter);
+            peer.into_iter().for_each(|peer| self.compare_with(peer));
+        } else if queue <= HARMLESS_QUEUE && !meter.is_on_trial {
+            meter.ceiling = None;
+        }
+    }
+
+    /// A peer is asked first, so that the leader hears nothing of a cluster that is slow all over.
+    fn compare_with(self: &Arc<Self>, peer: NodeId) {
+        let watch = Arc::downgrade(self);
+        self.net.call_then(peer, Lane::Lease, &ReadLink, move |peer| {
+            let Some((watch, peer)) = watch.upgrade().zip(peer.ok()) else { return };
+            let Some(packets) = watch.meter.lock().read().chokes_at(&peer) else { return };
+            watch.meter.lock().ceiling = Some(packets);
+            watch.tell_leader();
+        });
+    }
+
+    fn tell_leader(&self) {
+        if let Some(reign) = self.feed.reign() {
+            self.net.notify(reign.leader, Lane::Lease, &SeemsSlow(self.host.node));
+        }
+    }
+
+    pub async fn hold_trials(self: Arc<Self>) {
+        let (me, mut maps) = (self.host.node, self.feed.watch());
+        let ceiling = || self.meter.lock().read().ceiling;
+        while maps.wait_for(|map| map.state(me).is_set_aside()).await.is_ok() {
+            sleep(TRIAL_EVERY).await;
+            while let Some(ceiling) = ceiling() {
+                if self.can_carry(ceiling * 3 / 2).await {
+                    let meter = &mut *self.meter.lock();
+                    (meter.is_on_trial, meter.ceiling) = (false, None);
+                }
+                sleep(TRIAL_EVERY).await;
+            }
+        }
+    }
+
+    /// Sends this many pings a second, and stops as soon as they queue.
+    async fn can_carry(&self, rate: u64) -> bool {
+        let peers = self.peers();
+        let rate = rate.min(1000 * peers.len() as u64);
+        let flight = (self.net.round_trip() + HARMLESS_QUEUE).as_millis() as u64;
+        let (mut peers, mut pings) = (peers.iter().cycle(), FuturesUnordered::new());
+        let mut ticks = interval(Duration::from_millis(1));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        for millis in 0..flight + TRIAL_MILLIS {
+            ticks.tick().await;
+            let mut answers = std::iter::from_fn(|| pings.next().now_or_never().flatten());
+            if answers.any(|answer: Result<_, _>| answer.is_err())
+                || pings.len() as u64 > (rate * flight).div_ceil(1000)
+            {
+                return false;
+            }
+            let due = peers.by_ref().take((rate * (millis + 1) / 1000 - rate * millis / 1000) as usize);
+            pings.extend(due.map(|peer| self.net.call(*peer, Lane::Lease, &Ping { beats: 0 })));
+        }
+        true
+    }
+
+    /// Sound nodes on other machines, which are reached over the link.
+    fn peers(&self) -> Vec<NodeId> {
+        let (map, me) = (self.feed.map(), self.host.node);
+        let machine = map.nodes.get(&me).map(|node| &node.machine);
+        let nodes = map.nodes.range(me..).chain(map.nodes.range(..me)).map(|(_, node)| node);
+        let fit = nodes.filter(|node| node.state == NodeState::Up && Some(&node.machine) != machine);
+        fit.map(|node| node.id).take(MOST_PEERS).collect()
+    }
+}
