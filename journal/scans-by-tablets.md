@@ -41,6 +41,11 @@ And a query used 64 nodes at most, so the others sent their pages unfiltered.
 | A count of all rows | 39; 157 | 39; 44 | Dealing |
 
 A load's check of 41,000 files fell from 14 core-seconds to 0.2, by a linear `pieces` alone.
+On 80 nodes, a search of 500,000 texts sent 1.1 MB with a worker on each, and 4.8 to 5.6 MB with 64.
+
+The main job's join alone is unchanged: 0.18 to 0.19 s before and after, in three alternating runs of `scripts/measure --shipments 4000000` on an idle 32-core EPYC.
+
+The stand-in has not been run at 216,000 segments since. Nor has the rule for join filters met a table of billions of rows.
 
 ## What it costs
 
