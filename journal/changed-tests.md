@@ -139,5 +139,5 @@ No other model has checked these yet.
 
 | Test | Change |
 |---|---|
-| `owner/kept.rs`, `owner/inheritance.rs` | Two tests and one assertion are gone. They were of a cluster at version 4, which this release cannot join |
+| `owner/kept.rs`, `owner/inheritance.rs` | Two tests and one assertion are gone. They were of a cluster at version 4, which this release cannot join. That an old prepare may change keys is now tested on its replay, in `record.rs` |
 | `old_snapshots_multiply_each_flush.py` | Each update also deletes a row. A large tablet no longer flushes for one update, so the script would have passed without a flush |

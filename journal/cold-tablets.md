@@ -35,12 +35,13 @@ splits, merges, loads and archives did not change. Segments are compared by addr
 
 A tablet that is written once in ten minutes or less still pays for a checkpoint each time, as does one with rare deletions.
 
-The simulator passed 300 seeds, and 120 of its upgrade ordeal. Its clusters begin at version 6, so a log with both forms is tested in `tablet/tests/owner/kept.rs`.
+The simulator passed 600 seeds, and 220 of its upgrade ordeal. Its clusters begin at version 6, so a log with both forms is tested in `tablet/tests/owner/kept.rs`.
+A small stand-in also went from 0.5.0 node by node, partly back, and through `finalize` and more kills, with updates between the steps and a snapshot open. Its sums were right.
 
 ## An absent node
 
 While any store was away, each report and each round of upkeep walked all of a tablet's segments, several times. What they lack is now kept until a manifest, a node or the list of
-lost shards changes. A search for repairs that found none is not repeated until one of those changes, or a store's wait ends.
+lost shards changes. A search for repairs that found none is not repeated until one of those changes, or a store's wait ends. Nor is a search for a compaction, which came after the figures below.
 
 On the stand-in, an idle core thread was 3.0% busy with all nodes up and 4.1% with one away. It is now 2.5% and 2.3%. Updates' p99 was not timed.
 The test of sizes still finds this task to grow with the tablets, each of which is looked at and reported.

@@ -23,6 +23,7 @@ use crate::memtable::{self, Memtable};
 use crate::redundancy::{Audit, Findings, Repair};
 use crate::rows::State;
 use crate::spread::Spreading;
+use crate::tally::Search;
 use crate::{Rows, Stamps, Storage};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -215,14 +216,19 @@ impl Rows {
         } else if self.awaits_more_loads() {
             return None;
         }
-        Compaction::pick(&manifest.runs, &self.range, layout, segment_bytes, is_quiet, self.rows_scanned)
+        let has_lasted =
+            is_quiet || self.opened_at.elapsed() >= SHARING_LASTS * self.storage.config.tidy_after;
+        let search = Some(Search { is_quiet, has_lasted, rows_scanned: self.rows_scanned });
+        if self.tally().searched == search {
+            return None;
+        }
+        let (runs, range) = (&manifest.runs, &self.range);
+        let found = Compaction::pick(runs, range, layout, segment_bytes, is_quiet, self.rows_scanned)
             .or_else(|| {
-                let has_lasted =
-                    is_quiet || self.opened_at.elapsed() >= SHARING_LASTS * self.storage.config.tidy_after;
-                has_lasted.then(|| {
-                    Compaction::of_shared(&manifest.runs, &self.range, layout, segment_bytes, is_quiet)
-                })?
-            })
+                has_lasted.then(|| Compaction::of_shared(runs, range, layout, segment_bytes, is_quiet))?
+            });
+        self.tally().searched = search.filter(|_| found.is_none());
+        found
     }
 
     pub(crate) fn job(&self, work: Work) -> Job {

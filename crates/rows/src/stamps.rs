@@ -3,14 +3,10 @@
 //! A few hundred stretches of keys are told apart. Beyond that some take a neighbour's later time, which can
 //! only make a conflict seem to be where there is none.
 
-use lg_types::release::Version;
 use lg_types::{Key, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Manifest, Rows};
-
-/// The first version whose logs have them.
-const SINCE: Version = 5;
 
 /// They are logged with every checkpoint.
 const MAX_BYTES: usize = 16 << 10;
@@ -120,8 +116,7 @@ impl Stamps {
 impl Rows {
     /// Notes in its `next` manifest the times of the writes that it adds.
     pub(crate) fn stamp(&self, next: &mut Manifest, added: &Stamps) {
-        let is_active = self.storage.host.active_version() >= SINCE;
-        next.stamps = is_active.then(|| next.stamps_in(&self.range).with(added).into());
+        next.stamps = Some(next.stamps_in(&self.range).with(added).into());
         next.newest = next.newest.max(added.newest_in(&KeyRange::default()));
     }
 }

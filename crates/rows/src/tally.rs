@@ -25,6 +25,16 @@ pub(crate) struct Tally {
     pub current_stores: BTreeSet<NodeId>,
     pub spread: Option<Arc<Spread>>,
     pub shortfall: Option<Arc<Shortfall>>,
+    /// The last search for a compaction, if it found none.
+    pub searched: Option<Search>,
+}
+
+/// All that a search for a compaction goes by, besides the manifest.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Search {
+    pub is_quiet: bool,
+    pub has_lasted: bool,
+    pub rows_scanned: u64,
 }
 
 impl Rows {
@@ -56,6 +66,7 @@ impl Rows {
                     revisions,
                     spread: None,
                     shortfall: None,
+                    searched: None,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
                     stores: all.flat_map(|segment| segment.stores).collect(),
                     needed: Arc::new(needed),

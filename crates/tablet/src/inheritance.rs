@@ -12,7 +12,7 @@ use crate::key_history::KeyHistory;
 use crate::ledger::Ledger;
 use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::TRANSACTION_TERM;
-use crate::record::{Bases, EXACT_LEASES, Entry, Record, Terms, TxnLeases, term_key};
+use crate::record::{Bases, Entry, Record, Terms, TxnLeases, term_key};
 use crate::snapshots::Snapshots;
 use crate::tablet::SLICE;
 
@@ -58,7 +58,7 @@ impl Inheritance {
 
     pub fn unpack(mut self, active: Version) -> Unpacked {
         self.ledger.forget_large_outcomes();
-        let locks = self.restore_leases(active);
+        let locks = self.restore_leases();
         // The checkpoint has what this would log.
         self.snapshots.entrust_to(&mut self.rows);
         let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed(&self.snapshots.to_bring()));
@@ -72,7 +72,7 @@ impl Inheritance {
     }
 
     /// Everyone gets a full term, unless the last owner said how much was left.
-    fn restore_leases(&mut self, active: Version) -> LockTable {
+    fn restore_leases(&mut self) -> LockTable {
         let (mut locks, terms) = (LockTable::default(), std::mem::take(&mut self.terms));
         let mut restore = |holder, since, term, grants: &mut dyn Iterator<Item = Grant>| {
             locks.begin(holder, since, term);
@@ -88,14 +88,13 @@ impl Inheritance {
             let left = left_of(token, lease.ttl);
             restore(Holder::Lease(token), token, Term::Until(left), &mut grant.into_iter());
         }
-        // An older owner's prepare does not say which of its rows lose their keys, so any may.
-        let mode = if active < EXACT_LEASES { Mode::Total } else { Mode::Exclusive };
         for prepared in self.ledger.prepared.values_mut() {
             prepared.resolve_at = left_of(term_key(prepared.txn), GATEWAY_PATIENCE);
             prepared.undecided_at = Duration::ZERO;
             // Its fences are on the stores already, so any token will do.
             let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
-            let row = |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode, token };
+            let row =
+                |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode: Mode::Exclusive, token };
             let mut grants = prepared.batch.rows.iter().map(row).chain(prepared.grants.iter().cloned());
             restore(Holder::Txn(prepared.txn), token, Term::Pinned { at, prepared: true }, &mut grants);
         }

@@ -11,7 +11,7 @@ use lg_lease::Grant;
 use lg_log::{Fence, Log, Lsn};
 use lg_rows::{History, LoadId, Loaded, Manifest, ManifestEdit, Stamps};
 use lg_types::release::{self, REHEARSAL, Release, formats};
-use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
+use lg_types::{HashMap, Key, Mode, RequestId, Result, Span, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,6 @@ use crate::snapshots::{Carried, Kept};
 const NEWEST: u8 = formats::TABLET_LOG.at(release::NEWEST);
 /// What the records are marked with that follow a log's first, which has the version that was active then.
 const VERSION: u8 = 4;
-/// The first version in which a prepare has all its modes, and a handover names its loaders and batches.
-pub const EXACT_LEASES: u8 = 5;
 
 pub type Version = (Key, Timestamp, Option<Row>);
 
@@ -252,7 +250,61 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
     if let Some(Lsn(lsn)) = misfit {
         return Err(error!(DATA_CORRUPTED, "log record {lsn} edits a list of segments that the log lacks"));
     }
+    // Since version 5, each checkpoint tells of table locks.
+    if state.table_unlocked.is_none() {
+        state.ledger.prepared.values_mut().for_each(assume_key_changes);
+    }
     state.manifest = bases.into_own();
     state.rows = rows.into_iter().map(|(_, version)| version).collect();
     Ok(state)
+}
+
+/// Before version 5, a prepare did not say which of its rows lose their keys, so any may.
+fn assume_key_changes(Prepared { batch, grants, .. }: &mut Prepared) {
+    let grant = |(key, _): &Written| Grant {
+        span: Span::Key(key.clone()),
+        mode: Mode::Total,
+        token: Token(batch.at.0),
+    };
+    grants.extend(batch.rows.iter().map(grant));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_row_of_a_prepare_of_version_4_may_be_losing_its_key() {
+        for (is_old, modes) in [(true, vec![Mode::Total]), (false, vec![])] {
+            let (at, mut record) = (Timestamp(1), Record::default());
+            let batch = Batch { at, rows: vec![(Key::from(&b"a"[..]), None)], layout: None };
+            let (grants, participants, loads, resolve_at, is_in_doubt, undecided_at, since) =
+                Default::default();
+            let prepared = Prepared {
+                txn: TxnId(at),
+                batch,
+                grants,
+                participants,
+                loads,
+                resolve_at,
+                is_in_doubt,
+                undecided_at,
+                since,
+            };
+            record.push(&Entry::Checkpoint {
+                ledger: Cow::default(),
+                manifest: Manifest::default(),
+                rows: Vec::new(),
+            });
+            if !is_old {
+                record.push(&Entry::TableUnlocked(at, false));
+            }
+            record.push(&Entry::Prepare(RequestId(at), prepared));
+            let ledger = replay(vec![(Lsn(1), record.take())], &Release::own()).unwrap().ledger;
+            assert_eq!(
+                Vec::from_iter(ledger.prepared[&RequestId(at)].grants.iter().map(|own| own.mode)),
+                modes
+            );
+        }
+    }
 }

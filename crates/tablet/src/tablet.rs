@@ -23,7 +23,7 @@ use crate::load::Load;
 use crate::ops::{Counter, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::recent_keys::RecentKeys;
-use crate::record::{EXACT_LEASES, Entry, Terms, TxnLeases, term_key};
+use crate::record::{Entry, Terms, TxnLeases, term_key};
 use crate::refills::Refills;
 use crate::saving::{Effect, Saving};
 use crate::snapshots::Snapshots;
@@ -405,12 +405,10 @@ impl Tablet {
             terms: self.terms(&self.ledger),
             snapshots,
         });
-        if self.host.active_version() >= EXACT_LEASES {
-            self.log(Entry::Loaders(self.loading_txns()));
-            self.log(Entry::Batches(self.batches.clone()));
-            self.log_table_locks();
-            self.log(Entry::KeyHistory(self.key_history(&self.range)));
-        }
+        self.log(Entry::Loaders(self.loading_txns()));
+        self.log(Entry::Batches(self.batches.clone()));
+        self.log_table_locks();
+        self.log(Entry::KeyHistory(self.key_history(&self.range)));
     }
 
     pub fn loading_txns(&self) -> Vec<TxnId> {
@@ -426,14 +424,12 @@ impl Tablet {
             _ => None,
         };
         let mut terms = Terms::from_iter(ledger.leases.keys().filter_map(left));
-        if self.host.active_version() >= EXACT_LEASES {
-            let running = self.locks.holders().filter_map(|holder| match holder {
-                (Holder::Txn(txn), _, Term::Until(end)) => Some((txn, end)),
-                _ => None,
-            });
-            let all = running.chain(ledger.prepared.values().map(|open| (open.txn, open.resolve_at)));
-            terms.extend(all.map(|(txn, end)| (term_key(txn), end.saturating_sub(self.uptime.now()))));
-        }
+        let running = self.locks.holders().filter_map(|holder| match holder {
+            (Holder::Txn(txn), _, Term::Until(end)) => Some((txn, end)),
+            _ => None,
+        });
+        let all = running.chain(ledger.prepared.values().map(|open| (open.txn, open.resolve_at)));
+        terms.extend(all.map(|(txn, end)| (term_key(txn), end.saturating_sub(self.uptime.now()))));
         terms
     }
 

@@ -5,7 +5,7 @@ use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock, Wait};
-use crate::record::{EXACT_LEASES, Entry};
+use crate::record::Entry;
 use crate::tablet::Tablet;
 
 /// A range that has only `key`. A claim on it says that its readers are barred, and follows the tablet as any claim does.
@@ -37,10 +37,8 @@ impl Tablet {
     }
 
     pub fn log_table_locks(&mut self) {
-        if self.host.active_version() >= EXACT_LEASES {
-            let (at, is_seen) = self.last_table_lock();
-            self.log(Entry::TableUnlocked(at, is_seen));
-        }
+        let (at, is_seen) = self.last_table_lock();
+        self.log(Entry::TableUnlocked(at, is_seen));
     }
 
     /// `false` if `holder` has no exclusive lease on `key`.
