@@ -95,3 +95,14 @@ A file was mirrored once its lookups had cost about as much as its copy would. T
 
 While the cache has room, its size already bounds what copies can waste. So files now enter it eight times sooner, and a full cache admits them as before. On an overloaded machine, at
 under 2,000 updates a second on 1.5 million rows, two pairs of runs sent 580 and 620 lookups a second to stores before, and 260 and 430 after. It has not been timed at full size.
+
+## When a lookup is late
+
+A lookup was rebuilt from four other stores after a fixed 15 ms, which was 43 of 44 at round trips of 10 to 26 ms. It now waits one and a half times the usual as well, by the average that renewals already used.
+Only lookups that their own store answered count towards that. Counting every call to a store was tried first, but a repair's calls take seconds.
+
+| 95 lookups on the simulated network | Fixed | By the usual |
+|---|--:|--:|
+| Bytes received, with no delay | 11,300 | 11,300 |
+| At those round trips, at first; later | 28,600; 27,100 | 13,500; 11,500 |
+| The slowest beside a silent store, ms | 62 | 89 |

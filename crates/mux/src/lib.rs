@@ -55,6 +55,7 @@ mod stream;
 mod switches;
 mod tcp;
 mod tls;
+mod usual;
 mod wire;
 mod writer;
 
@@ -70,6 +71,7 @@ pub use net::{Net, PeerChange, PeerEvent};
 pub use stats::{LaneStats, LinkStats};
 pub use stream::{Open, Receiver, Sender};
 pub use tls::Credentials;
+pub use usual::Usual;
 
 /// The largest call, reply or stream message, in encoded bytes.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;

@@ -38,6 +38,7 @@ pub struct Segments {
     pub(crate) hedges: Arc<Semaphore>,
     /// When each store last answered on the commit lane.
     pub(crate) last_answers: parking_lot::Mutex<HashMap<NodeId, Instant>>,
+    pub(crate) lookups: lg_mux::Usual,
     pub(crate) scan_patience: ScanPatience,
     pub(crate) transfers: Transfers,
     pub(crate) placer: ArcSwapOption<Placer>,
@@ -99,6 +100,7 @@ impl Segments {
             hedges,
             scan_patience: Default::default(),
             last_answers: Default::default(),
+            lookups: Default::default(),
             transfers: Default::default(),
             placer: Default::default(),
             copying: Default::default(),

@@ -46,7 +46,7 @@ pub struct Config {
     pub index_cache_bytes: u64,
     /// For whole blocks of the files that this node's tablets read.
     pub block_cache_bytes: u64,
-    /// A lookup that has waited this long for its store starts a rebuild as well.
+    /// A lookup that has waited this much more than one and a half times the usual starts a rebuild as well.
     pub hedge_after: Duration,
     /// How often a store asks about all its files, at most. Owners point out most of the unused ones sooner.
     pub sweep_every: Duration,

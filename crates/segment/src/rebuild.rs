@@ -93,7 +93,12 @@ impl Segments {
                 sleep(HEAD_START).await;
             }
             loop {
+                let asked = Instant::now();
                 match direct().await {
+                    Ok(value) if lane == Lane::Commit && !is_long() => {
+                        self.lookups.observe(asked.elapsed(), self.config.hedge_after);
+                        return Ok(value);
+                    }
                     Err(error) if error == stalled_disk() => stalled.notify_one(),
                     result => return result,
                 }
@@ -170,6 +175,7 @@ impl Segments {
     /// Returns when it is time to stop relying on all of `stores`.
     async fn until_late(&self, stores: &[NodeId], lane: Lane) {
         if lane == Lane::Commit {
+            sleep(self.lookups.patience(Duration::ZERO)).await;
             for _ in 0..BUSY_STORE_PATIENCE {
                 sleep(self.config.hedge_after).await;
                 if stores.iter().any(|&store| self.is_silent(store, self.config.hedge_after)) {

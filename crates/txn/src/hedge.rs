@@ -4,11 +4,11 @@
 //! The copy uses two other connections, and the first answer counts.
 
 use std::future::ready;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+pub(crate) use lg_mux::Usual;
 use lg_mux::{Lane, NetError};
 use lg_tablet::protocol::{Op, Request, Response};
 use lg_types::NodeId;
@@ -21,22 +21,6 @@ use crate::Gateway;
 const SLACK: Duration = Duration::from_millis(20);
 const COPIES: usize = 3;
 
-/// How long renewals have lately taken, in microseconds. Load slows them all, and so causes few copies.
-#[derive(Default)]
-pub(crate) struct Usual(AtomicU64);
-
-impl Usual {
-    fn patience(&self) -> Duration {
-        SLACK + Duration::from_micros(self.0.load(Relaxed) * 3 / 2)
-    }
-
-    /// One very late answer says little of the next, so it counts as only somewhat late.
-    fn observe(&self, took: Duration) {
-        let took = took.min(2 * self.patience()).as_micros() as u64;
-        self.0.store((self.0.load(Relaxed) * 31 + took) / 32, Relaxed);
-    }
-}
-
 impl Gateway {
     /// Only for a request that may arrive several times, and at any time after it was answered.
     pub(crate) async fn call_hedged<O: Op>(
@@ -44,7 +28,7 @@ impl Gateway {
         tablet: &TabletInfo,
         mut request: Request<O>,
     ) -> Result<Response<O::Output>, NetError> {
-        let (owner, began, patience) = (tablet.owner.node, Instant::now(), self.renewals.patience());
+        let (owner, began, patience) = (tablet.owner.node, Instant::now(), self.renewals.patience(SLACK));
         let direct = self.net.call(owner, Lane::Lease, &request);
         let copies = async move {
             sleep(patience).await;
@@ -63,7 +47,7 @@ impl Gateway {
             answer = direct => answer?,
             Some(answer) = copies, if owner != self.host.node => answer,
         };
-        self.renewals.observe(began.elapsed());
+        self.renewals.observe(began.elapsed(), SLACK);
         Ok(answer)
     }
 

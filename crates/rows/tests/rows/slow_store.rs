@@ -1,8 +1,10 @@
-//! Scans beside a store that is up, but late. Time is simulated.
+//! Scans and lookups beside a store that is up, but late. Time is simulated.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
+use lg_mux::Lane;
 use lg_rows::Config;
 use lg_types::{KeyRange, NodeId};
 use tokio::time::Instant;
@@ -32,6 +34,31 @@ async fn a_scan_soon_goes_round_a_silent_store() {
     cluster.network.pause(NodeId(2));
     assert!(scan(&cluster).await > 0);
     assert!(started.elapsed() < 2 * SECOND, "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_are_rebuilt_only_when_they_are_later_than_usual() {
+    let cluster = loaded().await;
+    let received = async || cluster.nets[&NodeId(1)].totals().await[Lane::Commit as usize].bytes_received;
+    // Returns the bytes that they took, and the time of the slowest.
+    let look_up = async |first: i64| {
+        let (before, mut slowest) = (received().await, Duration::ZERO);
+        for id in (first..2000).step_by(21) {
+            let asked = Instant::now();
+            assert!(cluster.get(&key(id), None).await.unwrap().row.is_some());
+            slowest = slowest.max(asked.elapsed());
+            tokio::time::sleep(SECOND / 20).await;
+        }
+        (received().await - before, slowest)
+    };
+    look_up(0).await;
+    let (nearby, _) = look_up(4).await;
+    cluster.network.set_delay(SECOND / 200, SECOND / 77);
+    let [(at_first, _), (later, _)] = [look_up(8).await, look_up(12).await];
+    cluster.network.pause(NodeId(2));
+    let (_, slowest) = look_up(16).await;
+    assert!(at_first > nearby * 11 / 10 && later < nearby * 11 / 10, "{nearby}, {at_first}, {later}");
+    assert!(slowest < SECOND / 4, "{slowest:?}");
 }
 
 #[tokio::test(start_paused = true)]
