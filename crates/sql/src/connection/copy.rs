@@ -1,16 +1,13 @@
-//! `COPY` to and from the client. Rows that come in are inserted like any others, or else loaded.
+//! The messages of `COPY`, to and from the client.
 
 use lg_copy::{Direction, Format, Options};
 use lg_syntax::ast::Name;
 use lg_types::{Result, error};
-use lg_value::Value;
 use lg_wire::{Frame, Message, framed};
 
-use super::{Client, Connection, changed_definition, executor, watch};
-use crate::driver::{Restart, Unit, Work};
-use crate::program::{Columns, Insert};
-use crate::run::{Arguments, Count, Loads, Output, Values};
-use crate::session::Block;
+use super::{Client, Connection, executor, watch};
+use crate::driver::{Copying, drive};
+use crate::run::{Count, Loads, Output};
 use crate::statement::Bound;
 use crate::syntax::CopyOption;
 use crate::watch::Watch;
@@ -21,46 +18,6 @@ const BATCH_ROWS: usize = 1024;
 /// One message can hold far more than a batch.
 const CHUNK_BYTES: usize = 64 << 10;
 
-/// Rows that have been received, and are yet to be inserted.
-struct Received {
-    insert: Insert,
-    columns: Columns,
-    arguments: Arguments,
-    rows: Vec<Values>,
-    loads: Option<Loads>,
-}
-
-impl Work for Received {
-    /// How many there were.
-    type Done = u64;
-
-    fn unit(&self) -> Unit {
-        Unit::Rows
-    }
-
-    async fn attempt(&mut self, connection: &mut Connection) -> Result<u64> {
-        if connection.attempt.follows.take() == Some(Restart::StalePlan) {
-            self.insert = connection.plan_copy_again(&self.insert, &self.columns)?;
-        }
-        let ((mut executor, mut watch), count) = (connection.parts(), self.rows.len() as u64);
-        if executor.session.is_restoring()? {
-            self.insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
-        }
-        // Until the first rows have a lease the table may change, so those are kept.
-        let rows = if executor.attempt.wrote {
-            std::mem::take(&mut self.rows)
-        } else {
-            lg_memory::reserve(self.rows.iter().flatten().map(Value::bytes).sum())?;
-            executor.rely_from(executor.session.node.host.clock.now());
-            self.rows.clone()
-        };
-        let inserted =
-            watch.over(executor.insert_given(&self.insert, rows, &self.arguments, &mut self.loads)).await;
-        executor.session.txn.rely_since(None);
-        inserted.inspect(|()| self.rows.clear()).map(|()| count)
-    }
-}
-
 impl Connection {
     pub(super) async fn copy_in(
         &mut self,
@@ -68,58 +25,33 @@ impl Connection {
         columns: &[String],
         options: &[CopyOption],
     ) -> Result<Output> {
-        self.session.transaction.check_not_failed()?;
         // What earlier statements have leased, such as the catalog, must not wait for a stalled source for good.
         let client = if self.session.txn.holds_leases() { Client::Sends } else { Client::SendsAtLeisure };
-        let is_first = !self.session.transaction.has_run;
-        // Its rows cannot be asked for again, so it must not start from an old plan.
-        watch!(self).over(self.session.node.store.refresh()).await?;
-        executor!(self).begin_write("COPY FROM").await?;
-        watch!(self).over(self.session.fix_snapshot()).await?;
-        let (insert, columns) = self.plan_copy(table, columns)?;
-        watch!(self).over(self.session.txn.tighten_table_lock(insert.writing.stored.storage())).await?;
-        let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
-        self.writer.copy_in(options.format == Format::Binary, columns.len());
+        let copying = watch!(self).over(executor!(self).begin_copy_in(table, columns)).await?;
+        let options = Options::new(options, &copying.columns, Direction::From)?;
+        self.writer.copy_in(options.format == Format::Binary, copying.columns.len());
         self.flush().await?;
         self.session.venue.heavy().await;
-        let (mut reader, arguments) =
-            (lg_copy::Reader::new(options, &table.name, context), Arguments::new(Vec::new(), context));
+        let mut reader = lg_copy::Reader::new(options, &table.name, copying.arguments.context);
         if self.session.is_restoring()? {
             reader.accept_any_stored_row();
         }
         self.socket.is_copying_in = true;
-        let received = self
-            .receive_rows(
-                client,
-                &mut reader,
-                Received { insert, columns, arguments, rows: Vec::new(), loads: None },
-            )
-            .await;
+        let received = self.receive_rows(client, &mut reader, copying).await;
         self.socket.is_copying_in = false;
-        let output = received.map_err(|error| match self.attempt.failed_row {
+        received.map_err(|error| match self.attempt.failed_row {
             Some(row) => reader.locate_row(error, row),
             None => error,
-        })?;
-        if is_first && !self.attempt.acted {
-            watch!(self).over(Box::pin(self.session.renew_overtaken_snapshot())).await?;
-        }
-        Ok(output)
-    }
-
-    fn plan_copy(&mut self, table: &Name, columns: &[String]) -> Result<(Insert, Columns)> {
-        let catalog = self.session.catalog();
-        self.session.follow_catalog(&catalog)?;
-        self.attempt.catalog = Some(catalog);
-        self.session.copy_from(table, columns)
+        })
     }
 
     async fn receive_rows(
         &mut self,
         client: Client,
         reader: &mut lg_copy::Reader,
-        mut given: Received,
+        mut given: Copying,
     ) -> Result<Output> {
-        let (mut given_bytes, mut count, mut data) = (0, 0, bytes::Bytes::new());
+        let (mut given_bytes, mut data) = (0, bytes::Bytes::new());
         loop {
             if data.is_empty() {
                 match self.next_copy_data(client).await? {
@@ -138,29 +70,13 @@ impl Connection {
                 given.loads = Some(Loads::of_lines());
             }
             if given.loads.is_some() && (given.rows.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
-                count += self.drive(&mut given).await?;
+                drive(self, &mut given).await?;
                 given_bytes = 0;
             }
         }
         reader.finish(&mut given.rows)?;
-        count += self.drive(&mut given).await?;
-        if let Some(loads) = given.loads {
-            watch!(self).over(executor!(self).finish_loads(loads)).await?;
-        }
-        watch!(self).over(Box::pin(executor!(self).keep_foreign_keys())).await?;
-        // A pipeline may go on, and a key that is taken is this statement's error.
-        if self.session.transaction.block == Block::None && !self.session.in_script {
-            watch!(self).over(self.session.txn.lease_loads()).await?;
-        }
-        Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
-    }
-
-    /// Fails if its columns now mean something else.
-    fn plan_copy_again(&mut self, old: &Insert, columns: &Columns) -> Result<Insert> {
-        let table = Name::full(&old.writing.stored.table.name, &self.session.searched_catalog());
-        let (new, new_columns) =
-            self.plan_copy(&table, &Vec::from_iter(columns.iter().map(|(name, _)| name.clone())))?;
-        if new_columns == *columns { Ok(new) } else { Err(changed_definition()) }
+        drive(self, &mut given).await?;
+        executor!(self).end_copy_in(given, &mut watch!(self)).await
     }
 
     async fn next_copy_data(&mut self, client: Client) -> Result<Option<Frame>> {

@@ -27,7 +27,7 @@ use tokio::time::{Instant, Sleep};
 
 pub use self::untold::Untold;
 use crate::activity::{self, Activity, is_fatal, shown};
-use crate::driver::{Attempt, Executor};
+use crate::driver::{Attempt, Executor, Host, changed_definition};
 use crate::heavy::LIGHT_BYTES;
 use crate::run::{Count, Output};
 use crate::session::{Block, Promise, Session, State};
@@ -104,11 +104,10 @@ fn declared_type(oid: u32, session: &Session) -> Result<Type> {
     }
 }
 
-fn changed_definition() -> Error {
-    error!(
-        SERIALIZATION_FAILURE,
-        "could not serialize access due to a concurrent change of a table's definition"
-    )
+impl Host for Connection {
+    fn parts(&mut self) -> (Executor<'_>, Watch<'_>) {
+        (executor!(self), watch!(self))
+    }
 }
 
 impl Drop for Connection {
@@ -137,10 +136,6 @@ impl Connection {
             unstarted,
             unfinished,
         }
-    }
-
-    pub fn parts(&mut self) -> (Executor<'_>, Watch<'_>) {
-        (executor!(self), watch!(self))
     }
 
     /// What each of its statements touches, wherever that lies.

@@ -1,4 +1,4 @@
-//! Runs the writes that a client has sent ahead as one: they share their rounds to sequences and to owners.
+//! Finds the writes that a client has sent ahead, for the driver to run as one [`Batch`].
 //!
 //! They are any plain inserts, or else runs of one statement that names a row by its key.
 //!
@@ -9,19 +9,18 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
-use lg_types::{HashMap, Result};
+use lg_types::Result;
 use lg_value::Type;
 use lg_wire::{Formats, Step};
 
-use super::{Connection, executor, results, watch};
-use crate::driver::{Later, Unit, Work};
+use super::{Connection, results};
+use crate::driver::{Batch, drive};
 use crate::heavy::LIGHT_BYTES;
 use crate::program::Program;
-use crate::run::{Arguments, MAX_OWED, Output};
+use crate::run::Output;
 use crate::session::{Session, State};
 use crate::statement::{Bound, Kind, Purpose, Statement};
 use crate::usage::Totals;
-use crate::watch::{Deadline, Watch};
 
 /// Fewer take less time than a move to another thread and back.
 const LIGHT_WRITES: usize = 32;
@@ -33,34 +32,6 @@ pub(super) struct Ahead {
     parses: bool,
     describes: bool,
     length: usize,
-    /// How many more runs of its statement follow.
-    repeats: usize,
-}
-
-struct Batch<'a> {
-    writes: &'a mut [Ahead],
-    /// They are a whole transaction.
-    is_whole: bool,
-}
-
-impl Work for Batch<'_> {
-    /// `None` if they are to run one by one.
-    type Done = Option<Vec<Output>>;
-
-    fn unit(&self) -> Unit {
-        Unit::Batch
-    }
-
-    async fn attempt(&mut self, connection: &mut Connection) -> Result<Self::Done> {
-        match connection.attempt.follows {
-            None => connection.run_together(self.writes, self.is_whole).await.map(Some),
-            Some(_) => Ok(None),
-        }
-    }
-}
-
-fn arguments_of(write: &Ahead) -> &Arguments {
-    &write.bound.arguments
 }
 
 impl Connection {
@@ -85,7 +56,8 @@ impl Connection {
         self.session.granted = Default::default();
         let length = writes.iter().map(|write| write.length).sum();
         let is_whole = self.session.transaction.is_idle() && self.socket.reader.sync_is_after(length);
-        let outputs = self.drive(&mut Batch { writes: &mut writes, is_whole }).await;
+        let bound = writes.iter_mut().map(|write| &mut write.bound).collect();
+        let outputs = drive(self, &mut Batch { writes: bound, is_whole }).await;
         self.session.txn.lose_deadlocks(false);
         match outputs {
             Ok(Some(outputs)) => Some(self.answer_each(writes, outputs).await),
@@ -103,17 +75,11 @@ impl Connection {
     fn writes_ahead(&mut self, most: usize) -> Vec<Ahead> {
         // `Some(None)` among plain inserts.
         let mut kind = None;
-        let mut writes = self.steps_ahead(most, |_, statement, program| {
+        self.steps_ahead(most, |_, statement, program| {
             let own_kind = (!program.inserts_values()).then_some(Arc::as_ptr(statement));
             (own_kind.is_none() || program.writes_one_key().is_some())
                 && *kind.get_or_insert(own_kind) == own_kind
-        });
-        let mut counts = HashMap::<*const Statement, usize>::default();
-        for write in writes.iter_mut().rev() {
-            let count = counts.entry(Arc::as_ptr(&write.bound.statement)).or_default();
-            (write.repeats, *count) = (*count, *count + 1);
-        }
-        writes
+        })
     }
 
     /// Up to the first step that `fits` does not accept, or that is unusual in any way.
@@ -144,54 +110,9 @@ impl Connection {
             }
             statement.columns.iter().try_for_each(|own| bind.result_formats.check_count(own.len())).ok()?;
             let (bound, formats) = (session.bind(statement, &bind).ok()?, bind.result_formats);
-            Some(Ahead { bound, formats, parses: parse.is_some(), describes: describe, length, repeats: 0 })
+            Some(Ahead { bound, formats, parses: parse.is_some(), describes: describe, length })
         };
         self.socket.reader.steps().take(most).map_while(bind).collect()
-    }
-
-    /// If they are a whole transaction, this may commit it.
-    async fn run_together(&mut self, writes: &mut [Ahead], is_whole: bool) -> Result<Vec<Output>> {
-        let (mut leased, was_blank) = (1, self.session.transaction.is_blank());
-        let (mut outputs, limit) =
-            (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
-        let began = self.session.node.host.clock.now();
-        for next in 1..=writes.len() {
-            let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
-            let mut duties = std::mem::take(&mut self.attempt.duties);
-            duties.may_wait = !rest.is_empty() && write.repeats == rest.len();
-            executor!(self).begin_attempt(false);
-            self.attempt.duties = duties;
-            (self.attempt.later, self.attempt.repeats) = (Later::All, write.repeats);
-            outputs.push(executor!(self).attempt_plan(&mut write.bound, &mut watch!(self)).await?);
-            if next == leased
-                && let Kind::Planned(planning) = &write.bound.statement.kind
-            {
-                let runs = rest.iter().map(arguments_of);
-                leased += watch!(self)
-                    .over(executor!(self).lease_ahead(&planning.program, runs, was_blank))
-                    .await?;
-            }
-            self.deadline = Deadline::after(limit);
-            self.session.venue.work().set_timeout(limit);
-            watch!(self).check()?;
-        }
-        if is_whole && self.session.transaction.rows_written <= MAX_OWED {
-            if !self.session.transaction.deferred.is_empty() {
-                watch!(self).over(Box::pin(executor!(self).check_deferred(true))).await?;
-            }
-            executor!(self).commit_before_rows().await?;
-            self.deadline.commit();
-        } else {
-            let patience = self.session.patience();
-            watch!(self).over(self.session.txn.take_owed(patience)).await?;
-            if let Kind::Planned(planning) = &writes[0].bound.statement.kind {
-                let (mut executor, runs) = (executor!(self), writes.iter().map(arguments_of));
-                watch!(self)
-                    .over(Box::pin(executor.give_up_skipped_ahead(&planning.program, runs, began)))
-                    .await?;
-            }
-        }
-        Ok(outputs)
     }
 
     pub(super) fn acknowledge(&mut self, write: &Ahead) {

@@ -8,6 +8,7 @@ use lg_wire::{Field, Formats, Writer};
 use smallvec::SmallVec;
 
 use super::{Client, Connection, Untold, executor, watch};
+use crate::driver;
 use crate::heading::Heading;
 use crate::program::Point;
 use crate::run::{ALL, Count, OnlyRow, Output};
@@ -118,7 +119,7 @@ impl Connection {
             && matches!(bound.statement.kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
         bound.untold.take_if(|untold| !untold.holds(&self.writer));
         let parsed = bound.untold.as_ref().map(|_| bound.statement.clone());
-        let mut output = self.execute_bound(bound, last).await?;
+        let mut output = driver::execute(self, bound, last).await?;
         if let Some((untold, parsed)) = bound.untold.take().zip(parsed)
             && !Arc::ptr_eq(&parsed, &bound.statement)
         {
@@ -215,7 +216,7 @@ impl Connection {
 
     /// For the rarer callers, which would each make the common future larger.
     pub(super) async fn execute_apart(&mut self, bound: &mut Bound<'_>, last: bool) -> Result<Output> {
-        Box::pin(self.execute_bound(bound, last)).await
+        Box::pin(driver::execute(self, bound, last)).await
     }
 
     /// Sends an output's rows, then its tag, unless `limit` comes first.

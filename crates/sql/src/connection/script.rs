@@ -5,7 +5,7 @@ use lg_wire::Formats;
 
 use super::{Connection, watch};
 use crate::activity::shown;
-use crate::driver::{Unit, Work};
+use crate::driver::{Unit, Work, drive};
 use crate::statement::{Kind, Planning, Purpose};
 use crate::syntax;
 use crate::watch::Watch;
@@ -20,7 +20,7 @@ struct Script<'a> {
     done: usize,
 }
 
-impl Work for Script<'_> {
+impl Work<Connection> for Script<'_> {
     type Done = ();
 
     fn unit(&self) -> Unit {
@@ -64,7 +64,7 @@ impl Connection {
                 }
             }
         }
-        self.drive(work).await
+        drive(self, work).await
     }
 
     /// Clears `repeatable` at a statement that a rollback might not undo.

@@ -81,7 +81,8 @@ impl Editor<'_> {
     /// Ends its leases, which it can only if its transaction has nothing else to lose.
     pub(super) async fn give_way(&mut self) {
         if self.is_first {
-            self.session.restart_transaction().await;
+            let mark = self.session.mark(false);
+            self.session.restart_transaction(&mark).await;
             self.session
                 .transaction
                 .draft

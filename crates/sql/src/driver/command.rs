@@ -25,17 +25,15 @@ impl Executor<'_> {
         watch: &mut Watch<'_>,
     ) -> Result<Output> {
         let output = watch.over(self.checked_utility(command)).await?;
-        if self.attempt.alone {
-            self.prepare_commit(watch).await?;
-            self.session.commit().await?;
-        } else if unit == Unit::Change {
+        self.end(None, &output, watch).await?;
+        if unit == Unit::Change && !self.attempt.alone {
             // Not before it, since a table's copy must have all that was saved while it waited for the table.
             watch.over(self.session.fix_snapshot()).await?;
         }
         Ok(output)
     }
 
-    pub(super) async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
+    async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
         self.session.check_role(&self.session.catalog())?;
         let before = self.session.transaction.draft.as_ref().map(|draft| draft.current.clone());
         let output = self.utility(command).await?;

@@ -1,9 +1,13 @@
 //! The one way in which statements run, and the one place where they start again (journal/one-driver.md).
 //!
-//! `statement` takes an attempt through its phases. The paths that it chooses among, in `run`, only find and buffer
-//! rows. One that cannot go on fails, and `restart` decides whether there is another attempt, and what is undone first.
+//! Each statement opens with [`Executor::begin`] and closes with [`Executor::end`]. Between them `plan`, `command`, `copy` or
+//! `batch` makes an attempt. The paths in `run` only find and buffer rows. One that cannot go on fails, and `restart` decides
+//! whether there is another attempt. The driver neither reads from a client nor writes to one (journal/statement-frames.md).
 
+mod batch;
 mod command;
+mod copy;
+mod plan;
 mod restart;
 mod statement;
 
@@ -11,14 +15,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_catalog::Catalog;
-use lg_types::Result;
+use lg_types::{Error, Result, error};
 use lg_value::Context;
 
+pub use batch::Batch;
+pub use copy::Copying;
 pub use restart::{Restart, Unit};
+pub use statement::execute;
 
 use self::restart::Retries;
-use crate::connection::Connection;
 use crate::session::{Meanings, Session};
+use crate::watch::Watch;
 
 /// What one try at a statement relies on, and what it has done. The next begins with a new one.
 #[derive(Default)]
@@ -80,26 +87,36 @@ pub enum Later {
     All,
 }
 
+/// Whoever has statements run. It keeps their session and the running attempt, and knows what may interrupt them.
+pub trait Host: Send {
+    fn parts(&mut self) -> (Executor<'_>, Watch<'_>);
+}
+
 /// Something that can be attempted again.
-pub trait Work {
+pub trait Work<H> {
     type Done;
 
     fn unit(&self) -> Unit;
 
-    fn attempt(&mut self, connection: &mut Connection) -> impl Future<Output = Result<Self::Done>> + Send;
+    fn attempt(&mut self, host: &mut H) -> impl Future<Output = Result<Self::Done>> + Send;
 }
 
-impl Connection {
-    /// Makes attempts until one succeeds, or fails in a way that the client must hear of.
-    pub async fn drive<W: Work>(&mut self, work: &mut W) -> Result<W::Done> {
-        let mut retries = Retries::begin(self.parts().0.session, work.unit());
-        loop {
-            let error = match work.attempt(self).await {
-                Ok(done) => return Ok(done),
-                Err(error) => error,
-            };
-            let (executor, mut watch) = self.parts();
-            Box::pin(retries.restart(error, executor, &mut watch)).await?;
-        }
+/// Makes attempts until one succeeds, or fails in a way that the client must hear of.
+pub async fn drive<H: Host, W: Work<H>>(host: &mut H, work: &mut W) -> Result<W::Done> {
+    let mut retries = Retries::begin(host.parts().0.session, work.unit());
+    loop {
+        let error = match work.attempt(host).await {
+            Ok(done) => return Ok(done),
+            Err(error) => error,
+        };
+        let (executor, mut watch) = host.parts();
+        Box::pin(retries.restart(error, executor, &mut watch)).await?;
     }
+}
+
+pub fn changed_definition() -> Error {
+    error!(
+        SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent change of a table's definition"
+    )
 }

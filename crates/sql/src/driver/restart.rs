@@ -1,13 +1,10 @@
 //! Decides whether an attempt that failed is made again, and undoes what it did.
 
-use std::sync::Arc;
-
 use lg_types::{Error, Result, SqlState, Timestamp};
 
 use super::{Attempt, Executor};
-use crate::call::SequenceMark;
-use crate::session::{Session, Transaction};
-use crate::settings::{Isolation, Settings};
+use crate::session::{Mark, Session};
+use crate::settings::Isolation;
 use crate::watch::Watch;
 
 /// Each follows a conflict or the loss of an owner, so this many mean that something is wrong.
@@ -108,7 +105,7 @@ impl Retries {
             count: 0,
             is_whole,
             leases_since,
-            mark: Mark::of(session, unit == Unit::Batch && !is_whole),
+            mark: session.mark(unit == Unit::Batch && !is_whole),
         }
     }
 
@@ -145,10 +142,11 @@ impl Retries {
         self.count += usize::from(undo == Undo::Transaction || !cause.is_from_path());
         if self.count == MAX_TRIES {
             return Err(error);
-        } else if undo == Undo::Transaction {
-            session.restart_transaction().await;
         }
-        self.mark.restore(session);
+        match undo {
+            Undo::Attempt => session.undo_attempt(&self.mark),
+            Undo::Transaction => session.restart_transaction(&self.mark).await,
+        }
         let Attempt { alone, is_first, catalog, meanings, reached, wrote, skips_since, .. } =
             std::mem::take(attempt);
         if let Some(time) = self.leases_since {
@@ -184,49 +182,5 @@ impl Retries {
             ..Attempt::default()
         };
         Ok(())
-    }
-}
-
-/// All that an attempt can change in its session without having `acted`, as it was before the first.
-struct Mark {
-    /// Keeping old rows has a price, so a statement that has written starts again only with its transaction.
-    writes: Option<lg_txn::Savepoint>,
-    rows_written: usize,
-    settings: Arc<Settings>,
-    changed_settings: Option<(Arc<Settings>, Arc<Settings>)>,
-    sequences: SequenceMark,
-    notices: usize,
-    now: i64,
-    level: Isolation,
-    read_only: bool,
-}
-
-impl Mark {
-    fn of(session: &mut Session, with_writes: bool) -> Mark {
-        let Transaction { rows_written, now, level, read_only, .. } = session.transaction;
-        Mark {
-            writes: with_writes.then(|| session.txn.savepoint()),
-            rows_written,
-            settings: session.settings.clone(),
-            changed_settings: session.transaction.settings.clone(),
-            sequences: session.sequences.mark(),
-            notices: session.notices.len(),
-            now,
-            level,
-            read_only,
-        }
-    }
-
-    /// Also after a commit that failed, which has ended the transaction and undone its settings.
-    fn restore(&self, session: &mut Session) {
-        self.writes.iter().for_each(|&savepoint| session.txn.rollback_to(savepoint));
-        let transaction = &mut session.transaction;
-        (transaction.started, transaction.now, transaction.rows_written) =
-            (true, self.now, self.rows_written);
-        (transaction.level, transaction.read_only) = (self.level, self.read_only);
-        transaction.settings.clone_from(&self.changed_settings);
-        session.settings = self.settings.clone();
-        session.sequences.return_to(&self.sequences);
-        session.notices.truncate(self.notices);
     }
 }

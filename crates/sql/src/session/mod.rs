@@ -25,7 +25,7 @@ pub use leased::needs_lease;
 pub use meanings::{Meanings, may_meet_later_rows};
 pub use portal::{Portal, Portals, Promise, State};
 pub use rights::BRIEF_CHECK;
-pub use transaction::{Block, Transaction, micros_since_1970};
+pub use transaction::{Block, Mark, Transaction, micros_since_1970};
 
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};

@@ -1,5 +1,7 @@
 //! Transaction blocks and savepoints, as PostgreSQL has them.
 
+mod mark;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -7,6 +9,8 @@ use lg_catalog::{Catalog, DATABASE, DATABASE_ALIAS, Privilege, Role};
 use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
+pub use self::mark::Mark;
+use self::mark::Savepoint;
 use super::overtaken::FirstReads;
 use super::{Meanings, Session};
 use crate::call;
@@ -76,23 +80,6 @@ pub struct Transaction {
     pub(super) exported: Option<Arc<lg_types::Timestamp>>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
     pub settings: Option<(Arc<Settings>, Arc<Settings>)>,
-}
-
-struct Savepoint {
-    name: String,
-    time: lg_types::Timestamp,
-    writes: lg_txn::Savepoint,
-    deferred: crate::run::Deferred,
-    /// Its base, and what it was then.
-    draft: Option<(Arc<Catalog>, Arc<Catalog>)>,
-    views_to_close: Vec<lg_catalog::Oid>,
-    new_password: Option<Arc<Role>>,
-    settings: Arc<Settings>,
-    lasting_settings: Arc<Settings>,
-    read_only: bool,
-    portals: u64,
-    meanings: Meanings,
-    first_reads: FirstReads,
 }
 
 impl Transaction {
@@ -215,15 +202,6 @@ impl Session {
         self.node.store.known().catalog.may_write(&self.role)
     }
 
-    /// Undoes all that the transaction has read and written, snapshot and all. The client must not have seen its id.
-    pub async fn restart_transaction(&mut self) {
-        self.discard_work().await;
-        self.transaction.deferred.forget_checks();
-        (self.transaction.has_run, self.transaction.pinned, self.transaction.id) = (false, None, None);
-        (self.transaction.has_catalog_of_snapshot, self.transaction.meanings) = Default::default();
-        self.transaction.first_reads = FirstReads::default();
-    }
-
     pub fn check_not_failed(&self, command: Option<&Command>) -> Result<()> {
         use TransactionControl::{Commit, Rollback, RollbackTo};
         match command {
@@ -328,7 +306,7 @@ impl Session {
             }
             TransactionControl::Release(name) => {
                 let position = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
-                self.transaction.read_only = self.transaction.savepoints[position].read_only;
+                self.transaction.read_only = self.transaction.savepoints[position].mark.read_only;
                 self.transaction.savepoints.truncate(position);
                 return Ok(Output::done("RELEASE"));
             }
@@ -368,29 +346,11 @@ impl Session {
     fn savepoint(&mut self, name: &str) -> Result<()> {
         self.check_in_block("SAVEPOINT")?;
         lg_memory::reserve(0)?;
-        let transaction = &mut self.transaction;
-        if transaction.savepoints.len() >= MAX_SAVEPOINTS {
+        if self.transaction.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(error!(LIMIT_EXCEEDED, "a transaction can have at most {MAX_SAVEPOINTS} savepoints"));
         }
-        transaction.savepoints.push(Savepoint {
-            name: name.into(),
-            time: self.node.host.clock.now(),
-            writes: self.txn.savepoint(),
-            deferred: transaction.deferred.clone(),
-            draft: transaction.draft.as_ref().map(|draft| (draft.base.clone(), draft.current.clone())),
-            views_to_close: transaction.draft.iter().flat_map(|draft| draft.views_to_close.clone()).collect(),
-            new_password: transaction.new_password.clone(),
-            settings: self.settings.clone(),
-            lasting_settings: transaction
-                .settings
-                .as_ref()
-                .map_or(&self.settings, |(_, lasting)| lasting)
-                .clone(),
-            read_only: transaction.read_only,
-            portals: self.portals.opened(),
-            meanings: transaction.meanings.clone(),
-            first_reads: transaction.first_reads.clone(),
-        });
+        let savepoint = self.new_savepoint(name);
+        self.transaction.savepoints.push(savepoint);
         Ok(())
     }
 
@@ -401,33 +361,10 @@ impl Session {
     }
 
     fn rollback_to(&mut self, name: &str) -> Result<()> {
-        let (position, transaction) =
-            (self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?, &mut self.transaction);
-        transaction.savepoints.truncate(position + 1);
-        let savepoint = &transaction.savepoints[position];
-        self.txn.rollback_to(savepoint.writes);
-        transaction.deferred.clone_from(&savepoint.deferred);
-        transaction.new_password.clone_from(&savepoint.new_password);
-        if let Some(draft) = &mut transaction.draft {
-            let (base, current) =
-                savepoint.draft.clone().unwrap_or_else(|| (draft.base.clone(), draft.base.clone()));
-            draft.restore(base, current);
-            draft.views_to_close.clone_from(&savepoint.views_to_close);
-        }
-        if let Some((_, lasting)) = &mut transaction.settings {
-            (self.settings, *lasting) =
-                (savepoint.settings.clone().back_from(&self.settings), savepoint.lasting_settings.clone());
-        }
-        self.portals.close_since(savepoint.portals);
-        // These stand for locks that PostgreSQL ends here. But a portal that stays may have first run since.
-        if transaction.level != Isolation::Serializable && !self.portals.has_recent() {
-            transaction.meanings.clone_from(&savepoint.meanings);
-            transaction.first_reads.clone_from(&savepoint.first_reads);
-        }
-        (transaction.block, transaction.read_only) = (Block::Open, savepoint.read_only);
-        if let Some(draft) = &transaction.draft {
-            self.sequences.forget_missing(&draft.current);
-        }
+        let position = self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?;
+        let savepoint = self.transaction.savepoints.drain(position..).next().expect("just found");
+        self.undo_since(&savepoint);
+        self.transaction.savepoints.push(savepoint);
         Ok(())
     }
 

@@ -39,12 +39,6 @@ impl Deferred {
         Ok(())
     }
 
-    pub fn forget_checks(&mut self) {
-        if !self.is_empty() {
-            self.state().waiting.clear();
-        }
-    }
-
     pub(super) fn covers(&self, key: &ForeignKey) -> bool {
         let chosen = self.0.as_ref().and_then(|state| state.named.get(&key.oid).copied().or(state.all));
         key.rules.timing.is_deferrable() && chosen.unwrap_or(key.rules.timing.is_deferred())
