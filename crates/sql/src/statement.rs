@@ -466,11 +466,20 @@ impl Session {
         query: &ast::Query,
         runs: bool,
     ) -> Result<(lg_query::Bound, Option<Arc<Meanings>>)> {
+        self.bind_query(query, runs, false).await
+    }
+
+    /// A query that `is_stored` had its names looked up when it was defined, so it needs no right to their schemas.
+    pub async fn bind_query(
+        &mut self,
+        query: &ast::Query,
+        runs: bool,
+        is_stored: bool,
+    ) -> Result<(lg_query::Bound, Option<Arc<Meanings>>)> {
         self.venue.heavy().await;
         let system = Viewer::of(self);
         let mut bound = system.namespace().query(query)?;
-        // A refresh's query is a stored one.
-        if self.acting_as.is_none() {
+        if !is_stored {
             self.check_schemas(&bound, system.namespace().catalog)?;
         }
         // What an owner has revoked from itself counts when a view is read.

@@ -53,7 +53,7 @@ impl Session {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
-        let asking = Asking { asker: self.asker(), under, wait, relies_since: self.relies_since };
+        let asking = Asking { asker: self.asker(), under, wait, relies_since: self.frame.relies_since };
         self.leases.begin_write(token.as_slice());
         let applied = self.gateway.apply(table, key, change, asking, cancel).await;
         let applied = self.leases.end_write(token.as_slice(), applied)?;

@@ -109,7 +109,8 @@ impl Session {
         }
         // With a lease of any kind in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
         let owed_rows = later.first().map(|claims| claims.table.id).filter(|&id| Some(id) == first_table);
-        let relies_since = self.relies_since.filter(|_| owed_rows.is_some_and(|id| !self.keeps_lock_out(id)));
+        let relies_since =
+            self.frame.relies_since.filter(|_| owed_rows.is_some_and(|id| !self.keeps_lock_out(id)));
         for Claims { table, rivals, keys } in later {
             let new = || Box::new(Owed { table, rivals, keys: FewMap::default(), relies_since });
             let owed = self.txn.footprint(table.id).owed.get_or_insert_with(new);
@@ -127,7 +128,7 @@ impl Session {
     pub async fn take_owed(&mut self, wait: Wait) -> Result<()> {
         let since =
             self.txn.tables.values().filter_map(|footprint| footprint.owed.as_ref()?.relies_since).min();
-        let outer = std::mem::replace(&mut self.relies_since, since);
+        let outer = std::mem::replace(&mut self.frame.relies_since, since);
         let owed = self.txn.tables.values().filter_map(|footprint| footprint.owed.as_deref());
         let claims = |owed: &Owed| Claims {
             table: owed.table,

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::few::FewMap;
 use crate::footprint::normalize;
 use crate::gateway::TICK;
-use crate::leases::{Lease, lost};
+use crate::leases::lost;
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -95,12 +95,6 @@ impl Session {
                 }
             }
         }
-    }
-
-    /// Notes a read of `key` that was answered from its lease's grant.
-    pub fn read_from_grant(&mut self, table: Table, key: &Key) {
-        let under = self.leases.at(table.id, key).map(Lease::hold);
-        self.acted_under(table, under.as_slice());
     }
 
     /// Ends every explicit lease that overlaps `span`, whoever holds it. `false` if there was none.

@@ -17,17 +17,17 @@ pub struct WritesSoFar {
 impl Session {
     /// Starts or stops hiding the writes that follow. A rollback stops it too.
     pub fn hide_writes(&mut self, hides: bool) {
-        self.txn.visible = hides
+        self.frame.visible = hides
             .then(|| Box::new(self.txn.tables.iter().map(|(id, own)| (*id, own.writes.clone())).collect()));
     }
 
     pub fn hides_writes(&self) -> bool {
-        self.txn.visible.is_some()
+        self.frame.visible.is_some()
     }
 
     /// Those of [`Session::unsaved_writes`] that reads show.
     pub fn visible_writes(&self, table: TableId) -> Unsaved {
-        match &self.txn.visible {
+        match &self.frame.visible {
             Some(visible) => visible.get(&table).cloned().unwrap_or_default(),
             None => self.unsaved_writes(table),
         }

@@ -73,4 +73,5 @@ pub use read::{Extent, Reading, Scan};
 pub use route::Table;
 pub use session::{Isolation, MAX_TRANSACTION_BYTES, Savepoint, Session};
 pub use snapshot::Snapshot;
+pub use statement::Frame;
 pub use unsaved::Unsaved;

@@ -4,14 +4,15 @@
 
 use std::pin::pin;
 
-use lg_tablet::protocol::{Lock, Page, Read, Wait, Window};
-use lg_types::{Key, Result, Span};
+use lg_tablet::protocol::{Lock, Locked, Page, Read, Wait, Window};
+use lg_types::cluster::TabletInfo;
+use lg_types::{Key, Mode, Result, Span};
 use lg_value::Row;
 
 use crate::deadline::Deadline;
 use crate::footprint::clip;
 use crate::route::Route;
-use crate::{Isolation, Locking, Reading, Session, Table};
+use crate::{Isolation, Lease, Locking, Reading, Session, Table};
 
 const ALL_ROWS: Window = Window { max_rows: u32::MAX, reverse: false };
 
@@ -41,17 +42,21 @@ impl Session {
 
     async fn read_key(&mut self, table: Table, key: &Key) -> Result<Page> {
         let _place = self.admit(table, Some(key)).await?;
-        let (route, lease) = (Route::reading(self.as_saved(table)?), self.leases.at(table.id, key));
-        let read = self.gateway.ask(route, key, |tablet| Read {
-            spans: vec![Span::Key(key.clone())],
-            at: None,
-            window: ALL_ROWS,
-            under: Vec::from_iter(lease.and_then(|lease| clip(&lease.hold(), &tablet.range))),
-        });
-        let (_, page) = read.await?;
-        let under = lease.map(|lease| lease.hold());
-        self.acted_under(table, under.as_slice());
+        let route = Route::reading(self.as_saved(table)?);
+        let (_, page) = self.gateway.ask(route, key, |tablet| self.read_request(table, key, tablet)).await?;
+        self.note_read(table, key);
         Ok(page)
+    }
+
+    fn read_request(&self, table: Table, key: &Key, tablet: &TabletInfo) -> Read {
+        let under = self.leases.at(table.id, key).and_then(|lease| clip(&lease.hold(), &tablet.range));
+        Read { spans: vec![Span::Key(key.clone())], at: None, window: ALL_ROWS, under: Vec::from_iter(under) }
+    }
+
+    /// An owner has shown the row of `key`, and has checked any explicit lease on it.
+    pub fn note_read(&mut self, table: Table, key: &Key) {
+        let under = self.leases.at(table.id, key).map(Lease::hold);
+        self.acted_under(table, under.as_slice());
     }
 
     /// [`Session::lock`] for a caller that wants one key's row. A key that is skipped has none.
@@ -90,9 +95,14 @@ impl Session {
         };
         let route = Route::reading(table);
         let (_, grant) = holder.wait(asker, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
+        self.accept_key(table, key, mode, grant)
+    }
+
+    /// Keeps the lease and its row, even if it then fails.
+    fn accept_key(&mut self, table: Table, key: &Key, mode: Mode, grant: Locked) -> Result<()> {
         let in_time = self.note_grant(table, &grant);
         let footprint = self.txn.footprint(table.id);
-        footprint.granted(table, span.clone(), mode, grant.token);
+        footprint.granted(table, Span::Key(key.clone()), mode, grant.token);
         footprint.keys.get_mut(key).expect("just granted").saved = only_row(grant.page);
         in_time
     }

@@ -358,8 +358,11 @@ impl Session {
     }
 
     fn locking_to_read(&self, table: Table) -> Locking {
-        let wait =
-            if self.impatient_in.contains(&table.id) { Wait::For(Duration::ZERO) } else { Wait::Forever };
+        let wait = if self.frame.impatient_in.contains(&table.id) {
+            Wait::For(Duration::ZERO)
+        } else {
+            Wait::Forever
+        };
         Locking { wait, ..Locking::without_rows(Mode::Shared) }
     }
 

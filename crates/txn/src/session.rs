@@ -21,7 +21,7 @@ use crate::leases::{Asker, Leases};
 use crate::load::Staged;
 use crate::read::concurrent_update;
 use crate::route::Route;
-use crate::{Gateway, Snapshot, Table, Unsaved, news};
+use crate::{Frame, Gateway, Snapshot, Table, Unsaved, news};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
 pub const MAX_TRANSACTION_BYTES: usize = 1 << 30;
@@ -46,14 +46,9 @@ pub struct Session {
     pub number: u32,
     /// Limits the waits that are given no limit of their own, such as a SERIALIZABLE read's.
     pub patience: Wait,
-    /// The running statement locks rows of these with `NOWAIT`, so its SERIALIZABLE reads do not wait there either.
-    pub impatient_in: Vec<TableId>,
+    pub frame: Frame,
     /// See [`Session::note_second_try`].
     pub(crate) tried_again: Timestamp,
-    /// See [`Session::rely_since`].
-    pub(crate) relies_since: Option<Timestamp>,
-    /// See [`Session::rely_again`].
-    pub(crate) cannot_start_again: bool,
     pub leases: Leases,
     pub(crate) locks: Option<Arc<Locks>>,
     pub(crate) txn: Transaction,
@@ -61,8 +56,6 @@ pub struct Session {
 
 #[derive(Default)]
 pub(crate) struct Transaction {
-    /// While later ones are hidden: the writes that reads show.
-    pub visible: Option<Box<lg_types::HashMap<TableId, Unsaved>>>,
     pub isolation: Isolation,
     pub holder: Option<Holder>,
     /// It comes with its holder.
@@ -124,10 +117,8 @@ impl Gateway {
             role: role.into(),
             number: 0,
             patience: Wait::Forever,
-            impatient_in: Vec::new(),
+            frame: Frame::default(),
             tried_again: Timestamp::MIN,
-            relies_since: None,
-            cannot_start_again: false,
             leases: Leases::default(),
             locks: None,
             txn: Transaction::default(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_types::{KeyRange, Result, Span, TableId, Timestamp, Token};
+use lg_types::{HashMap, KeyRange, Result, Span, TableId, Timestamp, Token};
 use lg_value::Row;
 use tokio::time::timeout;
 
@@ -13,6 +13,19 @@ use crate::{Extent, Reading, Session, Snapshot, Table, Unsaved};
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
 const GIVING_BACK: Duration = Duration::from_secs(1);
+
+/// How the running statement reads and leases. One that runs inside it has a frame of its own.
+#[derive(Default)]
+pub struct Frame {
+    /// The statement locks rows of these with `NOWAIT`, so its SERIALIZABLE reads do not wait there either.
+    pub impatient_in: Vec<TableId>,
+    /// The writes that reads show, while later ones are hidden.
+    pub(crate) visible: Option<Box<HashMap<TableId, Unsaved>>>,
+    /// See [`Session::rely_since`].
+    pub(crate) relies_since: Option<Timestamp>,
+    /// See [`Session::rely_again`].
+    pub(crate) cannot_start_again: bool,
+}
 
 impl Session {
     /// Fails if `snapshot` hides a write among `reads` to a key that the statement has acquired, or that the
@@ -126,8 +139,7 @@ impl Session {
 
     /// Undoes what it did to explicit leases, and gives back those that it was granted, unless they have names.
     pub async fn statement_failed(&mut self) {
-        self.relies_since = None;
-        self.impatient_in.clear();
+        self.frame = Frame::default();
         let mut granted = Vec::new();
         for Grant { lease: lease @ (table, _, token), is_named, was_held } in self.leases.statement_failed() {
             // A savepoint may let the transaction go on.

@@ -42,11 +42,11 @@ impl Session {
     /// The same, in the middle of a statement. If that `has_acted`, only a lock that an owner has seen fails it, and not
     /// one that a new owner assumes.
     pub fn rely_again(&mut self, time: Option<Timestamp>, has_acted: bool) {
-        (self.relies_since, self.cannot_start_again) = (time, has_acted);
+        (self.frame.relies_since, self.frame.cannot_start_again) = (time, has_acted);
     }
 
     pub fn relies_since(&self) -> Option<Timestamp> {
-        self.relies_since
+        self.frame.relies_since
     }
 
     /// All that was written up to this time shows in a read that began at `start`.
@@ -155,8 +155,8 @@ impl Session {
     }
 
     fn is_late(&self, grant: &Grant) -> bool {
-        self.relies_since.is_some_and(|since| grant.table_unlocked > since)
+        self.frame.relies_since.is_some_and(|since| grant.table_unlocked > since)
             && (grant.has_seen_table_lock
-                || !self.cannot_start_again && grant.table_unlocked > self.tried_again)
+                || !self.frame.cannot_start_again && grant.table_unlocked > self.tried_again)
     }
 }

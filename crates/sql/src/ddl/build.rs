@@ -4,7 +4,7 @@
 //! new snapshot, finds the rows that have changed, and mends their entries, until little is left to mend. It does so a
 //! last time once it has leased the table, and only then do writers wait.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,8 @@ use tokio::time::Instant;
 
 use super::Editor;
 use super::fill::Fill;
-use crate::run::{Fate, Loads, Product, Shares, check_key_size};
+use crate::run::index::entry_change;
+use crate::run::{Fate, Loads, Product, Shares};
 use crate::system::Vocabulary;
 
 /// A round of mending that is this short leaves little for the last.
@@ -52,20 +53,29 @@ impl Build {
         lg_txn::Table::system(self.table.id)
     }
 
-    /// For each index, the entries of `rows`, in order.
-    fn entries(&self, rows: &[(Key, Row)]) -> Result<Vec<Vec<(Key, Row)>>> {
-        let mut all = vec![Vec::with_capacity(rows.len()); self.fills.len()];
-        for (key, row) in rows {
-            let values = self.layout.decode(row)?;
-            for ((_, index, _), entries) in self.fills.iter().zip(&mut all) {
-                if let Some(entry) = index.entry(&values, key)? {
-                    check_key_size(&entry.0)?;
-                    entries.push(entry);
-                }
+    /// Gives each index the entries of the `new` rows, in place of those of the `old`. The old entries go first, as rows
+    /// may trade unique values.
+    async fn replace(&mut self, old: &[(Key, Row)], new: &[(Key, Row)]) -> Result<()> {
+        let mut all = vec![(Vec::new(), Vec::new()); self.fills.len()];
+        let mut pairs = BTreeMap::from_iter(old.iter().map(|(key, row)| (key, (Some(row), None))));
+        new.iter().for_each(|(key, row)| pairs.entry(key).or_default().1 = Some(row));
+        for (key, (old, new)) in pairs {
+            let decode = |row: Option<&Row>| row.map(|row| self.layout.decode(row)).transpose();
+            let rows = [decode(old)?, decode(new)?];
+            let [old, new] = rows.each_ref().map(|row| row.as_deref().map(|values| (key, values)));
+            for ((_, index, _), (freed, filled)) in self.fills.iter().zip(&mut all) {
+                let change = entry_change(index, old, new)?;
+                freed.extend(change.freed);
+                filled.extend(change.filled);
             }
         }
-        all.iter_mut().for_each(|entries| entries.sort_by(|a, b| a.0.cmp(&b.0)));
-        Ok(all)
+        for ((mut freed, mut filled), (.., fill)) in all.into_iter().zip(&mut self.fills) {
+            freed.sort();
+            filled.sort_by(|a, b| a.0.cmp(&b.0));
+            fill.remove(freed).await?;
+            fill.add(filled).await?;
+        }
+        Ok(())
     }
 
     async fn read_table(&mut self) -> Result<()> {
@@ -84,9 +94,7 @@ impl Build {
         let mut reader = self.gateway.session("");
         let mut scan = reader.scan(self.storage(), vec![Span::Range(KeyRange::default())], reading).await?;
         while let Some(page) = scan.next(usize::MAX).await? {
-            for (entries, (.., fill)) in self.entries(&page)?.into_iter().zip(&mut self.fills) {
-                fill.add(entries).await?;
-            }
+            self.replace(&[], &page).await?;
         }
         self.save().await
     }
@@ -98,7 +106,7 @@ impl Build {
         Ok(())
     }
 
-    /// Gives these rows the entries that they have at `next`. The old ones go first, as rows may trade unique values.
+    /// Gives these rows the entries that they have at `next`.
     async fn mend(&mut self, changed: &[Key], next: &Snapshot) -> Result<()> {
         let (gateway, storage) = (&self.gateway.clone(), self.storage());
         for keys in changed.chunks(KEYS_AT_ONCE) {
@@ -108,11 +116,7 @@ impl Build {
             let since = self.snapshot.clone();
             let (old, new) =
                 tokio::try_join!(persist(|| rows_at(since.clone())), persist(|| rows_at(next.clone())))?;
-            let pairs = self.entries(&old)?.into_iter().zip(self.entries(&new)?);
-            for ((old, new), (.., fill)) in pairs.zip(&mut self.fills) {
-                fill.remove(lacking_from(&old, &new).map(|(key, _)| key.clone()).collect()).await?;
-                fill.add(lacking_from(&new, &old).cloned().collect()).await?;
-            }
+            self.replace(&old, &new).await?;
         }
         Ok(())
     }
@@ -185,16 +189,6 @@ impl Build {
         let position = self.fills.iter().position(|(own, ..)| own.is_like(wanted))?;
         Some(self.fills.remove(position).2)
     }
-}
-
-/// Both are sorted by key.
-fn lacking_from<'a>(own: &'a [(Key, Row)], other: &'a [(Key, Row)]) -> impl Iterator<Item = &'a (Key, Row)> {
-    let is_in_other = |entry: &(Key, Row)| {
-        let first = other.partition_point(|(key, _)| *key < entry.0);
-        // Two with one key are a clash, which the fill must get to see.
-        other[first..].iter().take_while(|(key, _)| *key == entry.0).any(|own| own == entry)
-    };
-    own.iter().filter(move |entry| !is_in_other(entry))
 }
 
 impl Editor<'_> {

@@ -2,23 +2,13 @@
 
 use lg_catalog::{Class, FullName, Materialized, Table};
 use lg_syntax::ast;
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 
 use super::Editor;
 use super::rebase::concurrent_change;
 use crate::program::changes_anything;
 use crate::run::Output;
-use crate::statement::check_readable;
 use crate::syntax::refuse;
-
-/// Gives the session its own role back, also if its statement is cancelled.
-struct AsOwner<'e, 'a>(&'e mut Editor<'a>);
-
-impl Drop for AsOwner<'_, '_> {
-    fn drop(&mut self) {
-        self.0.session.acting_as = None;
-    }
-}
 
 impl Editor<'_> {
     pub(super) async fn create_materialized_view(
@@ -74,15 +64,14 @@ impl Editor<'_> {
         let mut table = Table::clone(&old);
         self.new_storage_for(&mut table).await?;
         if let Some(own) = old.materialized.as_ref().filter(|_| !skips_data) {
-            let query = lg_syntax::query(&own.query.sql(&self.catalog))?;
-            self.session.acting_as = self.catalog.role(&old.access.owner).cloned();
-            let AsOwner(editor) = &mut AsOwner(self);
-            let (bound, meanings) = editor.session.bound_query(&query, true).await?;
-            bound
-                .relations
-                .iter()
-                .try_for_each(|read| check_readable(&editor.catalog, &old.access.owner, read))?;
-            editor.fill_from(&table, bound, meanings).await?;
+            let (insert, catalog) = (self.insert_into(&table)?, self.catalog.clone());
+            let owner =
+                catalog.role(&old.access.owner).ok_or_else(|| Error::internal("a view has no owner"))?;
+            let mut executor = self.executor();
+            let mut frame = executor.nest().run_as(owner);
+            let query = lg_syntax::query(&own.query.sql(&catalog.searched_by(frame.session.search())))?;
+            let (bound, meanings) = frame.session.bind_query(&query, true, true).await?;
+            frame.executor().fill_from(insert, bound, meanings).await?;
         }
         self.finish_fills().await?;
         if !self.catalog.table(name).is_ok_and(|now| (now.oid, now.version) == (old.oid, old.version)) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::Editor;
 use super::column::row_id_column;
 use super::constraint::Declared;
+use crate::driver::Executor;
 use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
 use crate::session::Meanings;
@@ -61,6 +62,27 @@ fn without_repeated_keys(mut all: Vec<ast::Constraint>) -> Vec<ast::Constraint> 
         }
     }
     kept
+}
+
+impl Executor<'_> {
+    /// Writes a query's rows to a table whose storage is new.
+    pub(super) async fn fill_from(
+        &mut self,
+        insert: Insert,
+        query: lg_query::Bound,
+        meanings: Option<Arc<Meanings>>,
+    ) -> Result<Count> {
+        let program = Program::new(query, &self.session.unreadable_indexes())?.feeding(insert)?;
+        let arguments = Arguments::new(Vec::new(), self.session.context());
+        self.attempt.meanings.clone_from(&meanings);
+        let output = self.run(&program, &arguments).await;
+        self.attempt.meanings = None;
+        let count = output?.count;
+        if program.bodies().any(|body| body.source().lock().is_some()) {
+            self.session.confirm_views(meanings.as_deref()).await?;
+        }
+        self.session.keep_serial(meanings.as_deref()).await.map(|()| count)
+    }
 }
 
 impl Editor<'_> {
@@ -119,8 +141,12 @@ impl Editor<'_> {
         // Its first rows are part of its creation.
         let require_lease = std::mem::take(&mut table.require_lease);
         table.id = self.storage_to_fill(&table, None).await?;
-        let count =
-            if create.skips_data { Count::None } else { self.fill_from(&table, bound, meanings).await? };
+        let count = if create.skips_data {
+            Count::None
+        } else {
+            let insert = self.insert_into(&table)?;
+            self.executor().fill_from(insert, bound, meanings).await?
+        };
         // The catalog may have changed meanwhile.
         self.catalog.remove(table.oid);
         self.finish_fills().await?;
@@ -219,24 +245,8 @@ impl Editor<'_> {
         Ok(output)
     }
 
-    /// Writes a query's rows to a table whose storage is new.
-    pub(super) async fn fill_from(
-        &mut self,
-        table: &Table,
-        query: lg_query::Bound,
-        meanings: Option<Arc<Meanings>>,
-    ) -> Result<Count> {
-        let insert = Insert::of_whole_rows(Vocabulary::beside(&self.catalog), &table.clone().into())?;
-        let program = Program::new(query, &self.session.unreadable_indexes())?.feeding(insert)?;
-        let arguments = Arguments::new(Vec::new(), self.session.context());
-        self.attempt.meanings.clone_from(&meanings);
-        let output = self.executor().run(&program, &arguments).await;
-        self.attempt.meanings = None;
-        let count = output?.count;
-        if program.bodies().any(|body| body.source().lock().is_some()) {
-            self.session.confirm_views(meanings.as_deref()).await?;
-        }
-        self.session.keep_serial(meanings.as_deref()).await.map(|()| count)
+    pub(super) fn insert_into(&self, table: &Table) -> Result<Insert> {
+        Insert::of_whole_rows(Vocabulary::beside(&self.catalog), &table.clone().into())
     }
 
     pub(super) async fn truncate(

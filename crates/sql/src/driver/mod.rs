@@ -2,11 +2,14 @@
 //!
 //! Each statement opens with [`Executor::begin`] and closes with [`Executor::end`]. Between them `plan`, `command`, `copy` or
 //! `batch` makes an attempt. The paths in `run` only find and buffer rows. One that cannot go on fails, and `restart` decides
-//! whether there is another attempt. The driver neither reads from a client nor writes to one (journal/statement-frames.md).
+//! whether there is another attempt. A statement inside another runs in a `frame`.
+//!
+//! The driver neither reads from a client nor writes to one (journal/statement-frames.md).
 
 mod batch;
 mod command;
 mod copy;
+mod frame;
 mod plan;
 mod restart;
 mod statement;

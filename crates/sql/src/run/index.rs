@@ -1,8 +1,11 @@
-//! Where an index's entries are stored. [`BoundIndex`](lg_query::plan::BoundIndex) makes and reads them.
+//! Where an index's entries are stored, and which of them a row's change frees and fills.
 
 use lg_catalog::{Index, Table};
-use lg_types::{Key, TableId};
-use lg_value::{Layout, Type, Value, key};
+use lg_query::plan::BoundIndex;
+use lg_types::{Key, Result, TableId};
+use lg_value::{Layout, Row, Type, Value, key};
+
+use super::write::check_size;
 
 /// An index's layout never changes, until dropping it raises this.
 const VERSION: u32 = 1;
@@ -28,4 +31,25 @@ pub fn referenced_key(index: &Index, row: &[Value]) -> Option<Key> {
     let indexed = index.keys.iter().filter_map(|key| Some((&row[key.column()?], key.order)));
     let is_whole = indexed.clone().all(|(value, _)| !value.is_null());
     is_whole.then(|| key::encode_ordered(indexed.chain([(&Value::Null, key::Order::default())])))
+}
+
+/// A row with its key, or its absence.
+pub type Version<'a> = Option<(&'a Key, &'a [Value])>;
+
+/// What a change of one row does to one index.
+#[derive(Default)]
+pub struct EntryChange {
+    pub freed: Option<Key>,
+    pub filled: Option<(Key, Row)>,
+}
+
+/// Every write of entries comes from here: those of statements, of changes to whole ranges, and of builds.
+pub fn entry_change(index: &BoundIndex, old: Version, new: Version) -> Result<EntryChange> {
+    let entry = |version: Version| version.map_or(Ok(None), |(key, row)| index.entry(row, key));
+    let (old, filled) = (entry(old)?, entry(new)?);
+    if old == filled {
+        return Ok(EntryChange::default());
+    }
+    filled.iter().try_for_each(|(key, entry)| check_size(key, entry))?;
+    Ok(EntryChange { freed: old.map(|(key, _)| key), filled })
 }

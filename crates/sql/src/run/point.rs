@@ -84,7 +84,7 @@ impl Executor<'_> {
             None if self.session.transaction.level.is_read_committed()
                 && let Some(row) = self.session.granted.take(lookup.stored.storage(), &key) =>
             {
-                self.session.txn.read_from_grant(lookup.stored.storage(), &key);
+                self.session.txn.note_read(lookup.stored.storage(), &key);
                 row
             }
             None => self.session.txn.get(lookup.stored.storage(), key.clone()).await?,

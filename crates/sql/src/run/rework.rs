@@ -9,7 +9,7 @@ use lg_types::{Key, Result};
 use lg_value::{Change, Layout, Row, Value, Write};
 use serde::{Deserialize, Serialize};
 
-use super::write::check_size;
+use super::index::entry_change;
 
 /// What becomes of every row.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,23 +103,17 @@ impl Rework {
             Fate::Added => (None, Some(values)),
             Fate::Deleted | Fate::Updated(_) => (Some(values), decoded.as_deref()),
         };
-        // The entry of one row, unless the other has the same.
-        let own_entry = |index: &BoundIndex, own: Option<&[Value]>, other: Option<&[Value]>| -> Result<_> {
-            let [own, other] = [own, other].map(|row| row.map_or(Ok(None), |row| index.entry(row, &key)));
-            let (own, other) = (own?, other?);
-            Ok(if own == other { None } else { own })
-        };
+        let change = |index| entry_change(index, old.map(|row| (&key, row)), new.map(|row| (&key, row)));
         for ((product, _), unsorted) in self.products.iter().zip(all) {
             match product {
                 Product::Rows => unsorted.push(key.clone(), updated.as_ref(), RowNumber::NONE),
                 Product::FreedEntries(index) => {
-                    if let Some((key, _)) = own_entry(index, old, new)? {
+                    if let Some(key) = change(index)?.freed {
                         unsorted.push(key, None, RowNumber::NONE);
                     }
                 }
                 Product::FilledEntries(index) => {
-                    if let Some((key, entry)) = own_entry(index, new, old)? {
-                        check_size(&key, &entry)?;
+                    if let Some((key, entry)) = change(index)?.filled {
                         unsorted.push(key, Some(&entry), RowNumber::NONE);
                     }
                 }

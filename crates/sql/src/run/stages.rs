@@ -74,7 +74,7 @@ impl Executor<'_> {
         let (relies_since, grants) =
             (self.session.txn.relies_since(), self.session.txn.leases.count_grants());
         let locked = program.bodies().filter_map(|body| body.source().lock()).flat_map(|lock| &lock.targets);
-        self.session.txn.impatient_in =
+        self.session.txn.frame.impatient_in =
             locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
         let unwritten = self.must_keep_way_back(program).then(|| self.session.txn.savepoint());
         let mut result = if program.stages.is_empty() && program.shown.is_empty() {
@@ -100,7 +100,7 @@ impl Executor<'_> {
             self.attempt.wrote = false;
         }
         self.session.txn.rely_since(None);
-        self.session.txn.impatient_in.clear();
+        self.session.txn.frame.impatient_in.clear();
         if result.is_ok() && !self.attempt.alone {
             self.session.note_reads(program, execution.began);
         }

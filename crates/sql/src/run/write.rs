@@ -251,18 +251,12 @@ impl Executor<'_> {
             {
                 continue;
             }
-            let old = old.as_ref().map_or(Ok(None), |(key, values)| index.entry(values, key))?;
-            let entry = new
-                .as_ref()
-                .map_or(Ok(None), |values| index.entry(values, &writing.stored.layout.key_of(values)));
-            let entry = entry.inspect_err(|_| self.blame(at))?;
-            if old != entry {
-                moves.freed.extend(old.map(|(key, _)| key));
-                if let Some((key, row)) = entry {
-                    check_size(&key, &row).inspect_err(|_| self.blame(at))?;
-                    moves.filled.push((key, row, at));
-                }
-            }
+            let key = new.as_ref().map(|values| writing.stored.layout.key_of(values));
+            let (old, new) =
+                (old.as_ref().map(|(key, values)| (key, &values[..])), key.as_ref().zip(new.as_deref()));
+            let change = index::entry_change(index, old, new).inspect_err(|_| self.blame(at))?;
+            moves.freed.extend(change.freed);
+            moves.filled.extend(change.filled.map(|(key, entry)| (key, entry, at)));
         }
         Ok(moves)
     }

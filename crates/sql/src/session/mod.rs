@@ -15,7 +15,7 @@ mod views;
 
 use std::sync::{Arc, Weak};
 
-use lg_catalog::{Catalog, Oid, Role, Search};
+use lg_catalog::{Catalog, Oid, Search};
 use lg_txn::Wait;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
@@ -39,9 +39,9 @@ const MAX_NAMED: usize = 10_000;
 
 pub struct Session {
     pub node: Arc<Node>,
+    /// Whom the running statement acts as. Only an inner statement can act as another than [`Activity::role`], which logged in.
     pub role: Arc<str>,
-    /// Whom its query runs as, while it refreshes that role's view.
-    pub acting_as: Option<Arc<Role>>,
+    pub role_oid: Oid,
     is_admin: bool,
     pub database: Oid,
     /// Its client asked for [`lg_catalog::DATABASE_ALIAS`], and may take that for a database of its own.
@@ -86,7 +86,7 @@ impl Session {
             temporary: None,
             temporary_since: None,
             role,
-            acting_as: None,
+            role_oid: activity.role_oid,
             venue,
             activity,
             transaction: Transaction::default(),
@@ -133,10 +133,7 @@ impl Session {
 
     pub fn facts(&self) -> Facts {
         let (isolation, read_only) = (self.transaction.level, self.transaction.read_only);
-        let (role, role_oid) = match &self.acting_as {
-            Some(owner) => (owner.name.as_str().into(), owner.oid),
-            None => (self.role.clone(), self.activity.role_oid),
-        };
+        let (role, role_oid) = (self.role.clone(), self.role_oid);
         let superuser = self.catalog().is_superuser(&role);
         Facts {
             pid: self.activity.pid,
@@ -158,7 +155,7 @@ impl Session {
 
     /// The database whose names it uses. Only a superuser can choose another, or `None` for all.
     fn searched_database(&self) -> Option<Oid> {
-        match self.settings.database.as_deref().filter(|_| self.catalog().is_superuser(&self.role)) {
+        match self.settings.database.as_deref().filter(|_| self.catalog().is_superuser(&self.activity.role)) {
             None => Some(self.database),
             Some("*") => None,
             Some(name) => Some(self.catalog().database(name).map_or(0, |own| own.oid)),

@@ -255,17 +255,16 @@ impl Session {
                 "terminating connection because its temporary tables were dropped while its node was away"
             ));
         }
-        match catalog.role(&self.role) {
+        let login = &self.activity.role;
+        match catalog.role(login) {
             Some(role) if role.oid == self.activity.role_oid => Ok(()),
-            _ => {
-                Err(error!(INSUFFICIENT_PRIVILEGE, "this session's role \"{}\" has been dropped", self.role))
-            }
+            _ => Err(error!(INSUFFICIENT_PRIVILEGE, "this session's role \"{login}\" has been dropped")),
         }
     }
 
     /// Whether it loads a backup, whose definitions and rows were accepted once and must be again.
     pub fn is_restoring(&self) -> Result<bool> {
-        if self.settings.restoring && !self.catalog().is_superuser(&self.role) {
+        if self.settings.restoring && !self.catalog().is_superuser(&self.activity.role) {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may use leasegrid.restoring"));
         }
         Ok(self.settings.restoring)

@@ -192,6 +192,12 @@ impl Session {
         }
     }
 
+    /// Has the reads that follow made at another level than the transaction's, or at its own again.
+    pub fn read_at(&mut self, level: Isolation) {
+        self.transaction.level = level;
+        self.txn.read_at(self.transaction.isolation());
+    }
+
     /// For a transaction that has not run yet.
     pub fn choose_isolation(&mut self) -> lg_txn::Isolation {
         self.transaction.only_reads = self.transaction.level == Isolation::Serializable && !self.may_write();
@@ -199,7 +205,7 @@ impl Session {
     }
 
     fn may_write(&self) -> bool {
-        self.node.store.known().catalog.may_write(&self.role)
+        self.node.store.known().catalog.may_write(&self.activity.role)
     }
 
     pub fn check_not_failed(&self, command: Option<&Command>) -> Result<()> {

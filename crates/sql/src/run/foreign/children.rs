@@ -4,7 +4,6 @@ use lg_catalog::KeyAction;
 use lg_txn::Locking;
 use lg_types::{HashSet, Key, Mode, Result};
 
-use super::latest::Latest;
 use super::{Duty, Keys, Link, Noted};
 use crate::driver::Executor;
 use crate::program::Stored;
@@ -49,7 +48,7 @@ impl Executor<'_> {
         let (stored, mut children, mut held) = (Stored::new(&link.child), Vec::new(), Held::default());
         loop {
             let (began, before) = (self.session.node.host.clock.now(), children.len());
-            let found = Latest::new(self.session).children(link, parents, &leased, most).await?;
+            let found = self.latest_children(link, parents, &leased, most).await?;
             for keys in found.chunks(BATCH_ROWS) {
                 for (key, row) in self.lease_keys(stored.storage(), keys.iter(), locking).await? {
                     let row = stored.layout.decode(&row)?;

@@ -6,7 +6,6 @@ use lg_query::plan::RowLock;
 use lg_types::{HashMap, HashSet, Key, Result};
 use lg_value::{Value, key};
 
-use super::latest::Latest;
 use super::{Duty, Event, Keys, Link, key_in, pick};
 use crate::driver::Executor;
 use crate::program::Writing;
@@ -99,6 +98,6 @@ impl Executor<'_> {
             Ok(count < most && lg_memory::has_room(count * ROW_BYTES))
         };
         let columns = [&link.key.columns[..], &link.key.parent_columns, &link.child.key].concat();
-        Latest::new(self.session).scan(&link.child, &columns, add).await.map(|()| family)
+        self.scan_latest(&link.child, &columns, add).await.map(|()| family)
     }
 }

@@ -2,13 +2,13 @@
 
 use lg_catalog::{Catalog, Table, type_sql};
 use lg_query::{Effort, Namespace};
-use lg_syntax::ast::{Command, Isolation};
+use lg_syntax::ast::Command;
 use lg_types::{Error, HashSet, Key, Result};
 use lg_value::{Coercion, Context, Type, Value, key, quote_identifier};
 
 use super::link::are_encoded_alike;
 use super::{Keys, Link};
-use crate::driver::{Attempt, Executor};
+use crate::driver::Executor;
 use crate::program::Program;
 use crate::run::{ALL, Arguments, Values};
 use crate::session::Session;
@@ -19,19 +19,6 @@ const FEW_KEYS: usize = 16;
 
 /// The most keys in one search.
 const MANY_KEYS: usize = 1 << 16;
-
-/// The session is at READ COMMITTED until this is dropped, as by a cancel.
-pub(super) struct Latest<'a> {
-    pub session: &'a mut Session,
-    level: Isolation,
-}
-
-impl Drop for Latest<'_> {
-    fn drop(&mut self) {
-        self.session.transaction.level = self.level;
-        self.session.txn.read_at(self.session.transaction.isolation());
-    }
-}
 
 #[derive(Default)]
 struct Params {
@@ -96,14 +83,9 @@ impl Link {
     }
 }
 
-impl<'a> Latest<'a> {
-    pub fn new(session: &'a mut Session) -> Latest<'a> {
-        session.txn.read_at(lg_txn::Isolation::ReadCommitted);
-        Latest { level: std::mem::replace(&mut session.transaction.level, Isolation::ReadCommitted), session }
-    }
-
+impl Executor<'_> {
     /// Hands each row of a query on `child` to `wants_more`, until that says no.
-    async fn query(
+    async fn query_latest(
         &mut self,
         child: &Table,
         text: &str,
@@ -124,7 +106,8 @@ impl<'a> Latest<'a> {
             Program::new(namespace.statement(&data, &params.types, Effort::Full)?, &[])?
         };
         let arguments = Arguments::new(params.values, self.session.context());
-        let mut executor = Executor { session: self.session, attempt: &mut Attempt::default() };
+        let mut frame = self.nest().at_latest();
+        let mut executor = frame.executor();
         let mut output = Box::pin(executor.run(&program, &arguments)).await?;
         let mut rows = Vec::from(output.rows);
         loop {
@@ -140,8 +123,8 @@ impl<'a> Latest<'a> {
         }
     }
 
-    /// As [`Latest::query`], for these columns of any rows.
-    pub async fn scan(
+    /// As [`Executor::query_latest`], for these columns of any rows.
+    pub(super) async fn scan_latest(
         &mut self,
         table: &Table,
         columns: &[usize],
@@ -149,11 +132,11 @@ impl<'a> Latest<'a> {
     ) -> Result<()> {
         let text =
             format!("SELECT {} {}", names(table, "c", columns).join(", "), from(self.session, table, "c"));
-        self.query(table, &text, Params::default(), wants_more).await
+        self.query_latest(table, &text, Params::default(), wants_more).await
     }
 
     /// The keys of up to `most` rows that refer to one of `parents`, apart from those that are `known`.
-    pub async fn children(
+    pub(super) async fn latest_children(
         &mut self,
         link: &Link,
         parents: &Keys,
@@ -178,7 +161,7 @@ impl<'a> Latest<'a> {
                 }
                 Ok(found.len() < most)
             };
-            self.query(child, &text, params, keep).await?;
+            self.query_latest(child, &text, params, keep).await?;
             if found.len() >= most {
                 break;
             }
@@ -188,9 +171,7 @@ impl<'a> Latest<'a> {
         found.dedup();
         Ok(found)
     }
-}
 
-impl Executor<'_> {
     /// Fails if any row breaks the foreign key.
     pub async fn validate_foreign_key(&mut self, link: &Link) -> Result<()> {
         let Link { key, child, parent } = link;
@@ -212,7 +193,7 @@ impl Executor<'_> {
         );
         let mut orphan = None;
         let keep = |row| Ok(orphan.replace(row).is_none());
-        Latest::new(self.session).query(child, &text, Params::default(), keep).await?;
+        self.query_latest(child, &text, Params::default(), keep).await?;
         orphan.map_or(Ok(()), |values| Err(self.no_parent(link, &values)))
     }
 }

@@ -4,7 +4,6 @@ use lg_txn::{Isolation, Locking};
 use lg_types::{HashSet, Key, Mode, Result, Span, error, shrunk};
 use lg_value::{Value, key};
 
-use super::latest::Latest;
 use super::{Duty, Keys, Link};
 use crate::driver::Executor;
 use crate::run::index;
@@ -74,7 +73,7 @@ impl Executor<'_> {
         // Older rows may break a key that is `NOT VALID`.
         let most = if link.key.rules.is_not_valid { usize::MAX } else { 1 };
         let (found, storage) = (
-            Latest::new(self.session).children(link, &parents, &HashSet::default(), most).await?,
+            self.latest_children(link, &parents, &HashSet::default(), most).await?,
             lg_txn::Table::system(link.child.id),
         );
         let own =
@@ -155,14 +154,14 @@ impl Executor<'_> {
             (visible.into_iter().map(row_key).collect::<Result<Vec<_>>>()?, link.parent_storage());
         // A value may have passed to another row, by a commit that this row's owner has yet to hear of.
         let wait = self.session.patience();
-        Latest::new(self.session).session.txn.share_keys(storage, keys.clone(), wait).await?;
+        self.nest().at_latest().session.txn.share_keys(storage, keys.clone(), wait).await?;
         Box::pin(self.session.txn.check_keys_kept(storage, keys)).await?;
         Ok(found)
     }
 
     /// Returns the addresses of the rows whose keys it has shared.
     async fn share_parents(&mut self, link: &Link, mut addresses: Vec<Key>) -> Result<HashSet<Key>> {
-        let (wait, latest) = (self.session.patience(), Latest::new(self.session));
+        let (wait, latest) = (self.session.patience(), self.nest().at_latest());
         let (txn, storage) = (&mut latest.session.txn, link.parent_storage());
         let Some(unique) = link.parent_index() else {
             return Ok(txn

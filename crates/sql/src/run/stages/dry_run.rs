@@ -54,22 +54,17 @@ struct Unleased<'a> {
 
 impl Unleased<'_> {
     fn new(session: &mut Session) -> Unleased<'_> {
-        let mut unleased = Unleased { level: session.transaction.level, session };
+        let unleased = Unleased { level: session.transaction.level, session };
         if unleased.session.transaction.isolation() == lg_txn::Isolation::Serializable {
-            unleased.read_at(Isolation::ReadCommitted);
+            unleased.session.read_at(Isolation::ReadCommitted);
         }
         unleased
-    }
-
-    fn read_at(&mut self, level: Isolation) {
-        self.session.transaction.level = level;
-        self.session.txn.read_at(self.session.transaction.isolation());
     }
 }
 
 impl Drop for Unleased<'_> {
     fn drop(&mut self) {
-        self.read_at(self.level);
+        self.session.read_at(self.level);
     }
 }
 

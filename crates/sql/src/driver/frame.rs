@@ -1,0 +1,69 @@
+//! Runs one statement inside another, in the same transaction (journal/statement-frames.md).
+
+use std::sync::Arc;
+
+use lg_catalog::{Oid, Role};
+
+use super::{Attempt, Executor};
+use crate::session::Session;
+use crate::settings::Isolation;
+
+/// An inner statement. It has an attempt of its own and sees all writes so far, and it may have its own role and level.
+/// Dropping it, as a cancel does too, gives the session back to the outer statement. So frames form a stack.
+pub struct Frame<'a> {
+    pub session: &'a mut Session,
+    attempt: Attempt,
+    outer: Suspended<'a>,
+}
+
+/// All that the session holds of the statement that runs, while an inner one does.
+struct Suspended<'a> {
+    attempt: &'a mut Attempt,
+    role: (Arc<str>, Oid),
+    level: Isolation,
+    txn: lg_txn::Frame,
+}
+
+impl Executor<'_> {
+    pub fn nest(&mut self) -> Frame<'_> {
+        let (session, attempt) =
+            (&mut *self.session, Attempt { follows: self.attempt.follows, ..Attempt::default() });
+        let outer = Suspended {
+            attempt: self.attempt,
+            role: (session.role.clone(), session.role_oid),
+            level: session.transaction.level,
+            txn: std::mem::take(&mut session.txn.frame),
+        };
+        Frame { session, attempt, outer }
+    }
+}
+
+impl Frame<'_> {
+    /// The frame reads the latest rows, and leases none for that, whatever the transaction's level.
+    pub fn at_latest(self) -> Self {
+        self.session.read_at(Isolation::ReadCommitted);
+        self
+    }
+
+    pub fn run_as(self, role: &Role) -> Self {
+        (self.session.role, self.session.role_oid) = (role.name.as_str().into(), role.oid);
+        self
+    }
+
+    pub fn executor(&mut self) -> Executor<'_> {
+        Executor { session: self.session, attempt: &mut self.attempt }
+    }
+}
+
+impl Drop for Frame<'_> {
+    fn drop(&mut self) {
+        let Frame { session, attempt, outer } = self;
+        // These decide how far back the outer statement must go, if it starts again.
+        outer.attempt.wrote |= attempt.wrote;
+        outer.attempt.acted |= attempt.acted;
+        std::mem::swap(&mut session.role, &mut outer.role.0);
+        session.role_oid = outer.role.1;
+        session.txn.frame = std::mem::take(&mut outer.txn);
+        session.read_at(outer.level);
+    }
+}
