@@ -41,7 +41,7 @@ const QUIET_FOR: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20
 const JOIN_PATIENCE: Duration = Duration::from_secs(30);
 /// A busy table that falls quiet all over keeps its shape for this long, since its traffic may well return.
 const LULL: Duration = Duration::from_secs(60);
-/// A table keeps this many tablets for each node, ready for when it is busy again.
+/// A table keeps this many tablets for each node, ready for when it is busy again, unless they are empty.
 const KEPT_PER_NODE: usize = 2;
 
 #[derive(Default)]
@@ -176,11 +176,14 @@ impl Shaper {
         }
 
         let mut first = 0;
-        while first < tablets.len() && surplus > 0 {
-            let (mut full, mut youngest, mut count) = (0.0, Duration::MAX, 0);
+        while first < tablets.len() {
+            let (mut full, mut youngest, mut count, mut are_idle) = (0.0, Duration::MAX, 0, true);
             for &(fullness, age) in candidates[first..].iter().map_while(Option::as_ref) {
                 full += fullness;
-                if full > JOINED_FULLNESS || age < QUIET_FOR[0] || count > surplus.min(BATCH) {
+                // A search for a range's first row asks each empty tablet in turn, so none is worth keeping.
+                are_idle &= age >= QUIET_FOR[1] && is_empty(&tablets[first + count]);
+                let most = if are_idle { BATCH } else { surplus.min(BATCH) };
+                if full > JOINED_FULLNESS || age < QUIET_FOR[0] || count > most {
                     break;
                 }
                 (youngest, count) = (youngest.min(age), count + 1);
@@ -191,7 +194,7 @@ impl Shaper {
                 let largest = group.iter().max_by_key(|(_, report)| report.map(|report| report.bytes));
                 let (at, tablets) = (largest.unwrap_or(&group[0]).0.owner.node, group.iter());
                 self.joins.push(Join { tablets: tablets.map(|seen| seen.0.id).collect(), at, since: now });
-                surplus -= count - 1;
+                surplus = surplus.saturating_sub(count - 1);
             }
         }
     }
@@ -199,6 +202,10 @@ impl Shaper {
 
 fn rate((_, report): &Seen) -> f32 {
     report.map_or(0.0, |report| report.requests_per_second)
+}
+
+fn is_empty((_, report): &Seen) -> bool {
+    report.is_some_and(|report| report.bytes == 0 && report.last_key.is_none())
 }
 
 impl Front {

@@ -153,3 +153,23 @@ fn a_pause_in_the_traffic_does_not_gather_the_busy_tablets_on_one_node() {
     assert!((60..65).filter(|&second| held_at(second, 0.0) > 0).count() > 0);
     assert_eq!(held_at(65, 1000.0), 0);
 }
+
+#[test]
+fn empty_neighbours_are_joined_however_few_tablets_their_table_has() {
+    let (mut planner, mut rng) = (cluster_with_a_table(16), fastrand::Rng::with_seed(1));
+    let whole = planner.map().tablets().next().unwrap().clone();
+    planner.command(Command::Open { table: TABLE, tablet: whole.id, log: log(whole.epoch) });
+    recut(&mut planner, &mut rng, &[whole.id], (1..12).map(key).collect());
+    let (map, mut shaper, start, mut accounts) =
+        (planner.map().clone(), Shaper::default(), Instant::now(), Accounts::new());
+    for (nth, tablet) in map.tablets().enumerate() {
+        let report =
+            TabletReport { bytes: u64::from(nth >= 9), fullness: Some(0.0), ..TabletReport::default() };
+        Arc::make_mut(accounts.entry(tablet.owner.node).or_default()).insert(tablet.id, report);
+    }
+    for second in 0..=21 {
+        assert!(shaper.placed.is_empty(), "after {second} s");
+        shaper.plan(&map, &accounts, start + Duration::from_secs(second), &mut Vec::new());
+    }
+    assert_eq!(shaper.placed, map.tablets().take(9).map(|tablet| tablet.id).collect());
+}
