@@ -61,6 +61,8 @@ pub enum Fault {
     FalseAlarm,
     /// Neighbouring tablets are brought to one owner, and asked to merge.
     Merge,
+    /// The same, but only those that have one owner already, so that none is deposed.
+    Join,
     /// A tablet is asked to split into several at once.
     Cut,
     /// One machine's date is stepped, or every machine's. They may restart on it.
@@ -339,7 +341,9 @@ impl Faults {
                 };
                 return drop(world.spawn(any, async move |services| services.plane.propose(reassign).await));
             }
-            Merge => return tablet.into_iter().for_each(|tablet| merge(tablet, any, world)),
+            Merge | Join => {
+                return tablet.into_iter().for_each(|tablet| merge(tablet, any, fault == Merge, world));
+            }
             Cut => {
                 let Some(tablet) = tablet.cloned() else { return };
                 let keys = world.sizes.shape.all().into_iter().map(table::key);
@@ -442,12 +446,14 @@ impl Faults {
 
 /// Merges the tablet at `first`'s place with up to three that follow it. A merge waits for a lull, and the
 /// balancer parts them again meanwhile, so this insists.
-fn merge(first: &TabletInfo, via: NodeId, world: &mut World) {
+fn merge(first: &TabletInfo, via: NodeId, gathers: bool, world: &mut World) {
     let (table, rest) = (first.table, KeyRange { start: first.range.start.clone(), end: None });
     let count = world.rng.usize(2..5);
     world.spawn(via, async move |services| {
         for _ in 0..12 {
-            let all: Vec<_> = services.plane.map().tablets_in(table, &rest).take(count).cloned().collect();
+            let mut all: Vec<_> =
+                services.plane.map().tablets_in(table, &rest).take(count).cloned().collect();
+            all.truncate(all.iter().take_while(|tablet| gathers || tablet.owner == all[0].owner).count());
             let [first, _, ..] = &all[..] else { return };
             let owner = first.owner.node;
             for other in all.iter().filter(|tablet| tablet.owner.node != owner) {

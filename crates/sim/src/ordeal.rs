@@ -39,6 +39,8 @@ pub enum Ordeal {
     Placement,
     /// Under the mixed faults, nodes go to the next release, back and forward again, and the cluster is finalized
     Upgrade,
+    /// Nodes are drained and tablets split and merged, and no snapshot may be lost
+    Reshaping,
     /// One zone fails and returns, and then another, while the clients of a third go on
     ZoneLoss,
 }
@@ -68,7 +70,7 @@ impl Ordeal {
             Ordeal::ZoneLoss => zone_loss(world, workload, served[0]),
             Ordeal::Placement => crate::placement::ordeal(world, workload),
             Ordeal::SlowNode => crate::slow_node::ordeal(world, workload, &served),
-            Ordeal::Upgrade => unreachable!("it runs among the mixed faults"),
+            Ordeal::Upgrade | Ordeal::Reshaping => unreachable!("these run as the mixed faults do"),
         }
     }
 }

@@ -31,6 +31,8 @@ const SLACK: Duration = Duration::from_secs(8);
 const OUTAGE: Duration = Duration::from_secs(8);
 /// A tablet flushes after ten quiet seconds.
 const LAST_FLUSH: Duration = Duration::from_secs(13);
+/// These move and reshape tablets, but nothing fails.
+const PLANNED: [Fault; 3] = [Fault::Drain, Fault::Join, Fault::Cut];
 const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Report {
@@ -60,16 +62,18 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
     };
     let mut world = World::new(seed, &layouts);
     let is_upgrade = ordeal == Some(Ordeal::Upgrade);
-    let ordeal = ordeal.filter(|_| !is_upgrade);
+    let is_reshaping = ordeal == Some(Ordeal::Reshaping);
+    let ordeal = ordeal.filter(|_| !is_upgrade && !is_reshaping);
     let mut run = Run {
         upgrade: if is_upgrade { Upgrade::draw(&mut world) } else { Upgrade::default() },
-        faults: Faults::draw(&mut world, ordeal.is_some()),
+        faults: Faults::draw(&mut world, ordeal.is_some() || is_reshaping),
         world,
         clients: Vec::new(),
         dead: Vec::new(),
         zones_wiped: 0,
         copies_compared: 0,
     };
+    run.faults.enabled.extend(PLANNED.iter().filter(|_| is_reshaping));
     tracing::info!(
         "{} nodes; faults {:?}; victims {:?}",
         run.world.sizes.nodes,
@@ -92,8 +96,10 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
     let wrong_time = run.faults.time.check(&mut run.world, run.faults.struck.len() + run.upgrade.restarts);
     let conditions = Conditions {
         is_calm: run.faults.struck.is_empty() && ordeal.is_none() && !is_upgrade,
+        is_planned: run.faults.struck.iter().all(|fault| PLANNED.contains(fault))
+            && ordeal.is_none()
+            && !is_upgrade,
         clocks_keep_pace: run.faults.clocks_kept_pace(),
-        handovers: &run.world.handovers,
     };
     let mut violations = ALARMS.take();
     violations.extend(check::all(&ops, last_read, conditions));
@@ -124,7 +130,11 @@ impl Run {
             + Duration::from_millis(
                 self.world.rng.choice([1500, 2500, 2500, 4000, 9000]).unwrap_or_default(),
             );
-        let slack = if self.faults.enabled.contains(&Fault::Merge) { SLACK } else { Duration::ZERO };
+        let slack = if self.faults.enabled.iter().any(|fault| [Fault::Merge, Fault::Join].contains(fault)) {
+            SLACK
+        } else {
+            Duration::ZERO
+        };
         let is_long =
             [Fault::LongOutage, Fault::SlowNode].iter().any(|fault| self.faults.enabled.contains(fault));
         let mut end = end + if is_long { OUTAGE } else { Duration::ZERO };

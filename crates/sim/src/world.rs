@@ -32,8 +32,6 @@ pub struct World {
     cut: Vec<Link>,
     /// How long each turn lasts.
     tick: Duration,
-    /// Each turn after which some tablet was between two owners.
-    pub handovers: Vec<Duration>,
     /// How often tablets became one.
     pub merges: usize,
     pub removals: usize,
@@ -90,8 +88,8 @@ impl World {
         };
         let machines = (0..sizes.nodes).map(machine).collect();
         let tick = Duration::from_millis(rng.u64(1..=3));
-        let (cut, handovers, merges, removals, last_map) = Default::default();
-        World { rng, network, sizes, machines, cut, tick, handovers, merges, removals, last_map }
+        let (cut, merges, removals, last_map) = Default::default();
+        World { rng, network, sizes, machines, cut, tick, merges, removals, last_map }
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -216,9 +214,6 @@ impl World {
 
     fn watch_map(&mut self) {
         let map = self.map();
-        if map.tablets().any(|tablet| tablet.log.is_some() && !tablet.is_open()) {
-            self.handovers.push(NOW.get());
-        }
         if map.version > self.last_map.version {
             let before = std::mem::replace(&mut self.last_map, map.clone());
             let is_merged =

@@ -56,6 +56,14 @@ fn writes_go_on_without_any_one_zone() {
 }
 
 #[test]
+fn drains_splits_and_merges_lose_no_snapshot() {
+    let totals = simulate(&["run", "--count", "30", "--ordeal", "reshaping"]);
+    for (name, least) in [("splits=", 300), ("merges=", 30)] {
+        assert!(total_of(name, &totals) >= least, "the seeds reached too little to mean much: {totals}");
+    }
+}
+
+#[test]
 fn a_partial_partition_settles_and_mends() {
     simulate(&["run", "--count", "8", "--ordeal", "partial-partition"]);
 }

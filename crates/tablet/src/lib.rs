@@ -27,6 +27,7 @@ mod ops;
 mod owner;
 mod participants;
 pub mod protocol;
+pub mod readers;
 mod recent_keys;
 mod record;
 mod refills;

@@ -4,9 +4,10 @@
 //! is named in the log. Each new log then starts with the versions that it sees, until a flush is about to pass it.
 //! Then it is *frozen*: those versions go to segments of its own, and the log gets its list of segments.
 //!
-//! A planned move keeps every snapshot whose reader is still there, however young. Gateways say when one ends, and so
+//! A planned move keeps every snapshot whose reader is still there, however young. Its owner asks the gateways for those. They say when one ends, and so
 //! does the log, so none takes the place of a live one. If a move cannot freeze one, it carries its versions.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ struct Pinned {
     planned: bool,
     /// Its term, while it is kept.
     kept_for: Option<Duration>,
+    /// The term to keep it for, once a write has passed it, and when that term began.
+    deferred: Option<(Duration, Instant)>,
     logged: Logged,
     frozen: Option<Rows>,
     loans: Loans,
@@ -94,7 +97,16 @@ fn check_not_before(at: Timestamp, oldest: Timestamp) -> Result<()> {
 impl Pinned {
     fn new(until: Instant) -> Pinned {
         let (logged, loans) = (Logged::Nothing, Loans::default());
-        Pinned { until, reader: Reader::Unheard, planned: false, kept_for: None, logged, frozen: None, loans }
+        Pinned {
+            until,
+            reader: Reader::Unheard,
+            planned: false,
+            kept_for: None,
+            deferred: None,
+            logged,
+            frozen: None,
+            loans,
+        }
     }
 
     fn is_kept(&self) -> bool {
@@ -180,6 +192,26 @@ impl Snapshots {
         has_place.then(|| self.keep_for(at, term, now, own))?
     }
 
+    /// See [`crate::readers::Care::KeepOncePassed`].
+    pub fn keep_once_passed(&mut self, at: Timestamp, term: Duration, now: Instant) {
+        let pin = self.pinned(at, now);
+        (pin.reader, pin.deferred, pin.until) = (Reader::There, Some((term, now)), pin.until.max(now + term));
+    }
+
+    /// Those of them to keep now.
+    pub fn take_passed(&mut self, own: &Rows) -> Vec<(Timestamp, Duration, Instant)> {
+        let passed = LazyCell::new(|| {
+            own.manifest().newest.max(self.oldest).max(self.oldest_logged).max(self.load_due)
+        });
+        let take = |(&at, pin): (_, &mut Pinned)| {
+            let is_used = pin.is_kept() || pin.planned;
+            let (term, since) =
+                pin.deferred.take_if(|_| is_used || *passed > at || own.has_unflushed_after(at))?;
+            Some((at, term, since))
+        };
+        self.pins.iter_mut().filter_map(take).collect()
+    }
+
     fn keep_for(
         &mut self,
         at: Timestamp,
@@ -223,6 +255,7 @@ impl Snapshots {
     /// Its reader has gone. It stays readable here for a term at most, as any snapshot does. Returns what to log.
     pub fn end(&mut self, at: Timestamp, now: Instant) -> Option<Entry<'static>> {
         let pin = self.pins.get_mut(&at)?;
+        pin.deferred = None;
         (pin.reader, pin.kept_for, pin.until) = (Reader::Gone, None, pin.until.min(now + SNAPSHOT_TERM));
         (std::mem::replace(&mut pin.logged, Logged::Nothing) != Logged::Nothing).then_some(Entry::Forget(at))
     }

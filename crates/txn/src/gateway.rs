@@ -18,6 +18,7 @@ use crate::heard::Heard;
 use crate::hedge::Usual;
 use crate::holder::Holders;
 use crate::once::Unsettled;
+use crate::owners::Owners;
 use crate::session::others_writes::AllWritten;
 use crate::snapshot::Snapshots;
 
@@ -36,6 +37,7 @@ pub struct Gateway {
     pub(crate) admission: Admission,
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
+    pub(crate) owners: Owners,
     pub(crate) unsettled: Unsettled,
     pub(crate) heard: Heard,
     pub(crate) searches: Searches,
@@ -56,6 +58,7 @@ impl Gateway {
             admission: Admission::default(),
             holders: Holders::default(),
             snapshots: Snapshots::default(),
+            owners: Owners::default(),
             unsettled: Unsettled::default(),
             heard: Heard::default(),
             searches: Default::default(),
@@ -65,6 +68,7 @@ impl Gateway {
         gateway.serve_decisions();
         gateway.serve_writes();
         gateway.serve_settled();
+        gateway.serve_readers();
         tokio::spawn(gateway.clone().tick());
         gateway
     }

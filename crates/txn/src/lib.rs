@@ -41,6 +41,7 @@ mod once;
 mod one_key;
 mod outwait;
 mod own_writes;
+mod owners;
 mod read;
 mod refill;
 mod release;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lg_rows::Limit;
 use lg_tablet::protocol::{FreshRead, Glance, Hold, PAGE_BYTES, Page, Read, Wait, Window};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, error};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp, error};
 use lg_value::Row;
 
 use crate::footprint::{clip, normalize};
@@ -475,7 +475,32 @@ impl Scan {
                 return Ok(());
             }
         }
+        if self.rows_left <= SHORT_SCAN && Box::pin(self.read_at_guess()).await? {
+            return Ok(());
+        }
         self.take_snapshot().await
+    }
+
+    /// Reads all its rows, unless they are large or just written. A real snapshot would ask all the tablets that follow too.
+    async fn read_at_guess(&mut self) -> Result<bool> {
+        let before = (self.rest.clone(), self.rows_left, self.newest);
+        self.snapshot = Some(self.gateway.guess_snapshot());
+        let mut rows = Vec::new();
+        while rows.iter().map(|(_, row): &(_, Row)| row.0.len()).sum::<usize>() < PAGE_BYTES
+            && !self.is_finished()
+        {
+            match self.next(usize::MAX).await {
+                Err(error) if error.state == SqlState::SNAPSHOT_TOO_OLD => break,
+                page => rows.extend(page?.unwrap_or_default()),
+            }
+        }
+        let is_whole = self.is_finished();
+        if is_whole {
+            self.ready = rows;
+        } else {
+            (self.rest, self.rows_left, self.newest) = before;
+        }
+        Ok(is_whole)
     }
 
     async fn read_at_snapshot(&mut self) -> Result<()> {

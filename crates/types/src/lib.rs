@@ -12,6 +12,7 @@ mod meters;
 mod pacer;
 mod patience;
 pub mod release;
+mod rounds;
 mod say;
 mod shrink;
 pub mod warrant;
@@ -24,6 +25,7 @@ pub use key::{Key, KeyRange, Mode, Span, normalize};
 pub use meters::{Latencies, Meters, Unchecked};
 pub use pacer::Pacer;
 pub use patience::Patience;
+pub use rounds::Rounds;
 pub use say::{list, say};
 pub use shrink::shrunk;
 

@@ -53,7 +53,6 @@ pub struct Size {
 /// Requests to owners, bytes sent between nodes, and bytes allocated, all for the whole cluster.
 pub type Meters = [u64; 3];
 
-#[derive(Clone)]
 pub struct Cost {
     pub spent: Meters,
     /// What may be added to each without being growth.
@@ -64,6 +63,8 @@ pub struct Cost {
 impl Cost {
     /// About what it takes to ask four more tablets.
     pub const SLACK: Meters = [4, 1000, 20_000];
+    /// Each of six simulated disks also copies its journal's latest file at a sync, and those are of any size up to 64 KiB.
+    const SLACK_OF_SAVES: Meters = [4, 1000, 400_000];
 
     /// Of the meter that has grown most.
     pub fn growth_since(&self, before: &Cost) -> f64 {
@@ -169,7 +170,12 @@ impl Cluster {
 
     /// The least that each has cost. A first run fills caches, and the nodes' upkeep may fall into a few in a row.
     pub async fn costs_of(&mut self, forms: &[Form]) -> Vec<Cost> {
-        let mut costs = vec![Cost { spent: [u64::MAX; 3], slack: Cost::SLACK, rows: 0 }; forms.len()];
+        let slack = |form: &Form| if form.saves { Cost::SLACK_OF_SAVES } else { Cost::SLACK };
+        let mut costs = Vec::from_iter(forms.iter().map(|form| Cost {
+            spent: [u64::MAX; 3],
+            slack: slack(form),
+            rows: 0,
+        }));
         for runs in [3, 2] {
             for (form, cost) in forms.iter().zip(&mut costs) {
                 for _ in 0..runs {

@@ -27,6 +27,8 @@ pub struct Bypass {
 pub struct Pieces {
     pub shortcuts: Vec<(usize, Shortcut)>,
     pub rest: Arc<Part>,
+    /// One shortcut reads all that is stored, so nothing else needs its snapshot.
+    pub is_one_read: bool,
 }
 
 /// A part's bypass for each way that its *switches* come out. Those are the conditions that read no row, as in
@@ -88,9 +90,12 @@ impl Bypass {
                 shared.push(piece);
             }
         });
+        let is_one_read = shortcuts.len() == 1
+            && scans(&plan).is_empty()
+            && shared.iter().all(|own| scans(&own.plan).is_empty());
         let common = Arc::new(Common { shared, tables: common.tables.clone(), names: common.names.clone() });
         let rest = Arc::new(Part::new(Rooted { plan, columns: self.root.columns.clone() }, common));
-        (!shortcuts.is_empty()).then_some(Pieces { shortcuts, rest })
+        (!shortcuts.is_empty()).then_some(Pieces { shortcuts, rest, is_one_read })
     }
 }
 

@@ -7,7 +7,6 @@ mod renewals;
 mod snapshots;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use lg_types::{Mode, SqlState, Token};
 
@@ -20,12 +19,12 @@ pub struct Violation {
 
 /// Only the promises about renewals and errors depend on these.
 #[derive(Clone, Copy)]
-pub struct Conditions<'a> {
+pub struct Conditions {
     /// No fault struck. Tablets still flush, split and move.
     pub is_calm: bool,
+    /// None but drains, splits and merges did, which lose no snapshot.
+    pub is_planned: bool,
     pub clocks_keep_pace: bool,
-    /// The times at which some tablet was between two owners.
-    pub handovers: &'a [Duration],
 }
 
 type Verdict = Result<(), String>;
@@ -38,7 +37,7 @@ struct Record<'a> {
     /// A read of every register after all else had ended, unless the cluster never got that far.
     last_read: Option<&'a Op>,
     leases: Vec<Lease<'a>>,
-    conditions: Conditions<'a>,
+    conditions: Conditions,
 }
 
 /// An explicit lease that was granted.
@@ -99,20 +98,15 @@ fn check_errors(record: &Record) -> Verdict {
                 && op.ended.as_ref().is_some_and(|(ended, _)| *ended > other.invoked)
         };
         let met_a_drop = || record.ops.iter().any(|other| other.kind == Kind::DropTable && meets(other));
-        // A tablet that moves takes along only the snapshots that it has heard of.
-        let during = |at: &Duration| {
-            op.ended.as_ref().is_some_and(|(ended, _)| (op.invoked.time..=ended.time).contains(at))
-        };
-        let has_cause = !record.conditions.is_calm
-            || (error.state == S::OUTCOME_UNKNOWN && met_a_drop())
-            || (error.state == S::SNAPSHOT_TOO_OLD && record.conditions.handovers.iter().any(during));
+        ensure!(error.state != S::SNAPSHOT_TOO_OLD || !record.conditions.is_planned, "op {}: {error}", op.id);
+        let has_cause = !record.conditions.is_calm || (error.state == S::OUTCOME_UNKNOWN && met_a_drop());
         ensure!(conflicts.contains(&error.state) || (is_failure && has_cause), "op {}: {error}", op.id);
     }
     Ok(())
 }
 
 impl<'a> Record<'a> {
-    fn new(ops: &'a [Op], last_read: Option<OpId>, conditions: Conditions<'a>) -> Record<'a> {
+    fn new(ops: &'a [Op], last_read: Option<OpId>, conditions: Conditions) -> Record<'a> {
         let mut order = BTreeMap::<i64, &[OpId]>::new();
         for row in ops.iter().flat_map(|op| &op.seen) {
             let longest = order.entry(row.number()).or_default();

@@ -134,8 +134,21 @@ impl Executor<'_> {
                 return Ok(Route::Found(rows, execution.seen.clone()));
             }
         }
+        let mut pieces = bypass.as_ref().and_then(|bypass| bypass.pieces(part));
+        let is_free = !keeps_view
+            && execution.seen.is_none()
+            && self.session.transaction.isolation() == Isolation::ReadCommitted;
+        if let Some(only) = pieces.take_if(|pieces| is_free && pieces.is_one_read) {
+            // The piece chooses its own snapshot. This one asks nobody, and comes first, since it dates the rows.
+            let seen = Box::pin(self.view_of(&Reads::new(), &[])).await?;
+            if let Some(query) = Box::pin(self.after_pieces(only, Execution::clone(&execution))).await? {
+                self.confirm_meanings().await?;
+                lg_types::warrant::confirm().await?;
+                return Ok(Route::Engine(Box::new(query), seen));
+            }
+        }
         let (mut query, seen) = Box::pin(self.plan_query(part, &execution)).await?;
-        if let Some(pieces) = bypass.as_ref().and_then(|bypass| bypass.pieces(part)) {
+        if let Some(pieces) = pieces {
             let execution = Execution { seen: Some(seen.clone()), ..execution.into_owned() };
             query = Box::pin(self.after_pieces(pieces, execution)).await?.unwrap_or(query);
         }

@@ -72,6 +72,7 @@ impl Serve for LockGaps {
             let hiding = if replaces { logged.applied } else { logged.last_deletion };
             (logged.awaited, tablet.urgent) = (logged.awaited.max(hiding), true);
             tablet.snapshots.foresee_load(fresh);
+            tablet.keep_passed_snapshots();
             tablet.loaders.extend(self.takes.then_some(Holder::Txn(self.txn)));
             (tablet.lock_gaps(self, Token(fresh.0)), hiding)
         });

@@ -6,6 +6,7 @@ use lg_lease::Holder;
 use lg_rows::{InUse, Limit, Loaded, ReliedOn, Rows, ScanPart, ShardRef, Stretch};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Key, NodeId, Span, Timestamp};
+use tokio::time::Instant;
 
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
@@ -13,6 +14,7 @@ use crate::protocol::{
     Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NodeNow, Now, PAGE_BYTES, Page, Pin, PlanScan, Read,
     Survey, Unpin, Window,
 };
+use crate::readers::Care;
 use crate::tablet::Tablet;
 
 /// A read of no more rows than this may be a queue's. The checks for conflicts ask for all.
@@ -70,6 +72,27 @@ impl Tablet {
         let is_decided =
             |&at: &_| self.await_writes(&Span::Range(self.range.clone()), |written, _| written <= at).is_ok();
         self.snapshots.endangered(&self.rows, is_flushing).filter(is_decided)
+    }
+
+    /// Its terms count from when its gateway was `heard`.
+    pub fn care_for(&mut self, at: Timestamp, care: Care, heard: Instant) {
+        let entry = match care {
+            Care::Pin => return self.snapshots.pin(at, heard),
+            Care::KeepOncePassed(term) => return self.snapshots.keep_once_passed(at, term, heard),
+            Care::Keep(term) => {
+                self.rows.close_memtable_at(at);
+                self.snapshots.keep(at, term, heard, &self.rows)
+            }
+            Care::End => self.snapshots.end(at, heard),
+        };
+        entry.and_then(|entry| self.log(entry));
+    }
+
+    /// Call at each tick, and before a flush or a load.
+    pub fn keep_passed_snapshots(&mut self) {
+        for (at, term, heard) in self.snapshots.take_passed(&self.rows) {
+            self.care_for(at, Care::Keep(term), heard);
+        }
     }
 
     pub fn keep_snapshots_for_move(&mut self) {
@@ -240,7 +263,7 @@ impl Serve for Pin {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        tablet.snapshots.pin(self.at, tablet.uptime.instant());
+        tablet.care_for(self.at, Care::Pin, tablet.uptime.instant());
         Ok(((), After::Nothing))
     }
 }
@@ -249,9 +272,7 @@ impl Serve for Keep {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        let now = tablet.uptime.instant();
-        tablet.rows.close_memtable_at(self.at);
-        tablet.snapshots.keep(self.at, self.term, now, &tablet.rows).and_then(|entry| tablet.log(entry));
+        tablet.care_for(self.at, Care::Keep(self.term), tablet.uptime.instant());
         Ok(((), After::Nothing))
     }
 }

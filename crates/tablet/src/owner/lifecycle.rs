@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::recut::recut;
 use super::slot::Slot;
 use super::upkeep::{self, Change};
-use super::{Node, forfeit, gateways, parting, resolve};
+use super::{Node, forfeit, gateways, parting, readers, resolve};
 use crate::inheritance::Inheritance;
 use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
@@ -43,6 +43,7 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
         };
         let change = tokio::select! {
             biased;
+            never = readers::follow(&node, &slot) => match never {},
             change = upkeep => change,
             never = upkeep::compact(&node, &slot) => match never {},
             never = resolve::resolve_prepares(&node, &slot) => match never {},

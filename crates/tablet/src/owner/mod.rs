@@ -4,6 +4,7 @@ mod forfeit;
 mod gateways;
 mod lifecycle;
 mod parting;
+mod readers;
 mod recut;
 mod resolve;
 mod rolled_back;
@@ -60,6 +61,7 @@ struct Node {
     requests_per_second: AtomicU32,
     /// When a gateway last took a snapshot of them all.
     last_snapshot: Mutex<Option<Instant>>,
+    readers: readers::Register,
     /// How long paused tablets wait for their successors' first records before they give up.
     recuts: Patience<2000>,
 }
@@ -86,6 +88,7 @@ impl Tablets {
             requests_per_second,
             last_snapshot,
             recuts,
+            readers: Default::default(),
         });
         node.serve_all();
         Tablets { follower: tokio::spawn(node.clone().follow()), node }
@@ -143,6 +146,10 @@ impl Node {
             responder.reply(&node.upgrade().and_then(|node| node.prepared_rows(question)));
         });
         self.serve_vouch_all();
+        let node = Arc::downgrade(self);
+        self.net.serve(move |_, crate::readers::Readers(all), _| {
+            _ = node.upgrade().map(|node| node.readers.note(all))
+        });
         self.serve_stores(|question: &InUse| question.tablet);
         self.serve_stores(|question: &ReliedOn| question.0.tablet);
     }

@@ -9,10 +9,10 @@ use lg_log::{Health, Lsn};
 use lg_rows::{Edit, Job};
 use lg_types::cluster::{ClusterMap, Loss, LossKind, NodeState, TabletInfo, Wish};
 use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp, shrunk};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::slot::Slot;
-use super::{Node, forfeit, recut};
+use super::{Node, forfeit, readers, recut};
 use crate::protocol::SNAPSHOT_TERM;
 use crate::record::{Entry, bytes_of};
 use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
@@ -35,9 +35,6 @@ const SHORT_LOG: u64 = 256 << 10;
 /// What writers may add during that flush. On a slow link a load would otherwise refill the log, and
 /// copying it would stop reads and renewals for seconds.
 const LAST_GROWTH: u64 = 2 << 20;
-
-/// A gateway pins a statement's snapshot at its next tick, within 250 ms. The rest is for the way here.
-const PIN_DELAY: Duration = Duration::from_millis(350);
 
 /// The bytes of log that a flush allows a large prepare for each second, and the most that it waits for one. Writers
 /// wait for the flush, and give up after twice as long.
@@ -110,8 +107,12 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         }
         // Only now, since most young snapshots end during the flush.
         if matches!(change, Some(Change::Move(_))) {
-            await_pins(node, slot, flushed_at).await;
-            slot.on(Tablet::keep_snapshots_for_move).await;
+            slot.on(|tablet| _ = tablet.write_limit.get_or_insert(tablet.saving.appended() + LAST_GROWTH))
+                .await;
+            readers::hear_of_young(node, std::slice::from_ref(slot), flushed_at).await;
+            readers::keep_for_move(slot).await;
+        } else if let Some(Change::Merge(all)) = &change {
+            readers::hear_of_young(node, all, flushed_at).await;
         }
         if (!flush_due || change.is_some() && !failed)
             && let Err(error) = freeze_snapshots(slot, false).await
@@ -149,19 +150,6 @@ fn run_out_of_room(tablet: &mut Tablet) {
     tablet.cannot_flush = true;
     if tablet.rows.forget_stored_changes() {
         tablet.log_manifest();
-    }
-}
-
-/// A successor cannot read a snapshot that the last flush has passed, and this owner may not have heard of it yet.
-async fn await_pins(node: &Node, slot: &Arc<Slot>, flushed_at: Instant) {
-    let of_all = *node.last_snapshot.lock();
-    let pins_due = slot.on(move |tablet| {
-        let due = tablet.snapshots.last_taken.max(of_all)?.min(flushed_at) + PIN_DELAY;
-        tablet.write_limit.get_or_insert(tablet.saving.appended() + LAST_GROWTH);
-        Some(due)
-    });
-    if let Some(due) = pins_due.await.filter(|due| *due > Instant::now()) {
-        sleep_until(due).await;
     }
 }
 
@@ -273,6 +261,7 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
 async fn freeze_snapshots(slot: &Arc<Slot>, is_flushing: bool) -> Result<()> {
     for _ in 0..FREEZE_ROUNDS {
         let start = |tablet: &mut Tablet| {
+            tablet.keep_passed_snapshots();
             let times: Vec<_> = tablet.snapshots_to_freeze(is_flushing).collect();
             (!times.is_empty()).then(|| (tablet.snapshots.freeze(&times, &tablet.rows), times))
         };

@@ -1,0 +1,32 @@
+# Snapshots cost a message for each node
+
+A gateway told each tablet of each snapshot once a second, and asked each tablet of a statement's ranges for the time. An index read's range is its whole table.
+At 20,000 tablets, one idle REPEATABLE READ block sent 0.9 MB a second on the lease lane. Counts below are from [the test of size](test-of-size.md), on 6 nodes and 510 tablets, about 60 to a table.
+
+| Change | Form | Before | After |
+|---|---|--:|--:|
+| One message to each owner, which its tablets look up at their ticks. Tablets that are neither written nor scanned log nothing | An open block, bytes over idle in 12 s | 437,000 | Under the noise, about 10,000 |
+| Owners are listed from the map's differences, not by a walk | A one-row REPEATABLE READ block, kB allocated. It is 76 at a tenth of the tablets | 116 | 76 |
+| A snapshot of more tablets than there are nodes asks each owner, in a round that waiting statements share | A write of the first ready row, by a subquery, requests | 155 | 23 |
+| One lookup below the engine's operators reads at a guess | A read by a unique column beside `count(*) OVER ()`, requests | Over 60 | 1 |
+| A limited scan that crosses a tablet's end reads at a guess | A page of ten rows there, on 60 nodes, requests | 68 | No longer grows |
+| Empty neighbours merge below the floor of two tablets a node | `claim_walks_drained_tablets_in_turn` | Fails | Passes |
+
+Nothing was timed, so the goal of 1 ms for a block among 20,000 tablets is argued only: what is left is one request for each node.
+
+## Options
+
+- **Owners push each message to their tablets.** With 200 gateways that is 80,000 visits a second. Tablets tick anyway, so they pull.
+- **Ask only the owners of a statement's tables.** We nearly built this, and it is wrong. A commit's time may come from a tablet of any table, and `NodeNow` waits for no prepare. So the round asks all owners.
+  An unrelated slow node would then hold up the statement, which falls back to its own tablets after 100 ms.
+- **Guess the snapshot of a write with several reads.** It would end the last forms that ask every node. But a guess can fail after the statement has written or acted, and then needs a way back for each. Not built.
+- **Remember which tablets are empty.** A reader must ask them anyway, to be right. So they merge.
+
+## Why snapshots failed with `72000` beside moves
+
+The simulator excused that error whenever a tablet had changed owner. We first blamed timing alone: a move waited 350 ms for pins, a starved gateway is later, a pin that is sent to a tablet that has just split is dropped,
+and a merge did not wait at all. Now the owner asks. A gateway's answer lists its snapshots, and any later one is past the owner's clock.
+
+The new ordeal `reshaping` then still lost snapshots in 15 seeds of 100. Most were the test's own fault: its merges gather tablets by deposing their owners. Without that, 4 of 100 failed. In those, as far as the fix shows, a
+prepared write lay beneath the snapshot when its tablet moved, so that it could be neither frozen nor carried. A move now waits up to a second for such decisions, and none of those seeds fails.
+We cannot tell which of these causes was behind the one failure in 142,591 operations on real processes.
