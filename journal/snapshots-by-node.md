@@ -28,5 +28,5 @@ The simulator excused that error whenever a tablet had changed owner. We first b
 and a merge did not wait at all. Now the owner asks. A gateway's answer lists its snapshots, and any later one is past the owner's clock.
 
 The new ordeal `reshaping` then still lost snapshots in 15 seeds of 100. Most were the test's own fault: its merges gather tablets by deposing their owners. Without that, 4 of 100 failed. In those, as far as the fix shows, a
-prepared write lay beneath the snapshot when its tablet moved, so that it could be neither frozen nor carried. A move now waits up to a second for such decisions, and none of those seeds fails.
+prepared write lay beneath the snapshot when its tablet moved, so that it could be neither frozen nor carried. A move now waits up to a second for such decisions, and none of those seeds fails. Of 150 more, one did, for a cause that is [not yet known](../docs/known-issues.md#without-a-script).
 We cannot tell which of these causes was behind the one failure in 142,591 operations on real processes.
