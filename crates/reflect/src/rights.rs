@@ -13,7 +13,32 @@ pub fn rights_script(catalog: &Catalog, entries: &[&Entry]) -> String {
     // A table's new owner gets its sequences too.
     entries.sort_by_key(|entry| (entry.role().is_none(), entry.sequence().is_some()));
     let statements = entries.into_iter().flat_map(|entry| rights_of(catalog, entry));
-    [Script::SETTINGS.to_owned()].into_iter().chain(statements).map(|own| own + ";\n").collect()
+    [Script::SETTINGS.to_owned()].into_iter().chain(statements).map(|own| on_one_line(&own) + ";\n").collect()
+}
+
+/// An operator deletes lines, so a line break in a name could turn the rest of that name into SQL.
+fn on_one_line(mut sql: &str) -> String {
+    let mut line = String::new();
+    while let Some(open) = sql.find(['"', '\'']) {
+        let quote = sql.as_bytes()[open];
+        let mut is_inside = false;
+        let mut ends = |byte| {
+            is_inside ^= byte == quote;
+            !is_inside && byte != quote
+        };
+        let length = sql.bytes().skip(open).take_while(|&byte| !ends(byte)).count();
+        let (before, text) = (&sql[..open], &sql[open..open + length]);
+        let escaped = |text: &str, digits| {
+            text.replace('\n', &format!("\\{digits}A")).replace('\r', &format!("\\{digits}D"))
+        };
+        line += &match (text.contains(['\n', '\r']), before.ends_with('E')) {
+            (false, _) => format!("{before}{text}"),
+            (true, true) => format!("{before}{}", escaped(text, "u000")),
+            (true, false) => format!("{before}U&{}", escaped(&text.replace('\\', "\\\\"), "000")),
+        };
+        sql = &sql[open + length..];
+    }
+    line + sql
 }
 
 fn rights_of(catalog: &Catalog, entry: &Entry) -> Vec<String> {

@@ -1,5 +1,5 @@
 """Three lost disks take the catalog. `accept-loss` must strip every right, and write a private file of SQL that gives
-back exactly those that there were."""
+back exactly those that there were. Each line must stand alone, whatever the names, since the operator deletes lines."""
 
 import asyncio
 import re
@@ -18,6 +18,7 @@ SETUP = """CREATE ROLE bob LOGIN CREATEDB PASSWORD 'x'; CREATE ROLE "Carol's"; C
     CREATE VIEW v AS SELECT 42; ALTER VIEW v OWNER TO bob; GRANT SELECT ON v TO PUBLIC;
     CREATE MATERIALIZED VIEW m AS SELECT 1 WITH NO DATA; ALTER MATERIALIZED VIEW m OWNER TO bob;
     CREATE TYPE mood AS ENUM ('ok'); ALTER TYPE mood OWNER TO bob; CREATE DOMAIN s.d AS int; ALTER DOMAIN s.d OWNER TO bob;
+    CREATE TABLE "a\\\n""'; SELECT 1; --" (); GRANT SELECT ON "a\\\n""'; SELECT 1; --" TO bob;
     ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO "Carol's";
     ALTER DEFAULT PRIVILEGES FOR ROLE bob GRANT USAGE ON SEQUENCES TO PUBLIC"""
 OTHER = "CREATE SCHEMA o AUTHORIZATION bob; CREATE VIEW o.w AS SELECT 1; GRANT SELECT ON o.w TO bob"
@@ -46,6 +47,8 @@ def bob_logs_in(c, node):
 async def main(c):
     assert await ask(c, 1, SETUP) == []
     assert await ask(c, 1, "CREATE DATABASE leasegrid2 OWNER bob") == []
+    for name in "b\n'", "c\\\r\n":
+        assert await ask(c, 1, f'CREATE DATABASE "{name}"') == []
     psql(c.url(1) + "2", "-c", OTHER, "-c", "CREATE ROLE witness")
     copies = [Path(c.dir(i), "copies/catalog") for i in c.members]
     async with asyncio.timeout(60):
@@ -68,6 +71,7 @@ async def main(c):
     got = {"left": left, "login": bob_logs_in(c, via)}
     [file] = map(Path, re.findall(r"\S+\.sql", said))
     print(file.read_text())
+    assert all(re.fullmatch("(SET|ALTER|GRANT|REVOKE) .*;", line) for line in file.read_text().splitlines())
     psql(c.url(via), "-f", file)
     got |= {"mode": file.stat().st_mode & 0o777, "login again": bob_logs_in(c, via), "rights": await rights(c, via)}
     expected = {"left": [], "login": False, "mode": 0o600, "login again": True, "rights": before}
