@@ -126,12 +126,28 @@ A model that had not written them read these.
 
 ## The stories beside moves
 
-`generated/player.py` plays a story again if two waiters were answered out of turn while a tablet of its tables changed, which the guarantees allow.
-[The note](bugs/story_fails_when_waiter_is_passed_in_a_move.md) has the evidence. It would also excuse a waiter that a move had robbed of its place for a key that stayed held,
-unless that happened in four plays running. The tests that were tightened with it are in [loosened-tests](loosened-tests.md#after-050).
+`generated/player.py` plays a story again if a key came free for two waiters while a tablet of its tables changed, and the later was served first, which the guarantees allow.
+[The note](bugs/story_fails_when_waiter_is_passed_in_a_move.md) has the evidence. The tests that were tightened with it are in [loosened-tests](loosened-tests.md#after-050).
+Two models that had not written it found it too lax, one after the other:
 
-A model that had not written it found it too lax: any wrong answer of a resumed waiter was played again, a lost update included. **Mended:** the answer must be the model's
-for the other order, unless the documents leave that open. No other model has checked that.
+| It hid | Mended |
+|---|---|
+| Any wrong answer of the first waiter, a lost update included | That answer must be the model's for the other order |
+| Any answer of the second waiter, and of both if the model cannot judge that order | Both must be the model's. An order that it cannot judge excuses nothing; the 200 stories have none |
+| A place that was lost in an earlier move, while the key stayed held | The owner must list both waiters before the key is freed, and only a later change counts |
+
+Of 379 plays of one such story beside moves, 2 were played again. No other model has checked the last two mends.
+Seed 27 failed once beside moves, on a host with a load of several hundred: a `lease_acquire` of a free key still waited after 3 s. It had one waiter, so it was not played again. Its cause was not found.
+
+## Changes with letters beyond ASCII
+
+A model that had not written them read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `conftest.py` | PostgreSQL runs with the builtin `C.UTF-8`, where it had `C` | Follows the new default. But the differential tests no longer see `C`, which upgraded databases keep: only `test_letters.py` compares it, through collations |
+| `expressions.py`, `topics/indexes.py` | Values and patterns with `É`. `lower(code)` is compared with `'1bé'`, where it was `'b'` | As strict. `'b'` matched no row, but the other subjects keep absent values |
+| `oracle/user_type.rs` | Also compares a database's locale | Stricter. Which option decides repeats the parser's rule; `test_options_of_a_database` pins it, but not against PostgreSQL |
 
 ## Changes with manifests as edits
 

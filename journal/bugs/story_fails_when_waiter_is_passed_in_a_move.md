@@ -8,7 +8,7 @@
 before the first waiter, the key is free, and goes to whoever comes next. `docs/guarantees.md` says so. The test's model knows no moves, and demanded more.
 Seed 97 passed 40 plays of 40. Its four steps that matter, played beside moves, failed at the 75th play.
 
-**Fix.** In the test. A story is played again if two clients waited, a tablet of its tables changed meanwhile, and they were then answered as the model says for the other order. It must pass within four plays.
+**Fix.** In the test. A story is played again if two clients stood in an owner's line, a tablet of its tables changed as their key came free, and both then got the model's answers for the other order. It must pass within four plays.
 Of 900 plays of those four steps, 6 were played again, and all passed.
 
 **Not done.** An owner could hand its lines over in a planned move, and hold a free key for the first in line. That needs a new message, and a time after which a waiter that never comes loses its place.

@@ -85,14 +85,17 @@ def test_only_a_snapshot_from_before_a_table_lock_fails_its_block(own_cluster):
 def test_a_move_excuses_only_the_answers_of_the_other_order():
     row, begin = say.Where("t", (1,)), say.begin(READ_COMMITTED)
     lock = say.select_for(row, EXCLUSIVE, True)
-    for second, fits in ([say.update(row, 5)], ["1|15"]), ([begin, lock], ["WAITS"]):
+    for second, fits in (
+        ([say.update(row, 5)], {"b": ["1|15"], "c": ["1|15", "AFFECTS 1"]}),
+        ([begin, lock], {"b": ["WAITS"], "c": ["1|10"]}),
+    ):
         turns = {"a": [begin, lock], "b": [begin, lock], "c": second}
         steps = [Step(name, (statement,)) for name, statements in turns.items() for statement in statements]
         rehearsal = Rehearsal(Story("plain", True, {("t", 1): 10}, (*steps, Step("a", (say.end("COMMIT"),)))))
         place = len(steps) + 1
         assert rehearsal.scenes[place].lines == ["1|10"]
-        answers = ["1|15"], ["WAITS"], ["1|11"], [], ["ERROR 40001"]
-        assert [got for got in answers if rehearsal.fits_other_order(place, got)] == [fits]
+        excused = {at: answers for at in range(len(rehearsal.scenes)) if (answers := rehearsal.other_order(at))}
+        assert excused == {len(steps): fits}
 
 
 def move_tablets(cluster, is_over, emptied):

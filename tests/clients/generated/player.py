@@ -87,6 +87,13 @@ class Connection:
             seconds = min(2 * seconds, 0.1)
         return lines
 
+    def has_outcome(self, observer, lines):
+        """Any number passes for a token."""
+        got = self.outcome(observer, 0 if lines == WAITS else LONGEST_PASSING_WAIT)
+        return len(got) == len(lines) and all(
+            own == line or line.startswith("= ") and own.isdigit() for own, line in zip(got, lines, strict=True)
+        )
+
     def cancel(self, observer):
         while self.answer(0) is None:
             observer.execute(f"SELECT pg_cancel_backend({self.pid})")
@@ -155,12 +162,21 @@ class Stage:
         listing = "SELECT id, owner, epoch FROM leasegrid.tablets WHERE table_name = ANY(%s)"
         return set(self.db.execute(listing, [list(names.values())]))
 
+    def await_line(self, waiters):
+        """Returns once their present owner lists them all, so that no earlier move excuses their order."""
+        pids, deadline = {waiter.pid for waiter in waiters}, time.monotonic() + PATIENCE
+        while pids - {pid for (pid,) in self.db.execute("SELECT pid FROM leasegrid.waits")}:
+            if any(waiter.answer(0.01) is not None for waiter in waiters):
+                return
+            assert time.monotonic() < deadline, "a waiter is not in its line"
+
     def follow(self, story, rehearsal, clients, names, may_be_overtaken):
-        tokens, waiting, owners = {}, [], None
+        tokens, out_of_turn, owners = {}, {}, None
         for place, scene in enumerate(rehearsal.scenes):
             client = clients[scene.client]
-            if scene.lines == WAITS and waiting:
+            if scene.step and (out_of_turn := may_be_overtaken and rehearsal.other_order(place)):
                 owners = self.owners(names)
+                self.await_line([clients[name] for name in out_of_turn])
             if scene.step:
                 client.send(scene.step, lambda text: text.format_map(names | tokens))
             got = client.outcome(self.db, 0 if scene.lines == WAITS else LONGEST_PASSING_WAIT)
@@ -172,17 +188,9 @@ class Stage:
                 ):
                     tokens.setdefault(line[2:], int(value))
             expected = [str(tokens.get(line.removeprefix("= "), line)) for line in scene.lines]
-            if scene.lines == WAITS:
-                waiting.append(client)
-            elif not scene.step:
-                waiting.remove(client)
-                if owners and may_be_overtaken and self.owners(names) != owners:
-                    # The other waiter may have been served first: by this answer, or since it has one too soon.
-                    waits_on = waiting and all(later.step for later in rehearsal.scenes[place + 1 : place + 2])
-                    is_out_of_turn = got != expected or waits_on and waiting[0].outcome(self.db, 0.2) != WAITS
-                    if is_out_of_turn and rehearsal.fits_other_order(place, got):
-                        raise Overtaken
-                owners = owners if waiting else None
+            if out_of_turn and not scene.step and self.owners(names) != owners:
+                if all(clients[name].has_outcome(self.db, lines) for name, lines in out_of_turn.items()):
+                    raise Overtaken
             self.counts[brief(scene.lines)] += 1
             if got == expected:
                 continue

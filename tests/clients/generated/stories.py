@@ -132,20 +132,23 @@ class Rehearsal:
         else:
             self.steps.append(step)
 
-    def fits_other_order(self, place, got):
-        """Whether the waiter that resumes in scene `place` gets `got` if the later of two waiters is served first."""
-        *earlier, freeing = [scene.step for scene in self.scenes[:place] if scene.step]
-        other, name = Rehearsal(replace(self.blank, steps=tuple(earlier))), self.scenes[place].client
-        other.world.waiting.reverse()
-        start = len(other.scenes)
-        other.add(freeing)
-        if len(other.steps) == len(earlier):
-            # The documents leave that order's outcome open.
-            return True
-        lines = next((scene.lines for scene in other.scenes[start:] if scene.client == name), WAITS)
-        return len(got) == len(lines) and all(
-            own == line or line.startswith("= ") and own.isdigit() for own, line in zip(got, lines, strict=True)
-        )
+    def other_order(self, place):
+        """If the step of scene `place` frees a key for two waiters: their answers when the later is served first.
+        None if those are the same as in turn."""
+        if not self.scenes[place].step or all(scene.step for scene in self.scenes[place + 1 : place + 2]):
+            return None
+        *earlier, freeing = [scene.step for scene in self.scenes[: place + 1] if scene.step]
+
+        def answers(order):
+            other = Rehearsal(replace(self.blank, steps=tuple(earlier)))
+            other.world.waiting[:] = order(other.world.waiting)
+            waiters = {client.name: WAITS for client in other.world.waiting}
+            other.add(freeing)
+            resumed = {scene.client: scene.lines for scene in other.scenes[place + 1 :]}
+            return waiters | resumed if resumed else None
+
+        out_of_turn = answers(reversed)
+        return None if out_of_turn == answers(list) else out_of_turn
 
     def advance(self, client, step):
         """Returns whether its message has ended."""
