@@ -19,6 +19,10 @@ SCHEMA = """
     CREATE TABLE u (at timestamptz, zone text);
     CREATE INDEX named ON u ((at AT TIME ZONE 'America/Edmonton'));
     CREATE INDEX computed ON u (date_trunc('day', at, zone));
+    CREATE INDEX wrapped ON u ((at AT TIME
+        ZONE zone));
+    CREATE INDEX quoted ON u ("timezone"(zone, at));
+    CREATE INDEX fixed ON u (at) WHERE at > '2027-01-09 12:00 America/Vancouver';
     CREATE INDEX unaffected ON u ((at AT TIME ZONE 'UTC'));
     CREATE MATERIALIZED VIEW m AS SELECT at AT TIME ZONE 'America/Winnipeg' FROM u;
     INSERT INTO t (id, at) SELECT generate_series(1, 600), '2027-01-09 12:00+00'"""
@@ -51,7 +55,7 @@ async def main(c):
     assert (said := nodes.cli("finalize", "--dir", c.dir(1)))[0] == 0, said
     await asyncio.sleep(2)
     got.append((await hours(sessions), await sessions[0].q("SHOW leasegrid.tzdata")))
-    before = [({"4"}, [["2025b"]]), ["computed", "day", "m", "named", "t_at_check"]]
+    before = [({"4"}, [["2025b"]]), ["computed", "day", "m", "named", "quoted", "t_at_check", "wrapped"]]
     expected = [*before, *before, ({"5"}, [["2026f"]])]
     return verdict(expected, got, got == expected)
 
