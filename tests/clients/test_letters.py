@@ -165,3 +165,51 @@ def test_a_restore_keeps_the_letters(first, other, kind, tmp_path):
         db.execute("DROP TABLE in_the_way")
         command(cluster, "restore", "--highest-token", 0)
         assert list(shown(cluster)) == saved
+
+
+def test_one_table_comes_into_other_letters_unless_it_relies_on_its_own(tmp_path):
+    relying = {
+        "keyed": "(name text); CREATE INDEX ON keyed (lower(name))",
+        "partly": "(name text); CREATE INDEX ON partly (name) WHERE name ILIKE 'é%'",
+        "checked": "(name text CHECK (name ~ '^[[:alpha:]]'))",
+        "typed": "(name shouted)",
+        "computed": "(name text, big text GENERATED ALWAYS AS (upper(name)) STORED)",
+        "preset": "(name text DEFAULT upper('é'))",
+    }
+    with new_cluster() as cluster, connect(cluster.urls[0]) as db:
+
+        def restore(table):
+            options = "--url", cluster.urls[0], "--table", f"shop.public.{table}", "--as", "back"
+            return run(PROGRAM, "archive", "restore", tmp_path / "saved", *options)
+
+        db.execute("CREATE DATABASE shop LOCALE 'C'")
+        with connect(in_database(cluster.urls[0], "shop")) as shop:
+            shop.execute("CREATE DOMAIN shouted AS text CHECK (VALUE = upper(VALUE)); CREATE TYPE mood AS ENUM ('ok')")
+            shop.execute("; ".join(f"CREATE TABLE {name} {rest}" for name, rest in relying.items()))
+            shop.execute("""CREATE TABLE t (id serial PRIMARY KEY, name text CHECK (name <> ''), how mood DEFAULT 'ok');
+                CREATE UNIQUE INDEX ON t (lower(name COLLATE "C")); INSERT INTO t (name) VALUES ('É'), ('é')""")
+        run(PROGRAM, "archive", "backup", "--url", cluster.urls[0], tmp_path / "saved")
+        db.execute("DROP DATABASE shop WITH (FORCE)")
+        db.execute("CREATE DATABASE shop")
+        with connect(in_database(cluster.urls[0], "shop")) as shop:
+            shop.execute("CREATE TABLE in_use ()")
+            for table in relying:
+                with pytest.raises(AssertionError, match="only while it is empty.*pg_dump"):
+                    restore(table)
+            restore("t")
+            found = """SELECT lower(name), id FROM back WHERE lower(name COLLATE "C") = 'É'"""
+            assert shop.execute(found).fetchall() == [("é", 1)]
+
+
+def test_definitions_keep_their_letters_when_named_from_another_database(db, url):
+    db.execute("CREATE DATABASE older LOCALE 'C'")
+    try:
+        with connect(in_database(url, "older")) as own:
+            own.execute("""CREATE DOMAIN shouted AS text CHECK (VALUE = upper(VALUE)); CREATE TABLE t (name shouted);
+                CREATE VIEW v AS SELECT upper(name) AS big FROM t; CREATE MATERIALIZED VIEW m AS SELECT upper('é')""")
+        db.execute("INSERT INTO older.public.t VALUES ('é')")
+        assert db.execute("SELECT big, upper(big) FROM older.public.v").fetchall() == [("é", "É")]
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            db.execute("REFRESH MATERIALIZED VIEW older.public.m")
+    finally:
+        db.execute("DROP DATABASE older WITH (FORCE)")

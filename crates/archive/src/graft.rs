@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::Restore;
 use crate::renumber::Renumbering;
 
+/// Advice for a restore into a database that is in use, and has other letters.
+pub const OTHER_LOCALE: &str = "What was saved relies on its own locale: restore it into a new cluster, and copy it from there with `pg_dump`";
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OneTable {
     pub database: Option<String>,
@@ -115,7 +118,9 @@ impl Graft {
             if let Some((own, other)) = entry.database().zip(other.database())
                 && own.letters != other.letters
             {
-                relettered = Some(present.with_letters(other, own.letters)?.into());
+                let refusal =
+                    |cause: Error| Error::new(cause.state, format!("{}. {OTHER_LOCALE}", cause.message));
+                relettered = Some(present.with_letters(other, own.letters).map_err(refusal)?.into());
             }
             added.extend((is_untouched(other) && !entry.is_like(other)).then_some(entry).or(relettered));
         }
@@ -129,7 +134,7 @@ impl Graft {
 }
 
 impl OneTable {
-    fn find(&self, saved: &Catalog) -> Option<Table> {
+    pub fn find(&self, saved: &Catalog) -> Option<Table> {
         let database = saved.database(self.database.as_deref().unwrap_or(DATABASE)).ok()?;
         let schema = saved.schema(database.oid, self.schema.as_deref().unwrap_or(SCHEMA))?;
         Some(Table::clone(saved.table(&FullName::new(schema.oid, &self.name)).ok()?))

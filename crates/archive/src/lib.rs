@@ -24,7 +24,7 @@ pub use changes::{CopyChanges, Follow};
 pub use contents::{Contents, DATA, Piece, folder};
 pub use copy_in::{CopyIn, Restore};
 pub use copy_out::{Backup, CopyOut};
-pub use graft::{Graft, OneTable};
+pub use graft::{Graft, OTHER_LOCALE, OneTable};
 pub use location::Location;
 pub use rounds::{CHANGES, Mark, ROUNDS, Round, Rounds, Span};
 pub use sealed::{seal, unseal};

@@ -121,7 +121,7 @@ async fn prepare(
     let others = objects(&mut client).await?;
     let [ascii, unicode] = [Letters::Ascii, Letters::Unicode].map(|own| Script::letters(DATABASE, own));
     let to_ascii = present.before_rows.contains(&unicode) && !script.before_rows.contains(&unicode);
-    run_each(&mut client, to_ascii.then_some(&ascii)).await?;
+    run_each(&mut client, to_ascii.then_some(&ascii)).await.context(lg_archive::OTHER_LOCALE)?;
     run_each(&mut client, script.before_rows.iter().chain(rights.with_roles).chain(&marks)).await?;
     let made = &objects(&mut client).await? - &others;
     for (earlier, _) in present.roles.iter().filter(|(name, _)| name.starts_with(&stem)) {

@@ -21,7 +21,7 @@ impl Binder<'_> {
     pub(super) fn domain_tests(&mut self, domain: Option<Oid>, value: &Expr) -> Result<Vec<Expr>> {
         let (catalog, mut rules) = (self.catalog, Vec::new());
         let domains = Vec::from_iter(catalog.domains(domain));
-        for (_, domain) in domains.iter().rev() {
+        for (ty, domain) in domains.iter().rev() {
             let (name, table) = (domains[0].0.sql(catalog), domain.as_table());
             if domain.value.not_null {
                 let is_null = Expr::new(Kind::IsNull, Type::Bool, vec![value.copy()?]);
@@ -31,8 +31,12 @@ impl Binder<'_> {
                 ));
             }
             for check in &domain.checks {
-                let (mut condition, value) =
-                    (self.without_notes(|own| own.check(&table, check))?, value.copy()?);
+                let (mut condition, value) = (
+                    self.with_letters_of(ty.name.schema, |own| {
+                        own.without_notes(|own| own.check(&table, check))
+                    })?,
+                    value.copy()?,
+                );
                 condition.rewrite(&mut |part| {
                     if part.kind == Kind::Column(0) {
                         part.clone_from(&value);

@@ -425,7 +425,7 @@ impl Binder<'_> {
         self.in_view = true;
         let rules = (std::mem::take(&mut self.typer.as_before), self.typer.has_narrowed);
         self.foresee_whole_rows(&query);
-        let bound = self.settled_query(&query);
+        let bound = self.with_letters_of(view.name.schema, |own| own.settled_query(&query));
         (self.typer.as_before, self.typer.has_narrowed) = rules;
         (self.levels, self.ctes, self.in_view) = around;
         let (_, mut rooted) = bound?;

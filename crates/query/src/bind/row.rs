@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use lg_catalog::{Check, Definition, Index, Indexed, Table};
+use lg_catalog::{Check, Definition, Index, Indexed, Oid, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
@@ -94,6 +94,16 @@ impl Binder<'_> {
             }));
         }
         self.seeing_only(fields, clause, work)
+    }
+
+    /// A definition goes by the letters of its own database, also when a superuser names it from another.
+    pub(super) fn with_letters_of<T>(&mut self, schema: Oid, work: impl FnOnce(&mut Self) -> T) -> T {
+        let around = self.typer.letters;
+        self.typer.letters =
+            self.catalog.schema_numbered(schema).map_or(around, |own| self.catalog.letters_in(own.database));
+        let result = work(self);
+        self.typer.letters = around;
+        result
     }
 
     fn over_row<T>(

@@ -61,6 +61,12 @@ impl Editor<'_> {
         let old = old
             .ok_or_else(|| error!(FEATURE_NOT_SUPPORTED, "\"{name}\" is not a materialized view"))?
             .clone();
+        if self.catalog.letters_of(&old) != Some(self.catalog.letters()) {
+            return Err(error!(
+                FEATURE_NOT_SUPPORTED,
+                "\"{name}\" has another locale: refresh it in its own database"
+            ));
+        }
         let mut table = Table::clone(&old);
         self.new_storage_for(&mut table).await?;
         if let Some(own) = old.materialized.as_ref().filter(|_| !skips_data) {

@@ -4,25 +4,29 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_archive::{CopyIn, Graft, Restore};
-use lg_catalog::{Entry, Sequence, Table};
+use lg_catalog::{Catalog, Database, Entry, Sequence, Table};
 use lg_rows::Position;
 use lg_txn::Locking;
 use lg_types::{Key, KeyRange, Mode, Result, Span, error};
-use lg_value::Row;
+use lg_value::{Constraint, Expr, Row};
 
 use crate::call::count;
 use crate::ddl::Editor;
 use crate::driver::Executor;
 use crate::store::{self, Section};
+use crate::system::Vocabulary;
 
 const TABLES_AT_ONCE: usize = 8;
 
 impl Executor<'_> {
     pub async fn restore(&mut self, restore: &Restore, copy: CopyIn<'_>) -> Result<()> {
         let (rows, role) = (BTreeMap::from_iter(copy.catalog().await?), self.session.role.clone());
-        let saved = self.session.node.store.decode(rows.clone()).await?.lasting();
+        let mut saved = self.session.node.store.decode(rows.clone()).await?.lasting();
         let mut editor = self.begin_edit().await?;
         editor.read_catalog().await?;
+        if let Some(table) = restore.only.as_ref().and_then(|only| only.find(&saved)) {
+            saved = with_present_letters(&saved, &table, &editor.catalog).unwrap_or(saved);
+        }
         let Graft { added, namesakes, .. } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
         editor.check_go_on(&namesakes, &rows).await?;
         if restore.is_trial {
@@ -136,4 +140,26 @@ impl Editor<'_> {
         self.catalog.put(Sequence { counter, ..saved.clone() });
         Ok(())
     }
+}
+
+/// `saved` with the letters that the table's database has now, if that cannot go back to the saved ones, and the table
+/// means the same under both.
+fn with_present_letters(saved: &Catalog, table: &Table, present: &Catalog) -> Option<Catalog> {
+    let own = saved.entry(saved.schema_numbered(table.name.schema)?.database)?.database()?;
+    let other = present.database(&own.name).ok()?;
+    present.with_letters(other, own.letters).err()?;
+    let mut changed = saved.clone();
+    changed.put(Database { letters: other.letters, ..Database::clone(own) });
+    (meaning(saved, table).ok()? == meaning(&changed, table).ok()?).then_some(changed)
+}
+
+/// All that the table computes or tests.
+fn meaning(catalog: &Catalog, table: &Table) -> Result<(Vec<Expr>, Vec<Constraint>)> {
+    let names = Vocabulary::beside(catalog);
+    let mut exprs: Vec<_> = table.visible().map(|(at, _)| names.default(table, at)).collect::<Result<_>>()?;
+    exprs.extend(names.generated(table)?.into_iter().map(|(_, value)| value));
+    for index in names.indexes(table)? {
+        exprs.extend(index.keys.iter().map(|key| &key.expr).chain(&index.predicate).cloned());
+    }
+    Ok((exprs, names.constraints(table)?))
 }
