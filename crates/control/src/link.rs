@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lg_mux::{Lane, LinkReading, Net};
@@ -13,7 +14,7 @@ use lg_types::cluster::NodeState;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::feed::Feed;
 use crate::pace::{Delays, Samples};
@@ -187,9 +188,16 @@ impl LinkWatch {
 
     /// Sends this many pings a second, and stops as soon as they queue.
     async fn can_carry(&self, rate: u64) -> bool {
-        let peers = self.peers();
-        let rate = rate.min(1000 * peers.len() as u64);
-        let flight = (self.net.round_trip() + HARMLESS_QUEUE).as_millis() as u64;
+        let (flight, asked) = (self.net.round_trip() + HARMLESS_QUEUE, self.peers());
+        let ping = |peer: &NodeId| self.net.call(*peer, Lane::Lease, &Ping { beats: 0 });
+        // Peers that are late already are left out, or another weak link would fail every trial of this one.
+        let if_prompt = async |peer| timeout(flight, ping(&peer)).await.ok()?.ok().map(|_| peer);
+        let peers =
+            Vec::from_iter(join_all(asked.iter().copied().map(if_prompt)).await.into_iter().flatten());
+        if 2 * peers.len() < asked.len() {
+            return false;
+        }
+        let (rate, flight) = (rate.min(1000 * peers.len() as u64), flight.as_millis() as u64);
         let (mut peers, mut pings) = (peers.iter().cycle(), FuturesUnordered::new());
         let mut ticks = interval(Duration::from_millis(1));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -202,7 +210,7 @@ impl LinkWatch {
                 return false;
             }
             let due = peers.by_ref().take((rate * (millis + 1) / 1000 - rate * millis / 1000) as usize);
-            pings.extend(due.map(|peer| self.net.call(*peer, Lane::Lease, &Ping { beats: 0 })));
+            pings.extend(due.map(ping));
         }
         true
     }

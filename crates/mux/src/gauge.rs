@@ -19,15 +19,15 @@ pub(crate) type PacketCounter = Box<dyn Fn() -> [u64; 2] + Send + Sync>;
 /// Inbound, then outbound.
 pub struct LinkReading {
     /// The queue that stood on all paths since the last reading. One may lack it, since a new connection takes a queue
-    /// for part of its path.
+    /// for part of its path. Yet no queue is longer than a whole round trip, as to the one other node of a small zone.
     pub queues: [Duration; 2],
     /// A running count, with those of clients and other programs.
     pub packets: [u64; 2],
 }
 
 pub(crate) struct Gauge {
-    /// Each path's shortest queues, in microseconds.
-    shortest: Mutex<Vec<(NodeId, [u64; 2])>>,
+    /// Each path's shortest queues, and then its shortest round trip with them, in microseconds.
+    shortest: Mutex<Vec<(NodeId, [u64; 3])>>,
     count_packets: PacketCounter,
 }
 
@@ -37,20 +37,22 @@ impl Gauge {
     }
 
     pub fn note(&self, peer: NodeId, delays: &Delays) {
-        let mut shortest = self.shortest.lock();
-        if let Some((_, [inbound, outbound])) = shortest.iter_mut().find(|(own, _)| *own == peer) {
-            (*inbound, *outbound) = (delays.inbound.min(*inbound), delays.outbound.min(*outbound));
+        let trip = delays.round_trip().saturating_add(delays.inbound).saturating_add(delays.outbound);
+        let (mut shortest, times) = (self.shortest.lock(), [delays.inbound, delays.outbound, trip]);
+        if let Some((_, least)) = shortest.iter_mut().find(|(own, _)| *own == peer) {
+            *least = std::array::from_fn(|index| least[index].min(times[index]));
         } else if shortest.len() < MOST_PEERS {
-            shortest.push((peer, [delays.inbound, delays.outbound]));
+            shortest.push((peer, times));
         }
     }
 
     pub fn take(&self) -> Option<LinkReading> {
         let mut paths =
             std::mem::take(&mut *Some(self.shortest.lock()).filter(|own| own.len() >= FEWEST_PEERS)?);
+        let quickest_trip = paths.iter().map(|(_, [.., trip])| *trip).min()?;
         let queues = [0, 1].map(|way| {
             paths.sort_unstable_by_key(|(_, queues)| queues[way]);
-            Duration::from_micros(paths[usize::from(paths.len() > FEWEST_PEERS)].1[way])
+            Duration::from_micros(paths[usize::from(paths.len() > FEWEST_PEERS)].1[way].min(quickest_trip))
         });
         Some(LinkReading { queues, packets: (self.count_packets)() })
     }

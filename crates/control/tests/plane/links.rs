@@ -25,7 +25,10 @@ impl Call for Request {
 }
 
 async fn start() -> Cluster {
-    let cluster = Cluster::start(NODES).await;
+    serve(Cluster::start(NODES).await).await
+}
+
+async fn serve(cluster: Cluster) -> Cluster {
     cluster.create_tables(100..127).await;
     cluster.nets.values().for_each(|net| net.serve::<Request>(|_, _, responder| responder.reply(&())));
     cluster
@@ -34,7 +37,9 @@ async fn start() -> Cluster {
 /// Each node has `clients`, which call the owners of random tablets, and wait for the answers.
 fn traffic(cluster: &Cluster, clients: u64, lane: Lane, bytes: usize, every: Duration) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
-    for (node, client) in (1..=NODES).flat_map(|node| (0..clients).map(move |client| (node, client))) {
+    for (node, client) in
+        cluster.nodes().into_iter().flat_map(|node| (0..clients).map(move |client| (node, client)))
+    {
         let (net, plane) = (cluster.nets[&node].clone(), cluster.plane(node));
         let mut rng = fastrand::Rng::with_seed(100 * client + u64::from(node));
         tasks.spawn(async move {
@@ -75,7 +80,7 @@ fn space_zones(cluster: &Cluster, distance: impl Fn(u16, u16) -> u64) {
 /// Fails unless exactly `slow` are not up, at every moment.
 async fn stays(cluster: &Cluster, slow: &[u16], seconds: u64) {
     for _ in 0..10 * seconds {
-        let ill = (1..=NODES).filter(|node| cluster.state(*node) != NodeState::Up);
+        let ill = cluster.nodes().into_iter().filter(|node| cluster.state(*node) != NodeState::Up);
         assert_eq!(Vec::from_iter(ill), slow);
         sleep(ms(100)).await;
     }
@@ -202,4 +207,54 @@ async fn the_busiest_of_equal_links_is_not_slow() {
     stays(&cluster, &[], 20).await;
     let links = cluster.nets[&8].links().await;
     assert!(links.iter().all(|link| link.network_delay > ms(25)), "{links:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_of_two_that_moves_further_is_not_slow() {
+    let cluster = serve(Cluster::start(6).await).await;
+    let _load = requests(&cluster);
+    stays(&cluster, &[], 3).await;
+    space_zones(&cluster, |from, to| if from * to == 0 { 40 } else { 2 });
+    stays(&cluster, &[], 70).await;
+}
+
+/// Only one of seven may be set aside.
+#[tokio::test(start_paused = true)]
+async fn a_healed_link_makes_way_for_a_starved_one() {
+    let cluster = serve(Cluster::start(7).await).await;
+    let _load = requests(&cluster);
+    starve(&cluster, 6).await;
+    cluster.network.set_capacity(NodeId(4), Some(STARVED));
+    stays(&cluster, &[6], 25).await;
+    cluster.network.set_capacity(NodeId(6), None);
+    let took = cluster.until("a verdict", |map| map.state(NodeId(4)) == NodeState::Slow).await;
+    assert!(took < ms(25_000), "{took:?}");
+    stays(&cluster, &[4], 25).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [8]")] // A known issue.
+async fn a_link_that_gets_longer_is_not_slow() {
+    let cluster = start().await;
+    let _load = requests(&cluster);
+    sleep(ms(3000)).await;
+    (1..=NODES).for_each(|peer| cluster.network.set_distance(NodeId(8), NodeId(peer), ms(40)));
+    stays(&cluster, &[], 70).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [8]")] // A known issue.
+async fn an_equal_link_full_of_large_packets_is_not_slow() {
+    let cluster = start().await;
+    cap_all(&cluster, Capacity { packets: u64::MAX, bits: 2_000_000 });
+    let small = requests(&cluster);
+    sleep(ms(3000)).await;
+    drop(small);
+    let mut load = JoinSet::new();
+    for net in cluster.nets.values().filter(|net| net.id().0 != 8).flat_map(|net| vec![net.clone(); 4]) {
+        load.spawn(async move {
+            while net.call(NodeId(8), Lane::Commit, &Request(vec![0; 1400].into())).await.is_ok() {}
+        });
+    }
+    stays(&cluster, &[], 30).await;
 }
