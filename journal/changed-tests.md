@@ -157,3 +157,13 @@ No other model has checked these yet.
 |---|---|
 | `owner/kept.rs`, `owner/inheritance.rs` | Two tests and one assertion are gone. They were of a cluster at version 4, which this release cannot join. That an old prepare may change keys is now tested on its replay, in `record.rs` |
 | `old_snapshots_multiply_each_flush.py` | Each update also deletes a row. A large tablet no longer flushes for one update, so the script would have passed without a flush |
+
+## Changes after a run on a starved host
+
+No other model has checked these yet.
+
+| Test | What was wrong | Change |
+|---|---|---|
+| `unnoticed_pause_keeps_old_rights.py`, `…_at_owner.py` | They took the node for stopped 0.2 s after the signal. If it ran on, they set its monotonic clock back, and it aborted. The first script called a broken connection "done". Half a second too much shows just that | They wait until the kernel says that it has stopped. A broken connection still fails, now by that name |
+| `lost_catalog_closes_surviving_tables.py` | Its table must have lost nothing. But the disks could go before the table's owner had heard the end of a commit shared with the catalog, which `accept-loss` [names and rolls back](../docs/guarantees.md) | An update of one row first waits for that end |
+| `revoke_returns_before_an_owner_hears.py` | In 3 of 17 runs the `REVOKE` returned at once. In the two whose logs were read, detours had joined into a way to the owner, which so heard. Nor did the script notice an owner that was declared down and came back | A try counts only if `status` says that there is no way, and the owner was up throughout. Both cases must pass within twelve tries, and an early return in a try that counts fails |

@@ -25,6 +25,8 @@ async def main():
         await conn.q("BEGIN; INSERT INTO t (n) SELECT generate_series(1, 20)")
         commit = await conn.one("SELECT pg_current_xact_id()")
         await conn.q("COMMIT")
+        # `accept-loss` rolls back a commit whose end has not reached t's owner. This update waits until it has.
+        await conn.q("UPDATE t SET n = n + 1 WHERE id = 1")
         catalog, survivor = await owner(c, "(catalog)"), await owner(c, "t")
         voters = {node["id"] for node in c.status(1)["nodes"] if node["voter"]}
         others = sorted(set(c.members) - {catalog, survivor}, key=lambda node: node in voters)

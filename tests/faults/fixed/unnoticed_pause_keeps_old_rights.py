@@ -28,6 +28,7 @@ STATEMENTS = [
 
 def outcome(db):
     result, _ = db.pgconn.get_result(), db.pgconn.get_result()
+    assert not db.broken, result.error_message
     return (result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or b"done").decode()
 
 
@@ -47,7 +48,7 @@ with cluster("--memory-mib 256 --row-cache-mib 16") as c:
     apps = [psycopg.connect(c.url(8), user="app", password="app", autocommit=True) for _ in STATEMENTS]
     for db, sql in zip(apps, STATEMENTS, strict=True):
         db.execute(sql)
-    c.signal(8, signal.SIGSTOP)
+    c.freeze(8)
     time.sleep(0.2)
     stopped = time.monotonic()
     firewall.cut((other, 8) for other in range(1, 8))

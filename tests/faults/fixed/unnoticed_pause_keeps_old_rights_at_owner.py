@@ -53,7 +53,7 @@ with cluster("--memory-mib 256 --row-cache-mib 16") as c, ThreadPoolExecutor(8) 
     apps[-1].execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     for db, sql in zip(apps, STATEMENTS, strict=True):
         db.execute(sql)
-    c.signal(8, signal.SIGSTOP)
+    c.freeze(8)
     time.sleep(0.2)
     stopped = time.monotonic()
     time.sleep(3.5)
