@@ -151,12 +151,17 @@ A model that had not written them read these.
 
 ## Changes with manifests as edits
 
-No other model has checked these yet.
+A model that had not written them read these.
 
-| Test | Change |
-|---|---|
-| `owner/kept.rs`, `owner/inheritance.rs` | Two tests and one assertion are gone. They were of a cluster at version 4, which this release cannot join. That an old prepare may change keys is now tested on its replay, in `record.rs` |
-| `old_snapshots_multiply_each_flush.py` | Each update also deletes a row. A large tablet no longer flushes for one update, so the script would have passed without a flush |
+| Test | What changed | Verdict |
+|---|---|---|
+| `owner/kept.rs` | A test and an assertion are gone, by which a leaving store waited for snapshots before `finalize` | Sound. That wait went by an active version under 5, which this release never has |
+| `owner/inheritance.rs` | The test that a prepare of 0.4.0 keeps out key shares is gone | Was less strict, and had failed for a reason: a cluster that skips 0.5.0 still replays such prepares. **Mended** with the bug, by a test of the replay in `record.rs`. `a_prepare_keeps_each_mode_of_its_leases` covers the rest of the way |
+| `fixed/old_snapshots_multiply_each_flush.py` | Each update also deletes a row | As strict. A large tablet no longer flushes for one update, so the script would have passed without a flush |
+| `size/exceptions.txt` | The growth of `task/node away` moved to another cause | As strict: the same counts are excused |
+| `rows/model.rs` | Half of its scans are planned with bounds, and a third have a range of one value | Stricter |
+
+The new test of damaged filters in `rows/caches.rs` fails if a store leaves a filter's page unchecked.
 
 ## Changes after a run on a starved host
 

@@ -38,6 +38,10 @@ A tablet that is written once in ten minutes or less still pays for a checkpoint
 The simulator passed 600 seeds, and 220 of its upgrade ordeal. Its clusters begin at version 6, so a log with both forms is tested in `tablet/tests/owner/kept.rs`.
 A small stand-in also went from 0.5.0 node by node, partly back, and through `finalize` and more kills, with updates between the steps and a snapshot open. Its sums were right.
 
+Two scripts in `tests/faults/long/` test this from outside: `logs_through_an_upgrade` and `cold_rows_outlast_operations`. Neither has found a lost write or a changed snapshot.
+At a load average of 400 to 600, the first twice found a tablet with a worn log for its whole limit of 200 s. A tablet reopens only after its flush, and 16 KiB segments were still being written, at times one a second.
+That points to the disk, but 0.5.0 was not run beside it. With its data in memory, the script did not meet that.
+
 ## An absent node
 
 While any store was away, each report and each round of upkeep walked all of a tablet's segments, several times. What they lack is now kept until a manifest, a node or the list of
