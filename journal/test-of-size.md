@@ -20,7 +20,8 @@ of real threads, during which simulated minutes would pass, so a simulated host 
 - **Four runs in a row.** One form's runs all fell into one burst of upkeep, and it seemed to grow 3.9 times. Five runs in two passes do not.
 - **A task's cost over idle.** Audits and sweeps came round 0 to 2 times in a period, at 150 kB each, and the journals' scrub allocated 50 MB over several seconds. Neither the total nor the median second hid that.
   The first two are now off, and memory is the quietest second's. So the test does not see memory that a task allocates only once.
-- **Forms that save** allocated 60 to 320 kB from run to run, since a simulated disk copies its file at each sync. They have 400 kB of slack.
+- **Forms that save** allocated 60 to 320 kB from run to run, with journal files of 64 KiB. A slack of 400 kB hid that, but also let an update of 17 kB grow to 1 MB.
+  With files of the usual 1 MiB, three runs agreed within 10 kB, so all forms have one slack.
 - **A drained queue** had merged in one run of three, so it is drained just before its forms.
 
 With 2,000 rows at the small size, the cluster of 60 nodes passed 10 GB with its default caches, and had not finished after 100 s.

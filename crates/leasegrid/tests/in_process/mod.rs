@@ -20,7 +20,8 @@ pub struct Member {
 /// Gives `test` a connection to one of six nodes, and that node.
 #[allow(dead_code, reason = "each test program has its own copy of this module")]
 pub async fn with_cluster<T>(home: Home, test: impl AsyncFnOnce(Client, Arc<Host>) -> T) -> T {
-    let nodes = start_nodes(&MemoryNetwork::new(1), 6, Default::default(), Default::default()).await;
+    let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
+    let nodes = start_nodes(&MemoryNetwork::new(1), 6, store, Default::default(), Default::default()).await;
     let servers = join_all(nodes.iter().map(|node| serve_sql(node, home.clone()))).await;
     test(Client::connect(&servers[0].1.parse().unwrap()).await.unwrap(), nodes[0].node.host.clone()).await
 }
@@ -28,16 +29,18 @@ pub async fn with_cluster<T>(home: Home, test: impl AsyncFnOnce(Client, Arc<Host
 pub async fn start_nodes(
     network: &MemoryNetwork,
     count: u16,
+    store: lg_shard::Config,
     rows: lg_rows::Config,
     tablet: lg_tablet::Config,
 ) -> Vec<Member> {
-    join_all((1..=count).map(|id| start_node(network, id, count, rows.clone(), tablet.clone()))).await
+    join_all((1..=count).map(|id| start_node(network, id, count, store, rows.clone(), tablet.clone()))).await
 }
 
 async fn start_node(
     network: &MemoryNetwork,
     id: u16,
     count: u16,
+    store: lg_shard::Config,
     rows: lg_rows::Config,
     tablet: lg_tablet::Config,
 ) -> Member {
@@ -50,7 +53,6 @@ async fn start_node(
         seeds: (1..=count).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
         remove_after: Duration::from_secs(3600),
     };
-    let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
     let (config, disk) = (lg_node::Config { control, store, rows, tablet }, MemoryDisk::new(id.into()));
     let host = Host::simulated(NodeId(id), Duration::from_secs(1_800_000_000), id.into());
     let node = Node::start(host, network.start(NodeId(id)), disk.clone(), config);

@@ -53,6 +53,7 @@ pub struct Size {
 /// Requests to owners, bytes sent between nodes, and bytes allocated, all for the whole cluster.
 pub type Meters = [u64; 3];
 
+#[derive(Clone)]
 pub struct Cost {
     pub spent: Meters,
     /// What may be added to each without being growth.
@@ -63,8 +64,6 @@ pub struct Cost {
 impl Cost {
     /// About what it takes to ask four more tablets.
     pub const SLACK: Meters = [4, 1000, 20_000];
-    /// Each of six simulated disks also copies its journal's latest file at a sync, and those are of any size up to 64 KiB.
-    const SLACK_OF_SAVES: Meters = [4, 1000, 400_000];
 
     /// Of the meter that has grown most.
     pub fn growth_since(&self, before: &Cost) -> f64 {
@@ -116,7 +115,9 @@ impl Cluster {
         let split_bytes = 2500 * u64::from(size.nodes) / size.scale;
         let tablet = lg_tablet::Config { split_bytes, split_rate: f32::MAX, ..Default::default() };
         let (network, home) = (MemoryNetwork::new(1), Home::start(Handle::current(), 0).unwrap());
-        let members = start_nodes(&network, size.nodes, rows, tablet).await;
+        // A journal allocates each new file. With small ones, nearly every run of a form that saves would pay for that.
+        let store = lg_shard::Config::default();
+        let members = start_nodes(&network, size.nodes, store, rows, tablet).await;
         let servers = join_all(members.iter().map(|member| serve_sql(member, home.clone()))).await;
         let client = Client::connect(&servers[0].1.parse().unwrap()).await.unwrap();
         let mut cluster = Cluster { network, members, servers, client };
@@ -170,12 +171,7 @@ impl Cluster {
 
     /// The least that each has cost. A first run fills caches, and the nodes' upkeep may fall into a few in a row.
     pub async fn costs_of(&mut self, forms: &[Form]) -> Vec<Cost> {
-        let slack = |form: &Form| if form.saves { Cost::SLACK_OF_SAVES } else { Cost::SLACK };
-        let mut costs = Vec::from_iter(forms.iter().map(|form| Cost {
-            spent: [u64::MAX; 3],
-            slack: slack(form),
-            rows: 0,
-        }));
+        let mut costs = vec![Cost { spent: [u64::MAX; 3], slack: Cost::SLACK, rows: 0 }; forms.len()];
         for runs in [3, 2] {
             for (form, cost) in forms.iter().zip(&mut costs) {
                 for _ in 0..runs {

@@ -151,8 +151,6 @@ pub struct Form {
     pub name: String,
     pub messages: Vec<String>,
     pub asks_every_node: bool,
-    /// It may write to logs.
-    pub saves: bool,
 }
 
 pub fn tables(scale: u64) -> Vec<String> {
@@ -171,7 +169,6 @@ fn form(frame: &str, name: &str, sql: &str, asks_every_node: bool) -> Form {
         name: format!("{frame}/{name}"),
         messages: sql.split(';').map(String::from).collect(),
         asks_every_node,
-        saves: sql.contains("advisory"),
     }
 }
 
@@ -191,7 +188,7 @@ pub fn all() -> Vec<Form> {
         ));
         all.extend(sql.starts_with("SELECT").then(|| form("alone", name, sql, false)));
     }
-    all.extend(ALONE.map(|(name, sql)| Form { saves: true, ..form("alone", name, sql, false) }));
+    all.extend(ALONE.map(|(name, sql)| form("alone", name, sql, false)));
     all.extend(OF_EVERY_NODE.map(|(name, sql)| form("everywhere", name, sql, true)));
     all
 }
