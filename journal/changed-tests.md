@@ -149,6 +149,18 @@ A model that had not written them read these.
 | `expressions.py`, `topics/indexes.py` | Values and patterns with `É`. `lower(code)` is compared with `'1bé'`, where it was `'b'` | As strict. `'b'` matched no row, but the other subjects keep absent values |
 | `oracle/user_type.rs` | Also compares a database's locale | Stricter. Which option decides repeats the parser's rule; `test_options_of_a_database` pins it, but not against PostgreSQL |
 
+## Changes with scans by tablets and snapshots by node
+
+A model that had not written them read these.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `rows/model.rs` | Half its plans are surveys with bounds, and a third kind of bounds is drawn | As strict. It compares the same rows with its model |
+| `size/exceptions.txt`, for scans | Two causes became one | As strict. It excuses the same five forms |
+| `size/exceptions.txt`, for snapshots | Forms that grew with tablets now grow with nodes, and others not at all | It follows the design. The growth with nodes is new, and is a known issue |
+| `size/cluster.rs`, `forms.rs` | Forms that save got 400 kB of slack, in place of 20 | Was less strict: an update could have allocated 60 times as much. **Mended:** the slack is as before, and [the noise is gone](test-of-size.md). No other model has checked that |
+| The simulator's check of errors | `72000` is no longer excused by a change of owner, unless a real fault struck | Stricter. Old seeds draw the same faults |
+
 ## Changes with manifests as edits
 
 A model that had not written them read these.
