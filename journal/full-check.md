@@ -21,6 +21,7 @@ scripts' time, which was 55 s of the check's. Running 16 at once should save sev
 - Five lanes run side by side, not three. The Rust tests on real clusters no longer wait for the others, nor the clients' tests for both.
   Only the unit tests and the simulator keep cores busy. The former get a third of the cores, and the latter runs under `nice`.
 - The open bugs' scripts joined a lane, but for the two that fill the machine. `nice` would not tame those, since Linux shares the CPU by session first.
+- Two fixed bugs' scripts that write tens of thousands of files run after the lanes. One took 35 s of its gateway's CPU, within a limit of 70 s.
 - Scripts are handed out one at a time, with the quickest last.
 - The build compiles all tests beside the program, and only then the program that plays the next release.
 - A stage is skipped if it has passed with the same hash of the program and of the files that it may read. The hashes are in `target`, so a fresh clone has none.

@@ -1,5 +1,5 @@
 """Once INSERT ... SELECT has written its files, one thread of its gateway compares each with all the others. Tiny segments stand in
-for 340 GB. The control has segments of the usual size."""
+for 340 GB. The control has segments of the usual size. It needs an idle machine, to write 40,000 files in time."""
 
 import asyncio
 import glob

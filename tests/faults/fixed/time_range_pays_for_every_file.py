@@ -1,5 +1,5 @@
 """A minute of rows, chosen by a column that rises with the key, costs in proportion to the whole table. Tiny segments stand
-in for a large one. The control chooses the same rows by their key."""
+in for a large one. The control chooses the same rows by their key. It needs an idle machine, to write its files in time."""
 
 import asyncio
 import os
