@@ -33,7 +33,9 @@ def until(what, condition):
 with tempfile.TemporaryDirectory(prefix="leasegrid-repro-") as root:
     c = WithBadVoters(root, PORT, "--memory-mib 256 --row-cache-mib 8 --threads 1".split())
     try:
-        until("they exit", lambda: not set(DEAD) & set(c.running()))
+        until("one exits", lambda: set(DEAD) - set(c.running()))
+        # If the other had not heard from every voter by then, it waits for the dead one and never tries to save.
+        c.kill(*DEAD)
         until("the cluster waits", lambda: f"lost for good: {str(DEAD)[1:-1]}" in str(c.status(8)["problems"]))
         # The first cannot be confirmed while the cluster waits for the second, so it is given again at the end.
         said = [cli("remove", i, "--dir", c.dir(8), timeout=120) for i in DEAD + DEAD[:-1]]
