@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, Column, FullName, Index, Table};
-use lg_txn::Reading;
+use lg_txn::{Isolation, Reading};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId};
 use lg_value::{Expr, Layout};
 
@@ -196,8 +196,10 @@ impl Editor<'_> {
     }
 
     async fn rows(&mut self, table: &Table) -> Result<Rows> {
-        let scan =
-            self.session.txn.scan(lg_txn::Table::system(table.id), everything(), Reading::default()).await?;
+        // A copy's date is compared with the transaction's snapshot. Undated, an idle tablet's rows look new.
+        let is_dated = self.session.transaction.isolation() == Isolation::RepeatableRead;
+        let storage = lg_txn::Table::system(table.id);
+        let scan = self.session.txn.open_scan(storage, everything(), Reading::default(), is_dated).await?;
         Ok(Rows { scan, layout: table.layout() })
     }
 
