@@ -14,6 +14,7 @@ use crate::Lane;
 use crate::limit::Limit;
 use crate::ration::Ration;
 use crate::reserve::Reserve;
+use crate::slack::Slack;
 
 /// What a full Ethernet packet carries, less all headers.
 pub(crate) const PACKET_BYTES: u64 = 1400;
@@ -26,6 +27,8 @@ const MAX_SHARE: u64 = 128 << 10;
 const OTHERS_PART: u64 = 4;
 /// One flow may have one part in this many of the writers' reserve, whatever its own queue.
 const FLOWS_PART: u64 = 4;
+/// A late flow gets slack for this part of an even share of the link's unused rate.
+const LATE_PART: f64 = 0.8;
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
@@ -72,6 +75,8 @@ struct Line {
     /// Those that want more, and have less than their exempt bytes in flight.
     exempt: Vec<NodeId>,
     in_flight: u64,
+    /// How many flows are busy.
+    busy: u64,
 }
 
 #[derive(Default)]
@@ -85,6 +90,8 @@ pub(crate) struct Budget {
     pace: u64,
     /// There is room, but the next share is not due yet.
     pub is_early: bool,
+    /// Other nodes behind the same link.
+    pub neighbours: u64,
 }
 
 /// A flow's counters, and the delays of its path in microseconds.
@@ -93,6 +100,8 @@ pub(crate) struct News {
     pub wanted: u64,
     pub arrived: u64,
     pub queueing: u64,
+    /// In the other direction, which grants and receipts take.
+    pub queueing_back: u64,
     pub round_trip: u64,
     /// How long its bytes waited for a processor.
     pub idle: u64,
@@ -112,6 +121,9 @@ struct Flow {
     exempt: u64,
     /// This flow's part of `in_flight`.
     charged: u64,
+    slack: Slack,
+    /// It wants bytes that have not arrived, and is not written off.
+    is_busy: bool,
     progress_at: u64,
     /// Its bytes no longer count, and it gets no more until some arrive.
     written_off: bool,
@@ -137,7 +149,7 @@ impl Flow {
     }
 
     fn room(&self) -> u64 {
-        self.window.saturating_sub(self.outstanding())
+        self.window.saturating_add(self.slack.bytes).saturating_sub(self.outstanding())
     }
 
     /// The limit follows the typical peer. On a path that is slower than the rest, such as a lossy one,
@@ -158,16 +170,19 @@ impl Flow {
 impl Budget {
     /// Records a flow's counters. `wanted` may fall, when a stream is cancelled.
     pub fn update(&mut self, peer: NodeId, class: Class, news: News, now: u64) {
+        let (late_rate, busy) = (self.late_rate(), self.lines.iter().map(|line| line.busy).sum::<u64>());
         let line = &mut self.lines[class as usize];
         let flow = line.flows.entry(peer).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
         if flow.wanted <= flow.arrived && now - flow.progress_at > IDLE_MICROS {
-            flow.window = FIRST_WINDOW;
+            (flow.window, flow.slack.bytes) = (FIRST_WINDOW, 0);
         }
         let arrived = news.arrived.saturating_sub(flow.arrived);
         if arrived > 0 {
             self.limit.observe(arrived, &news, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
+        let sharers = busy + u64::from(!flow.is_busy);
+        flow.slack.fit(&news, arrived, flow.outstanding(), late_rate / sharers as f64, now);
         if class == Class::Writers {
             flow.window = flow.window.max(self.reserve.bytes(now) / FLOWS_PART);
         }
@@ -179,10 +194,19 @@ impl Budget {
         line.settle(peer);
     }
 
+    /// What all flows would carry on their slack if all were late, in bytes a microsecond.
+    fn late_rate(&self) -> f64 {
+        // Clients' traffic comes on top of the small messages that the transport sees.
+        let unused = self.limit.best_rate - 2.0 * self.reserve.rate as f64 / 1e6;
+        LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
+    }
+
     pub fn remove(&mut self, peer: NodeId) {
         for line in &mut self.lines {
-            if let Some(flow) = line.flows.remove(&peer) {
-                line.in_flight -= flow.charged;
+            if let Some(flow) = line.flows.get_mut(&peer) {
+                flow.written_off = true;
+                line.settle(peer);
+                line.flows.remove(&peer);
                 line.waiting.retain(|waiter| *waiter != peer);
             }
         }
@@ -213,7 +237,10 @@ impl Budget {
             flow.waiting = false;
             if flow.wants_more() {
                 let bytes = share.min(flow.wanted - flow.allowed).min(flow.room());
-                let spacing = bytes.saturating_mul(self.limit.round_trip) / limit;
+                // Slack is many times the limit, so it leaves no faster than the link has been seen to carry.
+                let of_slack = bytes.min(flow.slack.bytes.saturating_sub(flow.outstanding()));
+                let spacing = (bytes - of_slack).saturating_mul(self.limit.round_trip) / limit
+                    + (of_slack as f64 / self.limit.best_rate.max(1.0)) as u64;
                 self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
                 line.allow(peer, bytes, now);
                 if class == Class::Writers {
@@ -281,13 +308,18 @@ impl Budget {
         let travel = self.limit.round_trip.saturating_add(self.limit.queueing);
         let stall = if self.limit.is_thin() { THIN_STALL_MICROS } else { STALL_MICROS };
         let patience = stall + 2 * travel.min(1_000_000);
+        let has_stalled = |flow: &Flow| {
+            flow.outstanding() > 0
+                && !flow.written_off
+                && now - flow.progress_at > patience + flow.slack.delay()
+        };
         for line in &mut self.lines {
-            for flow in line.flows.values_mut() {
-                if flow.charged > 0 && now - flow.progress_at > patience {
-                    line.in_flight -= std::mem::take(&mut flow.charged);
-                    flow.written_off = true;
-                }
-            }
+            let stalled = line.flows.iter_mut().filter(|(_, flow)| has_stalled(flow));
+            let write_off = |(&peer, flow): (_, &mut Flow)| {
+                flow.written_off = true;
+                peer
+            };
+            Vec::from_iter(stalled.map(write_off)).into_iter().for_each(|peer| line.settle(peer));
         }
     }
 }
@@ -295,7 +327,7 @@ impl Budget {
 impl Line {
     fn allow(&mut self, peer: NodeId, bytes: u64, now: u64) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
-        if flow.charged == 0 {
+        if flow.outstanding() == 0 {
             flow.progress_at = now;
         }
         flow.allowed += bytes;
@@ -305,7 +337,9 @@ impl Line {
     /// Brings a flow's charge and its place in line up to date.
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
-        let charge = if flow.written_off { 0 } else { flow.outstanding() };
+        let was_busy = std::mem::replace(&mut flow.is_busy, flow.wanted > flow.arrived && !flow.written_off);
+        self.busy = self.busy - u64::from(was_busy) + u64::from(flow.is_busy);
+        let charge = if flow.written_off { 0 } else { flow.outstanding().saturating_sub(flow.slack.bytes) };
         self.in_flight = self.in_flight - flow.charged + charge;
         flow.charged = charge;
         if flow.wants_more() && !flow.waiting {

@@ -98,3 +98,33 @@ fn a_long_load_among_small_writes_keeps_no_queue_and_leaves_queries_their_part()
     let outcome = Flood { is_serving: true, small: 0.3, large: (2.0, 32_000), ..slow }.run();
     assert!(outcome.delay < 10_000 && outcome.paced[1] >= 0.07, "{outcome:?}");
 }
+
+#[test]
+fn late_packets_at_one_machine_leave_the_slowest_pair_about_half_its_share() {
+    let serving = Flood { is_serving: true, small: 0.05, wake_every: 500, work: 350, ..all_to_all() };
+    let cases = [
+        (Flood { machines: 24, ..all_to_all() }, 20_000),
+        (Flood { machines: 24, mbit_s: 200.0, ..all_to_all() }, 20_000),
+        (Flood { machines: 24, ..serving }, 20_000),
+        (all_to_all(), 10_000),
+        (all_to_all(), 30_000),
+    ];
+    for (flood, jitter) in cases {
+        let Outcome { slowest, used, delay, .. } = Flood { jitter, ..flood }.run();
+        let least = if flood.is_serving { 0.4 } else { 0.5 };
+        assert!(
+            slowest > least && used > 0.8 && delay < jitter + 4000,
+            "{flood:?}: {slowest}, {used}, {delay} µs"
+        );
+    }
+}
+
+#[test]
+fn links_that_turn_slower_do_not_pass_for_late_ones() {
+    for (slowed, longest) in
+        [((1, 0.5), 10_000), ((8, 0.4), 10_000), ((1, 0.1), 100_000), ((8, 0.1), 100_000)]
+    {
+        let Outcome { delay, .. } = Flood { slowed, ..all_to_all() }.run();
+        assert!(delay < longest, "{slowed:?}: {delay} µs");
+    }
+}
