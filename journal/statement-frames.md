@@ -27,6 +27,9 @@ Functions, triggers and a lane for point statements are to come, and a reading o
 `Session::role` is now whom the running statement acts as, so every check of rights follows a frame. What belongs to the connection asks `Activity::role`:
 that the role still exists, that it may restore or choose a database, and whether its transactions can write at all.
 
+A refresh's frame does all its statement's reading, so it is `alone` if that is. Without that, a lone refresh started again after any `LOCK TABLE` of its sources
+(`tests/faults/fixed/lone_refresh_runs_again_after_table_lock.py`).
+
 A frame has no snapshot of its own to keep. Its level says which it reads by: the transaction's, or one that each run takes and holds in its `Execution`.
 
 ## The shape for a lane without futures

@@ -74,7 +74,7 @@ impl Editor<'_> {
             let owner =
                 catalog.role(&old.access.owner).ok_or_else(|| Error::internal("a view has no owner"))?;
             let mut executor = self.executor();
-            let mut frame = executor.nest().run_as(owner);
+            let mut frame = executor.nest().in_outer_place().run_as(owner);
             let query = lg_syntax::query(&own.query.sql(&catalog.searched_by(frame.session.search())))?;
             let (bound, meanings) = frame.session.bind_query(&query, true, true).await?;
             frame.executor().fill_from(insert, bound, meanings).await?;

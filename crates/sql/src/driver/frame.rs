@@ -45,6 +45,12 @@ impl Frame<'_> {
         self
     }
 
+    /// The frame does all the reading of its outer statement, so it has that one's place in the transaction.
+    pub fn in_outer_place(mut self) -> Self {
+        (self.attempt.alone, self.attempt.is_first) = (self.outer.attempt.alone, self.outer.attempt.is_first);
+        self
+    }
+
     pub fn run_as(self, role: &Role) -> Self {
         (self.session.role, self.session.role_oid) = (role.name.as_str().into(), role.oid);
         self
