@@ -21,9 +21,9 @@ owner vouched for it. Tokens and those times lie under the tablet's saved ceilin
 - `txn/src/news.rs` keeps the latest time whose writes the connection may have learnt of. All requests to owners end in one function, which raises it.
   A page of rows bears the time of the last write to the keys that it passed, deletes included. Any other answer counts as new, unless its
   request is listed as showing no rows. So does a new catalog, and a query's snapshot.
-- `Connection::check_answer` compares the two before each batch of rows, each count and each error about data. The driver asks the same at the end
-  of an attempt, since a block's first statement can still start again there. A tag without a count shows nothing, so the date waits for the next answer,
-  unless it [tells that rows have passed a test](bugs/passed_test_shows_rows_after_lost_lease.md).
+- `Connection::check_answer` compares the two before each batch of rows, each tag and each error about data. The driver asks the same at the end
+  of an attempt, since a block's first statement can still start again there. Only the tags that mark, undo or end a transaction are left out,
+  since [any other may tell of rows or definitions](bugs/passed_test_shows_rows_after_lost_lease.md).
 - A confirmation is one `VouchAll` to each owner. A tablet that has moved, or any before version 6, is asked by itself.
 
 Two kinds of lease are left out, as they promise the client nothing: those in storage that the transaction has created, and the anchors of a transaction that has only loads.

@@ -305,7 +305,7 @@ impl Connection {
         if ["0A", "21", "22", "23", "25", "42"].contains(&error.state.class()) {
             let check = async {
                 self.session.fix_snapshot_after_failure().await?;
-                self.session.check_error().await
+                self.session.check_verdict().await
             };
             match watch!(self).over(check).await {
                 Err(cause) if is_fatal(&cause) => return Err(cause),

@@ -17,9 +17,8 @@ use crate::statement::{Bound, Kind, Planning, Purpose};
 use crate::syntax::Command;
 use crate::watch::Watch;
 
-/// These tags have no count, yet tell that rows have passed a test.
-const TESTS_OF_ROWS: [&str; 5] =
-    ["SET CONSTRAINTS", "ALTER TABLE", "ALTER DOMAIN", "CREATE INDEX", "REFRESH MATERIALIZED VIEW"];
+/// These only mark, undo or end a transaction. Any other tag may tell of rows or definitions.
+const CONTROL_TAGS: [&str; 6] = ["BEGIN", "START TRANSACTION", "SAVEPOINT", "RELEASE", "ROLLBACK", "COMMIT"];
 
 pub(super) fn describe(writer: &mut Writer, columns: Option<&Heading>, formats: &Formats) {
     let Some(columns) = columns else { return writer.no_data() };
@@ -270,8 +269,10 @@ impl Connection {
         if last || self.owes_commit() && Box::pin(self.sync_follows()).await? {
             self.end_implicit().await?;
         }
-        if !matches!(output.count, Count::None) || TESTS_OF_ROWS.contains(&output.command) {
+        if !matches!(output.count, Count::None) {
             self.check_answer().await?;
+        } else if !CONTROL_TAGS.contains(&output.command) {
+            watch!(self).over(self.session.check_verdict()).await?;
         }
         self.attempt.resets_session = false;
         self.session.txn.statement_succeeded();

@@ -15,8 +15,8 @@ impl Session {
         Ok(())
     }
 
-    /// The same for an error, which may stem from a catalog that no statement has run by.
-    pub async fn check_error(&mut self) -> Result<()> {
+    /// The same for an error or a tag without a count, which may stem from a catalog that no statement has run by.
+    pub async fn check_verdict(&mut self) -> Result<()> {
         if self.transaction.block == Block::Failed {
             return Ok(());
         } else if !self.has_followed(&self.catalog()) {
