@@ -185,3 +185,4 @@ No other model has checked these yet.
 | `lost_catalog_closes_surviving_tables.py` | Its table must have lost nothing. But the disks could go before the table's owner had heard the end of a commit shared with the catalog, which `accept-loss` [names and rolls back](../docs/guarantees.md) | An update of one row first waits for that end |
 | `revoke_returns_before_an_owner_hears.py` | In 3 of 17 runs the `REVOKE` returned at once. In the two whose logs were read, detours had joined into a way to the owner, which so heard. Nor did the script notice an owner that was declared down and came back | A try counts only if `status` says that there is no way, and the owner was up throughout. Both cases must pass within twelve tries, and an early return in a try that counts fails |
 | `second_dead_founder_is_not_removed.py` | It waited for both voters to exit by themselves. If one exits before the other has polled it, the other rightly waits for every voter and never tries to save: 2 of 12 runs, with their starts apart | Once one has exited, the other is killed. Neither can have saved its journal, and all checks are the same |
+| `test_stale_entries.py` | Six cases demanded `55L01` of an index read of an old row outside the lost lease. No document promised that, and [such a read no longer asks](answers-under-leases.md) | The successor also rewrites that row, and the read must fail as before. Six more cases keep the old sequence, which must fail by its `COMMIT` |

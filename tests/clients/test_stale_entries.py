@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 WRITES = ["UPDATE entries SET n = 1, u = 11 WHERE id = 1", "DELETE FROM entries WHERE id = 1"]
+BY_INDEX = "SELECT * FROM entries WHERE u = 20"
 
 
 @pytest.fixture
@@ -32,9 +33,7 @@ def by_index(db):
 
 @pytest.mark.parametrize("write", WRITES)
 @pytest.mark.parametrize("end", ["revoked", "expired", "taken over"])
-@pytest.mark.parametrize(
-    "then", ["COMMIT", "SELECT * FROM entries WHERE u = 20", "SELECT 1 / n FROM entries WHERE id = 2"]
-)
+@pytest.mark.parametrize("then", ["COMMIT", BY_INDEX, f"{BY_INDEX}; COMMIT", "SELECT 1 / n FROM entries WHERE id = 2"])
 def test_a_successor_passes_them(both, write, end, then):
     holder, successor = both
     ttl = "2 s" if end == "expired" else "1 min"
@@ -46,6 +45,9 @@ def test_a_successor_passes_them(both, write, end, then):
         if end == "taken over":
             successor.execute("SELECT lease_use('entries', 1, %s)", [token])
         successor.execute("UPDATE entries SET n = n + 2, u = u + 2 WHERE id = 1")
+        if then == BY_INDEX:
+            # Only a read of a row that was written since the loss must tell of it.
+            successor.execute("DELETE FROM entries WHERE id = 2; INSERT INTO entries VALUES (2, 0, 20)")
     assert state_of(holder, then) == "55L01"
     successor.execute("SELECT lease_revoke('entries', 1)")
     assert by_index(successor) == [(1, 2, 12), (2, 0, 20)]
