@@ -47,13 +47,13 @@ impl Tablet {
             return Ok(());
         }
         // The sender may know of a change that has committed, but is not yet decided here.
-        if self.is_forfeited() && self.ledger.prepared.is_empty() {
-            let message =
-                "part of the table was lost, and `leasegrid accept-loss` has yet to rebuild its indexes";
-            return Err(error!(SYSTEM_ERROR, "{message}").into());
-        }
         match self.ledger.prepared.values().find(|prepared| prepared.batch.layout.is_some()) {
             Some(prepared) => Err(Need::Holder(Holder::Txn(prepared.txn)).into()),
+            None if self.is_forfeited() => {
+                let message =
+                    "part of the table was lost, and `leasegrid accept-loss` has yet to rebuild its indexes";
+                Err(error!(SYSTEM_ERROR, "{message}").into())
+            }
             None => Err(error!(STALE_PLAN, "the table's definition has changed").into()),
         }
     }

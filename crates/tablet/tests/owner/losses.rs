@@ -125,6 +125,21 @@ async fn rows_that_were_given_up_are_not_missed_in_silence_under_an_unsaved_layo
     assert_eq!(state(load.get(Table::new(TABLE, 2), key(1)).await), SqlState::SYSTEM_ERROR);
 }
 
+/// `accept-loss` would take a stale plan for a half-made change, and tell the operator to drop the table.
+#[tokio::test(start_paused = true)]
+async fn an_undecided_write_does_not_make_a_loss_look_like_a_new_definition() {
+    let c = Cluster::start().await;
+    let (txn, once) = (c.txn(), c.once());
+    let writes = c.commit(txn, &c.lock(TABLE, txn, 1).await.unwrap().0, 1, 5).writes;
+    let participants = vec![(TABLE, KeyRange::default()), (OTHER, KeyRange::default())];
+    c.ask(TABLE, 1, Prepare { once, txn, writes, participants }).await.unwrap();
+    let closed = Loss { kind: LossKind::Forfeited, ..Loss::of_log(&c.tablet(TABLE, 1), Vec::new()) };
+    c.control.wish(c.owner(), Wish::Forfeit(closed, Timestamp::MIN));
+    sleep(SECOND / 2).await;
+    let confirmed = c.gateway.session("test").confirm_layout(Table::new(TABLE, 1)).await;
+    assert_eq!(state(confirmed), SqlState::SYSTEM_ERROR);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_prepared_layout_does_not_hide_that_rows_were_given_up() {
     let (c, loss) = with_lost_segments().await;
