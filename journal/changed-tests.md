@@ -177,7 +177,9 @@ The new test of damaged filters in `rows/caches.rs` fails if a store leaves a fi
 
 ## Changes after a run on a starved host
 
-No other model has checked these yet.
+A model that had not written them read these, and found that each demands the same outcome, from a state that it now waits for or brings about.
+`revoke_returns_before_an_owner_hears.py` tries again only where its partition did not come about.
+That model also read the last changes to `generated/player.py` and `size/cluster.rs`, which are both stricter than what they replace.
 
 | Test | What was wrong | Change |
 |---|---|---|

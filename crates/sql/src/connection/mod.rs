@@ -464,11 +464,21 @@ impl Connection {
         let declared =
             oids.iter().map(|&oid| declared_type(oid, &self.session)).collect::<Result<Vec<_>>>()?;
         let statement = watch!(self).over(self.session.prepare(text, &declared)).await?;
+        self.check_definitions(&statement).await?;
         self.session.keep_statement(name, statement)?;
         self.session.note_declared_types(name, oids);
         self.writer.parse_complete();
         self.parsed = Some(Untold::parsed(name, &self.writer));
         Ok(())
+    }
+
+    /// A statement that can be planned, and its columns, tell of definitions before it runs.
+    async fn check_definitions(&mut self, statement: &Statement) -> Result<()> {
+        match statement.kind {
+            Kind::Utility(Command::Transaction(_)) => Ok(()),
+            _ if self.session.has_followed(&self.session.catalog()) => Ok(()),
+            _ => Box::pin(watch!(self).over(self.session.check_verdict())).await,
+        }
     }
 
     async fn bind(&mut self, bind: Bind<'_>) -> Result<()> {
@@ -477,6 +487,7 @@ impl Connection {
             Some(parsed) if untold.is_some() => parsed.clone(),
             _ => self.session.named_statement(bind.statement).await?,
         };
+        self.check_definitions(&statement).await?;
         let (bound, columns) = (self.session.bind(statement.clone(), &bind)?, self.columns_of(&statement));
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
         self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
@@ -561,6 +572,7 @@ impl Connection {
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let statement = self.session.named_statement(name).await?;
+        self.check_definitions(&statement).await?;
         self.writer.parameter_description(statement.params.iter().map(Type::oid));
         let columns = self.columns_of(&statement);
         results::describe(&mut self.writer, columns.as_deref(), &Formats::TEXT);

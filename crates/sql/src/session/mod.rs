@@ -190,7 +190,7 @@ impl Session {
             .map_or_else(|| self.node.store.is_current(catalog), |own| Arc::ptr_eq(own, catalog))
     }
 
-    fn has_followed(&self, catalog: &Arc<Catalog>) -> bool {
+    pub fn has_followed(&self, catalog: &Arc<Catalog>) -> bool {
         self.followed.as_ptr() == Arc::as_ptr(catalog)
     }
 
