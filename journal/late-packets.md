@@ -26,6 +26,9 @@ All to all at 1 Gbit/s. The first two columns are the slowest pair's part of its
 - The third row spaced all of a node's bulk by the late flows' rate, so one late peer could have slowed its writers. Without that spacing, an overshoot stalled every node:
   we think that the withdrawn slack of one flow, about a megabyte, then filled each limit.
 - **The price is the last column.** A link that becomes ten times slower keeps a lasting queue, which passes for lateness until the slack has been halved a few times.
+- **A model that had not written it found a higher price.** Slack that is in flight when its link slows becomes a queue. With 30 ms of jitter and a tenth of the rate, renewals' p99 in the worst second went from 33 to 263 ms,
+  and with 20 ms and a fiftieth from 143 to 861. A fifth of the rate held, at 162. Tenfold slower links then stayed at 35 to 58 ms, against 23 to 32. A steadier meter of the rate did not help.
+  Nothing broke with 199 senders, thin links, pauses, or jitter everywhere. We kept the slack, since late packets are common and that case costs no lease. It is a known issue.
 - Taking the delay for part of the path would need no best rate. We argued against it: nodes behind one link would each take the others' queue for path, and raise it in turn.
 
 **In the lab it has only a rough check.** Twelve machines and 500,000 shipments ran on a host with a load average near 200, old and new side by side. With the jitter a join took 5.3 to 7.2 s before, and 2.8 to 2.9 after.
@@ -34,7 +37,7 @@ and from 0.89 to 0.64 on 24. Both held, but the starved host lengthens the usual
 
 ## What holds joins back beside updates
 
-Eight nodes and 10 million shipments in the 1 Gbit/s lab, on a 32-core EPYC whose host kept the cores waiting for 128 s in a run of 235. Throwaway switches changed at random between joins.
+Eight nodes and 10 million shipments in the 1 Gbit/s lab, on a 32-core EPYC whose host kept the cores waiting for 128 s in a run of 235. Throwaway switches, which `77cd9b9a` has, changed at random between joins.
 A join alone takes about 0.96 s. Rows are 6 or 7 joins, and p99 is the median of each join's. *Lifted* is a fixed budget of 450 kB and no ration.
 
 | 27,000 updates a second | A join, s | Updates' p50, p99 in ms | Cores for joins | Cores idle |

@@ -35,8 +35,9 @@ pub struct Flood {
     pub noise: u64,
     /// From then on too, the first machine delays what it sends by up to this much, in order.
     pub jitter: u64,
-    /// From then on too, this many machines' links have only this part of their rate.
+    /// After `slowed_from`, this many machines' links have only this part of their rate.
     pub slowed: (usize, f64),
+    pub slowed_from: u64,
     /// How many take part in all to all.
     pub machines: usize,
     pub is_serving: bool,
@@ -81,6 +82,7 @@ struct Wires {
     /// When the first machine's last packet leaves its delay line.
     held_until: u64,
     slowed: (usize, f64),
+    slowed_from: u64,
     rng: fastrand::Rng,
     /// When each machine's link is next free, outwards and inwards.
     free: Vec<[f64; 2]>,
@@ -101,8 +103,8 @@ impl Wires {
         };
         let (machine, side) = (if inwards { to } else { from }, usize::from(inwards));
         let is_changed = now > CHANGE;
-        let rate =
-            self.bytes_a_micro * if is_changed && machine < self.slowed.0 { self.slowed.1 } else { 1.0 };
+        let rate = self.bytes_a_micro
+            * if now > self.slowed_from && machine < self.slowed.0 { self.slowed.1 } else { 1.0 };
         self.busy[machine][side] += size / rate;
         let free = &mut self.free[machine][side];
         *free = free.max(now as f64) + size / rate;
@@ -162,6 +164,7 @@ impl Flood {
             noise: 0,
             jitter: 0,
             slowed: (0, 1.0),
+            slowed_from: CHANGE,
             machines: 8,
             is_serving: false,
             small: 0.0,
@@ -198,6 +201,7 @@ impl Flood {
             jitter: self.jitter,
             held_until: 0,
             slowed: self.slowed,
+            slowed_from: self.slowed_from,
             rng: fastrand::Rng::with_seed(2),
             busy: free.clone(),
             free,

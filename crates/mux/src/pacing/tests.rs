@@ -128,3 +128,11 @@ fn links_that_turn_slower_do_not_pass_for_late_ones() {
         assert!(delay < longest, "{slowed:?}: {delay} µs");
     }
 }
+
+#[test]
+#[should_panic(expected = "renewals took")] // A known issue.
+fn a_late_link_that_turns_far_slower_keeps_the_renewals_bound() {
+    let flood = Flood { jitter: 20_000, slowed: (1, 0.02), slowed_from: 3_000_000, ..all_to_all() };
+    let Outcome { delay, .. } = flood.run();
+    assert!(delay < 200_000, "renewals took {delay} µs");
+}
