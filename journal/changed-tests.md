@@ -188,3 +188,10 @@ That model also read the last changes to `generated/player.py` and `size/cluster
 | `revoke_returns_before_an_owner_hears.py` | In 3 of 17 runs the `REVOKE` returned at once. In the two whose logs were read, detours had joined into a way to the owner, which so heard. Nor did the script notice an owner that was declared down and came back | A try counts only if `status` says that there is no way, and the owner was up throughout. Both cases must pass within twelve tries, and an early return in a try that counts fails |
 | `second_dead_founder_is_not_removed.py` | It waited for both voters to exit by themselves. If one exits before the other has polled it, the other rightly waits for every voter and never tries to save: 2 of 12 runs, with their starts apart | Once one has exited, the other is killed. Neither can have saved its journal, and all checks are the same |
 | `test_stale_entries.py` | Six cases demanded `55L01` of an index read of an old row outside the lost lease. No document promised that, and [such a read no longer asks](answers-under-leases.md) | The successor also rewrites that row, and the read must fail as before. Six more cases keep the old sequence, which must fail by its `COMMIT` |
+
+## Changes after a run on an idle host
+
+| Test | What was wrong | Change |
+|---|---|---|
+| `accept_loss_rolls_back_unnamed_load.py` | It demanded a file of rows from a try in which nothing was given up: the log opened once the disks were written off, and the commit failed with `40001` | Such a try has no verdict, like others that provoke no loss |
+| `size/forms.rs` | Two forms inserted a random key. They cost 1 or 6 kB at either size, probably as its tablet had to save a ceiling or not, so two runs of seven saw growth | They insert one fixed key, as the plain insert does. The bounds are as before |

@@ -14,7 +14,7 @@ No stage's time had been kept. These counts are from a quick build, on a host at
 | The 234 that shared a cluster already | 4.4 s each. One, `nested_subquery_changes_between_runs`, took a quarter of that |
 
 So the 691 fault scripts mostly wait, and six at a time used about three cores. **Wrong guess:** that starting clusters is most of their time. Sharing saves about 330 s of
-scripts' time, which was 55 s of the check's. Running 16 at once should save several times that.
+scripts' time, which was 55 s of the check's. Running 12 at once should save several times that.
 
 ## What changed
 

@@ -45,8 +45,12 @@ async def attempt():
             await asyncio.gather(commit, return_exceptions=True)
             return None
         print(said := accept_loss(c, via))
-        print("COMMIT, and the read that waited:", await asyncio.gather(commit, read, return_exceptions=True))
+        ended, _ = outcomes = await asyncio.gather(commit, read, return_exceptions=True)
+        print("COMMIT, and the read that waited:", outcomes)
         count, is_named = await ask(c, via, f"SELECT count(*) FROM {spared}"), f'"{spared}"' in said
+        # The log may open once nobody waits for the three disks. Then the commit fails in the usual way.
+        if "Given up" not in said and "Nothing is lost" in said and str(ended).startswith("40001") and count == [["0"]]:
+            return None
         lines = [json.loads(line) for file in re.findall(r"\S+\.jsonl", said) for line in open(file)]
         saved = [(line["table"], line["row"]) for line in lines if "row" in line]
         is_saved = saved == [(spared, {"k": str(k)}) for k in range(1, ROWS + 1)]

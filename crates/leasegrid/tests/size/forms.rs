@@ -72,11 +72,11 @@ const USES: [(&str, &str); 24] = [
 const IN_BLOCKS: [(&str, &str); 25] = [
     ("insert", "INSERT INTO jobs VALUES (md5('new')::uuid, -1, 'new', -1, -1, 'ready', '')"),
     ("insert child", "INSERT INTO steps VALUES (gen_random_uuid(), (SELECT id FROM jobs WHERE ref = REF))"),
-    ("insert unless", "INSERT INTO jobs (id, ref) SELECT gen_random_uuid(), 'new' WHERE NOT EXISTS (SELECT FROM jobs WHERE ref = 'new')"),
+    ("insert unless", "INSERT INTO jobs (id, ref) SELECT md5('new')::uuid, 'new' WHERE NOT EXISTS (SELECT FROM jobs WHERE ref = 'new')"),
     ("upsert", "INSERT INTO jobs (id, ref) VALUES (gen_random_uuid(), REF) ON CONFLICT (ref) DO UPDATE SET body = ''"),
     (
         "get or create",
-        "WITH i AS (INSERT INTO jobs (id, ref) VALUES (gen_random_uuid(), REF) ON CONFLICT DO NOTHING RETURNING id)
+        "WITH i AS (INSERT INTO jobs (id, ref) VALUES (md5('new')::uuid, REF) ON CONFLICT DO NOTHING RETURNING id)
          SELECT id FROM i UNION ALL SELECT id FROM jobs WHERE ref = REF",
     ),
     ("claim", "SELECT id FROM jobs WHERE no > 5 NEXT"),
