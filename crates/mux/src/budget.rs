@@ -14,6 +14,7 @@ use crate::Lane;
 use crate::limit::Limit;
 use crate::ration::Ration;
 use crate::reserve::Reserve;
+use crate::slack::Slack;
 
 /// What a full Ethernet packet carries, less all headers.
 pub(crate) const PACKET_BYTES: u64 = 1400;
@@ -26,6 +27,9 @@ const MAX_SHARE: u64 = 128 << 10;
 const OTHERS_PART: u64 = 4;
 /// One flow may have one part in this many of the writers' reserve, whatever its own queue.
 const FLOWS_PART: u64 = 4;
+/// The part of the link's unused rate that late flows may share.
+const LATE_PART: f64 = 0.75;
+static OFF: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("OFF").map_or(1.0, |_| 0.0));
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
@@ -72,6 +76,9 @@ struct Line {
     /// Those that want more, and have less than their exempt bytes in flight.
     exempt: Vec<NodeId>,
     in_flight: u64,
+    /// The flows that are under way and have slack: how many, and its sum.
+    late: u64,
+    slack: u64,
 }
 
 #[derive(Default)]
@@ -85,6 +92,8 @@ pub(crate) struct Budget {
     pace: u64,
     /// There is room, but the next share is not due yet.
     pub is_early: bool,
+    /// Other nodes behind the same link.
+    pub neighbours: u64,
 }
 
 /// A flow's counters, and the delays of its path in microseconds.
@@ -93,6 +102,8 @@ pub(crate) struct News {
     pub wanted: u64,
     pub arrived: u64,
     pub queueing: u64,
+    /// In the other direction, which grants and receipts take.
+    pub queueing_back: u64,
     pub round_trip: u64,
     /// How long its bytes waited for a processor.
     pub idle: u64,
@@ -112,6 +123,9 @@ struct Flow {
     exempt: u64,
     /// This flow's part of `in_flight`.
     charged: u64,
+    slack: Slack,
+    /// This flow's part of its line's `slack`.
+    counted_slack: u64,
     progress_at: u64,
     /// Its bytes no longer count, and it gets no more until some arrive.
     written_off: bool,
@@ -137,7 +151,7 @@ impl Flow {
     }
 
     fn room(&self) -> u64 {
-        self.window.saturating_sub(self.outstanding())
+        self.window.saturating_add(self.slack.bytes).saturating_sub(self.outstanding())
     }
 
     /// The limit follows the typical peer. On a path that is slower than the rest, such as a lossy one,
@@ -158,16 +172,19 @@ impl Flow {
 impl Budget {
     /// Records a flow's counters. `wanted` may fall, when a stream is cancelled.
     pub fn update(&mut self, peer: NodeId, class: Class, news: News, now: u64) {
+        let (late_rate, late) = (self.late_rate(), self.lines.iter().map(|line| line.late).sum::<u64>());
         let line = &mut self.lines[class as usize];
         let flow = line.flows.entry(peer).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
         if flow.wanted <= flow.arrived && now - flow.progress_at > IDLE_MICROS {
-            flow.window = FIRST_WINDOW;
+            (flow.window, flow.slack.bytes) = (FIRST_WINDOW, 0);
         }
         let arrived = news.arrived.saturating_sub(flow.arrived);
         if arrived > 0 {
             self.limit.observe(arrived, &news, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
+        let sharers = late + u64::from(flow.counted_slack == 0);
+        flow.slack.fit(&news, arrived, flow.outstanding(), late_rate / sharers as f64, now);
         if class == Class::Writers {
             flow.window = flow.window.max(self.reserve.bytes(now) / FLOWS_PART);
         }
@@ -179,10 +196,23 @@ impl Budget {
         line.settle(peer);
     }
 
+    /// What late flows may carry between them, in bytes a microsecond.
+    fn late_rate(&self) -> f64 {
+        // Clients' traffic comes on top of the small messages that the transport sees.
+        let unused = self.limit.best_rate - 2.0 * self.reserve.rate as f64 / 1e6;
+        *OFF * LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
+    }
+
+    fn slack(&self) -> u64 {
+        self.lines.iter().map(|line| line.slack).sum()
+    }
+
     pub fn remove(&mut self, peer: NodeId) {
         for line in &mut self.lines {
-            if let Some(flow) = line.flows.remove(&peer) {
-                line.in_flight -= flow.charged;
+            if let Some(flow) = line.flows.get_mut(&peer) {
+                flow.written_off = true;
+                line.settle(peer);
+                line.flows.remove(&peer);
                 line.waiting.retain(|waiter| *waiter != peer);
             }
         }
@@ -207,13 +237,17 @@ impl Budget {
                 break;
             };
             let (limit, share) = self.limit_and_share(class, now);
+            // Slack is spread over the delay that it stands for.
+            let slack = self.slack();
+            let flight =
+                self.limit.round_trip.saturating_add((slack as f64 / self.late_rate().max(1.0)) as u64);
             let line = &mut self.lines[class as usize];
             let peer = line.waiting.pop_front()?;
             let flow = line.flows.get_mut(&peer)?;
             flow.waiting = false;
             if flow.wants_more() {
                 let bytes = share.min(flow.wanted - flow.allowed).min(flow.room());
-                let spacing = bytes.saturating_mul(self.limit.round_trip) / limit;
+                let spacing = bytes.saturating_mul(flight) / (limit + slack);
                 self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
                 line.allow(peer, bytes, now);
                 if class == Class::Writers {
@@ -281,13 +315,16 @@ impl Budget {
         let travel = self.limit.round_trip.saturating_add(self.limit.queueing);
         let stall = if self.limit.is_thin() { THIN_STALL_MICROS } else { STALL_MICROS };
         let patience = stall + 2 * travel.min(1_000_000);
+        let has_stalled = |flow: &Flow| {
+            flow.charged + flow.counted_slack > 0 && now - flow.progress_at > patience + flow.slack.delay()
+        };
         for line in &mut self.lines {
-            for flow in line.flows.values_mut() {
-                if flow.charged > 0 && now - flow.progress_at > patience {
-                    line.in_flight -= std::mem::take(&mut flow.charged);
-                    flow.written_off = true;
-                }
-            }
+            let stalled = line.flows.iter_mut().filter(|(_, flow)| has_stalled(flow));
+            let write_off = |(&peer, flow): (_, &mut Flow)| {
+                flow.written_off = true;
+                peer
+            };
+            Vec::from_iter(stalled.map(write_off)).into_iter().for_each(|peer| line.settle(peer));
         }
     }
 }
@@ -295,7 +332,7 @@ impl Budget {
 impl Line {
     fn allow(&mut self, peer: NodeId, bytes: u64, now: u64) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
-        if flow.charged == 0 {
+        if flow.outstanding() == 0 {
             flow.progress_at = now;
         }
         flow.allowed += bytes;
@@ -305,7 +342,11 @@ impl Line {
     /// Brings a flow's charge and its place in line up to date.
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
-        let charge = if flow.written_off { 0 } else { flow.outstanding() };
+        let outstanding = if flow.written_off { 0 } else { flow.outstanding() };
+        let slack = if outstanding > 0 { flow.slack.bytes } else { 0 };
+        self.late = self.late - u64::from(flow.counted_slack > 0) + u64::from(slack > 0);
+        self.slack = self.slack - std::mem::replace(&mut flow.counted_slack, slack) + slack;
+        let charge = outstanding.saturating_sub(slack);
         self.in_flight = self.in_flight - flow.charged + charge;
         flow.charged = charge;
         if flow.wants_more() && !flow.waiting {

@@ -50,6 +50,7 @@ mod pacing;
 mod ration;
 mod reader;
 mod reserve;
+mod slack;
 mod stats;
 mod stream;
 mod switches;

@@ -62,7 +62,7 @@ pub(crate) struct Limit {
     /// The highest rate of arrival lately, in bytes a microsecond.
     peak_rate: f64,
     /// The same, over an hour or so.
-    best_rate: f64,
+    pub best_rate: f64,
     /// Since when arrivals are being added up, and their sum.
     meter: (u64, u64),
     pub queueing: u64,

@@ -447,6 +447,8 @@ impl Node {
         dead.into_iter().for_each(|(id, error)| self.disconnect(id, error));
         self.measure_paths();
         self.measure_small_messages();
+        let neighbours = self.peers.iter().filter(|(id, peer)| peer.link.state.nearby && **id != self.id);
+        self.shared.budgets[0].set_neighbours(neighbours.count() as u64);
     }
 
     fn measure_small_messages(&mut self) {

@@ -28,6 +28,11 @@ impl Budgets {
         (self.inbound.reserve.rate, self.outbound.reserve.rate) = (inbound, outbound);
     }
 
+    /// Says how many other nodes share the link.
+    pub fn set_neighbours(&mut self, nodes: u64) {
+        (self.inbound.neighbours, self.outbound.neighbours) = (nodes, nodes);
+    }
+
     /// Says whether many small requests share the link.
     pub fn set_serving(&mut self, is_serving: bool) {
         self.inbound.limit.set_serving(is_serving);
@@ -137,8 +142,9 @@ impl Pacing {
                 if std::mem::replace(seen, (wanted, arrived)) != (wanted, arrived) {
                     let rate = if class == Class::Writers { small[way].rate } else { 0 };
                     let exempt = (rate.saturating_mul(there_and_back) / 1_000_000).min(MAX_EXEMPT_BYTES);
+                    let (queueing, queueing_back) = (queueing[way], queueing[1 - way]);
                     let news =
-                        News { wanted, arrived, queueing: queueing[way], round_trip, idle, work, exempt };
+                        News { wanted, arrived, queueing, queueing_back, round_trip, idle, work, exempt };
                     budget.update(peer, class, news, now);
                 }
             };

@@ -9,6 +9,9 @@ use super::*;
 pub const STEP: u64 = 50;
 const RENEW_EVERY: u64 = 25_000;
 const START: u64 = 300_000;
+const CHANGE: u64 = 1_000_000;
+/// A second later, the budgets should have settled.
+const SETTLED: u64 = 2_000_000;
 const DURATION: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +33,12 @@ pub struct Flood {
     pub work: u64,
     /// After its first second, the path takes this much longer each way.
     pub noise: u64,
+    /// From then on too, the first machine delays what it sends by up to this much, in order.
+    pub jitter: u64,
+    /// From then on too, this many machines' links have only this part of their rate.
+    pub slowed: (usize, f64),
+    /// How many take part in all to all.
+    pub machines: usize,
     pub is_serving: bool,
     /// The part of each link that small messages take.
     pub small: f64,
@@ -50,6 +59,10 @@ pub struct Outcome {
     /// The part of the links that is used, and that each class of paced bytes takes.
     pub used: f64,
     pub paced: [f64; 2],
+    /// Once settled: queries' part of the links if every pair were as slow as the slowest, for which a join waits.
+    pub slowest: f64,
+    /// Once settled, the renewals' delay at p99.
+    pub settled_delay: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +79,11 @@ enum Packet {
 struct Wires {
     bytes_a_micro: f64,
     one_way: u64,
+    jitter: u64,
+    /// When the first machine's last packet leaves its delay line.
+    held_until: u64,
+    slowed: (usize, f64),
+    rng: fastrand::Rng,
     /// When each machine's link is next free, outwards and inwards.
     free: Vec<[f64; 2]>,
     /// How long each has been in use.
@@ -84,11 +102,18 @@ impl Wires {
             130.0
         };
         let (machine, side) = (if inwards { to } else { from }, usize::from(inwards));
-        self.busy[machine][side] += size / self.bytes_a_micro;
+        let is_changed = now > CHANGE;
+        let rate =
+            self.bytes_a_micro * if is_changed && machine < self.slowed.0 { self.slowed.1 } else { 1.0 };
+        self.busy[machine][side] += size / rate;
         let free = &mut self.free[machine][side];
-        *free = free.max(now as f64) + size / self.bytes_a_micro;
+        *free = free.max(now as f64) + size / rate;
         self.count += 1;
-        let arrival = *free as u64 + if inwards { 0 } else { self.one_way };
+        let mut arrival = *free as u64 + if inwards { 0 } else { self.one_way };
+        if is_changed && !inwards && from == 0 && self.jitter > 0 {
+            self.held_until = self.held_until.max(arrival + self.rng.u64(..self.jitter));
+            arrival = self.held_until;
+        }
         self.packets.insert((arrival, self.count), (from, to, inwards, packet));
     }
 }
@@ -113,6 +138,8 @@ struct Link {
     arrived: usize,
     /// Received and sent.
     small_bytes: [u64; 2],
+    /// Queries' bytes that came once settled.
+    settled_bytes: u64,
 }
 
 struct Model {
@@ -121,6 +148,7 @@ struct Model {
     wires: Wires,
     rng: fastrand::Rng,
     delays: Vec<u64>,
+    settled_delays: Vec<u64>,
     queueing: Vec<u64>,
     large_delays: Vec<u64>,
 }
@@ -135,6 +163,9 @@ impl Flood {
             wake_every,
             work: 0,
             noise: 0,
+            jitter: 0,
+            slowed: (0, 1.0),
+            machines: 8,
             is_serving: false,
             small: 0.0,
             batched_from: None,
@@ -151,7 +182,8 @@ impl Flood {
     }
 
     pub fn run(self) -> Outcome {
-        let (count, measured) = if let Pattern::AllToAll = self.pattern { (8, 8) } else { (65, 1) };
+        let (count, measured) =
+            if let Pattern::AllToAll = self.pattern { (self.machines, self.machines) } else { (65, 1) };
         let mut rng = fastrand::Rng::with_seed(1);
         let node = |own| {
             let peers = (0..count).filter(|&peer| self.sends(own, peer) || self.sends(peer, own));
@@ -163,9 +195,21 @@ impl Flood {
         };
         let (nodes, free) = ((0..count).map(node).collect(), vec![[0.0; 2]; count]);
         let (bytes_a_micro, packets) = (self.mbit_s / 8.0, BTreeMap::new());
-        let wires = Wires { bytes_a_micro, one_way: 0, busy: free.clone(), free, packets, count: 0 };
-        let (delays, queueing, large_delays) = Default::default();
-        let mut model = Model { flood: self, nodes, wires, rng, delays, queueing, large_delays };
+        let wires = Wires {
+            bytes_a_micro,
+            one_way: 0,
+            jitter: self.jitter,
+            held_until: 0,
+            slowed: self.slowed,
+            rng: fastrand::Rng::with_seed(2),
+            busy: free.clone(),
+            free,
+            packets,
+            count: 0,
+        };
+        let (delays, settled_delays, queueing, large_delays) = Default::default();
+        let mut model =
+            Model { flood: self, nodes, wires, rng, delays, settled_delays, queueing, large_delays };
         for now in (0..START + DURATION).step_by(STEP as usize) {
             model.step(now);
         }
@@ -180,7 +224,10 @@ impl Flood {
             delays.sort_unstable();
             delays.get(delays.len() * 99 / 100).copied().unwrap_or(0)
         };
+        let least = links.clone().map(|link| link.settled_bytes).min().unwrap_or(0) * (count as u64 - 1);
         Outcome {
+            slowest: least as f64 * 1.07 / bytes_a_micro / (START + DURATION - SETTLED) as f64,
+            settled_delay: p99(&mut model.settled_delays),
             delay: p99(&mut model.delays),
             queueing: model.queueing.iter().sum::<u64>() / model.queueing.len().max(1) as u64,
             large_delay: p99(&mut model.large_delays),
@@ -193,7 +240,7 @@ impl Flood {
 impl Model {
     fn step(&mut self, now: u64) {
         let Flood { round_trip, noise, wake_every, work, .. } = self.flood;
-        self.wires.one_way = round_trip / 2 + if now > 1_000_000 { noise } else { 0 };
+        self.wires.one_way = round_trip / 2 + if now > CHANGE { noise } else { 0 };
         while let Some(next) = self.wires.packets.first_entry().filter(|next| next.key().0 <= now) {
             match next.remove_entry() {
                 ((time, _), (from, to, false, packet)) => self.wires.queue(from, to, true, packet, time),
@@ -226,6 +273,7 @@ impl Model {
                 Packet::Report(report) => link.pacing.hear(report, (now - last[&peer]) as u32, now),
                 Packet::Paced(class, bytes) => {
                     link.pacing.received(class, bytes, now);
+                    link.settled_bytes += if now >= SETTLED && class == Class::Others { bytes } else { 0 };
                     let whole = link.pacing.flows[Class::Writers as usize].received / self.flood.large.1;
                     let sender = self.nodes[peer].links.get_mut(&own).unwrap();
                     let arrived = std::mem::replace(&mut sender.arrived, whole as usize)..whole as usize;
@@ -237,7 +285,9 @@ impl Model {
                 }
                 Packet::Renewal(sent) => link.unpaced.push(Packet::Answer(sent)),
                 Packet::Answer(sent) => {
-                    self.delays.extend((sent >= START).then(|| now - sent - self.flood.round_trip))
+                    let delay = now - sent - self.flood.round_trip;
+                    self.delays.extend((sent >= START).then_some(delay));
+                    self.settled_delays.extend((sent >= SETTLED).then_some(delay));
                 }
             }
         }
