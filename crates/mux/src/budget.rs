@@ -29,7 +29,6 @@ const OTHERS_PART: u64 = 4;
 const FLOWS_PART: u64 = 4;
 /// The part of the link's unused rate that late flows may share.
 const LATE_PART: f64 = 0.75;
-static OFF: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("OFF").map_or(1.0, |_| 0.0));
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
@@ -200,7 +199,7 @@ impl Budget {
     fn late_rate(&self) -> f64 {
         // Clients' traffic comes on top of the small messages that the transport sees.
         let unused = self.limit.best_rate - 2.0 * self.reserve.rate as f64 / 1e6;
-        *OFF * LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
+        LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
     }
 
     fn slack(&self) -> u64 {

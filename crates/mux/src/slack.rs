@@ -56,3 +56,35 @@ impl Slack {
             self.bytes.saturating_add(arrived).min(self.bytes.max(outstanding.saturating_mul(2))).min(needed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The slack at each millisecond for so many seconds, at 50 bytes a microsecond, on a path whose delay follows from it.
+    fn history(seconds: u64, delay: impl Fn(u64) -> u64) -> Vec<u64> {
+        let mut slack = Slack::default();
+        let step = |millis: u64| {
+            let news = News { queueing: delay(slack.bytes), ..News::default() };
+            slack.fit(&news, 5000, 10_000 + slack.bytes, 50.0, 1000 * millis);
+            slack.bytes
+        };
+        (0..1000 * seconds).map(step).collect()
+    }
+
+    #[test]
+    fn only_a_lasting_delay_within_bounds_gets_slack() {
+        let late = history(2, |_| 20_000);
+        assert!(late[249] == 0 && (749_000..=750_000).contains(&late[1999]));
+        for delay in [USUAL_MICROS, LONGEST_MICROS + 10, u64::MAX] {
+            assert_eq!(history(2, |_| delay).into_iter().max(), Some(0));
+        }
+    }
+
+    #[test]
+    fn a_path_that_queues_the_slack_is_tried_ever_more_seldom() {
+        let slow = history(200, |bytes| 10_000 + bytes / 10);
+        let tries = (1..slow.len()).filter(|&at| slow[at - 1] == 0 && slow[at] > 0);
+        assert_eq!(Vec::from_iter(tries.map(|millis| millis / 1000)), [0, 1, 5, 21, 85, 149]);
+    }
+}

@@ -5,6 +5,7 @@ mod failover;
 mod freight;
 mod growth;
 mod holders;
+mod late_packets;
 mod main_job;
 mod overload;
 mod paused_holder;
@@ -49,6 +50,8 @@ enum Scenario {
     SlowLink,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,
+    /// The main job before and while one machine delays what it sends by up to 20 ms; times the joins
+    LatePackets,
     /// The main job on capped links
     MainJob,
     /// The main job without joins at its peak, then at two and five times that. Use `--packets` to set the peak
@@ -122,6 +125,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::SlowNode
             | Scenario::SlowLink
             | Scenario::Rebuild
+            | Scenario::LatePackets
             | Scenario::MainJob
             | Scenario::Overload
             | Scenario::MachineLoss
@@ -155,6 +159,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::SlowNode => slow_node::run(options, &cluster, &mut report).await,
                 Scenario::SlowLink => slow_link::run(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
+                Scenario::LatePackets => late_packets::run(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
                 Scenario::Placement => placement::run(options, &cluster, &mut report).await,
                 Scenario::Overload => overload::run(options, &cluster, &mut report).await,

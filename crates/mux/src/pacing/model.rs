@@ -61,8 +61,6 @@ pub struct Outcome {
     pub paced: [f64; 2],
     /// Once settled: queries' part of the links if every pair were as slow as the slowest, for which a join waits.
     pub slowest: f64,
-    /// Once settled, the renewals' delay at p99.
-    pub settled_delay: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -148,7 +146,6 @@ struct Model {
     wires: Wires,
     rng: fastrand::Rng,
     delays: Vec<u64>,
-    settled_delays: Vec<u64>,
     queueing: Vec<u64>,
     large_delays: Vec<u64>,
 }
@@ -207,9 +204,8 @@ impl Flood {
             packets,
             count: 0,
         };
-        let (delays, settled_delays, queueing, large_delays) = Default::default();
-        let mut model =
-            Model { flood: self, nodes, wires, rng, delays, settled_delays, queueing, large_delays };
+        let (delays, queueing, large_delays) = Default::default();
+        let mut model = Model { flood: self, nodes, wires, rng, delays, queueing, large_delays };
         for now in (0..START + DURATION).step_by(STEP as usize) {
             model.step(now);
         }
@@ -227,7 +223,6 @@ impl Flood {
         let least = links.clone().map(|link| link.settled_bytes).min().unwrap_or(0) * (count as u64 - 1);
         Outcome {
             slowest: least as f64 * 1.07 / bytes_a_micro / (START + DURATION - SETTLED) as f64,
-            settled_delay: p99(&mut model.settled_delays),
             delay: p99(&mut model.delays),
             queueing: model.queueing.iter().sum::<u64>() / model.queueing.len().max(1) as u64,
             large_delay: p99(&mut model.large_delays),
@@ -285,9 +280,7 @@ impl Model {
                 }
                 Packet::Renewal(sent) => link.unpaced.push(Packet::Answer(sent)),
                 Packet::Answer(sent) => {
-                    let delay = now - sent - self.flood.round_trip;
-                    self.delays.extend((sent >= START).then_some(delay));
-                    self.settled_delays.extend((sent >= SETTLED).then_some(delay));
+                    self.delays.extend((sent >= START).then(|| now - sent - self.flood.round_trip))
                 }
             }
         }

@@ -100,43 +100,28 @@ fn a_long_load_among_small_writes_keeps_no_queue_and_leaves_queries_their_part()
 }
 
 #[test]
-fn probe() {
-    let n = |m, r| Flood { machines: m, ..Flood::new(Pattern::AllToAll, r, 0) };
-    let s = |f: Flood, small, w| Flood {
-        is_serving: true,
-        small,
-        wake_every: w,
-        work: if w > 50 { w * 7 / 10 / 50 * 50 } else { 0 },
-        ..f
-    };
+fn late_packets_at_one_machine_leave_the_slowest_pair_over_half_its_rate() {
+    let serving = Flood { is_serving: true, small: 0.05, wake_every: 500, work: 350, ..all_to_all() };
     let cases = [
-        ("24", n(24, 1000.0)),
-        ("24 j20", Flood { jitter: 20_000, ..n(24, 1000.0) }),
-        ("24 200 j20", Flood { jitter: 20_000, ..n(24, 200.0) }),
-        ("24 s", s(n(24, 1000.0), 0.05, 500)),
-        ("24 s j20", Flood { jitter: 20_000, ..s(n(24, 1000.0), 0.05, 500) }),
-        ("8 j5", Flood { jitter: 5_000, ..n(8, 1000.0) }),
-        ("8 j10", Flood { jitter: 10_000, ..n(8, 1000.0) }),
-        ("8 j20", Flood { jitter: 20_000, ..n(8, 1000.0) }),
-        ("8 j30", Flood { jitter: 30_000, ..n(8, 1000.0) }),
-        ("one .1", Flood { slowed: (1, 0.1), ..n(8, 1000.0) }),
-        ("one .5", Flood { slowed: (1, 0.5), ..n(8, 1000.0) }),
-        ("all .1", Flood { slowed: (8, 0.1), ..n(8, 1000.0) }),
-        ("all .01", Flood { slowed: (8, 0.01), ..n(8, 1000.0) }),
-        ("all .4", Flood { slowed: (8, 0.4), ..n(8, 1000.0) }),
-        ("400 .18 50", s(n(8, 400.0), 0.18, 50)),
-        ("400 .18 500", s(n(8, 400.0), 0.18, 500)),
-        ("200 .3 500", s(n(8, 200.0), 0.3, 500)),
-        ("1000 .3 500", s(n(8, 1000.0), 0.3, 500)),
-        ("1000 .3 1000", s(n(8, 1000.0), 0.3, 1000)),
+        (Flood { machines: 24, ..all_to_all() }, 20_000),
+        (Flood { machines: 24, mbit_s: 200.0, ..all_to_all() }, 20_000),
+        (Flood { machines: 24, ..serving }, 20_000),
+        (all_to_all(), 10_000),
+        (all_to_all(), 30_000),
     ];
-    std::thread::scope(|scope| {
-        for (name, t) in cases.map(|(name, flood)| (name, scope.spawn(move || flood.run()))) {
-            let o = t.join().unwrap();
-            println!(
-                "{name}: slowest {:.2} bulk {:.2} used {:.2} delay {} settled {} q {}",
-                o.slowest, o.paced[1], o.used, o.delay, o.settled_delay, o.queueing
-            );
-        }
-    });
+    for (flood, jitter) in cases {
+        let (usual, late) = (flood.run(), Flood { jitter, ..flood }.run());
+        assert!(late.slowest > usual.slowest * 0.55, "{flood:?}: {usual:?}, {late:?}");
+        assert!(late.delay < jitter + 4000, "{flood:?}: {late:?}");
+    }
+}
+
+#[test]
+fn links_that_turn_slower_do_not_pass_for_late_ones() {
+    for (slowed, longest) in
+        [((1, 0.5), 10_000), ((8, 0.4), 10_000), ((1, 0.1), 100_000), ((8, 0.1), 100_000)]
+    {
+        let Outcome { delay, .. } = Flood { slowed, ..all_to_all() }.run();
+        assert!(delay < longest, "{slowed:?}: {delay} µs");
+    }
 }
