@@ -75,9 +75,8 @@ struct Line {
     /// Those that want more, and have less than their exempt bytes in flight.
     exempt: Vec<NodeId>,
     in_flight: u64,
-    /// The flows that are under way and have slack: how many, and its sum.
+    /// How many flows are late.
     late: u64,
-    slack: u64,
 }
 
 #[derive(Default)]
@@ -123,8 +122,8 @@ struct Flow {
     /// This flow's part of `in_flight`.
     charged: u64,
     slack: Slack,
-    /// This flow's part of its line's `slack`.
-    counted_slack: u64,
+    /// It has slack, and bytes in flight.
+    is_late: bool,
     progress_at: u64,
     /// Its bytes no longer count, and it gets no more until some arrive.
     written_off: bool,
@@ -182,7 +181,7 @@ impl Budget {
             self.limit.observe(arrived, &news, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
-        let sharers = late + u64::from(flow.counted_slack == 0);
+        let sharers = late + u64::from(!flow.is_late);
         flow.slack.fit(&news, arrived, flow.outstanding(), late_rate / sharers as f64, now);
         if class == Class::Writers {
             flow.window = flow.window.max(self.reserve.bytes(now) / FLOWS_PART);
@@ -200,10 +199,6 @@ impl Budget {
         // Clients' traffic comes on top of the small messages that the transport sees.
         let unused = self.limit.best_rate - 2.0 * self.reserve.rate as f64 / 1e6;
         LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
-    }
-
-    fn slack(&self) -> u64 {
-        self.lines.iter().map(|line| line.slack).sum()
     }
 
     pub fn remove(&mut self, peer: NodeId) {
@@ -236,17 +231,16 @@ impl Budget {
                 break;
             };
             let (limit, share) = self.limit_and_share(class, now);
-            // Slack is spread over the delay that it stands for.
-            let slack = self.slack();
-            let flight =
-                self.limit.round_trip.saturating_add((slack as f64 / self.late_rate().max(1.0)) as u64);
             let line = &mut self.lines[class as usize];
             let peer = line.waiting.pop_front()?;
             let flow = line.flows.get_mut(&peer)?;
             flow.waiting = false;
             if flow.wants_more() {
                 let bytes = share.min(flow.wanted - flow.allowed).min(flow.room());
-                let spacing = bytes.saturating_mul(flight) / (limit + slack);
+                // Slack is many times the limit, so it leaves no faster than the link has been seen to carry.
+                let of_slack = bytes.min(flow.slack.bytes.saturating_sub(flow.outstanding()));
+                let spacing = (bytes - of_slack).saturating_mul(self.limit.round_trip) / limit
+                    + (of_slack as f64 / self.limit.best_rate.max(1.0)) as u64;
                 self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
                 line.allow(peer, bytes, now);
                 if class == Class::Writers {
@@ -315,7 +309,7 @@ impl Budget {
         let stall = if self.limit.is_thin() { THIN_STALL_MICROS } else { STALL_MICROS };
         let patience = stall + 2 * travel.min(1_000_000);
         let has_stalled = |flow: &Flow| {
-            flow.charged + flow.counted_slack > 0 && now - flow.progress_at > patience + flow.slack.delay()
+            (flow.charged > 0 || flow.is_late) && now - flow.progress_at > patience + flow.slack.delay()
         };
         for line in &mut self.lines {
             let stalled = line.flows.iter_mut().filter(|(_, flow)| has_stalled(flow));
@@ -342,10 +336,9 @@ impl Line {
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
         let outstanding = if flow.written_off { 0 } else { flow.outstanding() };
-        let slack = if outstanding > 0 { flow.slack.bytes } else { 0 };
-        self.late = self.late - u64::from(flow.counted_slack > 0) + u64::from(slack > 0);
-        self.slack = self.slack - std::mem::replace(&mut flow.counted_slack, slack) + slack;
-        let charge = outstanding.saturating_sub(slack);
+        let was_late = std::mem::replace(&mut flow.is_late, outstanding > 0 && flow.slack.bytes > 0);
+        self.late = self.late - u64::from(was_late) + u64::from(flow.is_late);
+        let charge = outstanding.saturating_sub(flow.slack.bytes);
         self.in_flight = self.in_flight - flow.charged + charge;
         flow.charged = charge;
         if flow.wants_more() && !flow.waiting {
