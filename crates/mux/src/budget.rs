@@ -27,8 +27,8 @@ const MAX_SHARE: u64 = 128 << 10;
 const OTHERS_PART: u64 = 4;
 /// One flow may have one part in this many of the writers' reserve, whatever its own queue.
 const FLOWS_PART: u64 = 4;
-/// The part of the link's unused rate that late flows may share.
-const LATE_PART: f64 = 0.75;
+/// A late flow gets slack for this part of an even share of the link's unused rate.
+const LATE_PART: f64 = 0.8;
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
@@ -75,8 +75,8 @@ struct Line {
     /// Those that want more, and have less than their exempt bytes in flight.
     exempt: Vec<NodeId>,
     in_flight: u64,
-    /// How many flows are late.
-    late: u64,
+    /// How many flows are busy.
+    busy: u64,
 }
 
 #[derive(Default)]
@@ -122,8 +122,8 @@ struct Flow {
     /// This flow's part of `in_flight`.
     charged: u64,
     slack: Slack,
-    /// It has slack, and bytes in flight.
-    is_late: bool,
+    /// It wants bytes that have not arrived, and is not written off.
+    is_busy: bool,
     progress_at: u64,
     /// Its bytes no longer count, and it gets no more until some arrive.
     written_off: bool,
@@ -170,7 +170,7 @@ impl Flow {
 impl Budget {
     /// Records a flow's counters. `wanted` may fall, when a stream is cancelled.
     pub fn update(&mut self, peer: NodeId, class: Class, news: News, now: u64) {
-        let (late_rate, late) = (self.late_rate(), self.lines.iter().map(|line| line.late).sum::<u64>());
+        let (late_rate, busy) = (self.late_rate(), self.lines.iter().map(|line| line.busy).sum::<u64>());
         let line = &mut self.lines[class as usize];
         let flow = line.flows.entry(peer).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
         if flow.wanted <= flow.arrived && now - flow.progress_at > IDLE_MICROS {
@@ -181,7 +181,7 @@ impl Budget {
             self.limit.observe(arrived, &news, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
-        let sharers = late + u64::from(!flow.is_late);
+        let sharers = busy + u64::from(!flow.is_busy);
         flow.slack.fit(&news, arrived, flow.outstanding(), late_rate / sharers as f64, now);
         if class == Class::Writers {
             flow.window = flow.window.max(self.reserve.bytes(now) / FLOWS_PART);
@@ -194,7 +194,7 @@ impl Budget {
         line.settle(peer);
     }
 
-    /// What late flows may carry between them, in bytes a microsecond.
+    /// What all flows would carry on their slack if all were late, in bytes a microsecond.
     fn late_rate(&self) -> f64 {
         // Clients' traffic comes on top of the small messages that the transport sees.
         let unused = self.limit.best_rate - 2.0 * self.reserve.rate as f64 / 1e6;
@@ -309,7 +309,9 @@ impl Budget {
         let stall = if self.limit.is_thin() { THIN_STALL_MICROS } else { STALL_MICROS };
         let patience = stall + 2 * travel.min(1_000_000);
         let has_stalled = |flow: &Flow| {
-            (flow.charged > 0 || flow.is_late) && now - flow.progress_at > patience + flow.slack.delay()
+            flow.outstanding() > 0
+                && !flow.written_off
+                && now - flow.progress_at > patience + flow.slack.delay()
         };
         for line in &mut self.lines {
             let stalled = line.flows.iter_mut().filter(|(_, flow)| has_stalled(flow));
@@ -335,10 +337,9 @@ impl Line {
     /// Brings a flow's charge and its place in line up to date.
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
-        let outstanding = if flow.written_off { 0 } else { flow.outstanding() };
-        let was_late = std::mem::replace(&mut flow.is_late, outstanding > 0 && flow.slack.bytes > 0);
-        self.late = self.late - u64::from(was_late) + u64::from(flow.is_late);
-        let charge = outstanding.saturating_sub(flow.slack.bytes);
+        let was_busy = std::mem::replace(&mut flow.is_busy, flow.wanted > flow.arrived && !flow.written_off);
+        self.busy = self.busy - u64::from(was_busy) + u64::from(flow.is_busy);
+        let charge = if flow.written_off { 0 } else { flow.outstanding().saturating_sub(flow.slack.bytes) };
         self.in_flight = self.in_flight - flow.charged + charge;
         flow.charged = charge;
         if flow.wants_more() && !flow.waiting {

@@ -1,8 +1,8 @@
 //! What a flow may have in flight outside the limit, because its path is late.
 //!
 //! Late packets look like a queue, but no cut in the limit shortens that one. A flow needs its rate times its delay in
-//! flight, and a query waits for its slowest flow. So late flows share a rate under the best that the link has carried,
-//! which cannot keep a queue. If the path has become slower than that, the delay grows, and the flow does without.
+//! flight, and a query waits for its slowest flow. So a late flow gets a share of a rate under the link's best,
+//! which cannot keep a queue. If the path has become slower than that, the delay grows, and the flow halves its rate.
 
 use crate::budget::News;
 
@@ -12,8 +12,10 @@ const USUAL_MICROS: u64 = 5000;
 const LASTING_MICROS: u64 = 250_000;
 /// A longer delay in either direction shows that the path does not carry the rate.
 const LONGEST_MICROS: u64 = 35_000;
-/// The flow then has no slack for the first of these. Each further failure makes that four times longer, up to the second.
-const REST_MICROS: [u64; 2] = [1_000_000, 64_000_000];
+/// The rate is halved for that at most this often, and doubled again after this long without.
+const HALVING_MICROS: u64 = 100_000;
+const DOUBLING_MICROS: u64 = 10_000_000;
+const MOST_HALVINGS: u32 = 10;
 /// The delays are moving averages over about this many reports.
 const SAMPLES: u64 = 4;
 
@@ -24,9 +26,8 @@ pub(crate) struct Slack {
     /// On the way of the bytes, and on that of the grants and receipts.
     delays: [u64; 2],
     late_since: Option<u64>,
-    /// The length of the last rest, and its end.
-    rest: u64,
-    rests_until: u64,
+    halvings: u32,
+    changed_at: u64,
 }
 
 impl Slack {
@@ -39,21 +40,21 @@ impl Slack {
         for (delay, sample) in self.delays.iter_mut().zip([news.queueing, news.queueing_back]) {
             *delay = (*delay * (SAMPLES - 1) + sample.min(2 * LONGEST_MICROS)) / SAMPLES;
         }
-        let excess = self.delay().saturating_sub(USUAL_MICROS);
-        self.late_since = (excess > 0).then(|| self.late_since.unwrap_or(now));
+        self.late_since = (self.delay() > USUAL_MICROS).then(|| self.late_since.unwrap_or(now));
         let is_lasting = self.late_since.is_some_and(|since| now - since >= LASTING_MICROS);
         let is_too_long = self.delays.iter().any(|&delay| delay > LONGEST_MICROS);
-        if is_too_long && self.bytes > 0 {
-            let [shortest, longest] = REST_MICROS;
-            let is_again = now < self.rests_until + longest;
-            self.rest = if is_again { 4 * self.rest } else { 0 }.clamp(shortest, longest);
-            self.rests_until = now + self.rest;
+        if is_too_long && self.bytes > 0 && now - self.changed_at >= HALVING_MICROS {
+            (self.halvings, self.changed_at) = (MOST_HALVINGS.min(self.halvings + 1), now);
+        } else if self.halvings > 0 && now - self.changed_at >= DOUBLING_MICROS {
+            (self.halvings, self.changed_at) = (self.halvings - 1, now);
         }
-        let has_slack = is_lasting && !is_too_long && now >= self.rests_until;
-        let needed = if has_slack { (rate * excess as f64) as u64 } else { 0 };
-        // No faster than TCP's own window grows, and only while in use.
-        self.bytes =
-            self.bytes.saturating_add(arrived).min(self.bytes.max(outstanding.saturating_mul(2))).min(needed);
+        // The limit itself covers a short delay.
+        let micros = if is_lasting && !is_too_long { self.delay() - USUAL_MICROS / 2 } else { 0 };
+        let needed = (rate * micros as f64) as u64 >> self.halvings;
+        // It grows no faster than TCP's own window, and only while in use. It shrinks only as its bytes arrive,
+        // or they would fill the limit, and stop every other flow.
+        let most = self.bytes.saturating_add(arrived).min(self.bytes.max(outstanding.saturating_mul(2)));
+        self.bytes = needed.clamp(self.bytes.saturating_sub(arrived), most);
     }
 }
 
@@ -75,16 +76,26 @@ mod tests {
     #[test]
     fn only_a_lasting_delay_within_bounds_gets_slack() {
         let late = history(2, |_| 20_000);
-        assert!(late[249] == 0 && (749_000..=750_000).contains(&late[1999]));
+        assert!(late[249] == 0 && (874_000..=875_000).contains(&late[1999]));
         for delay in [USUAL_MICROS, LONGEST_MICROS + 10, u64::MAX] {
             assert_eq!(history(2, |_| delay).into_iter().max(), Some(0));
         }
     }
 
     #[test]
-    fn a_path_that_queues_the_slack_is_tried_ever_more_seldom() {
-        let slow = history(200, |bytes| 10_000 + bytes / 10);
-        let tries = (1..slow.len()).filter(|&at| slow[at - 1] == 0 && slow[at] > 0);
-        assert_eq!(Vec::from_iter(tries.map(|millis| millis / 1000)), [0, 1, 5, 21, 85, 149]);
+    fn a_path_that_queues_the_slack_gets_less_and_is_seldom_tried_again() {
+        let delay = |bytes| 10_000 + bytes / 10;
+        let slow = history(60, delay);
+        let too_long = slow[2000..].iter().filter(|&&bytes| delay(bytes) > LONGEST_MICROS).count();
+        assert!(too_long < 1000, "{too_long} ms");
+    }
+
+    #[test]
+    fn a_passing_queue_costs_half_the_slack_for_a_while() {
+        let millis = std::cell::Cell::new(0);
+        let late = history(12, |_| {
+            if (1000..1020).contains(&millis.replace(millis.get() + 1)) { 60_000 } else { 20_000 }
+        });
+        assert_eq!([999, 2000, 11_999].map(|at| late[at] / 10_000), [87, 43, 87]);
     }
 }

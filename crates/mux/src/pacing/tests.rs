@@ -100,7 +100,7 @@ fn a_long_load_among_small_writes_keeps_no_queue_and_leaves_queries_their_part()
 }
 
 #[test]
-fn late_packets_at_one_machine_leave_the_slowest_pair_over_half_its_rate() {
+fn late_packets_at_one_machine_leave_the_slowest_pair_about_half_its_share() {
     let serving = Flood { is_serving: true, small: 0.05, wake_every: 500, work: 350, ..all_to_all() };
     let cases = [
         (Flood { machines: 24, ..all_to_all() }, 20_000),
@@ -110,9 +110,12 @@ fn late_packets_at_one_machine_leave_the_slowest_pair_over_half_its_rate() {
         (all_to_all(), 30_000),
     ];
     for (flood, jitter) in cases {
-        let (usual, late) = (flood.run(), Flood { jitter, ..flood }.run());
-        assert!(late.slowest > usual.slowest * 0.55, "{flood:?}: {usual:?}, {late:?}");
-        assert!(late.delay < jitter + 4000, "{flood:?}: {late:?}");
+        let Outcome { slowest, used, delay, .. } = Flood { jitter, ..flood }.run();
+        let least = if flood.is_serving { 0.4 } else { 0.5 };
+        assert!(
+            slowest > least && used > 0.8 && delay < jitter + 4000,
+            "{flood:?}: {slowest}, {used}, {delay} µs"
+        );
     }
 }
 
