@@ -149,7 +149,7 @@ impl Flow {
     }
 
     fn room(&self) -> u64 {
-        self.window.saturating_add(self.slack.bytes).saturating_sub(self.outstanding())
+        self.window.max(lg_threads::knobs::get(3)).saturating_add(self.slack.bytes).saturating_sub(self.outstanding())
     }
 
     /// The limit follows the typical peer. On a path that is slower than the rest, such as a lossy one,
@@ -198,7 +198,7 @@ impl Budget {
     fn late_rate(&self) -> f64 {
         // Clients' traffic comes on top of the small messages that the transport sees.
         let unused = self.limit.best_rate - 2.0 * self.reserve.rate as f64 / 1e6;
-        LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
+        lg_threads::knobs::or(16, 100) as f64 / 100.0 * f64::from(!lg_threads::knobs::on(15)) * LATE_PART * unused.max(0.0) / (1 + self.neighbours) as f64
     }
 
     pub fn remove(&mut self, peer: NodeId) {
@@ -232,7 +232,8 @@ impl Budget {
             };
             let (limit, share) = self.limit_and_share(class, now);
             let line = &mut self.lines[class as usize];
-            let peer = line.waiting.pop_front()?;
+            let least = (0..line.waiting.len()).min_by_key(|&at| line.flows[&line.waiting[at]].charged / 16384);
+            let peer = line.waiting.remove(if lg_threads::knobs::on(8) { least? } else { 0 })?;
             let flow = line.flows.get_mut(&peer)?;
             flow.waiting = false;
             if flow.wants_more() {
@@ -297,6 +298,11 @@ impl Budget {
             true => self.ration.note_turn(micros, self.limit.bytes(), self.limit.flight_micros(), now),
             false => self.ration = Ration::default(),
         }
+    }
+
+    pub fn figures(&self) -> [u64; 6] {
+        let others = self.lines[1].in_flight;
+        [self.limit.bytes(), self.ration.bytes().min(self.limit.bytes()), self.limit.queueing, others, self.is_contended().into(), (others >= self.ration.bytes()).into()]
     }
 
     pub fn is_contended(&self) -> bool {

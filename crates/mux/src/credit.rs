@@ -44,7 +44,7 @@ impl Window {
         pool.borrowers += usize::from(!std::mem::replace(&mut self.busy, true));
         let fair = (POOL_BYTES / pool.borrowers).min(MAX_WINDOW - MIN_WINDOW);
         // A consumer that still has data waiting would not be helped by more.
-        let growth = if self.buffered == 0 { self.owed.min(POOL_BYTES - pool.lent) } else { 0 };
+        let growth = if lg_threads::knobs::on(9) { (4 * size).min(POOL_BYTES - pool.lent) } else if self.buffered == 0 { self.owed.min(POOL_BYTES - pool.lent) } else { 0 };
         // Credit cannot be recalled, so a window shrinks only by what is owed.
         let borrowed = (self.borrowed + growth).min(fair).max(self.borrowed.saturating_sub(self.owed));
         let credit = std::mem::take(&mut self.owed) + borrowed - self.borrowed;

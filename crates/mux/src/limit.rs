@@ -105,7 +105,7 @@ impl Default for Limit {
 
 impl Limit {
     pub fn bytes(&self) -> u64 {
-        switches().fixed_budget.unwrap_or(self.bytes as u64)
+        switches().fixed_budget.unwrap_or(lg_threads::knobs::or(2, self.bytes as u64))
     }
 
     pub fn set_serving(&mut self, is_serving: bool) {
@@ -167,6 +167,7 @@ impl Limit {
     /// The most that one peer should get at a time, so that its burst is short. One of many senders
     /// sees only a trickle, and without a floor would swamp their receiver with tiny writes.
     pub fn burst(&self) -> u64 {
+if lg_threads::knobs::on(5) { return lg_threads::knobs::get(5); }
         let bytes = self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH);
         // On a slower link, writes and headers cost more than a burst twice as long does.
         bytes.max((2.0 * bytes).min(MAX_PAYLOAD as f64)).max(FLOOR) as u64
@@ -174,6 +175,7 @@ impl Limit {
 
     /// Turns are so long that the bulk of one makes a queue by itself.
     pub fn is_bursty(&self) -> bool {
+        if lg_threads::knobs::on(14) { return lg_threads::knobs::get(14) == 2; }
         self.idle + self.work > TARGET_MICROS / 2.0
     }
 
@@ -188,11 +190,11 @@ impl Limit {
         let cycle = round_trip + 2.0 * (self.idle + self.work);
 
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
+        let base = if self.is_serving { lg_threads::knobs::or(1, 400) as f64 + 0.0 * SERVING_TARGET_MICROS } else { TARGET_MICROS };
         // What leaves in one turn is a burst, so long turns make some queue at any rate.
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + cycle * TARGET_OF_PATH
-            + MAX_NOISE_MICROS / lg_threads::local_nodes() as f64
+            + MAX_NOISE_MICROS / lg_threads::knobs::or(4, lg_threads::local_nodes() as u64) as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
             + self.idle / 2.0
             + self.work / 6.0;
@@ -221,7 +223,7 @@ impl Limit {
         let believed =
             if is_at_bottom { self.foreign + FOREIGN_STEP_MICROS } else { self.foreign * FOREIGN_KEPT };
         self.foreign = believed.min(queueing);
-        let own_queue = (OWN_PART * queueing).min(MAX_OWN_MICROS) / lg_threads::local_nodes() as f64;
+        let own_queue = (OWN_PART * queueing).min(MAX_OWN_MICROS) / lg_threads::knobs::or(4, lg_threads::local_nodes() as u64) as f64;
         let floor = FLOOR.max(self.best_rate * own_queue);
         let least = match was_full {
             _ if shortest > LONG_QUEUE_MICROS.max(1.25 * self.foreign) => packet,

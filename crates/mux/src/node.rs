@@ -165,6 +165,11 @@ impl Node {
             budgets.inbound.note_turn(self.shared.now - began, self.shared.now);
             budgets.outbound.note_turn(self.shared.now - began, self.shared.now);
         }
+        let (at, took) = (128 + 32 * usize::from(self.id.0), self.shared.now - began);
+        let own = &self.shared.budgets[0];
+        for (nth, figure) in [1, took].into_iter().chain(own.inbound.figures()).chain(own.outbound.figures()).enumerate() {
+            lg_threads::knobs::add(at + nth, figure * took);
+        }
         let sum =
             self.paths.turn_nanos.load(Relaxed) * (TURNS_AVERAGED - 1) + (self.shared.now - began) * 1000;
         self.paths.turn_nanos.store(sum / TURNS_AVERAGED, Relaxed);

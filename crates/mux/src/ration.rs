@@ -25,19 +25,19 @@ pub(crate) struct Ration {
 
 impl Ration {
     pub fn bytes(&self) -> u64 {
-        self.bytes.unwrap_or(u64::MAX)
+        self.bytes.unwrap_or(u64::MAX).max(lg_threads::knobs::get(13))
     }
 
     /// Notes a turn of a node that is serving. `limit` is what its link allows.
     pub fn note_turn(&mut self, micros: u64, limit: u64, flight_micros: u64, now: u64) {
         // One stall says nothing of bulk.
-        let micros = micros.min(2 * TURN_MICROS);
+        let micros = micros.min(2 * lg_threads::knobs::or(0, TURN_MICROS));
         (self.sum, self.squares) = (self.sum + micros, self.squares + micros * micros);
         if now - self.since < ROUND_MICROS {
             return;
         }
         let bytes = self.bytes().min(limit);
-        let bytes = if self.squares > self.sum * TURN_MICROS { bytes - bytes / 4 } else { bytes + bytes / 8 };
+        let bytes = if self.squares > self.sum * lg_threads::knobs::or(0, TURN_MICROS) { bytes - bytes / 4 } else { bytes + bytes / 8 };
         *self = Ration {
             bytes: Some(bytes.max(FLOOR + FLOOR_RATE * flight_micros)),
             since: now,

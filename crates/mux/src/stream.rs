@@ -56,7 +56,7 @@ impl Gate {
     }
 
     pub fn sent(&self, message_bytes: usize) {
-        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst) >= MAX_UNSENT {
+        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst) >= lg_threads::knobs::or(9, MAX_UNSENT as u64) as i64 {
             self.waker.wake();
         }
     }
@@ -151,7 +151,7 @@ impl Sender {
     }
 
     pub fn has_credit(&self) -> bool {
-        self.gate.credit.load(SeqCst) > 0 && self.gate.unsent.load(SeqCst) < MAX_UNSENT
+        self.gate.credit.load(SeqCst) > 0 && self.gate.unsent.load(SeqCst) < lg_threads::knobs::or(9, MAX_UNSENT as u64) as i64
     }
 
     /// Queues `message`. Call it once after each successful [`Sender::poll_ready`].

@@ -60,7 +60,16 @@ pub fn run<F: Future<Output: Send + 'static>>(
 
 fn build(config: &Config) -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
-    if config.naps && cores() <= config.local_nodes {
+    if cores() > config.local_nodes {
+        thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
+        builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
+            if crate::knobs::on(11) || crate::knobs::on(12) {
+                let turn = crate::knobs::get(if std::thread::current().name() == Some("core") { 11 } else { 12 });
+                let left = Duration::from_micros(turn).saturating_sub(WOKE.get().elapsed());
+                if left > Duration::from_micros(100) { std::thread::sleep(left - Duration::from_micros(50)); }
+            }
+        });
+    } else if config.naps {
         thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
         builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
             let worked = WOKE.get().elapsed();

@@ -57,7 +57,7 @@ impl Turns {
     }
 
     fn gives_way(self) -> bool {
-        self.was_late && self.to_keep == 0
+        self.was_late && self.to_keep == 0 && !crate::knobs::on(6)
     }
 }
 
@@ -76,6 +76,7 @@ struct Timer(libc::timer_t);
 impl Timer {
     fn new() -> Option<Timer> {
         quota::applies();
+crate::knobs::get(0);
         // SAFETY: all zeroes are a valid action and event, and each pointer is to a live value of the right type.
         unsafe {
             let (mut action, mut event): (libc::sigaction, libc::sigevent) = std::mem::zeroed();

@@ -8,6 +8,7 @@ mod cores;
 mod courtesy;
 pub mod crowd;
 pub mod doorbell;
+pub mod knobs;
 pub mod pools;
 pub mod prefetch;
 pub mod quota;

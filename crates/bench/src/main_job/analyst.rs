@@ -64,6 +64,7 @@ impl Analysts {
 async fn back_to_back(job: Arc<Shared>, mut node: usize, record: watch::Sender<JoinTimes>) {
     loop {
         let time = async { join(&job, &mut job.connect(&mut node).await?).await }.await;
+        lg_threads::knobs::add(100, 1);
         record.send_modify(|times| times.push(time.as_ref().ok().copied()));
         if let Err(error) = time {
             let passing = saved_nothing(&error) || PASSING.contains(&error.state);

@@ -388,6 +388,7 @@ impl Pool {
                 let second = offset.as_secs() as usize;
                 outcomes.by_second.resize_with(outcomes.by_second.len().max(second + 1), Timings::default);
                 outcomes.by_second[second].record(latency);
+lg_threads::knobs::add(4096 + latency.map_or(4000, |l| (l.as_micros() / 500).min(4000)) as usize, 1);
                 outcomes.updates.record(latency);
                 outcomes.pool_waits.record(Some(sent - arrival));
                 match fate {

@@ -67,7 +67,7 @@ impl Inbox {
             _ => (1, nodes),
         };
         // A merge chooses whose rows it takes next, so the others' must not fill that one's room.
-        let room_bytes = if is_sorted { 1 } else { (consumers * ROOM_BYTES).min(u32::MAX as usize) };
+        let room_bytes = if is_sorted { 1 } else { (consumers * lg_threads::knobs::or(10, ROOM_BYTES as u64) as usize).min(u32::MAX as usize) };
         let (shared, room) = (Arc::new(Semaphore::new(room_bytes)), || Arc::new(Semaphore::new(room_bytes)));
         let queue = |_| {
             let (pieces, receiver) = mpsc::unbounded_channel();
