@@ -191,6 +191,8 @@ That model also read the last changes to `generated/player.py` and `size/cluster
 
 ## Changes after a run on an idle host
 
+A model that had not written them read these. It found that the first could have excused a run of `accept-loss` that failed halfway, which is mended.
+
 | Test | What was wrong | Change |
 |---|---|---|
 | `accept_loss_rolls_back_unnamed_load.py` | It demanded a file of rows from a try in which nothing was given up: the log opened once the disks were written off, and the commit failed with `40001` | Such a try has no verdict, like others that provoke no loss |

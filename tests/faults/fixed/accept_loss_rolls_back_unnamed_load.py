@@ -49,7 +49,8 @@ async def attempt():
         print("COMMIT, and the read that waited:", outcomes)
         count, is_named = await ask(c, via, f"SELECT count(*) FROM {spared}"), f'"{spared}"' in said
         # The log may open once nobody waits for the three disks. Then the commit fails in the usual way.
-        if "Given up" not in said and "Nothing is lost" in said and str(ended).startswith("40001") and count == [["0"]]:
+        is_spared = "Nothing is lost" in said and "Given up" not in said and "error:" not in said
+        if is_spared and str(ended).startswith("40001") and count == [["0"]]:
             return None
         lines = [json.loads(line) for file in re.findall(r"\S+\.jsonl", said) for line in open(file)]
         saved = [(line["table"], line["row"]) for line in lines if "row" in line]

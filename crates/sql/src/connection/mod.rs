@@ -477,7 +477,11 @@ impl Connection {
         match statement.kind {
             Kind::Utility(Command::Transaction(_)) => Ok(()),
             _ if self.session.has_followed(&self.session.catalog()) => Ok(()),
-            _ => Box::pin(watch!(self).over(self.session.check_verdict())).await,
+            _ => {
+                // A Bind or a Describe starts no statement, so the deadline may still be an earlier one's.
+                self.deadline = Deadline::after(self.session.settings.statement_timeout);
+                Box::pin(watch!(self).over(self.session.check_verdict())).await
+            }
         }
     }
 
