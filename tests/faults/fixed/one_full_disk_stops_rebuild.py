@@ -26,6 +26,13 @@ def shards(c):
     return dict(sorted(collections.Counter(collections.Counter(name[:2] for name in names).values()).items()))
 
 
+async def mended(c, end):
+    """The first count in which all have five, or the last before `end`. A segment that is being written has fewer."""
+    while min(counts := shards(c)) < 5 and time.monotonic() < end:
+        await asyncio.sleep(1)
+    return counts
+
+
 async def main():
     with small_disks("tmpfs", MIB, [FULL], "--threads 1 --segment-kib 128") as c:
         assert cli("balance", "pause", "--dir", c.dir(1))[0] == 0
@@ -39,10 +46,10 @@ async def main():
         c.kill(*DEAD)
         print(f"segments by their number of shards, at first: {shards(c)}")
         end = time.monotonic() + 45
-        while min(shards(c)) < 5 and time.monotonic() < end:
-            await asyncio.sleep(1)
+        await mended(c, end)
         print(c.status(1)["problems"])
-        return verdict("every segment has five shards or more within 45 s", shards(c), min(shards(c)) >= 5)
+        counts = await mended(c, end)
+        return verdict("every segment has five shards or more within 45 s", counts, min(counts) >= 5)
 
 
 sys.exit(asyncio.run(main()))
