@@ -27,6 +27,18 @@ scripts' time, which was 55 s of the check's. Running 12 at once should save sev
 - A stage is skipped if it has passed with the same hash of the program and of the files that it may read. The hashes are in `target`, so a fresh clone has none.
 - The profile `checked` adds overflow checks to our own crates. It has its own folder, so that nobody times or ships that build by mistake.
 
+## What it takes now
+
+Two runs on 32 otherwise nearly idle cores, with other people's crates already built. Times are in seconds.
+
+| Fault scripts at once | Build | `faults` | `clients` | `rust` | The three stages that run alone | All after the build |
+|--:|--:|--:|--:|--:|--:|--:|
+| 16 | 524 | 378 | 500 | 322 | 170 | 673 |
+| 12 | 401 | 434 | 421 | 279 | 157 | 594 |
+
+So twelve it is: the clients' tests wait for one answer after another, and more scripts only slow them. Each run failed one fault script of over 730,
+by [a race in the script](changed-tests.md#changes-after-a-run-on-an-idle-host). Beside builds, at a load of 300 to 570, thirteen failed.
+
 ## Options that lost
 
 - **A new database for each script.** The first database cannot be dropped, and scripts and commands name it. So it is emptied, and its catalogs are compared with those of the
@@ -36,7 +48,7 @@ scripts' time, which was 55 s of the check's. Running 12 at once should save sev
 
 ## Fixes that only `long/` guards
 
-Sixteen of its scripts bound no time closely, and passed twice in under 50 s at a load of over 100. They moved to `fixed/` unchanged. CI still guards none of these, going by their notes in `bugs/`:
+Sixteen of its scripts bound no time closely, and passed twice in under 50 s at a load of over 100. They moved to `fixed/` unchanged. One went back, `hung_spare_holds_up_accept_loss`, since in one run of five its wiped disks lost nothing. CI still guards none of these, going by their notes in `bugs/`:
 
 | Why | Scripts |
 |---|---|
