@@ -9,5 +9,5 @@
   It now tries all at once, and awaits only those that are busy.
 - **Cost:** a lock that must wait holds its other tablets for one round. On links slower than 250 ms, a deadlock is found that much later.
 - **Test:** `tests/faults/open/table_lock_of_many_tablets_hangs_its_node.py`.
-- **Still open:** in one run of about eleven the lock had not ended after 15 s, where it usually takes 0.5. Its node grew by only 26 MiB, and none was taken for dead.
+- **Still open:** in two runs of twelve the lock had not ended after 15 s, where it usually takes 0.5. Its node grew by only 26 MiB, and none was taken for dead.
   The cause is unknown. `Turns::take_all` may have gone round its loop while writers passed it.
