@@ -7,14 +7,24 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use lg_types::{Error, Result, error};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Location;
-use crate::location::PATIENCE;
+use crate::resend::{PATIENCE, has_code};
 
 pub const LABEL: &str = "archive.json";
+/// In the message of a failure that only other keys would end.
+pub const KEYS_REFUSED: &str = "S3 refuses the keys, which have expired or are wrong";
+const CODES_OF_BAD_KEYS: [&str; 6] = [
+    "ExpiredToken",
+    "InvalidAccessKeyId",
+    "InvalidToken",
+    "InvalidTokenId",
+    "SignatureDoesNotMatch",
+    "TokenRefreshRequired",
+];
 
 /// Says that a place is an archive, and whose.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -51,18 +61,18 @@ impl Stored {
 impl Archive {
     /// A server that refuses fails a request within seconds, as its address may be mistyped.
     pub async fn open(location: &Location) -> Result<Archive> {
-        Archive::with_retries(location, RetryConfig::default().max_retries).await
+        Archive::connect(location, false).await
     }
 
-    /// For long work, which a short outage must not end. Only [`PATIENCE`] limits the retries.
+    /// For a location that the command has reached, so that a refusal is only an outage.
     pub(crate) async fn open_patiently(location: &Location) -> Result<Archive> {
-        Archive::with_retries(location, usize::MAX).await
+        Archive::connect(location, true).await
     }
 
-    async fn with_retries(location: &Location, retries: usize) -> Result<Archive> {
+    async fn connect(location: &Location, is_known: bool) -> Result<Archive> {
         let own = location.clone();
         // Even resolving a path waits for a volume that hangs.
-        let connect = move || own.connect(retries).map_err(|cause| failure(&own, with_root(&*cause)));
+        let connect = move || own.connect(is_known).map_err(|cause| failure(&own, with_root(&*cause)));
         let store = tokio::task::spawn_blocking(connect).await.map_err(Error::internal)??;
         Ok(Archive { location: location.clone(), store, landmark: None })
     }
@@ -102,14 +112,20 @@ impl Archive {
 
     /// The volume may have gone and come back during a write.
     async fn check_arrived(&self, path: &str) -> Result<()> {
-        if matches!(self.location, Location::Directory(_)) && self.size(path).await?.is_none() {
+        if matches!(self.location, Location::Directory(_)) && !self.has(path).await? {
             return Err(failure(&self.location, format!("it lacks {path}, which was just written")));
         }
         Ok(())
     }
 
-    pub async fn size(&self, path: &str) -> Result<Option<u64>> {
-        Ok(self.while_mounted(self.ask(self.store.head(&path.into()))).await?.map(|file| file.size))
+    pub async fn has(&self, path: &str) -> Result<bool> {
+        Ok(match self.location {
+            Location::Directory(_) => {
+                self.while_mounted(self.ask(self.store.head(&path.into()))).await?.is_some()
+            }
+            // The answer to a HEAD has no body, and so would not say why it was refused.
+            Location::S3(_) => self.get(path).await?.is_some(),
+        })
     }
 
     pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
@@ -182,5 +198,9 @@ fn with_root(cause: &(dyn std::error::Error + 'static)) -> String {
 }
 
 fn failure(location: &Location, cause: impl Display) -> Error {
-    error!(IO_ERROR, "cannot use the archive {location}: {}", location.without_secrets(cause.to_string()))
+    let cause = location.without_secrets(cause.to_string());
+    match has_code(&cause, &CODES_OF_BAD_KEYS) {
+        true => error!(IO_ERROR, "cannot use the archive {location}: {KEYS_REFUSED}: {cause}"),
+        false => error!(IO_ERROR, "cannot use the archive {location}: {cause}"),
+    }
 }

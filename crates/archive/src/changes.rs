@@ -94,7 +94,7 @@ impl CopyChanges {
 
     /// The end of a chain that another command, or an earlier try, may have taken past `last`.
     pub async fn catch_up(&self, mut last: Round) -> Result<Round> {
-        while self.0.archive.size(&Round::path(last.until.at)).await?.is_some() {
+        while self.0.archive.has(&Round::path(last.until.at)).await? {
             last = self.0.archive.round(&last.archive, last.until.at).await?;
         }
         Ok(last)

@@ -1,6 +1,6 @@
 //! The nodes' side of an archive (docs/formats/archive.md): they copy segments' files to it and from it, all at once.
 //!
-//! `location` and `archive` reach the files, and `contents` lists a backup's. `copy_out` and `copy_in` share the copying among
+//! `location`, `archive` and `resend` reach the files, and `contents` lists a backup's. `copy_out` and `copy_in` share the copying among
 //! `workers`, as `changes` does for the `rounds` between backups, in which `dates` finds a moment
 //! and `stop` marks the end. `graft` adds a backup's definitions to a cluster's.
 //! The commands, in `lg_backup`, do the rest.
@@ -14,12 +14,13 @@ mod dates;
 mod graft;
 mod location;
 mod renumber;
+mod resend;
 mod rounds;
 mod sealed;
 mod stop;
 mod workers;
 
-pub use archive::{Archive, LABEL, Label, Stored};
+pub use archive::{Archive, KEYS_REFUSED, LABEL, Label, Stored};
 pub use changes::{CopyChanges, Follow};
 pub use contents::{Contents, DATA, Piece, folder};
 pub use copy_in::{CopyIn, Restore};

@@ -2,10 +2,9 @@
 
 use std::fmt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use lg_types::{Result, error};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::client::SpawnedReqwestConnector;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -14,8 +13,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-/// For one request, and again for its retries.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+use crate::resend::Connector;
 
 /// It has no `Debug`, which would show its keys.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -101,10 +99,7 @@ impl Location {
         bucket.check().map(|()| Location::S3(bucket))
     }
 
-    pub(crate) fn connect(
-        &self,
-        max_retries: usize,
-    ) -> Result<Box<dyn ObjectStore>, Box<dyn std::error::Error>> {
+    pub(crate) fn connect(&self, is_known: bool) -> Result<Box<dyn ObjectStore>, Box<dyn std::error::Error>> {
         let bucket = match self {
             Location::Directory(path) => {
                 return Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
@@ -117,12 +112,15 @@ impl Location {
         let options = ClientOptions::new()
             .with_allow_http(true)
             .with_no_system_certificates(is_plain)
-            .with_timeout(PATIENCE);
+            .with_timeout_disabled();
+        let inner = SpawnedReqwestConnector::new(lg_threads::pools::archives()?);
         // It always gets keys, or it would ask the machine's metadata service for some.
         let mut s3 = AmazonS3Builder::new()
             .with_client_options(options)
-            .with_http_connector(SpawnedReqwestConnector::new(lg_threads::pools::archives()?))
-            .with_retry(RetryConfig { max_retries, retry_timeout: PATIENCE, ..RetryConfig::default() })
+            .with_http_connector(Connector { inner, is_known })
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            // Object Lock demands a checksum, and the signature needs this one anyway.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_bucket_name(&bucket.name)
             .with_region(&bucket.region)
             .with_access_key_id(&bucket.key_id)

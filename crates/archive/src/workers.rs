@@ -78,7 +78,9 @@ impl Way {
             (Err(cause), Location::Directory(_)) => return Err(unseen().with_detail(cause.message)),
             (archive, _) => archive?,
         };
-        archive.size(landmark).await?.ok_or_else(unseen)?;
+        if !archive.has(landmark).await? {
+            return Err(unseen());
+        }
         archive.landmark = Some(landmark.clone());
         let archive = Arc::new(archive);
         let (mut open, kept) = (OPEN.lock(), archive.clone());

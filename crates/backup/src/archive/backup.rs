@@ -87,7 +87,7 @@ pub(super) async fn found(location: &Location, cluster: &str) -> Result<()> {
         lg_types::directory::create(dir).with_context(|| format!("cannot create {location}"))?;
     }
     let archive = Archive::open(location).await?;
-    if archive.size(LABEL).await?.is_some() {
+    if archive.has(LABEL).await? {
         return Ok(());
     }
     // A listing fails at a new volume's `lost+found`, which only root may read.
@@ -96,7 +96,7 @@ pub(super) async fn found(location: &Location, cluster: &str) -> Result<()> {
     // S3's consoles make a folder as an object that has the prefix for its name.
     let is_empty = archive.list("").try_all(|(path, _)| std::future::ready(path.is_empty()));
     ensure!(
-        is_new || is_empty.await? || archive.size(LABEL).await?.is_some(),
+        is_new || is_empty.await? || archive.has(LABEL).await?,
         "{location} is no archive, and is not empty"
     );
     if let Location::Directory(dir) = location {

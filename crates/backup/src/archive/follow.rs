@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lg_archive::{Follow, Job, Location, Round};
+use lg_archive::{Follow, Job, KEYS_REFUSED, Location, Round};
 use lg_client::Url;
 use lg_types::{SqlState, Timestamp, say};
 use tokio::sync::watch;
@@ -24,7 +24,7 @@ const BACKUP_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A backup may turn out to be undone while its chain goes on.
 const CHECK_BACKUP_EVERY: Duration = Duration::from_secs(600);
 
-/// Goes on through any failure, until the cluster is told to [`stop`] or refuses its password or its release.
+/// Goes on through any failure, until the cluster is told to [`stop`] or refuses its password or its release, or S3 its keys.
 pub async fn follow(
     url: &Url,
     location: &Location,
@@ -83,6 +83,9 @@ pub async fn follow(
                 }
                 Err(cause) if state_of(&cause) == Some(SqlState::INVALID_PASSWORD) => {
                     return Err(cause.context("archiving has ended: start it again with the new password"));
+                }
+                Err(cause) if cause.to_string().contains(KEYS_REFUSED) => {
+                    return Err(cause.context("archiving has ended: start it again with new keys"));
                 }
                 Err(cause) if state_of(&cause) == Some(SqlState::FEATURE_NOT_SUPPORTED) => {
                     return Err(cause.context("archiving has ended"));

@@ -28,7 +28,7 @@ fn undone_file(bound: Timestamp) -> String {
 }
 
 pub(super) async fn is_stopped(backups: &Backups, last: &Round) -> Result<bool> {
-    Ok(backups.archive.size(&last.stop_path()).await?.is_some())
+    Ok(backups.archive.has(&last.stop_path()).await?)
 }
 
 async fn first_backup_of(source: &mut Source) -> Result<Option<Moment>> {
