@@ -13,6 +13,8 @@ use crate::delta::{Delta, Edit};
 use crate::placement::{MIN_NODES, Ring};
 
 const REMEMBERED_DROPS: usize = 4096;
+/// What an empty tablet weighs, so that counts even out too.
+pub const EMPTY_BYTES: u64 = 4 << 20;
 
 fn serving_state(plan: NodePlan) -> NodeState {
     if plan == NodePlan::Stay { NodeState::Up } else { NodeState::Draining }
@@ -27,6 +29,8 @@ pub struct Planner {
     /// Built on demand, since a thousand nodes may join in one delta.
     ring: Option<Ring>,
     full_disks: BTreeSet<NodeId>,
+    /// What each owner last reported of all its tablets.
+    owned_bytes: HashMap<NodeId, u64>,
     /// The tables dropped since the map's version was `remembers_from`, each with the version that this made.
     /// A late copy of the command that created one must not bring it back.
     dropped: VecDeque<(u64, TableId)>,
@@ -43,6 +47,7 @@ impl Planner {
             owned: HashMap::default(),
             ring: None,
             full_disks: BTreeSet::new(),
+            owned_bytes: HashMap::default(),
             dropped: VecDeque::new(),
             remembers_from: map.version,
             rng: fastrand::Rng::with_seed(seed),
@@ -61,6 +66,10 @@ impl Planner {
 
     pub fn set_full_disks(&mut self, nodes: BTreeSet<NodeId>) {
         (self.full_disks, self.ring) = (nodes, None);
+    }
+
+    pub fn set_owned_bytes(&mut self, node: NodeId, bytes: u64) {
+        self.owned_bytes.insert(node, bytes);
     }
 
     pub fn tablet(&self, id: TabletId) -> Option<&Arc<TabletInfo>> {
@@ -266,7 +275,7 @@ impl Planner {
         if self.map.tables.contains_key(&table) || self.ring().len() < MIN_NODES {
             return;
         }
-        let Some(owner) = self.least_busy(self.map.nodes.keys().copied()) else { return };
+        let Some(owner) = self.lightest() else { return };
         let (id, group) = (TabletId(self.rng.u64(..)), self.ring().group(owner.node));
         let range = KeyRange::default();
         self.put(TabletInfo { id, table, range, epoch: Epoch(1), owner, group, log: None, move_to: None });
@@ -314,6 +323,15 @@ impl Planner {
     fn successor(&self, tablet: &TabletInfo) -> Option<Member> {
         let others = tablet.group.iter().copied().filter(|node| *node != tablet.owner.node);
         self.least_busy(others).or_else(|| self.least_busy(self.map.nodes.keys().copied()))
+    }
+
+    /// By the balancer's measure, or it would move a new table at once: the node with fewest tablets has the largest.
+    /// Bytes count in steps too small to cause a move, so that nodes with small tables take turns.
+    fn lightest(&self) -> Option<Member> {
+        let bytes = |node| self.owned_bytes.get(&node).copied().unwrap_or(0);
+        let steps = |node| (self.owned_by(node) as u64 * EMPTY_BYTES + bytes(node)) / (EMPTY_BYTES / 4);
+        let up = self.map.nodes.values().filter(|node| node.state == NodeState::Up);
+        up.min_by_key(|node| steps(node.id)).map(|node| node.member())
     }
 
     fn least_busy(&self, among: impl Iterator<Item = NodeId>) -> Option<Member> {

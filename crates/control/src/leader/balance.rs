@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::shape::Shaper;
 use super::{Event, Leader};
 use crate::placement::Ring;
+use crate::planner::EMPTY_BYTES;
 use crate::protocol::{Reports, Wished};
 use crate::{GROUP_SIZE, MIN_NODES};
 
@@ -25,8 +26,6 @@ const TOLERANCE: u64 = 15;
 /// Below this many requests a second, a node is not worth relieving, and a tablet counts as quiet.
 const BUSY_NODE: u64 = 350;
 const QUIET_TABLET: u64 = 20;
-/// What an empty tablet weighs, so that counts even out too.
-const EMPTY_BYTES: u64 = 4 << 20;
 /// A move empties the tablet's caches, and holds up every renewal that names one of its keys. So a tablet with
 /// less than this part of a gap in requests, or of the average node's, moves only once the gap has lasted.
 /// The second is for a node with more than twice its due.

@@ -187,6 +187,7 @@ impl Term {
                 return responder.reply(&Outcome { reign, version: 0, answer });
             }
             Request::Report(report) => {
+                self.planner.set_owned_bytes(from, report.values().map(|tablet| tablet.bytes).sum());
                 let last = self.leader.accounts.lock().insert(from, report.clone());
                 if last.is_some_and(|last| super::balance::shows_busy_pieces(&last, &report)) {
                     self.leader.busy_tablet_split.notify_one();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lg_control::{AdminError, LocalCluster};
 use lg_types::cluster::{ClusterMap, Command, Control, Health, Heir, NodeState, TabletReport};
-use lg_types::{Host, Key, NodeId, TableId, TabletId};
+use lg_types::{Epoch, Host, Key, NodeId, TableId, TabletId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ms};
@@ -56,6 +56,21 @@ async fn new_nodes_take_their_share_of_tablets_and_groups() {
         map.tablets().map(|tablet| &tablet.group).collect::<std::collections::BTreeSet<_>>().len(),
         12
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_table_starts_where_balancing_leaves_it() {
+    let cluster = Cluster::start(8).await;
+    cluster.create_tables(2..=8).await;
+    let large = cluster.map().tables[&TableId(3)].values().next().unwrap().id;
+    cluster.reports.lock().entry(large).or_default().bytes = 30 << 20;
+    sleep(ms(5000)).await;
+    for table in 9..=40 {
+        cluster.create_tables(table..=table).await;
+        sleep(ms(1000)).await;
+        let map = cluster.map();
+        assert_eq!(map.tables[&TableId(table)].values().next().unwrap().epoch, Epoch(1), "table {table}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
