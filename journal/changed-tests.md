@@ -198,3 +198,10 @@ A model that had not written them read these. It found that the first could have
 | `accept_loss_rolls_back_unnamed_load.py` | It demanded a file of rows from a try in which nothing was given up: the log opened once the disks were written off, and the commit failed with `40001` | Such a try has no verdict, like others that provoke no loss |
 | `size/forms.rs` | Two forms inserted a random key. They cost 1 or 6 kB at either size, probably as its tablet had to save a ceiling or not, so two runs of seven saw growth | They insert one fixed key, as the plain insert does. The bounds are as before |
 | `one_full_disk_stops_rebuild.py` | It counted files once to wait, once to print and once to judge. The first two were right, and the third probably met a segment that was being written or deleted | It judges the count that it prints. Two counts must still be right, within the same 45 s |
+
+## Changes with the placement of new tables
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `test_example.py`, the direct client | It compared the node that a client had used with the tablet's owner a moment later, on a cluster where other tests' tables come and go. No document promises that a tablet stays | It has a cluster of its own, with the same checks | Unchecked |
+| `lib/hung_disk.py`, `lib/lib.py`, `conftest.py` | Nothing | All disks of a cluster can hang. A failure shows the nodes' last warnings | Unchecked |

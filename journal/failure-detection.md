@@ -72,4 +72,4 @@ Two ten-minute runs of an overloaded main job, on cores shared with builds and w
 down. But control took tablets from their owners 24 and 10 times, because their saves had stalled for over a second. Renewals
 had a p99 of 2.6 and 1.3 s, and healthy holders lost leases. In the second run all ten fell in one minute, in which several
 other clusters started on the same disk. Six minutes at saturation on a quiet machine had none. An eviction cannot help when
-every owner stalls alike, and control does not yet tell that from one owner's broken links.
+every owner stalls alike. Control now waits [when several owners stall](slow-or-dead.md), or [when the stores wait for their disks](bugs/shared_disk_stall_ends_transactions.md).

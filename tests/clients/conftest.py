@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -132,10 +133,11 @@ def pytest_configure(config):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
-    """Shows the end of the nodes' logs beside a failure, since they are deleted afterwards."""
+    """Shows the nodes' last warnings and the end of their logs beside a failure, since they are deleted afterwards."""
     report = yield
     for cluster in item.funcargs.values() if report.failed else ():
         if isinstance(cluster, Cluster):
             lines = [line for log in Path(cluster.dir).glob("run/*.log") for line in log.read_text().splitlines()]
-            report.sections.append(("node logs", "\n".join(sorted(lines)[-40:])))
+            warnings = sorted(line for line in lines if re.search("WARN|ERROR|not renewed", line))
+            report.sections.append(("node logs", "\n".join([*warnings[-20:], "...", *sorted(lines)[-10:]])))
     return report

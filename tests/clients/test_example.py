@@ -47,15 +47,17 @@ def check(address, cluster):
     assert request("/orders/999")[0] == 404 and request("/orders", {"id": "x"})[0] == 400
 
 
-def test_the_direct_client_goes_to_the_owner_and_loses_no_update(cluster):
+def test_the_direct_client_goes_to_the_owner_and_loses_no_update(own_cluster):
+    # Beside other tests' tables, its tablet could move between the scan and the question of its owner.
+    urls = own_cluster.urls
+
     def scan(_):
-        command = [sys.executable, ROOT / "examples/orders/direct.py", "7", *cluster.urls]
+        command = [sys.executable, ROOT / "examples/orders/direct.py", "7", *urls]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout.split()
 
     first = scan(0)
-    with psycopg.connect(cluster.urls[0]) as db:
+    with psycopg.connect(urls[0]) as db:
         owners = db.execute("SELECT sql_addr FROM leasegrid.tablets WHERE table_name = 'parcels'").fetchall()
         assert first == ["1", "at", owners[0][0]]
         with ThreadPoolExecutor(4) as clients:
             assert sorted(count for count, *_ in clients.map(scan, range(4))) == ["2", "3", "4", "5"]
-        db.execute("DROP TABLE parcels")

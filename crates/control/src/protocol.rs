@@ -45,11 +45,20 @@ calls! {
     0x20f Wished => (),
     0x260 SeemsSlow => (),
     0x261 ReadLink => LinkPace,
+    0x262 IsDiskLate => bool,
     0x26f MayStore => Option<Vec<bool>>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct IsDiskFull;
+
+/// Whether its store is waiting for its disk just now.
+#[derive(Serialize, Deserialize)]
+pub struct IsDiskLate;
+
+impl IsDiskLate {
+    pub const SINCE: Version = 6;
+}
 
 /// May this run of a node have a shard of a segment in each of these? Another run answers `None`.
 #[derive(Serialize, Deserialize)]
@@ -286,6 +295,9 @@ pub struct Condition {
     /// Why its disk takes no writes, in words for an operator.
     pub disk_trouble: Option<String>,
     pub is_disk_full: bool,
+    /// Only [`IsDiskLate`] asks for it.
+    #[serde(skip)]
+    pub is_disk_late: bool,
     pub has_stalled_reads: bool,
     /// The stores that it has sent shards to, which no manifest names yet. One that is being removed also names
     /// itself, while other nodes' queries have workers on it.

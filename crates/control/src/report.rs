@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::feed::Feed;
-use crate::protocol::{Condition, Inspect, Inspected, IsDiskFull, Recency, ReportOf, Reports};
+use crate::protocol::{Condition, Inspect, Inspected, IsDiskFull, IsDiskLate, Recency, ReportOf, Reports};
 use crate::raft::Voter;
 use crate::room::Room;
 use crate::vitals::Vitals;
@@ -48,6 +48,8 @@ impl Reporter {
         });
         let (maps, latest, disk) = (self.feed.watch(), self.latest.subscribe(), condition.clone());
         net.serve(move |_, IsDiskFull, responder| responder.reply(&disk().is_disk_full));
+        let disk = condition.clone();
+        net.serve(move |_, IsDiskLate, responder| responder.reply(&disk().is_disk_late));
         let (voter, reports) = (voter.clone(), latest.clone());
         net.serve(move |_, ReportOf(tablet), responder| {
             let report = reports.borrow().1.get(&tablet).cloned();

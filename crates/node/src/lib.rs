@@ -59,6 +59,7 @@ impl Node {
                 .then(|| Condition::STOPPED_DISK.into())
                 .or_else(|| logs_disk.trouble()),
             is_disk_full: logs_disk.is_disk_full(),
+            is_disk_late: logs_disk.is_disk_late(),
             has_stalled_reads: rows.upgrade().is_some_and(|rows| rows.has_stalled_reads()),
             writing_to: rows
                 .upgrade()

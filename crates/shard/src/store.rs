@@ -33,6 +33,8 @@ use crate::shelf::Shelf;
 
 /// A write that takes this long is worth an operator's notice.
 const STALLED: Duration = Duration::from_secs(2);
+/// A write that takes this long explains why a log is stuck.
+const LATE: Duration = Duration::from_millis(250);
 /// The map can change hundreds of times a second, and a sweep visits every log.
 const SWEEP_PAUSE: Duration = Duration::from_millis(200);
 /// A write costs as much as dozens of updates' shards, so a store that takes more than this many bytes a second
@@ -197,9 +199,17 @@ impl Store {
 
     /// Why it takes no appends, in words for an operator.
     pub fn trouble(&self) -> Option<String> {
-        let stalled = self.0.writing_since.lock().is_some_and(|since| since.elapsed() >= STALLED);
+        let stalled = self.has_been_writing_for(STALLED);
         let unable = self.0.check_disk().and_then(|()| self.0.check_memory(self.held_bytes())).err();
         unable.map(|unable| unable.to_string()).or(stalled.then(|| "its disk has stalled".to_owned()))
+    }
+
+    pub fn is_disk_late(&self) -> bool {
+        self.has_been_writing_for(LATE)
+    }
+
+    fn has_been_writing_for(&self, time: Duration) -> bool {
+        self.0.writing_since.lock().is_some_and(|since| since.elapsed() >= time)
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Lane;
-use lg_types::cluster::{ClusterMap, NodeState, Service, TabletInfo};
+use lg_types::cluster::{ClusterMap, NodeState, Service, TabletInfo, TabletReport};
 use lg_types::{Epoch, HashMap, NodeId, TabletId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,7 +16,7 @@ use super::shape::Shaper;
 use super::{Event, Leader};
 use crate::placement::Ring;
 use crate::planner::EMPTY_BYTES;
-use crate::protocol::{Reports, Wished};
+use crate::protocol::{IsDiskLate, Reports, Wished};
 use crate::{GROUP_SIZE, MIN_NODES};
 
 /// The time between rounds when the pieces of a busy tablet are waiting to be moved, and otherwise.
@@ -45,7 +45,8 @@ const AWAIT_RETURN: Duration = Duration::from_secs(10);
 const EVICT_AFTER: Duration = Duration::from_secs(1);
 /// Longer than a slow write takes to reach the next owner and stall it too.
 const FORGET_EVICTIONS_AFTER: Duration = Duration::from_secs(30);
-/// With this many of a group's members stalled alike, it is the cluster that is slow, and takeovers would add to that.
+/// With this many of a group's members stalled alike, or with too few prompt disks, it is the cluster that is slow, and
+/// takeovers would add to that.
 const STALLED_ALIKE: usize = 3;
 const EVICT_AMONG_STALLED_AFTER: Duration = Duration::from_secs(15);
 /// Moves under way from one owner, for balance and for fresh groups. Each pauses its tablet briefly.
@@ -82,6 +83,8 @@ pub struct Balancer {
     /// When each node came back without a restart.
     doubted: HashMap<NodeId, Instant>,
     full_disks: BTreeSet<NodeId>,
+    /// When each store was last found waiting for its disk. That stands until owners have had time to report its answer.
+    late_disks: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -127,14 +130,15 @@ impl Balancer {
         for tablet in map.tablets() {
             let (owner, memory) =
                 (tablet.owner.node, self.memory.get_mut(&tablet.id).expect("just remembered"));
-            if memory.is_stranded(map, tablet, &stalled, now) {
+            if memory.is_stranded(map, tablet, &stalled, &self.late_disks, now) {
                 (memory.evictions, memory.stalled_since) = (memory.evictions + 1, None);
                 moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Evict });
                 continue;
             }
             let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
             let has_hung_disk = || tablet.group.iter().any(|node| map.state(*node) == NodeState::Stalled);
-            let lacks_disks = is_full(tablet, accounts) || memory.stalled_since.is_some() && has_hung_disk();
+            let lacks_disks = report_of(tablet, accounts).is_some_and(is_full)
+                || memory.stalled_since.is_some() && has_hung_disk();
             if lacks_disks && !ring.has_room(&tablet.group) && ring.has_room(fresh) {
                 moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Reopen });
                 continue;
@@ -205,6 +209,7 @@ impl Balancer {
 
     fn remember(&mut self, map: &ClusterMap, accounts: &Accounts, now: Instant) {
         self.doubted.retain(|_, since| now - *since < DOUBTED);
+        self.late_disks.retain(|_, seen| now - *seen < EVICT_AFTER);
         if self.nodes.as_ref().is_none_or(|(seen, _)| seen.nodes != map.nodes) {
             let seen = self.nodes.iter().flat_map(|(seen, _)| seen.nodes.values());
             let back = seen.filter(|node| node.state == NodeState::Down && map.is_live(node.member()));
@@ -216,7 +221,7 @@ impl Balancer {
             memory.epoch.take_if(|(epoch, _)| *epoch != tablet.epoch);
             let (_, since) = *memory.epoch.get_or_insert((tablet.epoch, now));
             memory.weight[SIZE] = memory.weight[SIZE].max(EMPTY_BYTES);
-            let report = accounts.get(&tablet.owner.node).and_then(|reports| reports.get(&tablet.id));
+            let report = report_of(tablet, accounts);
             if let Some(report) = report {
                 let floor = if now - since < WARM_UP { memory.weight } else { [0; 2] };
                 let load = report.requests_per_second as u64;
@@ -241,16 +246,16 @@ impl Memory {
         map: &ClusterMap,
         tablet: &TabletInfo,
         stalled: &BTreeSet<NodeId>,
+        late_disks: &BTreeMap<NodeId, Instant>,
         now: Instant,
     ) -> bool {
-        let live = |node: &&NodeId| map.nodes[*node].state.is_live();
-        let patience = || match tablet.group.iter().filter(|node| stalled.contains(node)).count() {
-            ..STALLED_ALIKE => EVICT_AFTER,
-            _ => EVICT_AMONG_STALLED_AFTER,
-        };
-        self.stalled_since.is_some_and(|since| {
-            now - since >= patience().max(EVICT_AFTER * (1 << (self.evictions / 2).min(5)))
-        }) && tablet.group.iter().filter(live).count() >= MIN_NODES
+        let Some(since) = self.stalled_since else { return false };
+        let live = || tablet.group.iter().filter(|node| map.nodes[*node].state.is_live());
+        let is_to_blame = tablet.group.iter().filter(|node| stalled.contains(node)).count() < STALLED_ALIKE
+            && live().filter(|node| !late_disks.contains_key(node)).count() >= MIN_NODES;
+        let patience = if is_to_blame { EVICT_AFTER } else { EVICT_AMONG_STALLED_AFTER };
+        now - since >= patience.max(EVICT_AFTER * (1 << (self.evictions / 2).min(5)))
+            && live().count() >= MIN_NODES
     }
 }
 
@@ -270,9 +275,12 @@ pub fn shows_busy_pieces(last: &Reports, report: &Reports) -> bool {
     new.filter(|(_, piece)| piece.requests_per_second as u64 >= BUSY_NODE).count() > 1
 }
 
-fn is_full(tablet: &TabletInfo, accounts: &Accounts) -> bool {
-    let report = accounts.get(&tablet.owner.node).and_then(|reports| reports.get(&tablet.id));
-    report.is_some_and(|report| report.service == Service::Full)
+fn report_of<'a>(tablet: &TabletInfo, accounts: &'a Accounts) -> Option<&'a TabletReport> {
+    accounts.get(&tablet.owner.node)?.get(&tablet.id)
+}
+
+fn is_full(report: &TabletReport) -> bool {
+    report.service == Service::Full
 }
 
 /// `unchanged` is how long the nodes have been as they are.
@@ -345,7 +353,18 @@ impl Leader {
             let tablets: usize = self.feed.map().tables.values().map(|tablets| tablets.len()).sum();
             sleep(ROUND[0] + Duration::from_micros(10) * tablets as u32).await;
             let _ = timeout(ROUND[1] - ROUND[0], self.busy_tablet_split.notified()).await;
-            self.review_full_disks(&mut full).await;
+            // An idle cluster asks nobody, and stays quiet.
+            let suspects = self.stores_where(is_full).into_iter().chain(full.keys().copied()).collect();
+            self.note_full_disks(&suspects, &mut full).await;
+            if self.host.active_version() >= IsDiskLate::SINCE {
+                let suspects = self.stores_where(|report| report.stalled);
+                let late = self
+                    .ask_about_disks(&suspects, &IsDiskLate)
+                    .await
+                    .into_iter()
+                    .filter(|(_, is_late)| *is_late);
+                balancer.late_disks.extend(late.map(|(node, _)| (node, Instant::now())));
+            }
             if !full.keys().eq(&balancer.full_disks) {
                 balancer.full_disks = full.keys().copied().collect();
                 let _ = self.events.send(Event::FullDisks(balancer.full_disks.clone())).await;
@@ -363,12 +382,10 @@ impl Leader {
         }
     }
 
-    /// Asks only where a tablet is out of room, and those that were full, so an idle cluster stays quiet.
-    async fn review_full_disks(&self, full: &mut BTreeMap<NodeId, Instant>) {
+    /// The groups of the tablets that report some trouble.
+    fn stores_where(&self, has_trouble: fn(&TabletReport) -> bool) -> BTreeSet<NodeId> {
         let (map, accounts) = (self.feed.map(), self.accounts.lock().clone());
-        let groups =
-            map.tablets().filter(|tablet| is_full(tablet, &accounts)).flat_map(|tablet| &tablet.group);
-        let suspects = groups.chain(full.keys()).copied().collect();
-        self.note_full_disks(&suspects, full).await;
+        let troubled = map.tablets().filter(|tablet| report_of(tablet, &accounts).is_some_and(has_trouble));
+        troubled.flat_map(|tablet| &tablet.group).copied().collect()
     }
 }

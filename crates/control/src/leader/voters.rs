@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lg_mux::Lane;
+use lg_mux::{Call, Lane};
 use lg_types::cluster::{ClusterMap, Member, NodeState};
 use lg_types::{BootId, NodeId, list};
 use openraft::async_runtime::WatchReceiver;
@@ -21,7 +21,7 @@ const REPLACE_AFTER: Duration = Duration::from_secs(5);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Short, since it holds up the review. A voter that is too slow for it is asked again at the next.
-const FULL_PATIENCE: Duration = Duration::from_millis(250);
+const DISK_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a node that did not save the map is passed over, once it is no longer sent any.
 const SHUN_FOR: Duration = Duration::from_secs(300);
 
@@ -171,19 +171,28 @@ impl Leader {
         full: &mut BTreeMap<NodeId, Instant>,
     ) -> bool {
         full.retain(|_, since| since.elapsed() < SHUN_FOR);
-        let (map, patience) = (self.feed.map(), FULL_PATIENCE + 2 * self.net.round_trip());
-        let ask =
-            async |&node| (node, timeout(patience, self.net.call(node, Lane::Lease, &IsDiskFull)).await);
         let mut is_news = false;
-        for (node, answer) in join_all(nodes.iter().filter(|node| map.state(**node).is_live()).map(ask)).await
-        {
-            match answer {
-                Ok(Ok(true)) => is_news |= full.insert(node, Instant::now()).is_none(),
-                Ok(Ok(false)) => _ = full.remove(&node),
-                _ => {}
+        for (node, is_full) in self.ask_about_disks(nodes, &IsDiskFull).await {
+            match is_full {
+                true => is_news |= full.insert(node, Instant::now()).is_none(),
+                false => _ = full.remove(&node),
             }
         }
         is_news
+    }
+
+    /// The answers of those that are live and prompt.
+    pub(super) async fn ask_about_disks(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        question: &(impl Call<Reply = bool> + Sync),
+    ) -> Vec<(NodeId, bool)> {
+        let (map, patience) = (self.feed.map(), DISK_PATIENCE + 2 * self.net.round_trip());
+        let ask = async |&node| {
+            Some((node, timeout(patience, self.net.call(node, Lane::Lease, question)).await.ok()?.ok()?))
+        };
+        let live = nodes.iter().filter(|node| map.state(**node).is_live());
+        join_all(live.map(ask)).await.into_iter().flatten().collect()
     }
 
     fn saved(&self) -> Saved {
