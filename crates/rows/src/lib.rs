@@ -51,6 +51,6 @@ pub use memtable::Written;
 pub use read::{Page, Read, Version};
 pub use redundancy::Witness;
 pub use rows::Rows;
-pub use scan::{ScanOptions, ScanPart, Size, Stretch, packed as packed_parts, scatter};
+pub use scan::{Finding, ScanOptions, ScanPart, Size, Stretch, packed as packed_parts, scatter};
 pub use stamps::Stamps;
 pub use storage::{Config, Storage};

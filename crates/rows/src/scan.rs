@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::scatter::scatter;
 pub(crate) use self::survey::Outline;
-pub use self::survey::{Size, Stretch};
+pub use self::survey::{Finding, Size, Stretch};
 use crate::manifest::Source;
 use crate::memtable::Recent;
 use crate::pieces::{Piece, pieces};

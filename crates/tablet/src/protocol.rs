@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use lg_lease::WaitsFor;
 use lg_mux::{Lane, Room};
-use lg_rows::{ChangePlan, ColumnBounds, LoadId, Loaded, Position, ScanPart, Stretch};
+use lg_rows::{ChangePlan, ColumnBounds, Finding, LoadId, Loaded, Position, ScanPart, Stretch};
 use lg_types::cluster::TabletInfo;
 use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, SqlState, TableId, TabletId, Timestamp,
@@ -130,6 +130,7 @@ ops! {
     0x418 Unpin => (),
     0x410 PlanScan => Vec<ScanPart>,
     0x4d8 Survey => Stretch,
+    0x4d9 SurveyAll => Vec<Option<Finding>>,
     0x411 ListLeases => Vec<LeaseInfo>,
     0x480 OutlineLeases => Outline,
     0x481 Measure => u64,
@@ -849,6 +850,18 @@ pub struct Survey {
 
 impl Survey {
     pub const SINCE: lg_types::release::Version = 6;
+
+    pub(crate) fn within(&self, range: &KeyRange) -> Option<Survey> {
+        Some(Survey { range: self.range.intersect(range)?, bounds: self.bounds.clone(), ..*self })
+    }
+}
+
+/// A [`Survey`] of several tablets of one node, each for its part of the range. It is sent to the first.
+/// Those that the answer leaves out are to be asked alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SurveyAll {
+    pub tablets: Vec<(TabletId, Epoch)>,
+    pub survey: Survey,
 }
 
 /// Has the tablet keep its changes for so long, or not at all, and answers once that is saved.

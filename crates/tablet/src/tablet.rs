@@ -321,6 +321,14 @@ impl Tablet {
         if now <= self.saved_ceiling { Ok(now) } else { Err(Need::Change.into()) }
     }
 
+    /// Waits until no successor's clock can begin at or below `time`, which this owner's has passed.
+    pub fn await_ceiling(&mut self, time: Timestamp) -> Step<()> {
+        if self.ledger.ceiling < time.plus(self.ceiling_lead / 2) {
+            self.lead_ceiling(self.host.clock.now());
+        }
+        if time <= self.saved_ceiling { Ok(()) } else { Err(Need::Change.into()) }
+    }
+
     /// Has the stores check and raise `fence` with the open record.
     pub fn fence(&mut self, fence: Fence) {
         self.check_under_ceiling(Timestamp(fence.token.0));

@@ -5,8 +5,8 @@ mod start;
 
 use std::sync::Arc;
 
-use lg_rows::{ColumnBounds, Crew, Differences, ScanPart, Stretch, persist};
-use lg_tablet::protocol::{Changed, PlanScan, Survey};
+use lg_rows::{Crew, Differences, persist};
+use lg_tablet::protocol::Changed;
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp};
 use lg_value::Layout;
 
@@ -20,39 +20,6 @@ impl Gateway {
         range.cut(&Vec::from_iter(
             map.tablets_in(table, range).skip(1).map(|tablet| tablet.range.start.clone()),
         ))
-    }
-
-    pub async fn plan_scan(
-        &self,
-        table: Table,
-        range: &KeyRange,
-        snapshot: &Snapshot,
-    ) -> Result<Vec<ScanPart>> {
-        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at: snapshot.at() };
-        Ok(self.ask_each(table, range, plan).await?.concat())
-    }
-
-    /// What each tablet of `range` has inside `bounds`. A tablet brings its parts if it has at most twice its share of `files`.
-    pub async fn survey(
-        &self,
-        table: Table,
-        range: &KeyRange,
-        snapshot: &Snapshot,
-        bounds: &[ColumnBounds],
-        files: usize,
-    ) -> Result<Vec<Stretch>> {
-        if self.host.active_version() < Survey::SINCE {
-            return Ok(vec![Stretch::planned(range.clone(), self.plan_scan(table, range, snapshot).await?)]);
-        }
-        let tablets = self.control.map().tablets_in(table.id, range).count();
-        let most_files = files.saturating_mul(2) / tablets.max(1);
-        let survey = |part: &KeyRange| Survey {
-            range: part.clone(),
-            at: snapshot.at(),
-            bounds: bounds.to_vec(),
-            most_files,
-        };
-        self.ask_each(table, range, survey).await
     }
 
     /// In order, the keys of `range` that were written between two snapshots. `None` if its owners no longer know.

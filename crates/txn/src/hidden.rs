@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_types::{HashSet, Key, Result, TableId};
+use lg_types::{HashMap, HashSet, Key, Result, TableId};
 
 use crate::load::find_among;
 use crate::{Session, Unsaved};
@@ -14,11 +14,24 @@ pub struct WritesSoFar {
     loads: usize,
 }
 
+/// What a transaction had buffered for all its tables at some time.
+pub struct AllWrites(Box<HashMap<TableId, Unsaved>>);
+
 impl Session {
     /// Starts or stops hiding the writes that follow. A rollback stops it too.
     pub fn hide_writes(&mut self, hides: bool) {
-        self.frame.visible = hides
-            .then(|| Box::new(self.txn.tables.iter().map(|(id, own)| (*id, own.writes.clone())).collect()));
+        self.frame.visible = hides.then(|| self.all_writes().0);
+    }
+
+    pub fn all_writes(&self) -> AllWrites {
+        AllWrites(Box::new(self.txn.tables.iter().map(|(id, own)| (*id, own.writes.clone())).collect()))
+    }
+
+    /// As if it had begun to hide writes at `earlier`. A load cannot be hidden, so with any it does nothing.
+    pub fn hide_writes_since(&mut self, earlier: AllWrites) {
+        if !self.has_loads() {
+            self.frame.visible = Some(earlier.0);
+        }
     }
 
     pub fn hides_writes(&self) -> bool {

@@ -19,7 +19,7 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Option<Way> {
         let (input, Op::Window(window)) = (plan.take_input(0), &plan.op) else { return None };
-        window.suits_session().then_some(())?;
+        window.suits_session(&input).then_some(())?;
         let top = after.iter().find_map(|condition| window.highest_rank(condition));
         let in_each = top.as_ref().and_then(|(most, _)| window.first([expr::int(0), most.clone()]));
         let groups = match (after, &top) {
@@ -80,13 +80,13 @@ impl WindowCall {
 }
 
 impl Window {
-    /// One without keys counts on its input's order, and a list for each row may outgrow the memory.
-    fn suits_session(&self) -> bool {
+    /// One without keys counts on its input's order, which only held rows keep. A list for each row may outgrow the memory.
+    fn suits_session(&self, input: &Plan) -> bool {
         let is_plain = |call: &WindowCall| {
             !matches!(call.function, WindowFunction::Reduce(Reduce::Array | Reduce::Concat))
                 && call.frame.iter().all(|edge| *edge == Edge::Unbounded || distance(edge).is_some())
         };
-        self.partition.len() + self.order.len() > 0
+        (self.partition.len() + self.order.len() > 0 || matches!(input.op, Op::Held(_)))
             && self.partition.iter().all(|key| key.ty.is_ordered())
             && self.calls.iter().all(|(_, call)| is_plain(call))
     }

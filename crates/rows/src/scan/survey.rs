@@ -3,10 +3,10 @@
 use std::sync::{Arc, Weak};
 
 use lg_segment::{ColumnBounds, File, Summary};
-use lg_types::{KeyRange, Result, Timestamp};
+use lg_types::{KeyRange, NodeId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::ScanPart;
+use super::{ScanPart, Share};
 use crate::manifest::{Run, Source};
 use crate::{Loaded, Rows, Storage};
 
@@ -21,6 +21,14 @@ pub struct Stretch {
     /// They cover the range. It has none if it has more files than were asked for.
     #[serde(with = "super::packed")]
     pub parts: Vec<ScanPart>,
+}
+
+/// A [`Stretch`] in few bytes, for an asker who knows its range.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Finding {
+    Nothing { skipped_rows: u64 },
+    Totals { size: Size, skipped_rows: u64 },
+    Parts(Box<Stretch>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +60,11 @@ impl Stretch {
         !self.parts.is_empty()
     }
 
+    /// The tablet has no row for the scan.
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.parts[..], [only] if only.sources.is_empty() && only.recent.is_none())
+    }
+
     /// Adds the rows of a transaction's own loads to its parts.
     pub fn with_loads(self, loads: &[Arc<Loaded>], storage: &Storage) -> Stretch {
         if loads.is_empty() || !self.is_planned() {
@@ -59,6 +72,35 @@ impl Stretch {
         }
         let parts = self.parts.into_iter().flat_map(|part| part.with_loads(loads, storage)).collect();
         Stretch { skipped_rows: self.skipped_rows, ..Stretch::planned(self.range, parts) }
+    }
+}
+
+impl From<Stretch> for Finding {
+    fn from(stretch: Stretch) -> Finding {
+        match stretch {
+            Stretch { skipped_rows, .. } if stretch.is_empty() => Finding::Nothing { skipped_rows },
+            Stretch { size, skipped_rows, .. } if !stretch.is_planned() => {
+                Finding::Totals { size, skipped_rows }
+            }
+            _ => Finding::Parts(Box::new(stretch)),
+        }
+    }
+}
+
+impl Finding {
+    pub fn into_stretch(self, range: KeyRange, owner: NodeId) -> Stretch {
+        match self {
+            // The asker may have rows of its own for this part.
+            Finding::Nothing { skipped_rows } => {
+                let part =
+                    ScanPart::new(range.clone(), Vec::new(), None, Share { node: owner, rows: 0, bytes: 0 });
+                Stretch { skipped_rows, ..Stretch::planned(range, vec![part]) }
+            }
+            Finding::Totals { size, skipped_rows } => {
+                Stretch { range, size, skipped_rows, parts: Vec::new() }
+            }
+            Finding::Parts(stretch) => *stretch,
+        }
     }
 }
 

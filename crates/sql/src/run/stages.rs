@@ -173,6 +173,9 @@ impl Executor<'_> {
         let unstaged = execution.clone();
         execution.arguments.params.resize(params, Value::Null);
         leave_out(program, unreached, execution)?;
+        let has_returning =
+            program.writes_ahead == 0 && stages.iter().any(|own| own.body.writing().is_some());
+        let unwritten = has_returning.then(|| self.session.txn.all_writes());
         for (place, Stage { body, result }) in stages.into_iter().enumerate() {
             if execution.seen.is_none() && !program.writes_its_claim() {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
@@ -212,6 +215,8 @@ impl Executor<'_> {
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
         self.session.txn.rely_again(relies_since, self.attempt.acted);
+        // The subqueries of `RETURNING` may then look their rows up. The write itself was free to become a load.
+        unwritten.into_iter().for_each(|earlier| self.session.txn.hide_writes_since(earlier));
         let mut output = self.run_body(&program.body, execution).await?;
         if written.is_some() || program.writes_ahead > 0 {
             self.drain(&mut output).await?;

@@ -64,6 +64,10 @@ impl Tablet {
     pub(super) fn fix_snapshot(&mut self, at: Timestamp, spans: &[Span]) -> Step<()> {
         self.hear_time(at)?;
         self.issue()?;
+        self.await_writes_until(at, spans)
+    }
+
+    fn await_writes_until(&self, at: Timestamp, spans: &[Span]) -> Step<()> {
         spans.iter().try_for_each(|span| self.await_writes(span, |written, _| written <= at))
     }
 
@@ -121,8 +125,10 @@ impl Tablet {
     /// The rows to plan a scan of `spans` from.
     fn begin_scan(&mut self, at: Timestamp, spans: &[Span]) -> Step<&mut Rows> {
         self.check_inside(spans.iter())?;
-        self.snapshots.pin_for_scan(at, self.uptime.instant(), false);
-        self.fix_snapshot(at, spans)?;
+        self.hear_time(at)?;
+        // As `fix_snapshot`, but a scan comes to every cold tablet, and must not make each keep its ceiling ahead.
+        (self.await_ceiling(at).and_then(|()| self.await_writes_until(at, spans)))
+            .inspect_err(|_| self.snapshots.pin_for_scan(at, self.uptime.instant(), false))?;
         Ok(self.snapshots.rows_to_scan(at, &mut self.rows)?)
     }
 
@@ -231,7 +237,10 @@ impl Serve for Survey {
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Stretch, After)> {
         let rows = tablet.begin_scan(self.at, &[Span::Range(self.range.clone())])?;
         let stretch = rows.survey_scan(&self.range, self.at, &self.bounds, self.most_files)?;
-        tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), stretch.is_planned());
+        // A long scan has each tablet that it has planned log its snapshot. One that gives it nothing need not.
+        if !stretch.is_empty() {
+            tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), stretch.is_planned());
+        }
         // As for a read, even a deposed owner has a fixed snapshot's rows. But its successor may delete the segments.
         let names_files = stretch.is_planned() && stretch.size.files > 0;
         Ok((stretch, if names_files { After::Confirmed } else { After::Nothing }))

@@ -9,11 +9,11 @@ mod recut;
 mod resolve;
 mod rolled_back;
 mod slot;
+mod together;
 mod undecided;
 
 pub use rolled_back::RolledBack;
 mod upkeep;
-mod vouch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -145,7 +145,7 @@ impl Node {
         self.net.serve(move |_, question: rolled_back::PreparedRows, responder| {
             responder.reply(&node.upgrade().and_then(|node| node.prepared_rows(question)));
         });
-        self.serve_vouch_all();
+        self.serve_together();
         let node = Arc::downgrade(self);
         self.net.serve(move |_, crate::readers::Readers(all), _| {
             _ = node.upgrade().map(|node| node.readers.note(all))
@@ -186,7 +186,7 @@ impl Node {
     }
 
     fn accept<O: Op + Serve<Answer = <O as Op>::Output>>(&self, call: Option<(Request<O>, Answering<O>)>) {
-        if let Some((request, reply)) = self.admit(call) {
+        if let Some((request, reply)) = self.admit(call, |op| op.once().is_some()) {
             if O::METHOD == protocol::NodeNow::METHOD {
                 *self.last_snapshot.lock() = Some(Instant::now());
             }
@@ -195,7 +195,7 @@ impl Node {
     }
 
     fn accept_renewal(&self, call: Option<(Request<Renew>, Answering<Renew>)>) {
-        let Some((request, reply)) = self.admit(call) else { return };
+        let Some((request, reply)) = self.admit(call, |_| false) else { return };
         if let Some(parting) = self.parting(request.tablet, request.epoch)
             && let Some(live) = parting.renew(&request.op)
         {
@@ -206,9 +206,10 @@ impl Node {
     }
 
     /// A request with the way to answer it, unless it is passed on or refused at once.
-    fn admit<O: Op + Serve>(
+    fn admit<O: Op>(
         &self,
         call: Option<(Request<O>, Answering<O>)>,
+        saves: fn(&O) -> bool,
     ) -> Option<(Request<O>, impl FnOnce(Reply<O>) + Send + use<O>)> {
         let (mut request, responder) = call?;
         if let Some((owner, lane)) = request.forward.take() {
@@ -221,7 +222,7 @@ impl Node {
         }
         let host = self.host.clone();
         let heard = host.clock.hear(request.clock);
-        let is_saved = request.op.once().is_some();
+        let is_saved = saves(&request.op);
         let reply =
             move |result| guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved);
         if let Err(error) = heard {

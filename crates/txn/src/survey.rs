@@ -1,0 +1,89 @@
+//! Finds what a scan must read, with one message to each owner (journal/scans-by-tablets.md).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use lg_rows::{ColumnBounds, Finding, ScanPart, Stretch};
+use lg_tablet::protocol::{PlanScan, Survey, SurveyAll};
+use lg_types::cluster::TabletInfo;
+use lg_types::{KeyRange, Result};
+
+use crate::route::{Retry, Route};
+use crate::{Gateway, Snapshot, Table};
+
+impl Gateway {
+    pub async fn plan_scan(
+        &self,
+        table: Table,
+        range: &KeyRange,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<ScanPart>> {
+        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at: snapshot.at() };
+        Ok(self.ask_each(table, range, plan).await?.concat())
+    }
+
+    /// What each tablet of `range` has inside `bounds`. A tablet brings its parts if it has at most twice its share of `files`.
+    pub async fn survey(
+        &self,
+        table: Table,
+        range: &KeyRange,
+        snapshot: &Snapshot,
+        bounds: &[ColumnBounds],
+        files: usize,
+    ) -> Result<Vec<Stretch>> {
+        if self.host.active_version() < Survey::SINCE {
+            return Ok(vec![Stretch::planned(range.clone(), self.plan_scan(table, range, snapshot).await?)]);
+        }
+        let (map, mut by_owner) = (self.control.map(), BTreeMap::<_, Vec<_>>::new());
+        for tablet in map.tablets_in(table.id, range) {
+            by_owner.entry(tablet.owner.node).or_default().push(tablet);
+        }
+        let tablets = by_owner.values().map(Vec::len).sum::<usize>();
+        let most_files = files.saturating_mul(2) / tablets.max(1);
+        let survey = Survey { range: range.clone(), at: snapshot.at(), bounds: bounds.to_vec(), most_files };
+        let alone = |range: KeyRange| {
+            let survey = &survey;
+            async move {
+                self.ask_each(table, &range, |part| Survey { range: part.clone(), ..survey.clone() }).await
+            }
+        };
+        if tablets <= 1 {
+            return alone(range.clone()).await;
+        }
+
+        let answers =
+            join_all(Vec::from_iter(by_owner.values().map(|own| self.survey_all(table, own, &survey))));
+        let (mut stretches, mut unheard) = (Vec::with_capacity(tablets), Vec::new());
+        for (own, mut findings) in by_owner.values().zip(answers.await.into_iter().map(Vec::into_iter)) {
+            for (tablet, part) in own.iter().filter_map(|own| Some((own, own.range.intersect(range)?))) {
+                match findings.next().flatten() {
+                    Some(finding) => stretches.push(finding.into_stretch(part, tablet.owner.node)),
+                    None => unheard.push(alone(part)),
+                }
+            }
+        }
+        stretches.extend(try_join_all(unheard).await?.into_iter().flatten());
+        stretches.sort_unstable_by(|a, b| a.range.start.cmp(&b.range.start));
+        Ok(stretches)
+    }
+
+    /// Empty if their owner did not say. Whatever has gone wrong, asking each tablet finds it out or gets past it.
+    async fn survey_all(
+        &self,
+        table: Table,
+        tablets: &[&Arc<TabletInfo>],
+        survey: &Survey,
+    ) -> Vec<Option<Finding>> {
+        let all = SurveyAll {
+            tablets: tablets.iter().map(|own| (own.id, own.epoch)).collect(),
+            survey: survey.clone(),
+        };
+        let mut retry = Retry::new(Route::reading(table));
+        tokio::select! {
+            biased;
+            answer = self.attempt(tablets[0], all, &mut retry) => answer.ok().flatten().unwrap_or_default(),
+            () = self.atlas.superseded_or_slow(tablets[0]) => Vec::new(),
+        }
+    }
+}
