@@ -47,6 +47,21 @@ The main job's join alone is unchanged: 0.18 to 0.19 s before and after, in thre
 
 The stand-in has not been run at 216,000 segments since. Nor has the rule for join filters met a table of billions of rows.
 
+## One message for each owner, and scanners
+
+At 20,000 tablets each of the main job's scans sent 20,000 requests. We had thought that one for each owner needed snapshots that are fixed and pinned by owner.
+It does not: the owner runs each tablet's job as before, and answers once. A tablet that fails or has moved is left out, and asked alone.
+
+| Change | Gain |
+|---|---|
+| `SurveyAll`, whose answer leaves out what the asker knows | In the test of size, a range of time took 5 requests and 1.7 kB, and at ten times the tablets 9 and 3.0 kB |
+| A scan no longer counts as a tablet's *use* | Found by reading. On a busy node a used tablet logs a ceiling twice a second for 10 s, so back-to-back joins kept all cold tablets logging. Now that is once for each scan |
+| A tablet that has nothing for a scan pins nothing | Also by reading. A scan of over 3 s had each tablet log its snapshot, and then its end |
+| *Scanners:* nodes beyond `leasegrid.workers` run the fragments that scan, and get no share of a shuffle | See `nodes_beyond_the_workers_send_their_pages` |
+
+A scanner could have been an ordinary worker with an empty share, but each of 136 would then open 200 streams for each exchange. A filter at the store, whose rows go to a worker first,
+would send them twice. A query that gives rows as it runs has no scanners, since it cannot start again, and would rely on every node.
+
 ## What it costs
 
 - **About 25 µs a file in a dealt scan,** for the threads that each deal wakes. A count of 13,000 files of 4 kB took 0.63 core-seconds in place of 0.31. A real file has 8 MB.
@@ -56,6 +71,5 @@ The stand-in has not been run at 216,000 segments since. Nor has the rule for jo
 
 ## Left to do
 
-- A survey is still a message for each tablet, 100 bytes with its answer where bounds exclude it. One message for each owner needs snapshots that are fixed and pinned by owner.
-- With `leasegrid.workers = 64` on 200 nodes, 136 still send pages. Sites that scan, but take no share of a shuffle, would end that.
+- Each tablet that a scan comes to saves a ceiling, unless it has one ahead. A ceiling for a whole node would have to be where every successor reads it.
 - An index build still lists a key range for each file of its table (`sql/src/run/shares.rs`), and a load at REPEATABLE READ plans all its range at once.

@@ -49,7 +49,7 @@ fn lines(
         if let Ok(index) = exchanges.binary_search(&node.number) {
             note.extend(counts.map(|[_, bytes, wire]| format!(", bytes={bytes}, wire bytes={wire}")));
             let place = if node.inputs[0].spread {
-                format!("{} workers", roster.workers)
+                format!("{} workers", roster.runners(&node.inputs[0]))
             } else {
                 "the gateway".into()
             };

@@ -27,6 +27,7 @@ mod part;
 mod placement;
 pub mod plan;
 mod replan;
+mod roster;
 mod run;
 mod sample;
 mod schedule;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use lg_rows::ScanOptions;
 use lg_types::cluster::NodeState;
-use lg_types::{HashMap, NodeId};
+use lg_types::{HashMap, NodeId, shrunk};
 
 use crate::deal::Dealer;
 use crate::exchange::split::MAX_BUFFERED;
@@ -22,6 +22,8 @@ const DEFAULT_MAX_WORKERS: u64 = 64;
 const ROWS_PER_WORKER: u64 = 400_000;
 /// The gateway fetches and processes this much sooner than workers could start.
 const GATEWAY_BYTES: u64 = 1 << 20;
+/// A node with less sends its pages sooner than it could open a stream to every worker.
+const SCANNER_BYTES: u64 = 2 << 20;
 
 /// Prefers the nodes that hold the most of what the query reads.
 pub fn roster(
@@ -63,7 +65,12 @@ pub fn roster(
         );
         // Starting after the gateway spreads different gateways' queries over the nodes that hold nothing.
         nodes.sort_by_key(|&node| (std::cmp::Reverse(held.get(&node).copied()), node < own));
-        nodes.truncate(workers);
+        let holds_much = |node: &&NodeId| is_everywhere || held.get(node) >= Some(&shrunk(SCANNER_BYTES, 0));
+        // A query whose rows leave as it runs cannot start again, so it relies on no more nodes than it was asked to.
+        let may_scan =
+            workers > 1 && reads_all_first(plan) && engine.host.active_version() >= Roster::SCANNERS_SINCE;
+        let scanning = if may_scan { nodes.iter().filter(holds_much).count() } else { 0 };
+        nodes.truncate(workers.max(scanning));
         // Queries that queue take nodes in one order, so none can hold what another is waiting for.
         nodes.sort();
     }
@@ -118,17 +125,18 @@ pub fn share_out(scans: Vec<Located>, roster: &Roster, plan: &Plan) -> Vec<Vec<S
 pub struct Memory {
     pub buffer_bytes: usize,
     pub table_bytes: usize,
+    /// A scanner needs only these tables.
+    pub broadcast_bytes: usize,
 }
 
 pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
-    let nodes = roster.worker_sites().len().max(1) as f64;
+    let nodes = roster.sites_of(roster.workers).max(1) as f64;
     let held = |input: &Plan| 2.0 * estimator.bytes(input) + 40.0 * input.rows;
-    let (mut buffers, mut tables) = (0.0, 0.0);
+    let (mut buffers, mut tables, mut broadcasts) = (0.0, 0.0, 0.0);
     for node in plan.nodes() {
         match &node.op {
-            Op::Join(join) if node.spread => {
-                tables += held(&node.inputs[1]) / if join.broadcast { 1.0 } else { nodes }
-            }
+            Op::Join(join) if node.spread && join.broadcast => broadcasts += held(&node.inputs[1]),
+            Op::Join(_) if node.spread => tables += held(&node.inputs[1]) / nodes,
             Op::Aggregate(aggregate) if node.spread && !aggregate.partial => {
                 tables += held(&node.inputs[0]) / nodes
             }
@@ -145,5 +153,9 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
             _ => {}
         }
     }
-    Memory { buffer_bytes: buffers as usize, table_bytes: tables as usize }
+    Memory {
+        buffer_bytes: buffers as usize,
+        table_bytes: (tables + broadcasts) as usize,
+        broadcast_bytes: broadcasts as usize,
+    }
 }

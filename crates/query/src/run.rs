@@ -67,11 +67,16 @@ impl Run {
 
         if roster.workers > 0 {
             site.spawn(watch_map(site.clone()));
-            let Memory { buffer_bytes, table_bytes } = if may_queue { memory } else { Memory::default() };
-            let assign = |assignment| Assign {
+            let Memory { buffer_bytes, table_bytes, broadcast_bytes } =
+                if may_queue { memory } else { Memory::default() };
+            let assign = |assignment: Assignment| Assign {
                 assignment: site::encode(&assignment),
                 buffer_bytes,
-                table_bytes,
+                table_bytes: if roster.only_scans(assignment.id.index) {
+                    broadcast_bytes
+                } else {
+                    table_bytes
+                },
                 wait: false,
             };
             let assigns = roster.nodes[1..].iter().copied().zip(assignments.map(assign)).collect();

@@ -5,7 +5,6 @@
 //! cancelled, and losing the gateway closes it too.
 
 use std::fmt::Display;
-use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -31,6 +30,7 @@ use crate::memory::Budget;
 use crate::operator::join::{self, Built};
 use crate::operator::{ScanWork, Worker};
 use crate::plan::{Op, Plan, Route};
+pub use crate::roster::Roster;
 use crate::schedule::Tasks;
 use crate::statement::Statement;
 
@@ -42,49 +42,6 @@ pub struct SiteId {
     /// A reading of the gateway's clock.
     pub run: Timestamp,
     pub index: usize,
-}
-
-/// Where a query's workers are. They are dealt to the nodes in turn.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Roster {
-    /// By site, so the gateway is first. It appears again if it has workers.
-    pub nodes: Vec<NodeId>,
-    pub workers: usize,
-}
-
-/// Each has buffers for every other.
-const MAX_WORKERS_AT_HOME: usize = 16;
-
-impl Roster {
-    pub fn worker_sites(&self) -> Range<usize> {
-        1..self.nodes.len()
-    }
-
-    /// Without workers, the gateway's own site scans.
-    pub fn scan_sites(&self) -> Range<usize> {
-        if self.workers == 0 { 0..1 } else { self.worker_sites() }
-    }
-
-    pub fn scan_site_on(&self, node: NodeId) -> Option<usize> {
-        self.scan_sites().find(|&site| self.nodes[site] == node)
-    }
-
-    /// With all its workers on the gateway's node, where no other's fault can stop them.
-    pub fn at_home(self) -> Roster {
-        let nodes = vec![self.nodes[0]; self.nodes.len().min(2)];
-        Roster { nodes, workers: self.workers.min(MAX_WORKERS_AT_HOME) }
-    }
-
-    /// The gateway's own fragments run as one worker.
-    pub fn workers_at(&self, site: usize) -> impl Iterator<Item = usize> + use<> {
-        if site == 0 { (0..1).step_by(1) } else { (site - 1..self.workers).step_by(self.nodes.len() - 1) }
-    }
-
-    /// A worker's site, and its place among the workers there.
-    pub fn place(&self, worker: usize) -> (usize, usize) {
-        let sites = self.nodes.len() - 1;
-        (1 + worker % sites, worker / sites)
-    }
 }
 
 /// What one site is to do.
@@ -244,6 +201,7 @@ impl Site {
         let workers: Vec<_> =
             self.roster.workers_at(self.id.index).map(|index| Worker { site: self.clone(), index }).collect();
         let is_here = |node: &Plan| node.spread == (self.id.index > 0);
+        let runs = |top: &Plan| is_here(top) && workers[0].index < self.roster.runners(top);
         let (nodes, mut opened) = (self.plan.nodes(), HashMap::<usize, Arc<Outbox>>::default());
         let joins = nodes.iter().filter(|node| matches!(node.op, Op::Join(_)));
         let built_for: HashMap<_, _> =
@@ -256,7 +214,7 @@ impl Site {
         for node in nodes.into_iter().rev() {
             let side = side_of.get(&node.number).copied();
             match &node.op {
-                Op::Exchange(route) if is_here(&node.inputs[0]) => {
+                Op::Exchange(route) if runs(&node.inputs[0]) => {
                     let is_sorted = matches!(route, Route::Sorted);
                     for sharers in workers.chunks(if is_sorted { 1 } else { workers.len() }) {
                         let sorter = is_sorted.then_some(sharers[0].index);

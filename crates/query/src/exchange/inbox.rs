@@ -59,11 +59,12 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(exchange: &Plan, roster: &Roster, site: usize) -> Inbox {
-        let nodes = if exchange.inputs[0].spread { roster.worker_sites().len() } else { 1 };
+        let producers = roster.runners(&exchange.inputs[0]);
+        let nodes = if roster.receives(site, exchange) { roster.sites_of(producers) } else { 0 };
         let is_sorted = matches!(exchange.op, Op::Exchange(Route::Sorted));
         let (consumers, sources) = match exchange.op {
             Op::Exchange(Route::Hash { .. }) => (roster.workers_at(site).count(), nodes),
-            _ if is_sorted => (roster.workers, 1),
+            _ if is_sorted => (producers, 1),
             _ => (1, nodes),
         };
         // A merge chooses whose rows it takes next, so the others' must not fill that one's room.

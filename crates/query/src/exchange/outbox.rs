@@ -36,7 +36,7 @@ const HEAD_START_BYTES: u64 = 2 << 20;
 pub struct Outbox {
     /// By site. It has none for its own.
     links: Vec<Option<Mutex<Link>>>,
-    destinations: std::ops::Range<usize>,
+    destinations: Vec<usize>,
     sorter: Option<usize>,
     unfinished: AtomicUsize,
     finished: SetOnce<()>,
@@ -61,7 +61,8 @@ impl Outbox {
         sorter: Option<usize>,
         earlier: Option<Arc<Outbox>>,
     ) -> Outbox {
-        let destinations = if exchange.spread { site.roster.worker_sites() } else { 0..1 };
+        let destinations =
+            Vec::from_iter((0..site.roster.nodes.len()).filter(|&to| site.roster.receives(to, exchange)));
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number, sorter };
             let to = site.roster.nodes[index];
@@ -70,7 +71,7 @@ impl Outbox {
             site.spawn(async move { receipt.recv().await.map(drop).map_err(|cause| lost(to, cause)) });
             Mutex::new(Link { stream, rows: 0, tables: Tables::new(), remembered: Remembered::default() })
         };
-        let is_remote = |index| destinations.contains(&index) && index != site.id.index;
+        let is_remote = |index| site.roster.receives(index, exchange) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
         Outbox {
             links,
@@ -101,7 +102,7 @@ pub fn produce(
     let mut hashed = match route {
         Route::Hash { keys, hot, grain } => Some((
             expr::all_positioned(keys, &input.output)?,
-            Splitter::among_workers(roster.workers, worker.index, hot.clone(), *grain),
+            Splitter::among_workers(roster.workers, worker.index % roster.workers, hot.clone(), *grain),
         )),
         _ => None,
     };
@@ -175,7 +176,8 @@ impl Producer {
     /// Encodes each worker's rows at once, while they are in the processor's cache.
     async fn load(&self, shares: Vec<(usize, Batch)>, loads: &mut [Load]) -> Result<()> {
         self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1).await;
-        let message_bytes = (OPEN_BYTES / loads.len()).clamp(MESSAGE_BYTES[0], MESSAGE_BYTES[1]);
+        let message_bytes =
+            (OPEN_BYTES / (self.outbox.destinations.len() + 1)).clamp(MESSAGE_BYTES[0], MESSAGE_BYTES[1]);
         for (worker, batch) in shares {
             let (site, consumer) = self.worker.site.roster.place(worker);
             let Load { open, full, plain } = &mut loads[site];
@@ -231,7 +233,7 @@ impl Producer {
             Some(link) => self.send(to, link, message.get_or_init(encode).clone()).await,
             None => self.keep(vec![(consumer, batch.clone())]).await,
         };
-        try_join_all(self.outbox.destinations.clone().map(send)).await.map(drop)
+        try_join_all(self.outbox.destinations.iter().copied().map(send)).await.map(drop)
     }
 
     async fn count_and_learn(&self, batches: &[&Batch], copies: usize) {
@@ -277,7 +279,7 @@ impl Producer {
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
             let _ = self.outbox.finished.set(());
-            try_join_all(self.outbox.destinations.clone().map(end)).await?;
+            try_join_all(self.outbox.destinations.iter().copied().map(end)).await?;
         }
         Ok(())
     }

@@ -225,6 +225,9 @@ impl Drop for Promise {
     fn drop(&mut self) {
         let (site, summary) = (&self.worker.site, std::mem::take(&mut self.summary));
         let part = if self.whole { 0 } else { self.worker.index };
+        if !self.whole && site.roster.only_scans(site.id.index) {
+            return;
+        }
         site.sieves[&self.sieve].fill(part, summary.clone());
         for index in site
             .roster

@@ -86,7 +86,7 @@ impl Worker {
                 stream::once(async move { compute() }).boxed()
             }
             Op::Series { column, start, step, count } => {
-                let shares = if plan.spread { self.site.roster.workers } else { 1 };
+                let shares = self.site.roster.runners(plan);
                 expand::series(column, [*start, *step], *count, [self.index, shares])
             }
             Op::Compute(_) => paced(
@@ -122,7 +122,9 @@ impl Worker {
                     let run = |index| Worker { index, ..self.clone() }.start(&plan.inputs[0]);
                     sort::merge(
                         self,
-                        (0..self.site.roster.workers).map(run).collect::<Result<_>>()?,
+                        (0..self.site.roster.runners(&plan.inputs[0].inputs[0]))
+                            .map(run)
+                            .collect::<Result<_>>()?,
                         types,
                         keys,
                     )?
