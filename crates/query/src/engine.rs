@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures::TryStreamExt;
 use lg_mux::Net;
 use lg_rows::Storage;
 use lg_types::cluster::Control;
@@ -23,6 +24,7 @@ use crate::schedule::{Owned, Scheduler, Tasks};
 use crate::site::{self, Assign, Site, SiteId, guarded};
 use crate::spill_disk::SpillDisk;
 use crate::statement::{Progress, Statement};
+use crate::straggler::ReadSteps;
 use crate::{Config, MAX_WORKERS, Part, Query, Request, Running, Snapshot, batch, explain, optimize, run};
 
 /// The session's thread encodes each chunk of a result without a break, so chunks are small.
@@ -31,8 +33,11 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// Enough for the next chunk to be ready when the session wants it.
 const QUEUED_CHUNKS: usize = 4;
 
-/// How long a node that is asked to stop waits for the queries that it works on.
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// A node that is asked to stop waits this long for the queries that it works on, or for ones that stand still.
+const STOP_PATIENCE: Duration = Duration::from_secs(15);
+const STANDSTILL: Duration = Duration::from_secs(5);
+/// One query's receipts may take this part of the memory for queries.
+const RECEIPTS_PART: usize = 8;
 
 /// Gateway for its own node's sessions, and worker for every node's.
 pub struct Engine {
@@ -43,6 +48,7 @@ pub struct Engine {
     pub(crate) memory: Pool,
     /// Places for this gateway's queries that wait for memory.
     pub(crate) queue: Semaphore,
+    pub(crate) receipt_bytes: usize,
     pub(crate) spill_disk: Arc<SpillDisk>,
     pub(crate) samples: Samples,
     pub(crate) scheduler: Arc<Scheduler>,
@@ -86,6 +92,7 @@ impl Engine {
             storage,
             memory: Pool::new(config.memory_bytes),
             queue: Semaphore::new(run::MAX_QUEUED),
+            receipt_bytes: config.memory_bytes / RECEIPTS_PART,
             samples: Samples::new(),
             sites: Mutex::default(),
             is_stopping: false.into(),
@@ -118,6 +125,10 @@ impl Engine {
                     Ok(())
                 })
             })
+        });
+        let own = engine.clone();
+        engine.net.serve(move |_, ReadSteps(site), responder| {
+            own.at_site(site, move |site| responder.reply(&site.tasks.steps()))
         });
         let own = engine.clone();
         engine.net.serve(move |_, draw: Draw, responder| {
@@ -183,14 +194,13 @@ impl Engine {
                 Statement::new(engine.clone(), own, query.part, query.request, query.names, snapshot);
             let send_all = async {
                 let _listing = engine.list(&statement);
-                let (mut run, mut next) = statement.begin(query.root, &query.doubts, false).await?;
-                while let Some(batch) = next {
+                let mut batches = statement.clone().answer(query.root, query.doubts);
+                while let Some(batch) = batches.try_next().await? {
                     for chunk in batch.chunks(CHUNK_ROWS, CHUNK_BYTES) {
                         let rows = chunk.to_rows(batch::types(&statement.part.root.columns))?;
                         statement.progress.rows_sent.fetch_add(rows.len() as u64, Relaxed);
                         chunks.send(Ok(Some(rows))).await.map_err(Error::internal)?;
                     }
-                    next = run.next().await?;
                 }
                 Ok(None)
             };
@@ -252,12 +262,17 @@ impl Engine {
         self.running.lock().iter().map(describe).collect()
     }
 
-    /// Turns new queries away, and gives the running ones a moment to finish.
+    /// Turns new queries away, and lets the running ones finish, if they soon do.
     pub async fn stop(self: &Arc<Self>) {
         self.is_stopping.store(true, Relaxed);
         let engine = self.clone();
         let idle = outcome(self.scheduler.tasks(), async move {
-            while !engine.sites.lock().is_empty() {
+            let (mut seen, mut moved) = (0, Instant::now());
+            while !engine.sites.lock().is_empty() && moved.elapsed() < STANDSTILL {
+                let rows = engine.sites.lock().values().map(|site| site.rows()).sum::<u64>();
+                if std::mem::replace(&mut seen, rows) != rows {
+                    moved = Instant::now();
+                }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             Ok(())

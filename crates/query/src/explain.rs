@@ -9,7 +9,7 @@ use lg_types::Result;
 use crate::optimize::Doubt;
 use crate::plan::{Names, Op, Plan, Rooted, describe};
 use crate::site::{Roster, Site};
-use crate::statement::Statement;
+use crate::statement::{Goal, Receipts, Statement};
 
 pub async fn explain(statement: &Arc<Statement>, root: Rooted, names: Names) -> Result<Vec<String>> {
     let staged = statement.stage(root, names).await?;
@@ -18,7 +18,9 @@ pub async fn explain(statement: &Arc<Statement>, root: Rooted, names: Names) -> 
 
 pub async fn analyze(statement: &Arc<Statement>, root: Rooted, doubts: &[Doubt]) -> Result<Vec<String>> {
     let started = Instant::now();
-    let (mut run, _) = statement.begin(root, doubts, true).await?;
+    let receipts = Receipts::new(&statement.engine, &root.plan);
+    let goal = Goal { root: &root, doubts, receipts: &receipts, to_end: true };
+    let mut run = statement.begin(goal).await?.0.run;
     let elapsed = started.elapsed();
     run.count().await?;
     let site = &run.site.0;

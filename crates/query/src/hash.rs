@@ -30,6 +30,18 @@ impl Keys {
         Ok(Keys(Batch { columns, rows: batch.rows }))
     }
 
+    /// Tells apart what SQL holds equal but shows otherwise.
+    pub fn as_written(batch: &Batch) -> Result<Keys> {
+        let column = |array: &ArrayRef| match array.data_type() {
+            DataType::Int16 | DataType::Int32 => widen(array),
+            _ => lg_columns::plain(array),
+        };
+        Ok(Keys(Batch {
+            columns: batch.columns.iter().map(column).collect::<Result<_>>()?,
+            rows: batch.rows,
+        }))
+    }
+
     /// The rows in which some key is NULL, and so equal to nothing.
     pub fn nulls(&self) -> Option<NullBuffer> {
         self.0.columns.iter().fold(None, |nulls, column| NullBuffer::union(nulls.as_ref(), column.nulls()))
@@ -50,10 +62,15 @@ impl Keys {
     }
 
     pub fn hashes(&self) -> Vec<u64> {
-        let mut hashes = vec![0; self.0.rows];
-        let state = FixedState::default();
+        self.seeded_hashes(0)
+    }
+
+    /// Rows that collide under one seed are no likelier to under another.
+    pub fn seeded_hashes(&self, seed: u64) -> Vec<u64> {
+        let mut hashes = vec![seed; self.0.rows];
+        let state = FixedState::with_seed(seed);
         for column in &self.0.columns {
-            let (hashes, nulls) = (&mut hashes[..], column.nulls());
+            let (hashes, nulls) = (&mut hashes[..], column.nulls().map(|nulls| (nulls, NULL ^ seed)));
             match column.data_type() {
                 DataType::Boolean => {
                     absorb(hashes, nulls, column.as_boolean().values().iter().map(u64::from))
@@ -104,14 +121,16 @@ fn widen(array: &ArrayRef) -> Result<ArrayRef> {
     arrow::compute::cast(array, &DataType::Int64).map_err(Error::internal)
 }
 
-fn absorb(hashes: &mut [u64], nulls: Option<&NullBuffer>, words: impl Iterator<Item = u64>) {
-    const NULL: u64 = 0x6e75_6c6c_6e75_6c6c;
+const NULL: u64 = 0x6e75_6c6c_6e75_6c6c;
+
+/// `nulls` comes with the word that stands for them.
+fn absorb(hashes: &mut [u64], nulls: Option<(&NullBuffer, u64)>, words: impl Iterator<Item = u64>) {
     let pairs = hashes.iter_mut().zip(words);
     match nulls {
         None => pairs.for_each(|(hash, word)| *hash = mix(*hash ^ word)),
-        Some(nulls) => pairs
+        Some((nulls, null)) => pairs
             .zip(nulls)
-            .for_each(|((hash, word), valid)| *hash = mix(*hash ^ if valid { word } else { NULL })),
+            .for_each(|((hash, word), valid)| *hash = mix(*hash ^ if valid { word } else { null })),
     }
 }
 

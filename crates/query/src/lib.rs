@@ -35,6 +35,7 @@ pub mod shortcut;
 mod site;
 mod spill_disk;
 mod statement;
+mod straggler;
 mod system;
 
 use std::path::PathBuf;

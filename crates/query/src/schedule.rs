@@ -20,6 +20,8 @@ use lg_types::Host;
 use rustix::thread::gettid;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::straggler::Steps;
+
 /// The processor time that a query may take on one node at normal priority.
 const PROMPT_TIME: Duration = Duration::from_millis(30);
 /// A thread that has waited this long for a core, and run for under a twentieth of that, is starved.
@@ -57,6 +59,8 @@ pub struct Scheduler {
 pub struct Tasks {
     scheduler: Arc<Scheduler>,
     spent_micros: AtomicU64,
+    /// As in [`Steps`].
+    step_micros: [AtomicU64; 2],
     /// At the gateway it shares its session's account.
     work: Work,
 }
@@ -85,7 +89,12 @@ impl Scheduler {
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
-        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into(), work: Work::default() })
+        Arc::new(Tasks {
+            scheduler: self.clone(),
+            spent_micros: 0.into(),
+            step_micros: Default::default(),
+            work: Work::default(),
+        })
     }
 
     /// Most of a starved thread's wait lies between its steps, where only the kernel can count it.
@@ -130,6 +139,12 @@ impl Tasks {
         Owned { tasks: self.clone(), _stop: stop.drop_guard() }
     }
 
+    pub fn steps(&self) -> Steps {
+        let [lasted, ran] =
+            self.step_micros.each_ref().map(|micros| Duration::from_micros(micros.load(Relaxed)));
+        Steps { lasted, ran }
+    }
+
     /// Fails whatever they are computing.
     pub fn cancel(&self) {
         self.work.cancel();
@@ -152,13 +167,16 @@ impl Tasks {
             if let Some(work) = work.take_if(|_| self.tier() != tier) {
                 self.clone().place(work);
             }
-            let before = thread_time();
+            let (began, before) = (Instant::now(), thread_time());
             let step = work.as_mut().map_or(Poll::Ready(()), |work| self.work.run(|| work.poll_unpin(cx)));
             let spent = match tier {
                 Tier::Background => &self.scheduler.background_micros,
                 Tier::Prompt | Tier::Reserve => &self.spent_micros,
             };
-            spent.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
+            let ran = (thread_time() - before).as_micros() as u64;
+            spent.fetch_add(ran, Relaxed);
+            self.step_micros[0].fetch_add(began.elapsed().as_micros() as u64, Relaxed);
+            self.step_micros[1].fetch_add(ran, Relaxed);
             step
         })));
     }

@@ -123,7 +123,7 @@ pub struct Site {
     pub failure: SetOnce<Error>,
     outboxes: Mutex<Vec<Arc<Outbox>>>,
     statement: Option<Arc<Statement>>,
-    tasks: Arc<Tasks>,
+    pub tasks: Arc<Tasks>,
     ended: CancellationToken,
 }
 
@@ -287,6 +287,11 @@ impl Site {
 
     pub fn statement(&self) -> Result<Arc<Statement>> {
         self.statement.clone().ok_or_else(|| Error::internal("a worker was asked to run a nested query"))
+    }
+
+    /// What all its operators have produced.
+    pub fn rows(&self) -> u64 {
+        self.counters.iter().map(|counters| counters.rows.load(Relaxed)).sum()
     }
 
     fn count(&self) -> Report {

@@ -1,39 +1,39 @@
-//! One execution of a query at its gateway: finds the data, sizes and plans the work, and tries again
-//! if a worker is lost before any row has left.
+//! One execution of a query at its gateway: finds the data, and sizes and plans the work.
 
+mod answer;
+mod attempts;
 mod extremes;
 mod growth;
 mod locate;
+mod receipts;
 mod rehearse;
+mod slices;
 
 use std::sync::Arc;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
 use futures::future::{join_all, try_join_all};
-use lg_types::{Error, NodeId, Result, SqlState, shrunk};
+use lg_types::{Error, NodeId, Result, shrunk};
 use parking_lot::Mutex;
 
+pub use self::attempts::Goal;
+use self::attempts::Venue;
 pub use self::locate::Located;
+pub use self::receipts::Receipts;
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
 use crate::held::HeldRows;
 use crate::memory::Budget;
-use crate::optimize::{self, Doubt, Doubts, Estimator, ScanFacts, Width};
+use crate::optimize::{self, Doubts, Estimator, ScanFacts, Width};
 use crate::part::{Holds, Reading};
 use crate::placement;
-use crate::plan::{Held, Names, Op, Rooted, Scan, Source, expr};
+use crate::plan::{Held, Names, Op, Rooted, Scan, Source};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
-use crate::{Engine, Part, Request, Snapshot, System, site};
+use crate::{Engine, Part, Request, Snapshot, System};
 
-/// Long enough for the cluster to notice a dead node and move its tablets.
-const RETRY_FOR: Duration = Duration::from_secs(20);
-const MAX_ATTEMPTS: u32 = 8;
-/// After losing running workers this often, a query takes faults to come faster than it could finish between them.
-const MAX_LOSSES: u32 = 3;
 /// A join of fewer rows takes less time than sampling them.
 const MIN_SAMPLED_ROWS: u64 = 20_000;
 
@@ -44,11 +44,12 @@ pub struct Statement {
     pub request: Request,
     pub budget: Arc<Budget>,
     pub progress: Arc<Progress>,
-    /// Nodes that are up, but on which it could not finish.
+    /// Nodes that are up, but on which it could not finish, or only slowly.
     pub avoided: Mutex<Vec<NodeId>>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
-    stays_home: AtomicBool,
+    /// Its nested queries keep to the gateway's node.
+    nests_at_home: AtomicBool,
     /// A rehearsal has made plain joins of a subquery.
     has_unguarded: AtomicBool,
     /// Those ran out of memory.
@@ -87,7 +88,7 @@ impl Statement {
             avoided: Mutex::default(),
             snapshot,
             names,
-            stays_home: false.into(),
+            nests_at_home: false.into(),
             has_unguarded: false.into(),
             stays_guarded: false.into(),
             given,
@@ -97,63 +98,6 @@ impl Statement {
 
     pub fn system(&self) -> Arc<dyn System> {
         self.request.system.clone()
-    }
-
-    /// Runs a simplified plan as far as its first batch, or with `to_end`, until it has no more.
-    pub async fn begin(
-        self: &Arc<Self>,
-        root: Rooted,
-        doubts: &[Doubt],
-        to_end: bool,
-    ) -> Result<(Run, Option<Batch>)> {
-        let plans = self.part.common.with_shared(&root.plan);
-        let repeatable = !plans.into_iter().any(|plan| plan.any_expr(expr::needs_gateway));
-        let (mut started, mut attempts, mut losses) = (Instant::now(), 0, 0);
-        loop {
-            let mut has_run = false;
-            let attempt = async {
-                let unguarded = self.unguarded(&self.part.root, &root.plan, doubts).await?;
-                let (root, names) = unguarded.unwrap_or_else(|| (root.clone(), self.names()));
-                let mut run = Run::launch(self, self.stage(root, names).await?, true).await?;
-                has_run = true;
-                loop {
-                    let batch = run.next().await?;
-                    if !to_end || batch.is_none() {
-                        return Ok::<_, Error>((run, batch));
-                    }
-                }
-            };
-            attempts += 1;
-            let outcome = attempt.await;
-            if has_run && outcome.as_ref().is_err_and(site::is_lost) {
-                losses += 1;
-                if losses == MAX_LOSSES {
-                    self.stays_home.store(true, Relaxed);
-                }
-                // Only failures in a row suggest that another try is in vain.
-                if losses <= MAX_LOSSES {
-                    (started, attempts) = (Instant::now(), 1);
-                }
-            }
-            match outcome {
-                Err(error)
-                    if error.state == SqlState::SYSTEM_ERROR
-                        && repeatable
-                        && attempts < MAX_ATTEMPTS
-                        && (attempts < 3 || started.elapsed() < RETRY_FOR) =>
-                {
-                    tracing::info!(%error, "running a query again");
-                    tokio::time::sleep(Duration::from_millis(25 << attempts)).await;
-                }
-                // Plain joins hold all of a subquery's rows, of which the guarded ones may need few.
-                Err(error)
-                    if error.state == SqlState::OUT_OF_MEMORY
-                        && repeatable
-                        && self.has_unguarded.load(Relaxed)
-                        && !self.stays_guarded.swap(true, Relaxed) => {}
-                outcome => return outcome,
-            }
-        }
     }
 
     /// Runs part of the statement as a query of its own. It never queues, since its parent holds memory.
@@ -210,7 +154,12 @@ impl Statement {
     }
 
     /// Finishes planning, now that the snapshot tells where the rows are and how many.
-    pub async fn stage(self: &Arc<Self>, mut root: Rooted, mut names: Names) -> Result<Staged> {
+    pub async fn stage(self: &Arc<Self>, root: Rooted, names: Names) -> Result<Staged> {
+        let venue = if self.nests_at_home.load(Relaxed) { Venue::Home } else { Venue::Anywhere };
+        self.stage_at(venue, root, names).await
+    }
+
+    async fn stage_at(self: &Arc<Self>, venue: Venue, mut root: Rooted, mut names: Names) -> Result<Staged> {
         self.bound_range_joins(&mut root.plan).await?;
         let (mut scans, mut sources, mut whole) = (Vec::new(), Vec::new(), Vec::new());
         root.plan.each_node(&mut |node| match &mut node.op {
@@ -233,9 +182,10 @@ impl Statement {
             _ => {}
         });
         let located = try_join_all(scans.iter().map(|scan| self.locate(scan, scans.len()))).await?;
-        let roster =
-            placement::roster(&self.engine, &root.plan, &located, self.request.workers, &self.avoided.lock());
-        let roster = if self.stays_home.load(Relaxed) { roster.at_home() } else { roster };
+        let mut avoided = self.avoided.lock().clone();
+        avoided.extend((venue == Venue::Away).then_some(self.engine.host.node));
+        let roster = placement::roster(&self.engine, &root.plan, &located, self.request.workers, &avoided);
+        let roster = if venue == Venue::Home { roster.at_home() } else { roster };
 
         let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
         let sampled =

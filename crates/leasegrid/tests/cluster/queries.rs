@@ -227,7 +227,7 @@ async fn keys_shuffled_in_stretches_meet_those_shuffled_otherwise() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lost_worker_is_retried_before_the_first_row_and_an_error_after_it() {
+async fn a_lost_worker_is_retried_but_an_error_after_rows_that_cannot_be_repeated() {
     let cluster = Cluster::start();
     let (client, watcher) = (wide(&cluster, 1, 16).await, cluster.connect(1).await);
     let (join, joined) = series_join(10_000_000);
@@ -247,7 +247,8 @@ async fn a_lost_worker_is_retried_before_the_first_row_and_an_error_after_it() {
     }
     cluster.resume(7);
 
-    let endless = client.query_raw("SELECT * FROM generate_series(1, 100000000000)", [0; 0]).await.unwrap();
+    let endless = "SELECT i, random() FROM generate_series(1, 100000000000) i";
+    let endless = client.query_raw(endless, [0; 0]).await.unwrap();
     let mut rows = std::pin::pin!(endless);
     rows.next().await.unwrap().unwrap();
     cluster.kill(6);

@@ -8,8 +8,9 @@ use lg_query::shortcut::{Bypass, Pieces};
 use lg_query::{Part, Query, Request, Rows};
 use lg_rows::{ColumnBounds, Loaded, ScanPart, Stretch};
 use lg_txn::{Isolation, Unsaved};
-use lg_types::{HashMap, Key, KeyRange, Result, TableId};
+use lg_types::{HashMap, HashSet, Key, KeyRange, Result, TableId};
 use lg_value::{Layout, Row};
+use parking_lot::Mutex;
 
 use super::{Execution, Values, index};
 use crate::call;
@@ -26,6 +27,8 @@ pub(super) struct Seen {
     pub reads: Reads,
     tables: HashMap<TableId, (lg_txn::Table, Unsaved, Vec<Arc<Loaded>>)>,
     piece: Option<(TableId, KeyRange)>,
+    /// The tables whose layout a survey has checked.
+    surveyed: Mutex<HashSet<TableId>>,
 }
 
 pub(super) type Reads = Vec<(lg_txn::Table, KeyRange)>;
@@ -33,6 +36,11 @@ pub(super) type Reads = Vec<(lg_txn::Table, KeyRange)>;
 impl Seen {
     fn saved(&self, table: &Table) -> lg_txn::Table {
         self.tables.get(&table.id).map_or(storage(table), |(saved, ..)| *saved)
+    }
+
+    /// Columns keep their positions, so a scan whose survey has checked the layout may outlast a migration.
+    fn in_any_layout(&self, table: &Table) -> lg_txn::Table {
+        lg_txn::Table { id: table.id, version: self.saved(table).version.map(|_| Layout::UNSAVED) }
     }
 
     async fn stretches(
@@ -64,7 +72,11 @@ impl lg_query::Snapshot for Seen {
         bounds: &[ColumnBounds],
         files: usize,
     ) -> Result<Vec<Stretch>> {
-        self.stretches(self.saved(table), range, bounds, files).await
+        let is_checked = self.surveyed.lock().contains(&table.id);
+        let stored = if is_checked { self.in_any_layout(table) } else { self.saved(table) };
+        let stretches = self.stretches(stored, range, bounds, files).await?;
+        self.surveyed.lock().extend((!stretches.is_empty()).then_some(table.id));
+        Ok(stretches)
     }
 
     async fn plan_scan(
@@ -73,10 +85,7 @@ impl lg_query::Snapshot for Seen {
         range: &KeyRange,
         bounds: &[ColumnBounds],
     ) -> Result<Vec<ScanPart>> {
-        // The survey has checked the layout. Columns keep their positions, so a scan may outlast a migration.
-        let any_layout =
-            lg_txn::Table { id: table.id, version: self.saved(table).version.map(|_| Layout::UNSAVED) };
-        let stretches = self.stretches(any_layout, range, bounds, usize::MAX).await?;
+        let stretches = self.stretches(self.in_any_layout(table), range, bounds, usize::MAX).await?;
         Ok(stretches.into_iter().flat_map(|stretch| stretch.parts).collect())
     }
 
@@ -300,7 +309,7 @@ impl Executor<'_> {
             );
         }
         let (node, piece) = (self.session.node.clone(), self.session.transaction.piece.clone());
-        Ok(Arc::new(Seen { node, snapshot, reads: reads.clone(), tables, piece }))
+        Ok(Arc::new(Seen { node, snapshot, reads: reads.clone(), tables, piece, surveyed: Mutex::default() }))
     }
 
     /// Call when it has a snapshot or has read without one, and before it uses a row.

@@ -1,0 +1,39 @@
+# A query outlasts its workers
+
+## The problem
+
+A study of one 5 s query on eight nodes found three costs. A node that ran a tenth of the time made it 21 s. Three kills in turn left it on the gateway alone, for 30 s.
+A clean stop failed an export. Among 200 machines one is always ill, and a rolling upgrade stops them all.
+
+## After the first row
+
+| Option | For | Against |
+|---|---|---|
+| Spool the rest at the gateway when a worker is stopping | Any query | Not for a crash, nor for a result larger than a disk. Argued |
+| Workers mark the end of each part in their streams | Repeats the least | Only scans; batches would need to know their part through every operator; not before `finalize`. Argued |
+| Keep shuffles on disk, and repeat one worker | Repeats little of a join | Every healthy join pays. Argued |
+| **Receipts at the gateway, and slices of keys for scans** | No message changes, so it works beside 0.5.0's workers | 16 bytes a row; a join repeats all its work |
+
+A run that may give other rows, as under `LIMIT`, would show the client a mix of two answers before the error. So such a plan must give all the old rows first.
+Receipts tell `1.0` from `1.00`, which SQL's own hash does not: an export could otherwise swap them unnoticed.
+
+Slices begin only after a million rows, so a selective scan of a large table keeps all its workers and has no pauses. That first million is read twice, and struck out.
+
+## Retries
+
+Halving the nodes after each loss would not help: faults come half as often, and the run takes twice as long. Only the gateway's node is safe, since its death ends the session.
+Going there after as many losses as there are nodes is never twice the best choice, but lets endless faults cost eight runs first. So after three losses both run, on separate nodes.
+
+A stopping node finishes its parts for 15 s, which fits the 45 s of the shipped service files. **It hands nothing over.** A join that takes longer starts again at each stop of a rolling
+restart, and ends at home or after the last.
+
+## A slow node
+
+A shuffle's share cannot move without its rows being sent again, so the query starts again without that node. That pays only if it is found early. Control takes 5 to 10 s, and does not see
+a node whose idle-class threads alone are starved. Rows or waits cannot tell a slow node from one with a hot key. So each site counts how long its steps lasted and how long they ran.
+
+The totals run from the query's start. A node that is slow throughout is left at the first look, after 0.3 s. One that turns slow late is left only after about three times the work so far,
+so **a late slowdown can still cost four times**.
+
+`tests/faults/long/join_leaves_a_slow_node.py`, once, on a host with a load average near 200: 99 s as usual and 115 s beside the slow node, which did 0.5 s of work in place of 12.7.
+Those times say little, and verdicts have since been withheld on a host as starved as that. An idle host has yet to show the goal of 1.5 times on a short query.
