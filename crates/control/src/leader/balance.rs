@@ -50,7 +50,8 @@ const FORGET_EVICTIONS_AFTER: Duration = Duration::from_secs(30);
 const STALLED_ALIKE: usize = 3;
 const EVICT_AMONG_STALLED_AFTER: Duration = Duration::from_secs(15);
 /// Moves under way from one owner, for balance and for fresh groups. Each pauses its tablet briefly.
-/// The second is for a node with more than twice its due of requests, whose tablets wait longer by staying.
+/// The second is for a node with more than twice its due. Its busy tablets wait longer by staying, and beside
+/// loads it splits more than it could otherwise shed.
 const MOVES_AT_ONCE: [usize; 2] = [4, 32];
 const REGROUPS_AT_ONCE: usize = 16;
 
@@ -330,7 +331,7 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
         };
         let candidates = source.movable.iter().enumerate().filter(|(_, (_, weight))| helps(weight));
         let best = candidates.min_by_key(|(_, (_, weight))| weight[by].abs_diff(gap / 2));
-        let at_once = MOVES_AT_ONCE[usize::from(by == LOAD && most > 2 * limit)];
+        let at_once = MOVES_AT_ONCE[usize::from(most > 2 * limit)];
         let Some((index, _)) = best.filter(|_| source.moving < at_once) else { continue };
         let (tablet, weight) = source.movable.swap_remove(index);
         source.moving += 1;

@@ -156,6 +156,10 @@ async fn a_node_with_thousands_of_small_tablets_sheds_them() {
     cluster.plane(1).propose(Command::Recut { table: whole.table, old, cuts, new }).await.unwrap();
     assert_eq!(cluster.plane(1).map().tablets().count(), 1500);
     cluster.until("moves", |map| (2..1400).contains(&most_owned(map))).await;
+    // Beside loads, an owner on 200 machines made 20 a second while its moves were slow.
+    let before = most_owned(&cluster.map());
+    sleep(ms(3000)).await;
+    assert!(before - most_owned(&cluster.map()) > 300);
 }
 
 #[tokio::test(start_paused = true)]
