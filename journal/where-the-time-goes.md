@@ -7,3 +7,81 @@ One machine has 8 nodes that share 32 cores, and there the cores are the limit. 
 1. What do an update and a join wait for there, and how far is each from the least that the machines allow?
 2. Which machines finish a join's phases last, and why?
 3. What gives way first with 32 analysts, and with the tablets and segments of 40 TB?
+
+## Method
+
+200 nodes in three zones, and 40 generators with 20,000 connections. Each machine has four AMD EPYC cores, shares its host with other tenants, and reaches the others through a tunnel in user space.
+The program is a plain release build of `80caa733` with the probes of `5991d6a0`, which time each stage of a request and each phase of a join. Each machine's kernel counters were read twice a second.
+
+**The nodes are the target's, and the data is not:** 10 million shipments, without 40 TB beneath them. [That load failed](#history-one-node-kept-thousands-of-tablets). Each figure is of one run of 12 to 25 s. No answer was wrong.
+
+## The table
+
+| | 50,000 a second | The same beside a join | Saturated | A join alone | A join beside 50,000 | 32 joins at once |
+|---|--:|--:|--:|--:|--:|--:|
+| **Took** | p50 30 ms, p99 187 | p50 40 ms, p99 453 | 117,600 a second | 2.3 s; at best 1.7 | 7.9 s | 32 to 49 s each |
+| **The limit** | 15 ms | 15 ms | 140,000 | 0.2 s | 0.2 s | 2 s |
+| Over the limit | 2 times | 2.7 times | 0.84 of it | 9 to 12 times | 40 times | About 20 times |
+| Renewals' p99, ms | 174 | **618** | **381** | | | |
+| *Phases, in s: half done; 90%; the last* | | | | | | |
+| Planned and started | | | | 0.15; 0.15; 0.16 | 0.54; 0.55; 0.60 | 0.4; 0.4; 0.4 |
+| First side scanned and sent | | | | 0.40; 0.58; **1.70** | 0.99; 2.19; **3.84** | 1.9; 7.8; **16.6** |
+| Second side scanned and sent | | | | 1.72; 1.90; **2.34** | 3.95; 4.66; **5.35** | 14.1; 20.5; **32.2** |
+| Joined | | | | 2.27; 2.33; 2.35 | 6.16; 6.18; 6.26 | 30.8; 30.9; 36.0 |
+| *Stages, in ms: p50; p99* | | | | | | |
+| Admission | 0; 0.1 | 0; 0.2 | 0; 120 | | | |
+| Gateway to owner and back, a write | 8.9; 120 | 12.6; 202 | 21; 170 | | | |
+| Of that, at the owner | 5.3; 72 | 7.5; 143 | 12.6; 143 | | | |
+| Of that, the save | 4.5; 30 | 6.3; 51 | 10.6; 60 | | | |
+| One store's append | 2.7; 15 | 3.2; 25 | 5.3; 25 | | | |
+| Gateway to owner and back, any other request | 6.3; 51 | 8.9; 120 | 18; 120 | | | |
+| One store's confirmation | 1.6; 11 | 1.9; 18 | 3.2; 21 | | | |
+| *A machine's four cores, in %* | | | | | | |
+| Computing: the node | 15 | 16 | 17 | 9 | 18 | About 14 |
+| Sending: the tunnel and the kernel | 31 | 30 | 35 | 17 | 35 | About 30 |
+| Withheld by the host | 9 | 12 | 9 | 9 | 10 | 2 to 58 |
+| Idle, waiting for other machines | 46 | 44 | 39 | Over 65 | 47 | 18 to 54 |
+| The disk is busy, % of the time | 27 | 27 | 21 | 9 | 28 | |
+| Packets sent a second | 12,700 | 12,900 | 19,700 | 5,700 | 15,000 | 11,000 |
+
+Phases are medians over 16, 3 and 218 joins. A few of the 16 and some of the 218 ran beside updates, and the benchmark's 7.9 s is a mean of four. Cores are means over whole runs, and for joins over their 64 workers, since half a second is too coarse to stop at the 90%.
+
+**The limits.** An update makes seven round trips of 1.6 ms and 1.5 appends of 2.7. The peak's limit is the [floor](roofline.md#the-yardstick), which served 140,000 a second of 300,000 offered on the same machines.
+At 50,000 the floor had a p50 of 53 ms and a p99 of 312, since it gathers batches for 2 ms. A join sends 732 MB among 64 workers, and a busy machine here took in about 60 MB/s. Thirty-two joins could spread over all 200.
+
+## Why the last were last
+
+**Their hosts withheld their cores.** At any moment about eight machines had lost over 40% of their time, in spells of 30 to 200 s. They did no more work than others.
+
+- Four such machines answered 54% of the slowest 1% of owners' reads, without joins. Two were the gateways of 56% of the slowest renewals.
+- One of them was nearly always the last to send a join's first side. No worker sends the second side until then, so half of a join alone is that wait.
+- With 32 joins, the same 64 nodes did all of them and 136 stood idle, since workers went where most data lay. They finished 0.7 joins a second, as one analyst nearly does. Each took in 50 MB/s and sent 22: the rest was raw pages of other nodes' files.
+- Only seven nodes were set aside in four minutes. A node whose main thread runs for a fifth of the time counts as busy and not as slow, and at 250 updates a second all do.
+
+So machines mostly waited, for round trips and for the slowest among them. Making the node itself cheaper would change at most a sixth of a machine's time here. Packets come next: an update sends 51 at 50,000 a second, against the floor's 36, and 34 at the peak.
+Each of its 9.8 appends and 5.7 confirmations is a packet each way, since 250 updates a second leave an owner nothing to batch.
+
+## Setting such machines aside: not built
+
+We replayed the recorded 500 s against the present rules for [slow nodes](../docs/slow-nodes.md), with withheld time counted as lateness, on seven scales.
+
+| | As it is | With withheld time |
+|---|--:|--:|
+| Verdicts | Almost none | 110 to 128 |
+| Nodes set aside, of at most 20 | Almost none | 16 to 19 |
+| Nodes that are up and lose over 40% | 7.9 | 3.5 to 3.9 |
+| What the worst that is up loses | 59% | 49 to 51% |
+
+That halves the number of starved owners, for a move of tablets and groups every four seconds. But a join waits for the worst, which hardly changes, and clients of a starved gateway stay there.
+A query must go round such a node by itself, within a fraction of a second.
+
+## History: one node kept thousands of tablets
+
+With segments of 100 KiB and `split-kib` 32, 400 million old rows should have made about 20,000 tablets and 1.2 million segments. We never got that far.
+
+- Loading the 10 million took 335 s, against 46 with the usual settings. A `COPY` of 5,000 rows went from 0.1 s to 5 and more.
+- The halves of a split stay with their owner, and it could hand over only four at once. It made about 20 a second, and came to own 4,563 of some 10,500 tablets. Its main thread was 92% busy while all others were at 5%.
+- It was then taken for dead. Its tablets went to the seven others of its group, some of which stalled in turn: 441 were evicted.
+- Two hundred `INSERT .. SELECT`s then read the same million rows, mostly from three owners, and had sorted a quarter of them after a minute. We gave the machines back.
+
+A node with over twice its due of bytes now hands over 32 tablets at once, as one with twice its requests already did. That has not run on these machines.
