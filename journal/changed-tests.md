@@ -206,3 +206,4 @@ A model that had not written them read these. It found that the first could have
 | `test_example.py`, the direct client | It compared the node that a client had used with the tablet's owner a moment later, on a cluster where other tests' tables come and go. No document promises that a tablet stays | It has a cluster of its own, with the same checks | Unchecked |
 | `lib/hung_disk.py`, `lib/lib.py`, `conftest.py` | Nothing | All disks of a cluster can hang. A failure shows the nodes' last warnings | Unchecked |
 | `cluster/queries.rs`, `a_lost_worker_is_retried_…` | It demanded `58000` from an endless series that loses a worker after its first row. That query now goes on, for ever | The series has a `random()` column, so it cannot go on, and the same error is demanded. `exports_outlast_their_workers` checks those that can. Unchecked |
+| Both `conftest.py`, `cluster/common.rs`, `scripts/check` | Most clusters had [one share of the cores](full-check.md#certainty-before-speed) between them | Each has a session of its own. The same stages run, in four lanes | Unchecked |

@@ -18,7 +18,7 @@ scripts' time, which was 55 s of the check's. Running 12 at once should save sev
 
 ## What changed
 
-- Five lanes run side by side, not three. The Rust tests on real clusters no longer wait for the others, nor the clients' tests for both.
+- Five lanes ran side by side, not three, and [now four](#certainty-before-speed).
   Only the unit tests and the simulator keep cores busy. The former get a third of the cores, and the latter runs under `nice`.
 - The open bugs' scripts joined a lane, but for the two that fill the machine. `nice` would not tame those, since Linux shares the CPU by session first.
 - Two fixed bugs' scripts that write tens of thousands of files run after the lanes. One took 35 s of its gateway's CPU, within a limit of 70 s.
@@ -38,6 +38,19 @@ Two runs on 32 otherwise nearly idle cores, with other people's crates already b
 
 So twelve it is: the clients' tests wait for one answer after another, and more scripts only slow them. Each run failed one fault script of over 730,
 by [a race in the script](changed-tests.md#changes-after-a-run-on-an-idle-host). Beside builds, at a load of 300 to 570, thirteen failed.
+
+## Certainty before speed
+
+No run of five lanes passed whole. Each failed one or two tests of about 2,000, and never the same. Three causes were found.
+
+- **Tests did not get equal shares.** Linux divides the cores among sessions first. Each fault script had a session, while the unit tests, the clients' tests and all their clusters had one between them.
+  On one core, beside two other sessions and six spinners of its own, a thread got 3% of the time, and 0.5% in the class of a query's. In a session of its own it got 29% in either class.
+  Now each cluster and each of pytest's workers has one. `nice` for `rust` lost: within a session it changes nothing for the others, and for a whole session it would starve the unit tests that use real time.
+- **All clusters share one disk,** and a stall of it [cost transactions their leases](bugs/shared_disk_stall_ends_transactions.md). That is fixed, and the build's files are now synced before any cluster starts.
+  Clusters in memory lost: no test would meet a real sync, or direct writes.
+- **A new table moved at once.** It started on the node with fewest tablets, which is the one with the largest, and balancing by bytes then took it away. It now starts where balancing would put it.
+
+There are four lanes now. The Rust tests' clients share the session of the unit tests, so they wait for those. By the stages' earlier times, that adds about 40 s.
 
 ## Options that lost
 

@@ -49,7 +49,8 @@ class Cluster:
         self.dir = directory
 
     def command(self, name, *args, **options):
-        return run(PROGRAM, name, "--dir", self.dir, *args, **options)
+        # Linux shares the cores by session first, so other tests cannot starve these nodes.
+        return run(PROGRAM, name, "--dir", self.dir, *args, start_new_session=name == "up", **options)
 
     @property
     def urls(self):
@@ -128,6 +129,9 @@ def postgres_url():
 
 
 def pytest_configure(config):
+    # For its own share of the cores, as in `Cluster.command`.
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        os.setsid()
     config.addinivalue_line("markers", "long: run by the stage `archives` of scripts/check")
 
 

@@ -60,9 +60,11 @@ impl Cluster {
         self.urls = self.succeed("urls", &[]).lines().map(String::from).collect();
     }
 
-    /// Runs `leasegrid COMMAND --dir DIR ARGS`.
+    /// Runs `leasegrid COMMAND --dir DIR ARGS`. Linux shares the cores by session first, so with one of their own,
+    /// the nodes that it starts cannot be starved by other tests.
     pub fn run(&self, command: &str, args: &[&str]) -> Output {
-        Command::new(PROGRAM).arg(command).arg("--dir").arg(self.dir()).args(args).output().unwrap()
+        let mut program = Command::new("setsid");
+        program.args(["--wait", PROGRAM, command, "--dir"]).arg(self.dir()).args(args).output().unwrap()
     }
 
     /// Like [`Cluster::run`], but it must succeed. Returns what it printed.
