@@ -29,7 +29,7 @@ use crate::protocol::{
     Wished,
 };
 use crate::raft::{Shards, Voter, lost_voters_obstacle};
-use crate::report::Reporter;
+use crate::report::{Reporter, Revision};
 use crate::room::Room;
 use crate::time::Timekeeper;
 use crate::{leader, reach, witness};
@@ -272,14 +272,22 @@ impl Plane {
 
     async fn send_reports(self: Arc<Self>) {
         let (mut reports, mut reign) = (self.reporter.watch_notable(), self.feed.watch_reign());
+        // Each run numbers its reports from a random start.
+        let (mut id, mut told) = (self.host.boot.0, None);
         loop {
             tokio::select! {
                 biased;
                 _ = reports.changed() => {}
-                _ = reign.changed(), if !reports.borrow().is_empty() => {}
+                _ = reign.changed(), if !reports.borrow().is_empty() => told = None,
             }
             let report = reports.borrow_and_update().clone();
-            if self.ask(Request::Report(report)).await.is_err() {
+            id = id.wrapping_add(1);
+            let request = match self.host.active_version() >= Revision::SINCE {
+                true => Request::Revise(Arc::new(Revision::new(id, &report, told.as_ref()))),
+                false => Request::Report(report.clone()),
+            };
+            told = matches!(self.ask(request).await, Ok(Answer::Done)).then_some((id, report));
+            if told.is_none() {
                 reports.mark_changed();
             }
         }

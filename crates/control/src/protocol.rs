@@ -18,6 +18,7 @@ use crate::identity::Marks;
 use crate::link::LinkPace;
 use crate::pace::Pace;
 use crate::raft::Floor;
+use crate::report::Revision;
 use crate::vitals::Vitals;
 
 pub type Reports = BTreeMap<TabletId, TabletReport>;
@@ -142,6 +143,8 @@ pub enum Request {
     /// Begins a node's maintenance, to last this long from now, or ends it.
     Maintenance(NodeId, Option<Duration>),
     PauseBalancing(bool),
+    /// Refused unless the leader has the report that it changes.
+    Revise(Arc<Revision>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

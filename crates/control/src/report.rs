@@ -1,12 +1,14 @@
 //! An owner's account of its tablets. The leader is told only when something has changed enough to
-//! matter, so an idle node sends it nothing.
+//! matter, so an idle node sends it nothing, and then only of the tablets that have changed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Net;
-use lg_types::Host;
 use lg_types::cluster::{Service, TabletReport};
+use lg_types::release::Version;
+use lg_types::{Host, TabletId};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -18,6 +20,43 @@ use crate::vitals::Vitals;
 
 /// Owners report a few times a second.
 const FRESH_WITHIN: Duration = Duration::from_millis(800);
+
+/// How a report differs from an earlier one.
+#[derive(Serialize, Deserialize)]
+pub struct Revision {
+    pub id: u64,
+    /// With none, it lists all the owner's tablets.
+    base: Option<u64>,
+    changed: Reports,
+    gone: Vec<TabletId>,
+}
+
+impl Revision {
+    pub const SINCE: Version = 6;
+
+    pub fn new(id: u64, report: &Reports, earlier: Option<&(u64, Arc<Reports>)>) -> Revision {
+        let old = earlier.map(|(_, old)| &**old);
+        let changed = report.iter().filter(|(tablet, new)| old.and_then(|old| old.get(tablet)) != Some(new));
+        let gone = old.into_iter().flat_map(Reports::keys).filter(|tablet| !report.contains_key(tablet));
+        Revision {
+            id,
+            base: earlier.map(|(base, _)| *base),
+            changed: changed.map(|(tablet, new)| (*tablet, new.clone())).collect(),
+            gone: gone.copied().collect(),
+        }
+    }
+
+    /// The whole report, unless this changes another than the one that is `known`.
+    pub fn apply(&self, known: Option<(u64, &Reports)>) -> Option<Reports> {
+        let mut report = match self.base {
+            Some(base) => known.filter(|(id, _)| *id == base)?.1.clone(),
+            None => Reports::new(),
+        };
+        self.gone.iter().for_each(|tablet| _ = report.remove(tablet));
+        report.extend(self.changed.clone());
+        Some(report)
+    }
+}
 
 pub struct Reporter {
     feed: Arc<Feed>,
@@ -108,4 +147,23 @@ fn alike((a, b): (&TabletReport, &TabletReport)) -> bool {
         && (a.last_key == b.last_key || b.requests_per_second < 100.0)
         && near(a.requests_per_second.into(), b.requests_per_second.into(), 5.0)
         && near(a.bytes as f64, b.bytes as f64, 65536.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revision_has_only_the_changes_and_fits_only_its_base() {
+        let report = |sizes: &[(u64, u64)]| {
+            let tablet = |&(id, bytes)| (TabletId(id), TabletReport { bytes, ..TabletReport::default() });
+            Arc::new(Reports::from_iter(sizes.iter().map(tablet)))
+        };
+        let (old, new) = (report(&[(1, 10), (2, 20), (3, 30)]), report(&[(1, 10), (3, 31), (4, 40)]));
+        let revision = Revision::new(8, &new, Some(&(7, old.clone())));
+        assert_eq!(revision.changed, *report(&[(3, 31), (4, 40)]));
+        assert_eq!(revision.apply(Some((7, &old))).as_ref(), Some(&*new));
+        assert_eq!((revision.apply(Some((6, &old))), revision.apply(None)), (None, None));
+        assert_eq!(Revision::new(8, &new, None).apply(Some((7, &old))).as_ref(), Some(&*new));
+    }
 }

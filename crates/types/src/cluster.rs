@@ -214,7 +214,7 @@ pub enum LossKind {
 }
 
 /// An owner's account of one tablet, for balancing and for `status`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TabletReport {
     pub requests_per_second: f32,
     pub bytes: u64,

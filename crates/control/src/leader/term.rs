@@ -2,6 +2,7 @@
 
 mod maintenance;
 mod refresh;
+mod reports;
 mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,8 @@ pub struct Term {
     court: Court,
     /// Those to answer once the batch has committed.
     waiting: Vec<(Responder<Outcome>, Answer)>,
+    /// Of each owner's latest report, if that has one.
+    report_ids: BTreeMap<NodeId, Option<u64>>,
     cold_start: Option<ColdStart>,
     next_review: Instant,
 }
@@ -63,6 +66,7 @@ impl Term {
             leader,
             court: Court::default(),
             waiting: Vec::new(),
+            report_ids: BTreeMap::new(),
             cold_start: cold.then(|| ColdStart { joins: BTreeMap::new(), last_arrival: Instant::now() }),
             next_review: Instant::now(),
         }
@@ -187,12 +191,12 @@ impl Term {
                 return responder.reply(&Outcome { reign, version: 0, answer });
             }
             Request::Report(report) => {
-                self.planner.set_owned_bytes(from, report.values().map(|tablet| tablet.bytes).sum());
-                let last = self.leader.accounts.lock().insert(from, report.clone());
-                if last.is_some_and(|last| super::balance::shows_busy_pieces(&last, &report)) {
-                    self.leader.busy_tablet_split.notify_one();
-                }
+                self.take_report(from, None, report);
                 return self.answer_at_once(responder, Answer::Done);
+            }
+            Request::Revise(revision) => {
+                let answer = self.revise_report(from, &revision);
+                return self.answer_at_once(responder, answer);
             }
             Request::Weigh(disk, holdings) => {
                 let levels = self.leader.ledger.lock().weigh(&mut self.planner, from, disk, holdings);
