@@ -68,10 +68,6 @@ pub struct MayStore {
     pub ranges: Vec<(TableId, KeyRange)>,
 }
 
-impl MayStore {
-    pub const SINCE: Version = 5;
-}
-
 /// Asks an owner about one of its tablets.
 #[derive(Serialize, Deserialize)]
 pub struct ReportOf(pub TabletId);

@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::{Call, Lane, Net, PeerChange, PeerEvent};
 use lg_types::NodeId;
-use lg_types::release::Version;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
@@ -23,10 +22,6 @@ const MOST_TRIED: usize = 8;
 /// Asks a node for those that it failed to dial, and that still do not answer it.
 #[derive(Serialize, Deserialize)]
 pub struct OutOfReach;
-
-impl OutOfReach {
-    pub const SINCE: Version = 5;
-}
 
 impl Call for OutOfReach {
     const METHOD: u16 = 0x26a;

@@ -7,14 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lg_segment::{Fingerprint, Segment, ShardRef};
-use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState};
-use lg_types::release::Version;
+use lg_types::cluster::ClusterMap;
 use lg_types::{NodeId, Timestamp};
 
 use crate::Rows;
-
-/// Until then no scan is planned again, so an old store may not leave while a snapshot is open.
-const REPLANS_SINCE: Version = 5;
 
 /// By their first shards.
 pub(crate) type Needed = BTreeMap<Fingerprint, Arc<Segment>>;
@@ -105,42 +101,14 @@ impl Rows {
         self.storage.segments.release_stores(Vec::from_iter(over).iter().map(|old| &*old.segment));
     }
 
-    fn scans_can_follow(&self) -> bool {
-        self.storage.host.active_version() >= REPLANS_SINCE
-    }
-
     /// Those that may not leave yet.
     pub(crate) fn stores_of_old_copies(&self) -> impl Iterator<Item = NodeId> {
-        let may_serve = |store| {
-            let map = self.storage.control.map();
-            map.nodes.get(&store).is_some_and(|node| node.state.is_live() || waits_to_leave(node))
-        };
-        let is_held = move |old: &&Vacated| {
-            !old.is_settled || !self.scans_can_follow() && !old.was_lost && may_serve(old.place().0)
-        };
-        self.vacated.iter().filter(is_held).map(|old| old.place().0)
-    }
-
-    /// No epoch tells the next where its old copies are, so any store that waits to leave may have some.
-    pub fn stores_of_inherited_copies(&self) -> Vec<NodeId> {
-        if self.inherited_at.is_none() || self.scans_can_follow() {
-            return Vec::new();
-        }
-        let map = self.storage.control.map();
-        map.nodes.values().filter(|node| waits_to_leave(node)).map(|node| node.id).collect()
+        self.vacated.iter().filter(|old| !old.is_settled).map(|old| old.place().0)
     }
 
     /// The stores of the segments that only snapshots read, and that lack too many shards to be moved.
-    /// Before [`REPLANS_SINCE`], also those of old copies.
     pub fn stores_of_broken_snapshots(&self, map: &ClusterMap) -> Vec<NodeId> {
-        let held = self.stores_of_old_copies().filter(|_| !self.scans_can_follow());
-        let stores: BTreeSet<_> = self.shortfall(map).stores_of_broken.iter().copied().chain(held).collect();
+        let stores: BTreeSet<_> = self.shortfall(map).stores_of_broken.iter().copied().collect();
         stores.into_iter().filter(|store| !self.is_stored_on(*store)).collect()
     }
-}
-
-/// One that is down may only be restarting, which must not end its wait.
-fn waits_to_leave(node: &NodeInfo) -> bool {
-    matches!(node.plan, NodePlan::Drain | NodePlan::Leave)
-        && !matches!(node.state, NodeState::Lost | NodeState::Removed)
 }

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::cache::FadingCache;
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
-use crate::protocol::{Damaged, Find, Identify, Lookup, Probe, Released};
+use crate::protocol::{Damaged, Find, Identify, Lookup, Released};
 use crate::rebuild::ScanPatience;
 use crate::scan::Keys;
 use crate::scrub::Scrubber;
@@ -189,14 +189,7 @@ impl Segments {
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.
     pub async fn lost(&self, store: NodeId, shards: Vec<Fingerprint>) -> Option<Vec<Fingerprint>> {
         let probe = Identify(self.member(store).ok()?.boot, shards);
-        let answer = async {
-            if self.host.active_version() >= Identify::SINCE {
-                return self.ask(store, Lane::Commit, &probe).await;
-            }
-            self.ask(store, Lane::Commit, &Probe(probe.0, probe.1.iter().map(|own| own.shard).collect()))
-                .await
-        };
-        let sound = self.probes.wait(answer).await?.ok()??;
+        let sound = self.probes.wait(self.ask(store, Lane::Commit, &probe)).await?.ok()??;
         Some(probe.1.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
     }
 

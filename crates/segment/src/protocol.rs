@@ -27,7 +27,6 @@ macro_rules! calls {
 calls! {
     0x301 Read => Result<Bytes>,
     0x302 Lookup => Result<Found>,
-    0x303 Probe => Option<Vec<bool>>,
     0x304 Suspect => (),
     0x305 Released => (),
     0x306 InUse => Option<Vec<bool>>,
@@ -116,17 +115,10 @@ impl Find {
     pub const SINCE: Version = 6;
 }
 
-/// Does the store have each of these, with no damage that it knows of?
-#[derive(Serialize, Deserialize)]
-pub struct Probe(pub BootId, pub Vec<ShardRef>);
-
-/// A [`Probe`] that no other file of the same name satisfies, once the store has read its label.
+/// Does the store have each of these, with no damage that it knows of? No other file of the same name will do, once
+/// the store has read its label.
 #[derive(Serialize, Deserialize)]
 pub struct Identify(pub BootId, pub Vec<Fingerprint>);
-
-impl Identify {
-    pub const SINCE: Version = 5;
-}
 
 /// Bytes of this shard failed a reader's check, so the store should scrub it now.
 #[derive(Serialize, Deserialize)]
@@ -160,10 +152,6 @@ pub struct InUse {
 /// The same, but not for the old copies that are only kept in case an earlier scan looks for them.
 #[derive(Serialize, Deserialize)]
 pub struct ReliedOn(pub InUse);
-
-impl ReliedOn {
-    pub const SINCE: Version = 5;
-}
 
 /// A store found damage in a file of one of the receiver's tablets.
 #[derive(Serialize, Deserialize)]

@@ -32,7 +32,7 @@ pub(crate) use self::notes::Bookmark;
 use self::reads::{Reader, Reads};
 use crate::descriptor::Extent;
 use crate::format::{Index, Label, QUICK_BYTES, Search};
-use crate::protocol::{Find, HasRoom, HasStalled, Identify, Lookup, Probe, Put, Read, Released, Suspect};
+use crate::protocol::{Find, HasRoom, HasStalled, Identify, Lookup, Put, Read, Released, Suspect};
 use crate::{Cache, Config, Fingerprint, Found, SegmentId, ShardRef, Weighed};
 
 const DIR: &str = "segments";
@@ -191,12 +191,6 @@ impl Store {
         net.serve(move |_, find: Find, responder| match store.look_up_quickly(&find.lookup) {
             Some(found) => responder.reply(&found),
             None => store.off_core(responder, move |store| store.find(&find)),
-        });
-        let store = self.clone();
-        net.serve(move |_, Probe(boot, shards), responder| {
-            let files = store.files.load();
-            let is_sound = |shard| files.get(shard).is_some_and(|file| !file.damaged.load(Relaxed));
-            responder.reply(&(boot == store.host.boot).then(|| shards.iter().map(is_sound).collect()));
         });
         let store = self.clone();
         net.serve(move |_, Identify(boot, wanted), responder| {

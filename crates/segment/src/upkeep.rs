@@ -66,11 +66,9 @@ impl Upkeep {
                 let damaged =
                     Vec::from_iter(files.values().filter(|file| file.damaged.load(Relaxed)).cloned());
                 self.sweep(damaged.clone()).await;
-                if self.store.host.active_version() >= ReliedOn::SINCE {
-                    let [needed, undecided] = self.ask_owners(&damaged, ReliedOn).await;
-                    old_copies = &damaged.iter().map(|file| file.shard).collect::<BTreeSet<_>>()
-                        - &(&needed | &undecided);
-                }
+                let [needed, undecided] = self.ask_owners(&damaged, ReliedOn).await;
+                old_copies =
+                    &damaged.iter().map(|file| file.shard).collect::<BTreeSet<_>>() - &(&needed | &undecided);
             }
             responder.reply(&scrubber.request(id, &old_copies));
         }

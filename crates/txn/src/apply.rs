@@ -83,7 +83,7 @@ impl Gateway {
     /// Sends `count`, as a transaction of its own.
     pub async fn count(self: &Arc<Self>, table: Table, count: Count) -> Result<Option<i64>> {
         let copy = |_: &_| Count { txn: TxnId(self.host.clock.now()), ..count.clone() };
-        if count.step == 0 || self.host.active_version() < 5 {
+        if count.step == 0 {
             return Ok(self.ask(Route::reading(table), &count.key, copy).await?.1);
         }
         let identity = Identity::new(self);

@@ -135,7 +135,7 @@ impl Leader {
         let loss = |tablet| census.report(tablet)?.loss.as_ref().map(|loss| loss.kind);
         let stuck =
             Vec::from_iter(census.map.tablets().filter(|&tablet| loss(tablet) == Some(LossKind::Log)));
-        if stuck.is_empty() || !census.answers.contains_key(&node) || census.map.active < MayStore::SINCE {
+        if stuck.is_empty() || !census.answers.contains_key(&node) {
             return BTreeSet::new();
         }
         let ranges = stuck.iter().map(|tablet| (tablet.table, tablet.range.clone())).collect();

@@ -103,10 +103,7 @@ impl Leader {
     }
 
     /// A problem for each node that has no way to some others, although the leader hears them all.
-    async fn cuts(&self, Census { map, answers }: &Census) -> Vec<String> {
-        if map.active < OutOfReach::SINCE {
-            return Vec::new();
-        }
+    async fn cuts(&self, Census { answers, .. }: &Census) -> Vec<String> {
         let ask = async |node: NodeId| {
             let answer = timeout(INSPECT_TIMEOUT, self.net.call(node, Lane::Commit, &OutOfReach));
             let mut peers = answer.await.ok()?.ok()?;

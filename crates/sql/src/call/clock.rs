@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
-use lg_types::cluster::{Command, Timeline};
+use lg_types::cluster::Command;
 use lg_types::{NodeId, Result, Timestamp, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -91,9 +91,7 @@ pub(super) async fn raise_clock(session: &Session, floor: i64) -> Result<i64> {
 
 async fn note_leap(node: &Node, to: Timestamp) -> Result<()> {
     let noting = async {
-        while node.host.active_version() >= Timeline::SINCE
-            && node.control.propose(Command::Skip(node.host.clock.now()..to)).await.is_err()
-        {
+        while node.control.propose(Command::Skip(node.host.clock.now()..to)).await.is_err() {
             sleep(RETRY_AFTER).await;
         }
     };

@@ -2,13 +2,9 @@
 
 use lg_rows::{Position, RowChange};
 use lg_txn::ChangeReader;
-use lg_types::release::Version;
 use lg_types::{Key, KeyRange, Result, TableId, Timestamp};
 
 use crate::server::Node;
-
-/// Earlier versions take a [`Copied::position`] for the storage's start.
-const SINCE: Version = 5;
 
 pub struct Copied {
     storage: TableId,
@@ -30,8 +26,7 @@ impl Copied {
         committed: Timestamp,
         position: &Position,
     ) -> Option<Copied> {
-        let is_understood = node.host.active_version() >= SINCE || !position.key.is_empty();
-        (is_understood && position.at == start().at && position.at < committed).then(|| {
+        (position.at == start().at && position.at < committed).then(|| {
             let reader = node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), start());
             Copied { storage, committed, reader, next: position.key.clone() }
         })

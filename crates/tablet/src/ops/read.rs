@@ -109,8 +109,7 @@ impl Tablet {
     pub fn stores(&self) -> Vec<NodeId> {
         let all = self.snapshots.frozen().chain([&self.rows]).flat_map(Rows::stores);
         let all = all.chain(self.ledger.prepared_loads().flat_map(Loaded::stores));
-        let inherited = self.snapshots.has_long_reader().then(|| self.rows.stores_of_inherited_copies());
-        Vec::from_iter(all.chain(inherited.into_iter().flatten()).collect::<BTreeSet<_>>())
+        Vec::from_iter(BTreeSet::from_iter(all))
     }
 
     /// Those that only long readers keep it from leaving.
@@ -118,8 +117,7 @@ impl Tablet {
         if !self.snapshots.has_long_reader() {
             return Vec::new();
         }
-        let all = [self.rows.stores_of_broken_snapshots(map), self.rows.stores_of_inherited_copies()];
-        Vec::from_iter(BTreeSet::from_iter(all.concat()))
+        self.rows.stores_of_broken_snapshots(map)
     }
 
     /// The rows to plan a scan of `spans` from.

@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
 use lg_types::cluster::{Loss, LossKind};
-use lg_types::release::Version;
 use lg_types::{HashSet, KeyRange, RequestId, TableId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -40,10 +39,6 @@ pub struct ShareCommits(BTreeMap<RequestId, Option<Timestamp>>);
 impl Call for ShareCommits {
     const METHOD: u16 = 0x451;
     type Reply = Vec<(RequestId, Timestamp)>;
-}
-
-impl ShareCommits {
-    const SINCE: Version = 5;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,8 +117,7 @@ impl Tablets {
         loop {
             let stuck = self.stuck_with(losses).await;
             let ids = HashSet::from_iter(stuck.iter().map(|prepare| prepare.id));
-            let can_ask = !ids.is_empty() && self.node.host.active_version() >= ShareCommits::SINCE;
-            if !can_ask || self.node.complete_commits(&ids).await {
+            if ids.is_empty() || self.node.complete_commits(&ids).await {
                 return stuck.into_iter().filter_map(|prepare| prepare.writes).collect();
             }
             sleep(ASK_AGAIN).await;
