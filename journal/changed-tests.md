@@ -207,3 +207,4 @@ A model that had not written them read these. It found that the first could have
 | `lib/hung_disk.py`, `lib/lib.py`, `conftest.py` | Nothing | All disks of a cluster can hang. A failure shows the nodes' last warnings | Unchecked |
 | `cluster/queries.rs`, `a_lost_worker_is_retried_…` | It demanded `58000` from an endless series that loses a worker after its first row. That query now goes on, for ever | The series has a `random()` column, so it cannot go on, and the same error is demanded. `exports_outlast_their_workers` checks those that can. Unchecked |
 | Both `conftest.py`, `cluster/common.rs`, `scripts/check` | Most clusters had [one share of the cores](full-check.md#certainty-before-speed) between them | Each has a session of its own. The same stages run, in four lanes | Unchecked |
+| `tokens_fall_when_all_forget_a_leap.py` | It demanded that three lost disks of eight lose a log. Where spares have stood in, they do not, and `accept-loss` rightly says that nothing is lost | Such a try must still give a higher token, and another follows until one loses the log | Unchecked |

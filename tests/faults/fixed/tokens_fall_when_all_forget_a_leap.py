@@ -7,13 +7,13 @@ import os
 import sys
 
 from lib import ask, cluster, connect, verdict
-from loss import accept_loss
+from loss import accept_loss, until_lost
 from unanswered import tablets
 
 LEAP = (60 if os.environ.get("CONTROL") == "1" else 3600) * 10**6 << 12
 
 
-async def main():
+async def attempt():
     with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 12) as c:
         assert await ask(c, 1, "; ".join(f"CREATE TABLE t{n} (k int PRIMARY KEY)" for n in range(12))) == []
         placed = await tablets(c)
@@ -31,10 +31,12 @@ async def main():
             c.start(i)
         await asyncio.sleep(12)
         print(said := accept_loss(c, survivors[0]))
-        assert "Given up" in said, "the table's log was meant to be lost"
+        assert "Given up" in said or "Nothing is lost" in said
         [[after]] = await ask(c, survivors[0], f"SELECT lease_acquire('{table}', 1)")
         seconds = (int(after) - before >> 12) / 1e6
-        return verdict(f"a token above {before}", f"{after} ({seconds:+} s)", int(after) > before)
+        status = verdict(f"a token above {before}", f"{after} ({seconds:+} s)", int(after) > before)
+        # Spares may have stood in for the disks that are lost, and then the log survives.
+        return status if status or "Given up" in said else None
 
 
-sys.exit(asyncio.run(main()))
+sys.exit(until_lost(attempt))
