@@ -269,6 +269,52 @@ async fn the_console_lists_holders_of_ranges_and_writes_and_says_what_it_leaves_
     browser.see("#queries", "4 more are not shown");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Chromium and chromedriver"]
+async fn the_console_names_databases_and_its_remedy_runs_only_in_the_right_one() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    let operator = cluster.connect(1).await;
+    operator.batch_execute("CREATE DATABASE other").await.unwrap();
+    let mut holders = Vec::new();
+    operator
+        .batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
+        .await
+        .unwrap();
+    operator.batch_execute("SELECT lease_acquire('t', 2, ttl => '300s')").await.unwrap();
+    for _ in 0..7 {
+        holders.push(cluster.connect(2).await);
+        holders.last().unwrap().batch_execute("BEGIN; SELECT FROM t WHERE id = 1 FOR SHARE").await.unwrap();
+    }
+    let mut pids = Vec::new();
+    for id in [1, 2] {
+        let waiter = cluster.connect(3).await;
+        pids.push(waiter.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get::<_, i32>(0));
+        tokio::spawn(async move { waiter.batch_execute(&format!("DELETE FROM t WHERE id = {id}")).await });
+    }
+    browser.open(&cluster);
+    browser.log_in_to(&cluster);
+    pids.iter().for_each(|pid| browser.see("#queries", &format!("3\t{pid}\tleasegrid\tleasegrid")));
+
+    let remedy = |part: &str| {
+        let cell = "[...document.querySelectorAll('#contended td')].map(own => own.innerText)
+            .find(text => text.includes(arguments[0]))";
+        let mut cells = (0..600).map(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            browser.evaluate(cell, part)
+        });
+        cells.find(|text| !text.is_empty()).expect(part)
+    };
+    let (revoke, terminate) = (remedy("lease_revoke('leasegrid.public.t'"), remedy("/* and 2 more */"));
+    let mut elsewhere: tokio_postgres::Config = cluster.url(1).parse().unwrap();
+    let (elsewhere, connection) = elsewhere.dbname("other").connect(tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    elsewhere.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    let refusal = elsewhere.batch_execute(&revoke).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "0A000", "{refusal:?}");
+    cluster.connect(4).await.batch_execute(&format!("{revoke}; {terminate}")).await.unwrap();
+    eventually("five sessions to end", || holders.iter().filter(|holder| holder.is_closed()).count() == 5);
+}
+
 #[test]
 #[ignore = "needs Chromium and chromedriver"]
 fn a_refusal_ends_with_the_next_attempt_and_a_selection_outlasts_a_refresh() {
@@ -278,7 +324,7 @@ fn a_refusal_ends_with_the_next_attempt_and_a_selection_outlasts_a_refresh() {
     browser.see("#refusal", "the password is wrong");
     cluster.pause(1);
     browser.log_in(&password(&cluster));
-    assert_eq!(browser.text("#refusal"), "");
+    assert_eq!(["#refusal", "#log-in"].map(|part| browser.text(part)), ["", "Logging in…"]);
     cluster.resume(1);
 
     // On a busy machine a late answer may change the text itself.
@@ -292,6 +338,10 @@ fn a_refusal_ends_with_the_next_attempt_and_a_selection_outlasts_a_refresh() {
         browser.evaluate("String(getSelection())", "").contains("Nobody is waiting")
     };
     assert!((0..5).any(outlasts_refreshes));
+
+    let log_out = "(logout.click(), logout.textContent)";
+    assert_eq!(browser.evaluate(log_out, ""), "Logging out…");
+    browser.see("body", "Administrator's password");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lg_catalog::{Catalog, Oid, Table};
 use lg_tablet::protocol::{LeaseHolder, LeaseInfo, Line, Outline, Waiter};
 use lg_types::{HashMap, HashSet, Mode, Span, TableId, Timestamp, TxnId};
-use lg_value::{Value, key, quote_literal};
+use lg_value::{Value, key, quote_identifier, quote_literal};
 
 use super::cluster::{bounds, kind};
 use super::holders::Holders;
@@ -198,10 +198,11 @@ impl Locks {
             (LeaseHolder::Explicit { .. }, Some(table)) => {
                 // Both have this key. A mere prefix could name other leases too.
                 let key = key_sql(table, lease.span.start().max(wanted.start()))?;
-                Some(format!(
-                    "SELECT lease_revoke({}, {key})",
-                    quote_literal(&catalog.qualified_sql(&table.name))
-                ))
+                // With its database, so that it fails in another, where a table may have the same name.
+                let is_near = catalog.qualifier(table.name.schema).len() == 1;
+                let database = is_near.then(|| quote_identifier(catalog.database_name()) + ".");
+                let name = database.unwrap_or_default() + &catalog.qualified_sql(&table.name);
+                Some(format!("SELECT lease_revoke({}, {key})", quote_literal(&name)))
             }
             (holder, _) => Some(format!("SELECT pg_terminate_backend({})", self.holders.pid(holder)?)),
         }

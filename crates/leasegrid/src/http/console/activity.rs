@@ -20,12 +20,13 @@ const MAX_CHARS: usize = 500;
 
 /// Each fetches one character too many, which tells that there are more.
 const DISTRIBUTED: &str = "
-    SELECT node, role, state, elapsed_ms / 1000, workers, left(query, $1::int + 1)
-    FROM leasegrid.queries leasegrid_console";
+    SELECT node, role, left(query, $1::int + 1), state, elapsed_ms / 1000, workers, NULL::int, NULL::text
+    FROM leasegrid.queries leasegrid_console ORDER BY 5 DESC";
 const SESSIONS: &str = "
-    SELECT node, usename, CASE WHEN wait_event_type = 'Lock' THEN 'asking for a lease' ELSE 'running' END,
-           greatest(0, extract(epoch FROM now() - query_start)), NULL::int, left(query, $1::int + 1)
-    FROM pg_stat_activity leasegrid_console WHERE state = 'active'";
+    SELECT node, usename, left(query, $1::int + 1),
+           CASE WHEN wait_event_type = 'Lock' THEN 'asking for a lease' ELSE 'running' END,
+           greatest(0, extract(epoch FROM now() - query_start)), NULL::int, pid, datname
+    FROM pg_stat_activity leasegrid_console WHERE state = 'active' ORDER BY 5 DESC";
 /// After the table come a waiter and a holder, with the same columns.
 const WAITS: &str = "
     SELECT table_name, key, end_key, role, pid, gateway, mode,
@@ -52,6 +53,13 @@ impl Listing {
         Listing { rows: Vec::new(), omissions: vec![format!("Unknown: {cause:#}")] }
     }
 
+    /// Views name the nodes that did not answer in their notices.
+    fn despite(mut self, notices: Vec<String>) -> Listing {
+        self.omissions
+            .extend((!notices.is_empty()).then(|| format!("Incomplete: {}.", some_of(notices, "; "))));
+        self
+    }
+
     pub fn first_of(rows: impl ExactSizeIterator<Item = Vec<String>>) -> Listing {
         let omission =
             (rows.len() > MAX_ROWS).then(|| format!("{} more are not shown.", rows.len() - MAX_ROWS));
@@ -62,31 +70,36 @@ impl Listing {
 pub async fn queries(site: &Site) -> Result<Listing> {
     let ask = async {
         let mut client = site.connect().await?;
-        let of_others = |Answer { mut rows, .. }| {
-            rows.retain(|row| !OWN.map(str::trim).contains(&row.text(5).unwrap_or_default().trim()));
-            rows
-        };
-        let distributed = of_others(client.query(DISTRIBUTED, &[&MAX_CHARS]).await?);
-        anyhow::Ok((distributed, of_others(client.query(SESSIONS, &[&MAX_CHARS]).await?)))
+        anyhow::Ok([
+            client.query(DISTRIBUTED, &[&MAX_CHARS]).await?,
+            client.query(SESSIONS, &[&MAX_CHARS]).await?,
+        ])
     };
-    let (distributed, mut sessions) = timeout(PATIENCE, ask).await.context("no answer in time")??;
-    // A distributed query is also the statement of a session.
-    for query in &distributed {
-        let is_its = |session: &Row| [0, 5].iter().all(|&column| session.text(column) == query.text(column));
-        if let Some(position) = sessions.iter().position(is_its) {
-            sessions.swap_remove(position);
-        }
-    }
+    let answers = timeout(PATIENCE, ask).await.context("no answer in time")??;
+    let notices = distinct(answers.iter().flat_map(|answer| answer.notices.clone()));
+    let [distributed, mut sessions] = answers.each_ref().map(|answer| {
+        let is_own = |row: &&Row| OWN.map(str::trim).contains(&row.text(2).unwrap_or_default().trim());
+        Vec::from_iter(answer.rows.iter().filter(|row| !is_own(row)))
+    });
+    // A distributed query is also the statement of a session, which has its pid. Equal ones pair up by age.
+    let with_session = |query| {
+        let is_its = |session: &&Row| (0..3).all(|column| session.text(column) == Row::text(query, column));
+        (query, sessions.iter().position(is_its).map_or(query, |position| sessions.remove(position)))
+    };
+    let pairs = Vec::from_iter(distributed.into_iter().map(with_session));
     let mut timed = Vec::new();
-    for row in distributed.iter().chain(&sessions) {
-        let (text, seconds) = (|column| row.text(column).unwrap_or_default().to_owned(), row.get::<f64>(3)?);
+    for (query, session) in pairs.into_iter().chain(sessions.into_iter().map(|session| (session, session))) {
+        let text = |row: &Row, column| row.text(column).unwrap_or_default().to_owned();
+        let ([node, role, sql, state, workers], seconds) =
+            ([0, 1, 2, 3, 5].map(|column| text(query, column)), query.get::<f64>(4)?);
+        let state = format!("{state}, {seconds:.1}\u{a0}s");
         timed.push((
             seconds,
-            vec![text(0), text(1), format!("{}, {seconds:.1}\u{a0}s", text(2)), text(4), shorten(text(5))],
+            vec![node, text(session, 6), text(session, 7), role, state, workers, shorten(sql)],
         ));
     }
     timed.sort_by(|a, b| b.0.total_cmp(&a.0));
-    Ok(Listing::first_of(timed.into_iter().map(|(_, row)| row)))
+    Ok(Listing::first_of(timed.into_iter().map(|(_, row)| row)).despite(notices))
 }
 
 pub async fn ask(site: &Site, sql: &str) -> Result<Answer> {
@@ -100,11 +113,7 @@ pub async fn contended(site: &Site) -> Listing {
         Ok(answer) => answer,
         Err(error) => return Listing::unknown(error),
     };
-    let mut listing = site.node.host.blocking(move || contention(&rows)).await;
-    listing
-        .omissions
-        .extend((!notices.is_empty()).then(|| format!("Incomplete: {}.", some_of(notices, "; "))));
-    listing
+    site.node.host.blocking(move || contention(&rows)).await.despite(notices)
 }
 
 /// The slowest on average, but for the console's own.
@@ -129,10 +138,7 @@ fn contention(waits: &[Row]) -> Listing {
         let remedies = distinct(waits.iter().filter_map(|wait| Some(wait.text(14)?.to_owned())));
         let (holders, count) = (some_of(distinct(waits.iter().map(holder)), ", "), waiters.len());
         let table = table.unwrap_or_default().into();
-        (
-            count,
-            vec![table, wanted, holders, count.to_string(), some_of(waiters, ", "), some_of(remedies, "; ")],
-        )
+        (count, vec![table, wanted, holders, count.to_string(), some_of(waiters, ", "), script_of(remedies)])
     };
     let mut lines = Vec::from_iter(lines.into_iter().map(describe));
     lines.sort_by_key(|(waiters, _)| Reverse(*waiters));
@@ -163,6 +169,13 @@ fn distinct(all: impl Iterator<Item = String>) -> Vec<String> {
 fn some_of(all: Vec<String>, between: &str) -> String {
     let named = all[..all.len().min(MAX_NAMED)].join(between);
     if all.len() > MAX_NAMED { format!("{named} and {} more", all.len() - MAX_NAMED) } else { named }
+}
+
+/// As [`some_of`], but valid SQL.
+fn script_of(statements: Vec<String>) -> String {
+    let (named, rest) = statements.split_at(statements.len().min(MAX_NAMED));
+    let remark = (!rest.is_empty()).then(|| format!(" /* and {} more */", rest.len()));
+    named.join("; ") + &remark.unwrap_or_default()
 }
 
 fn shorten(text: String) -> String {

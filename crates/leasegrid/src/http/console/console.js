@@ -65,14 +65,19 @@ function start() {
 byId("login").addEventListener("submit", async (event) => {
   event.preventDefault();
   byId("refusal").textContent = "";
+  byId("log-in").textContent = "Logging in…";
   try {
     keepTicket((await ask("login", byId("password").value.trim())).ticket);
     start();
   } catch (error) {
     byId("refusal").textContent = error.message;
   }
+  byId("log-in").textContent = "Log in";
 });
-byId("logout").addEventListener("click", logOut);
+byId("logout").addEventListener("click", () => {
+  Object.assign(byId("logout"), { textContent: "Logging out…", disabled: true });
+  logOut();
+});
 
 if (!isSecureContext) {
   // Before the password could be typed, let alone sent in the clear.
