@@ -48,9 +48,10 @@ async def attempt():
         ended, _ = outcomes = await asyncio.gather(commit, read, return_exceptions=True)
         print("COMMIT, and the read that waited:", outcomes)
         count, is_named = await ask(c, via, f"SELECT count(*) FROM {spared}"), f'"{spared}"' in said
-        # The log may open once nobody waits for the three disks. Then the commit fails in the usual way.
-        is_spared = "Nothing is lost" in said and "Given up" not in said and "error:" not in said
-        if is_spared and str(ended).startswith("40001") and count == [["0"]]:
+        # The log may open once nobody waits for the three disks, even if another is lost. The commit then just fails.
+        is_spared = f'table "{doomed}"' not in said.partition("Given up")[2] and "error:" not in said
+        is_undone = count == await ask(c, via, f"SELECT count(*) FROM {doomed}") == [["0"]]
+        if is_spared and is_undone and str(ended).startswith("40001"):
             return None
         lines = [json.loads(line) for file in re.findall(r"\S+\.jsonl", said) for line in open(file)]
         saved = [(line["table"], line["row"]) for line in lines if "row" in line]
