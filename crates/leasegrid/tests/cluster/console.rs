@@ -161,6 +161,7 @@ async fn the_console_needs_a_login_and_shows_markup_as_text() {
     cluster.kill(8);
     browser.see("#node-count", "7 of 8 up");
     browser.see("#nodes h3", "7 of 8 up");
+    browser.see("#queries", "Incomplete: ");
 }
 
 #[test]
@@ -271,7 +272,7 @@ async fn the_console_lists_holders_of_ranges_and_writes_and_says_what_it_leaves_
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Chromium and chromedriver"]
-async fn the_console_names_databases_and_its_remedy_runs_only_in_the_right_one() {
+async fn the_console_names_databases_and_its_remedies_work_from_another() {
     let (cluster, browser) = (Cluster::start(), Browser::start());
     let operator = cluster.connect(1).await;
     operator.batch_execute("CREATE DATABASE other").await.unwrap();
@@ -309,9 +310,8 @@ async fn the_console_names_databases_and_its_remedy_runs_only_in_the_right_one()
     let (elsewhere, connection) = elsewhere.dbname("other").connect(tokio_postgres::NoTls).await.unwrap();
     tokio::spawn(connection);
     elsewhere.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
-    let refusal = elsewhere.batch_execute(&revoke).await.unwrap_err();
-    assert_eq!(refusal.code().unwrap().code(), "0A000", "{refusal:?}");
-    cluster.connect(4).await.batch_execute(&format!("{revoke}; {terminate}")).await.unwrap();
+    assert!(elsewhere.query_one(&revoke, &[]).await.unwrap().get::<_, bool>(0), "{revoke}");
+    elsewhere.batch_execute(&terminate).await.unwrap();
     eventually("five sessions to end", || holders.iter().filter(|holder| holder.is_closed()).count() == 5);
 }
 

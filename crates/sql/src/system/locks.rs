@@ -198,7 +198,7 @@ impl Locks {
             (LeaseHolder::Explicit { .. }, Some(table)) => {
                 // Both have this key. A mere prefix could name other leases too.
                 let key = key_sql(table, lease.span.start().max(wanted.start()))?;
-                // With its database, so that it fails in another, where a table may have the same name.
+                // With its database, since it may be run in another that has a table of the same name.
                 let is_near = catalog.qualifier(table.name.schema).len() == 1;
                 let database = is_near.then(|| quote_identifier(catalog.database_name()) + ".");
                 let name = database.unwrap_or_default() + &catalog.qualified_sql(&table.name);
