@@ -22,6 +22,8 @@ of real threads, during which simulated minutes would pass, so a simulated host 
   The first two are now off, and memory is the quietest second's. So the test does not see memory that a task allocates only once.
 - **Forms that save** allocated 60 to 320 kB from run to run, with journal files of 64 KiB. A slack of 400 kB hid that, but also let an update of 17 kB grow to 1 MB.
   With files of the usual 1 MiB, three runs agreed within 10 kB, so all forms have one slack.
+- **A new table** grew 1.8 to 2.4 times, near the bound. Each change of one tablet sent the leader a report on all of its owner's, at 50 bytes each, and a falling rate of requests is several changes.
+  Reports now have only the tablets that differ, and it grows 1.3 times. With a node away, the large cluster's extra bytes fell from 114 to 9 kB.
 - **A drained queue** had merged in one run of three, so it is drained just before its forms.
 
 With 2,000 rows at the small size, the cluster of 60 nodes passed 10 GB with its default caches, and had not finished after 100 s.
