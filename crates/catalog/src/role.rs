@@ -22,6 +22,9 @@ pub struct Role {
     pub login: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub creates_databases: bool,
+    /// For all nodes together. It does not bind a superuser.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub connection_limit: Option<u32>,
     /// A SCRAM verifier in PostgreSQL's notation. Never show it.
     pub verifier: Option<String>,
     /// It has these roles' privileges too.

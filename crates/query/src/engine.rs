@@ -6,11 +6,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures::TryStreamExt;
-use lg_mux::Net;
+use lg_mux::{Net, Receiver, Sender};
 use lg_rows::Storage;
 use lg_types::cluster::Control;
-use lg_types::{Error, HashMap, Host, Result, error};
+use lg_types::{Error, HashMap, Host, NodeId, Result, error};
 use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -19,19 +18,19 @@ use crate::deal::Pull;
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
+use crate::places::Places;
+use crate::result::{self, Chunk, QUEUED_CHUNKS, SPOOL_UNIT};
 use crate::sample::{Draw, Samples};
 use crate::schedule::{Owned, Scheduler, Tasks};
-use crate::site::{self, Assign, Site, SiteId, guarded};
+use crate::share::Claim;
+use crate::site::{self, Assign, Enlist, Site, SiteId, guarded};
 use crate::spill_disk::SpillDisk;
 use crate::statement::{Progress, Statement};
 use crate::straggler::ReadSteps;
-use crate::{Config, MAX_WORKERS, Part, Query, Request, Running, Snapshot, batch, explain, optimize, run};
+use crate::{Config, MAX_WORKERS, Part, Query, Request, Running, Snapshot, explain, optimize, run};
 
-/// The session's thread encodes each chunk of a result without a break, so chunks are small.
-const CHUNK_ROWS: usize = 256;
-const CHUNK_BYTES: usize = 64 << 10;
-/// Enough for the next chunk to be ready when the session wants it.
-const QUEUED_CHUNKS: usize = 4;
+/// Unread results may take this many times the memory for queries on disk.
+const SPOOL_RATIO: usize = 4;
 
 /// A node that is asked to stop waits this long for the queries that it works on, or for ones that stand still.
 const STOP_PATIENCE: Duration = Duration::from_secs(15);
@@ -45,7 +44,9 @@ pub struct Engine {
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
     pub storage: Arc<Storage>,
-    pub(crate) memory: Pool,
+    pub places: Arc<Places>,
+    pub(crate) memory: Arc<Pool>,
+    pub(crate) spool_room: Semaphore,
     /// Places for this gateway's queries that wait for memory.
     pub(crate) queue: Semaphore,
     pub(crate) receipt_bytes: usize,
@@ -86,6 +87,8 @@ impl Engine {
         let engine = Arc::new(Engine {
             scheduler: Scheduler::new(host.clone()),
             spill_disk: SpillDisk::new(host.clone(), config.spill_dir.clone()),
+            places: Places::start(net.clone(), control.clone()),
+            spool_room: Semaphore::new(SPOOL_RATIO * (config.memory_bytes / SPOOL_UNIT)),
             host,
             net,
             control,
@@ -100,11 +103,17 @@ impl Engine {
         });
         let own = engine.clone();
         engine.net.accept(move |gateway, assign: Assign, reports, orders| {
-            own.detach(async move |engine| {
-                let _guest = engine.host.meters.guest_queries.raise((gateway != engine.host.node).into());
-                site::serve(engine.clone(), assign, reports, orders).await
-            })
+            own.enlist(
+                gateway,
+                Enlist { assign, claim: Claim::NOBODY, waited: Duration::ZERO },
+                reports,
+                orders,
+            )
         });
+        let own = engine.clone();
+        engine
+            .net
+            .accept(move |gateway, enlist, reports, orders| own.enlist(gateway, enlist, reports, orders));
         let own = engine.clone();
         engine.net.accept(move |from, Channel { site, exchange, sorter }, receipt, stream| {
             receipt.finish();
@@ -135,6 +144,13 @@ impl Engine {
             own.detach(async |engine| responder.reply(&draw.run(&engine).await))
         });
         engine
+    }
+
+    fn enlist(self: &Arc<Self>, gateway: NodeId, enlist: Enlist, reports: Sender, orders: Receiver) {
+        self.detach(async move |engine| {
+            let _guest = engine.host.meters.guest_queries.raise((gateway != engine.host.node).into());
+            site::serve(engine.clone(), enlist, reports, orders).await
+        })
     }
 
     fn detach<F: Future<Output = ()> + Send + 'static>(
@@ -187,22 +203,15 @@ impl Engine {
 
     pub fn run(self: &Arc<Self>, query: Query, snapshot: Arc<dyn Snapshot>) -> Rows {
         let (chunks, receiver) = mpsc::channel(QUEUED_CHUNKS);
-        let (engine, tasks) = (self.clone(), self.scheduler.tasks());
+        let (engine, tasks) = (self.clone(), self.scheduler.tasks_of(query.request.quota.claim(true)));
         let own = tasks.clone();
         let work = async move {
             let statement =
                 Statement::new(engine.clone(), own, query.part, query.request, query.names, snapshot);
             let send_all = async {
                 let _listing = engine.list(&statement);
-                let mut batches = statement.clone().answer(query.root, query.doubts);
-                while let Some(batch) = batches.try_next().await? {
-                    for chunk in batch.chunks(CHUNK_ROWS, CHUNK_BYTES) {
-                        let rows = chunk.to_rows(batch::types(&statement.part.root.columns))?;
-                        statement.progress.rows_sent.fetch_add(rows.len() as u64, Relaxed);
-                        chunks.send(Ok(Some(rows))).await.map_err(Error::internal)?;
-                    }
-                }
-                Ok(None)
+                let batches = statement.clone().answer(query.root, query.doubts);
+                result::send(&statement, batches, &chunks).await.map(|()| None)
             };
             let _ = chunks.send(guarded(send_all).await).await;
         };
@@ -216,7 +225,7 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
         analyze: bool,
     ) -> Result<Vec<String>> {
-        let (engine, tasks) = (self.clone(), self.scheduler.tasks());
+        let (engine, tasks) = (self.clone(), self.scheduler.tasks_of(query.request.quota.claim(true)));
         outcome(tasks.clone(), async move {
             let statement = Statement::new(
                 engine.clone(),
@@ -279,11 +288,6 @@ impl Engine {
         });
         let _ = tokio::time::timeout(STOP_PATIENCE, idle).await;
     }
-
-    /// What queries, from any gateway, have set aside on this node.
-    pub fn memory_bytes(&self) -> usize {
-        self.memory.used_bytes()
-    }
 }
 
 /// Runs `work` among `tasks`. Dropping the result stops it.
@@ -298,7 +302,7 @@ async fn outcome<T: Send + 'static>(
 
 /// A running query. Dropping it cancels the query.
 pub struct Rows {
-    chunks: mpsc::Receiver<Result<Option<Vec<Vec<Value>>>>>,
+    chunks: mpsc::Receiver<Chunk>,
     end: Option<Result<()>>,
     _task: Owned,
 }

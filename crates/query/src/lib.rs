@@ -9,7 +9,8 @@
 //! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each. A large scan's
 //!   parts follow by `deal`.
 //! - `operator` and `eval` do a worker's computing, and `exchange` moves rows between workers.
-//! - `schedule` decides which threads all of that runs on.
+//! - `schedule` decides which threads all of that runs on. It and `memory` go by each role's `share`, and `places` by its limits.
+//! - `result` hands the rows to the session.
 
 mod batch;
 mod bind;
@@ -25,12 +26,15 @@ mod operator;
 mod optimize;
 mod part;
 mod placement;
+mod places;
 pub mod plan;
 mod replan;
+mod result;
 mod roster;
 mod run;
 mod sample;
 mod schedule;
+mod share;
 pub mod shortcut;
 mod site;
 mod spill_disk;
@@ -53,6 +57,8 @@ pub use engine::{Engine, Rows};
 pub use operator::by_rows;
 pub use optimize::push as push_conditions;
 pub use part::{Common, Part, Results};
+pub use places::{Counted, Place, Places};
+pub use share::{Quota, SessionPlace, USUAL_SHARE};
 pub use system::{Effect, System, SystemTable, misplaced_call};
 
 /// The headings and types of a result.
@@ -79,6 +85,7 @@ pub struct Request {
     /// For [`Engine::running`].
     pub text: Arc<str>,
     pub role: String,
+    pub quota: Quota,
 }
 
 pub const MAX_WORKERS: usize = 1024;
@@ -140,7 +147,7 @@ pub struct Running {
     pub role: String,
     pub text: Arc<str>,
     pub elapsed: Duration,
-    /// Waiting for memory.
+    /// Waiting for memory, or for its role's other queries.
     pub queued: bool,
     pub workers: usize,
     pub rows_sent: u64,

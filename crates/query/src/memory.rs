@@ -1,103 +1,119 @@
 //! A node's memory for queries.
 //!
 //! A query is admitted with what it expects to need, and waits its turn if that is not free. Past that it
-//! takes more only while no one is waiting, and otherwise spills. It returns everything when it ends.
+//! takes more only while no one with as good a claim is waiting, and otherwise spills. It returns everything when it ends.
+
+mod ledger;
 
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use datafusion_common::DataFusionError;
 use datafusion_execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use lg_types::{Error, error};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
+
+use self::ledger::{Ledger, NEWCOMER_PATIENCE, Waiter};
+use crate::share::Claim;
 
 const UNIT: usize = 1 << 20;
 /// What a query that expects to need no more may use without asking, so that it never waits behind
 /// large ones.
 const ALLOWANCE: usize = 16 << 20;
-/// Clients that stop reading may keep the pool for ever. So if no large query has been admitted for this long, the
-/// first in line starts with what is free, and spills.
-const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
 
+#[derive(Debug)]
 pub struct Pool {
-    free: Arc<Semaphore>,
     units: usize,
-    /// Held by the first of those that wait.
-    line: tokio::sync::Mutex<()>,
-    last_admitted: Mutex<Instant>,
+    ledger: Mutex<Ledger>,
+    budgets: AtomicU64,
+    /// A query has had to wait.
+    is_short_of_room: Notify,
 }
 
 impl Pool {
-    pub fn new(bytes: usize) -> Pool {
-        let units = (bytes / UNIT).min(u32::MAX as usize);
-        Pool {
-            free: Arc::new(Semaphore::new(units)),
+    pub fn new(bytes: usize) -> Arc<Pool> {
+        let units = bytes / UNIT;
+        Arc::new(Pool {
             units,
-            line: Default::default(),
-            last_admitted: Instant::now().into(),
-        }
-    }
-
-    pub fn used_bytes(&self) -> usize {
-        (self.units - self.free.available_permits()) * UNIT
-    }
-
-    /// A budget that starts with nothing set aside.
-    pub fn unreserved(&self) -> Arc<Budget> {
-        Arc::new(Budget {
-            pool: self.free.clone(),
-            has_run_out: false.into(),
-            state: Mutex::new(State { used: 0, allowance: ALLOWANCE, permit: None }),
+            ledger: Ledger::new(units).into(),
+            budgets: 0.into(),
+            is_short_of_room: Notify::new(),
         })
     }
 
-    /// Sets aside up to half the pool, so that one stalled client cannot hold up everyone. `buffers` is
-    /// for the queues between operators, and `tables` for the operators themselves.
-    pub async fn admit(&self, buffers: usize, tables: usize, wait: bool) -> Option<Arc<Budget>> {
+    /// A budget that starts with nothing set aside.
+    pub fn unreserved(self: &Arc<Self>, claim: Claim) -> Arc<Budget> {
+        Arc::new(Budget {
+            pool: self.clone(),
+            id: self.budgets.fetch_add(1, Relaxed),
+            claim,
+            is_in_ledger: false.into(),
+            has_run_out: false.into(),
+            state: Mutex::new(State { used: 0, held: ALLOWANCE }),
+        })
+    }
+
+    /// Sets aside up to half the pool, so that no one query holds up all others. `buffers` is for the queues between
+    /// operators, and `tables` for the operators themselves. A query that may queue says how long it has `waited` at other nodes.
+    pub async fn admit(
+        self: &Arc<Self>,
+        claim: Claim,
+        [buffers, tables]: [usize; 2],
+        waited: Option<Duration>,
+    ) -> Option<Arc<Budget>> {
         let wanted = buffers.saturating_add(tables);
-        let units = if wanted <= ALLOWANCE { 0 } else { (wanted / UNIT).min(self.units / 2) };
-        let permit = if wait && units > 0 {
-            self.await_turn(units as u32).await
-        } else {
-            self.free.clone().try_acquire_many_owned(units as u32).ok()
-        }?;
-        if units > 0 {
-            *self.last_admitted.lock() = Instant::now();
+        if wanted <= ALLOWANCE {
+            return Some(self.unreserved(claim));
         }
-        let units = permit.num_permits();
-        let budget = self.unreserved();
-        *budget.state.lock() = State {
-            used: buffers.min(units * UNIT / 2),
-            allowance: ALLOWANCE.saturating_sub(units * UNIT),
-            permit: Some(permit),
+        let units = (wanted / UNIT).min(self.units / 2);
+        let claim = Claim { is_short: claim.is_short && units <= ledger::kept(self.units), ..claim };
+        let budget = self.unreserved(claim);
+        let overdue = Instant::now() + NEWCOMER_PATIENCE.saturating_sub(waited.unwrap_or_default());
+        let (admitted, mut turn) = oneshot::channel();
+        budget.is_in_ledger.store(true, Relaxed);
+        self.ledger.lock().join_line(budget.id, Waiter { claim, units, overdue, admitted });
+        let units = match turn.try_recv() {
+            Ok(units) => units,
+            Err(_) if waited.is_none() => return None,
+            Err(_) => self.await_turn(claim, overdue, turn).await?,
         };
+        *budget.state.lock() =
+            State { used: buffers.min(units * UNIT / 2), held: ALLOWANCE.max(units * UNIT) };
         Some(budget)
     }
 
-    async fn await_turn(&self, units: u32) -> Option<OwnedSemaphorePermit> {
-        let _first = self.line.lock().await;
-        let deadline = *self.last_admitted.lock() + LONGEST_STANDSTILL;
-        let permit = match timeout_at(deadline, self.free.clone().acquire_many_owned(units)).await {
-            Ok(permit) => permit.ok(),
-            Err(_) => {
-                (0..=units).rev().find_map(|fewer| self.free.clone().try_acquire_many_owned(fewer).ok())
+    async fn await_turn(
+        &self,
+        claim: Claim,
+        overdue: Instant,
+        mut turn: oneshot::Receiver<usize>,
+    ) -> Option<usize> {
+        self.is_short_of_room.notify_waiters();
+        loop {
+            let standstill_ends = self.ledger.lock().standstill_ends(claim);
+            let look_again =
+                if overdue > Instant::now() { overdue.min(standstill_ends) } else { standstill_ends };
+            match timeout_at(look_again, &mut turn).await {
+                Ok(units) => return units.ok(),
+                Err(_) => self.ledger.lock().advance(),
             }
-        };
-        // Before the next in line looks.
-        *self.last_admitted.lock() = Instant::now();
-        permit
+        }
     }
 }
 
 /// One query's share of one node.
 #[derive(Debug)]
 pub struct Budget {
-    pool: Arc<Semaphore>,
+    pool: Arc<Pool>,
+    id: u64,
+    pub claim: Claim,
+    /// Small queries never take the ledger's lock, which a thread of low priority may hold.
+    is_in_ledger: AtomicBool,
     state: Mutex<State>,
     has_run_out: AtomicBool,
 }
@@ -105,12 +121,30 @@ pub struct Budget {
 #[derive(Debug)]
 struct State {
     used: usize,
-    /// What it holds besides its permit.
-    allowance: usize,
-    permit: Option<OwnedSemaphorePermit>,
+    /// With its allowance.
+    held: usize,
+}
+
+impl Drop for Budget {
+    fn drop(&mut self) {
+        if *self.is_in_ledger.get_mut() {
+            self.pool.ledger.lock().leave(self.id, self.claim);
+        }
+    }
 }
 
 impl Budget {
+    /// Returns once another query waits for the pool, if this one holds some of it.
+    pub async fn until_wanted(&self) {
+        loop {
+            let next_waiter = self.pool.is_short_of_room.notified();
+            if self.is_in_ledger.load(Relaxed) && self.pool.ledger.lock().has_waiters() {
+                return;
+            }
+            next_waiter.await;
+        }
+    }
+
     /// From then on the query spills.
     pub fn has_run_out(&self) -> bool {
         self.has_run_out.load(Relaxed)
@@ -150,20 +184,17 @@ impl MemoryPool for Budget {
             return Ok(());
         }
         let mut state = self.state.lock();
-        let held =
-            state.allowance + state.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT;
-        let missing = (state.used + bytes).saturating_sub(held).div_ceil(UNIT);
+        let missing = (state.used + bytes).saturating_sub(state.held).div_ceil(UNIT);
         // Transactions and results may have taken the node's memory, and spilling needs some too.
         if state.used + bytes > ALLOWANCE && !lg_memory::has_room(bytes + ALLOWANCE + state.used / 2) {
             return Err(self.refusal());
         }
         if missing > 0 {
-            let more = u32::try_from(missing)
-                .ok()
-                .and_then(|units| self.pool.clone().try_acquire_many_owned(units).ok());
-            let mut more = more.ok_or_else(|| self.refusal())?;
-            state.permit.take().into_iter().for_each(|earlier| more.merge(earlier));
-            state.permit = Some(more);
+            if !self.pool.ledger.lock().grow(self.id, self.claim, missing) {
+                return Err(self.refusal());
+            }
+            self.is_in_ledger.store(true, Relaxed);
+            state.held += missing * UNIT;
         }
         state.used += bytes;
         Ok(())
@@ -244,11 +275,14 @@ pub fn exhausted(what: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
+    use super::ledger::LONGEST_STANDSTILL;
     use super::*;
 
     #[test]
     fn an_overdrawn_budget_refuses_only_those_who_need_more() {
-        let budget = Pool::new(UNIT).unreserved();
+        let budget = Pool::new(UNIT).unreserved(Claim::NOBODY);
         let (sort, count) = (budget.reservation(), budget.reservation());
         sort.grow(2 * ALLOWANCE);
         assert!(count.try_grow(0).is_ok());
@@ -258,10 +292,64 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_line_behind_idle_queries_moves_one_at_a_time() {
         let (pool, began) = (Pool::new(8 * ALLOWANCE), Instant::now());
-        let admit = async || (pool.admit(0, usize::MAX, true).await.unwrap(), began.elapsed());
+        let admit = async || (admit_large(&pool, Claim::NOBODY).await, began.elapsed());
         let all = futures::future::join_all([admit(), admit(), admit(), admit()]).await;
         assert!(
             all.iter().map(|(_, waited)| *waited).eq([0, 0, 1, 2].map(|turns| turns * LONGEST_STANDSTILL))
         );
+    }
+
+    async fn admit_large(pool: &Arc<Pool>, claim: Claim) -> Arc<Budget> {
+        pool.admit(claim, [0, usize::MAX], Some(Duration::ZERO)).await.unwrap()
+    }
+
+    fn of_role(role: u32, share: u32) -> Claim {
+        Claim { role, share, is_short: false }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_queries_pass_the_line_of_a_full_pool() {
+        let (pool, long) = (Pool::new(64 * ALLOWANCE), of_role(1, 100));
+        let running = admit_large(&pool, long).await;
+        let grown = running.reservation();
+        grown.try_grow(64 * ALLOWANCE).unwrap();
+        assert!(running.until_wanted().now_or_never().is_none());
+        let mut waiting = admit_large(&pool, long).boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        assert!(running.until_wanted().now_or_never().is_some());
+
+        let short = || {
+            pool.admit(Claim { is_short: true, ..long }, [0, 8 * ALLOWANCE], None).now_or_never().flatten()
+        };
+        let admitted = [short(), short(), short()];
+        assert_eq!(admitted.each_ref().map(Option::is_some), [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_pool_is_divided_by_share() {
+        let pool = Pool::new(24 * ALLOWANCE);
+        let admit = |claim| pool.admit(claim, [0, 2 * ALLOWANCE], Some(Duration::ZERO)).boxed();
+        let first = futures::future::join_all((0..12).map(|_| admit(of_role(1, 100)))).await;
+        let mut line = Vec::from_iter(
+            [of_role(1, 100), of_role(2, 300)].into_iter().flat_map(|own| [own; 20]).map(admit),
+        );
+        assert!(line.iter_mut().all(|next| next.now_or_never().is_none()));
+        drop(first);
+        let admitted = Vec::from_iter(line.iter_mut().filter_map(|next| next.now_or_never()?));
+        let count = |role| admitted.iter().filter(|budget| budget.claim.role == role).count();
+        assert_eq!([count(1), count(2)], [3, 9]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_role_that_holds_nothing_starts_soon_and_grows_before_the_line_moves() {
+        let (pool, began, crowd) = (Pool::new(64 * ALLOWANCE), Instant::now(), of_role(1, 100));
+        let (_first, second) = (admit_large(&pool, crowd).await, admit_large(&pool, crowd).await);
+        let mut waiting = admit_large(&pool, crowd).boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        let newcomer = admit_large(&pool, of_role(2, 100)).await;
+        assert_eq!(began.elapsed(), NEWCOMER_PATIENCE);
+        assert!(newcomer.reservation().try_grow(4 * ALLOWANCE).is_err());
+        drop(second);
+        assert!(newcomer.reservation().try_grow(4 * ALLOWANCE).is_ok());
     }
 }

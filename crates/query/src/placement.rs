@@ -24,6 +24,8 @@ const ROWS_PER_WORKER: u64 = 400_000;
 const GATEWAY_BYTES: u64 = 1 << 20;
 /// A node with less sends its pages sooner than it could open a stream to every worker.
 const SCANNER_BYTES: u64 = 2 << 20;
+/// The operators of a short query are expected to give no more, together, on each node.
+const SHORT_BYTES: f64 = 128e6;
 
 /// Prefers the nodes that hold the most of what the query reads.
 pub fn roster(
@@ -127,6 +129,8 @@ pub struct Memory {
     pub table_bytes: usize,
     /// A scanner needs only these tables.
     pub broadcast_bytes: usize,
+    /// Whether it may come from the part that is kept for short queries.
+    pub is_short: bool,
 }
 
 pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
@@ -153,9 +157,11 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
             _ => {}
         }
     }
+    let handled: f64 = plan.nodes().into_iter().map(|node| estimator.bytes(node).max(8.0 * node.rows)).sum();
     Memory {
         buffer_bytes: buffers as usize,
         table_bytes: (tables + broadcasts) as usize,
         broadcast_bytes: broadcasts as usize,
+        is_short: handled / nodes <= SHORT_BYTES,
     }
 }

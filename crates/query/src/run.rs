@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt};
@@ -14,8 +14,10 @@ use tokio::sync::{Mutex, Semaphore};
 use crate::batch::{Batch, Batches};
 use crate::operator::Worker;
 use crate::placement::{self, Memory};
+use crate::places::{Counted, Place};
 use crate::plan::{Column, Names, Rooted};
-use crate::site::{self, Assign, Assignment, OpenSite, Order, Report, Roster, Site, SiteId, lost};
+use crate::share::{Claim, Quota};
+use crate::site::{self, Assign, Assignment, Enlist, OpenSite, Order, Report, Roster, Site, SiteId, lost};
 use crate::statement::{Located, Statement};
 
 /// Past these, a client is better told to come back later than kept waiting.
@@ -43,12 +45,14 @@ pub struct Run {
     orders: Arc<Orders>,
     /// Gains a permit for each site whose counts have been added to the gateway's.
     counted: Arc<Semaphore>,
+    _place: Option<Arc<Place>>,
 }
 
 impl Run {
     pub async fn launch(statement: &Arc<Statement>, staged: Staged, may_queue: bool) -> Result<Run> {
         let Staged { root, names, roster, located, memory } = staged;
         let (engine, plan) = (&statement.engine, Arc::new(root.plan));
+        let place = if roster.workers > 0 { take_place(statement).await? } else { None };
         let (run, context) = (engine.host.clock.now(), statement.request.context);
         let mut assignments =
             placement::share_out(located, &roster, &plan).into_iter().enumerate().map(|(index, scans)| {
@@ -67,7 +71,11 @@ impl Run {
 
         if roster.workers > 0 {
             site.spawn(watch_map(site.clone()));
-            let Memory { buffer_bytes, table_bytes, broadcast_bytes } =
+            if place.is_some() {
+                let _ = statement.is_wanted.set(());
+            }
+            let claim = statement.request.quota.claim(memory.is_short);
+            let Memory { buffer_bytes, table_bytes, broadcast_bytes, .. } =
                 if may_queue { memory } else { Memory::default() };
             let assign = |assignment: Assignment| Assign {
                 assignment: site::encode(&assignment),
@@ -80,7 +88,7 @@ impl Run {
                 wait: false,
             };
             let assigns = roster.nodes[1..].iter().copied().zip(assignments.map(assign)).collect();
-            let admitted = unless_failed(&site, admit(statement, assigns)).await;
+            let admitted = unless_failed(&site, admit(statement, claim, assigns)).await;
             statement.progress.queued.store(false, Relaxed);
             for (node, mut sender, reports) in admitted? {
                 let pull = (!dealt.is_empty()).then(|| Order::Pull(dealt.clone()));
@@ -101,7 +109,7 @@ impl Run {
         site.start()?;
         let result: Vec<_> = root.columns.iter().map(Column::expr).collect();
         let output = Worker { site, index: 0 }.project(&result, &plan)?;
-        Ok(Run { site: open, names, output, orders, counted })
+        Ok(Run { site: open, names, output, orders, counted, _place: place })
     }
 
     pub async fn next(&mut self) -> Result<Option<Batch>> {
@@ -151,14 +159,46 @@ async fn unless_failed<T>(site: &Site, work: impl Future<Output = Result<T>>) ->
     }
 }
 
+/// Waits until fewer of the role's sessions have workers than may, if it has such a limit.
+async fn take_place(statement: &Statement) -> Result<Option<Arc<Place>>> {
+    let Quota { role, max_queries: Some(limit), place, .. } = &statement.request.quota else {
+        return Ok(None);
+    };
+    let mut shared = place.lock().await;
+    if let Some(place) = shared.upgrade() {
+        return Ok(Some(place));
+    }
+    statement.progress.queued.store(true, Relaxed);
+    let taking = statement.engine.places.take(Counted::Queries(*role), *limit);
+    let place =
+        tokio::time::timeout(MAX_QUEUE_TIME, taking).await.ok().flatten().map(Arc::new).ok_or_else(|| {
+            let seconds = MAX_QUEUE_TIME.as_secs();
+            error!(
+                LIMIT_EXCEEDED,
+                "this role may run {limit} queries at once, and this one has waited {seconds} s"
+            )
+        })?;
+    *shared = Arc::downgrade(&place);
+    Ok(Some(place))
+}
+
 /// Asks all nodes at once. If any lacks the memory, gives it all back and queues at each in turn.
 async fn admit(
     statement: &Statement,
+    claim: Claim,
     mut assigns: Vec<(NodeId, Assign)>,
 ) -> Result<Vec<(NodeId, Sender, Receiver)>> {
-    let engine = &statement.engine;
+    let (engine, began) = (&statement.engine, Instant::now());
     let ask = |node: NodeId, assign: &Assign| {
-        let (sender, mut reports) = engine.net.open(node, Lane::Exchange, assign);
+        let (sender, mut reports) = if engine.host.active_version() >= Enlist::SINCE {
+            engine.net.open(
+                node,
+                Lane::Exchange,
+                &Enlist { assign: assign.clone(), claim, waited: began.elapsed() },
+            )
+        } else {
+            engine.net.open(node, Lane::Exchange, assign)
+        };
         async move {
             Ok::<_, Error>(
                 matches!(report(node, &mut reports).await?, Report::Ready).then_some((node, sender, reports)),
@@ -210,6 +250,10 @@ async fn watch_site(
             Report::DiskHangs => {
                 site.statement()?.avoided.lock().push(node);
                 return Err(lost(node, "its disk does not answer"));
+            }
+            Report::Wanted => {
+                let _ = site.statement()?.is_wanted.set(());
+                continue;
             }
             Report::Ready | Report::Full => return Err(lost(node, "it answered out of turn")),
         };

@@ -3,6 +3,9 @@
 //! A query starts at normal priority, so a small one is answered promptly on any machine. Once it has had
 //! a few milliseconds, it moves to threads that get only what leases and writes leave over. If those find
 //! that nothing is left, it moves to threads with a low but certain share, until there is time to spare again.
+//! On both, roles take [`turns`].
+
+mod turns;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -15,15 +18,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use lg_memory::Work;
 use lg_threads::pools::{on_spare_time, thread_time};
-use lg_threads::{relayed, times_run_and_queued};
+use lg_threads::times_run_and_queued;
 use lg_types::Host;
 use rustix::thread::gettid;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::turns::Turns;
+use crate::share::Claim;
 use crate::straggler::Steps;
 
 /// The processor time that a query may take on one node at normal priority.
 const PROMPT_TIME: Duration = Duration::from_millis(30);
+/// A query that has had this much on one node is not short, whatever was expected.
+const SHORT_TIME: Duration = Duration::from_secs(1);
 /// A thread that has waited this long for a core, and run for under a twentieth of that, is starved.
 /// Queries that only wait for each other do not come near it.
 const STALL: Duration = Duration::from_millis(500);
@@ -51,6 +58,8 @@ pub struct Scheduler {
     host: Arc<Host>,
     is_machine_full: AtomicBool,
     background_micros: AtomicU64,
+    background_turns: Arc<Turns>,
+    reserve_turns: Arc<Turns>,
     read_times: fn() -> Option<[Duration; 2]>,
     on_spare_time: fn(Box<dyn FnOnce() + Send>) -> std::io::Result<()>,
 }
@@ -58,6 +67,7 @@ pub struct Scheduler {
 /// The tasks of one query on one node, which change threads together.
 pub struct Tasks {
     scheduler: Arc<Scheduler>,
+    claim: Claim,
     spent_micros: AtomicU64,
     /// As in [`Steps`].
     step_micros: [AtomicU64; 2],
@@ -83,14 +93,21 @@ impl Scheduler {
             host,
             is_machine_full: false.into(),
             background_micros: 0.into(),
+            background_turns: Turns::new(lg_threads::own_cores()),
+            reserve_turns: Turns::new(lg_threads::pools::reserve_threads()),
             read_times: || times_run_and_queued(gettid()).ok(),
             on_spare_time,
         })
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
+        self.tasks_of(Claim::NOBODY)
+    }
+
+    pub fn tasks_of(self: &Arc<Self>, claim: Claim) -> Arc<Tasks> {
         Arc::new(Tasks {
             scheduler: self.clone(),
+            claim,
             spent_micros: 0.into(),
             step_micros: Default::default(),
             work: Work::default(),
@@ -151,13 +168,9 @@ impl Tasks {
     }
 
     fn place(self: Arc<Self>, work: BoxFuture<'static, ()>) {
-        let (tier, host, mut work) = (self.tier(), &self.scheduler.host, Some(work));
-        let runtime = match tier {
-            Tier::Prompt => host.prompt_runtime(),
-            Tier::Background => host.background_runtime(),
-            Tier::Reserve => host.reserve_runtime(),
-        };
-        runtime.spawn(relayed(poll_fn(move |cx| {
+        let (tier, scheduler, mut work) = (self.tier(), self.scheduler.clone(), Some(work));
+        let own = self.clone();
+        let task = poll_fn(move |cx| {
             match tier {
                 // The other threads do this at a timer's signal, but these may hold locks that requests need.
                 Tier::Prompt => lg_threads::keep_pace(),
@@ -169,16 +182,26 @@ impl Tasks {
             }
             let (began, before) = (Instant::now(), thread_time());
             let step = work.as_mut().map_or(Poll::Ready(()), |work| self.work.run(|| work.poll_unpin(cx)));
-            let spent = match tier {
-                Tier::Background => &self.scheduler.background_micros,
-                Tier::Prompt | Tier::Reserve => &self.spent_micros,
-            };
             let ran = (thread_time() - before).as_micros() as u64;
-            spent.fetch_add(ran, Relaxed);
+            self.spent_micros.fetch_add(ran, Relaxed);
+            if tier == Tier::Background {
+                self.scheduler.background_micros.fetch_add(ran, Relaxed);
+            }
             self.step_micros[0].fetch_add(began.elapsed().as_micros() as u64, Relaxed);
             self.step_micros[1].fetch_add(ran, Relaxed);
             step
-        })));
+        });
+        let (runtime, turns) = match tier {
+            Tier::Prompt => return drop(scheduler.host.prompt_runtime().spawn(task)),
+            Tier::Background => (scheduler.host.background_runtime(), &scheduler.background_turns),
+            Tier::Reserve => (scheduler.host.reserve_runtime(), &scheduler.reserve_turns),
+        };
+        runtime.spawn(turns.clone().run(move || own.claim(), task));
+    }
+
+    fn claim(&self) -> Claim {
+        let is_short = self.claim.is_short && self.spent_micros.load(Relaxed) < SHORT_TIME.as_micros() as u64;
+        Claim { is_short, ..self.claim }
     }
 
     fn tier(&self) -> Tier {

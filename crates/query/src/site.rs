@@ -9,10 +9,12 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use lg_mux::{Open, Receiver, Sender};
+use lg_types::release::Version;
 use lg_types::{Error, HashMap, NodeId, Result, Timestamp, error};
 use lg_value::Context;
 use parking_lot::Mutex;
@@ -32,6 +34,7 @@ use crate::operator::{ScanWork, Worker};
 use crate::plan::{Op, Plan, Route};
 pub use crate::roster::Roster;
 use crate::schedule::Tasks;
+use crate::share::Claim;
 use crate::statement::Statement;
 
 /// A site that reads this much is no small query, and need not take a prompt thread to find that out.
@@ -55,7 +58,7 @@ pub struct Assignment {
 }
 
 /// Opens a site. It answers [`Report::Ready`] once it has its memory, and then waits for [`Order::Start`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Assign {
     /// An [`Assignment`], left encoded so that the transport's thread need not decode it.
     pub assignment: Bytes,
@@ -67,6 +70,23 @@ pub struct Assign {
 
 impl Open for Assign {
     const METHOD: u16 = 0x600;
+}
+
+/// Since version 6, in place of its `assign`.
+#[derive(Serialize, Deserialize)]
+pub struct Enlist {
+    pub assign: Assign,
+    pub claim: Claim,
+    /// In the lines of other nodes.
+    pub waited: Duration,
+}
+
+impl Open for Enlist {
+    const METHOD: u16 = 0x620;
+}
+
+impl Enlist {
+    pub const SINCE: Version = 6;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,7 +104,12 @@ pub enum Report {
     Ready,
     Full,
     DiskHangs,
-    Counted { operators: Vec<[u64; 3]>, spilled: u64 },
+    Counted {
+        operators: Vec<[u64; 3]>,
+        spilled: u64,
+    },
+    /// Once, to an [`Enlist`]: another query waits for the memory that the site holds.
+    Wanted,
 }
 
 /// What one operator has produced here.
@@ -163,7 +188,9 @@ impl Site {
                 _ => {}
             }
         }
-        let tasks = statement.as_ref().map_or_else(|| engine.scheduler.tasks(), |own| own.tasks.clone());
+        let tasks = statement
+            .as_ref()
+            .map_or_else(|| engine.scheduler.tasks_of(budget.claim), |own| own.tasks.clone());
         if scans.iter().flat_map(|scan| &scan.parts).map(|part| part.bytes).sum::<u64>() > LARGE_BYTES {
             tasks.skip_prompt_time();
         }
@@ -338,24 +365,31 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// A worker node's side of a query, from the gateway's first message until its stream closes.
-pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut orders: Receiver) {
+pub async fn serve(engine: Arc<Engine>, enlist: Enlist, mut reports: Sender, mut orders: Receiver) {
+    let Enlist { assign, claim, waited } = enlist;
     let mut open = None;
     let outcome = guarded(async {
         if engine.is_stopping.load(Relaxed) {
             return Err(lost(engine.host.node, "it is stopping"));
         }
         let budget = tokio::select! {
-            budget = engine.memory.admit(assign.buffer_bytes, assign.table_bytes, assign.wait) => budget,
+            budget = engine.memory.admit(claim, [assign.buffer_bytes, assign.table_bytes], assign.wait.then_some(waited)) => budget,
             _ = orders.recv() => return Ok(()),
         };
         let Some(budget) = budget else { return Ok(reports.send(encode(&Report::Full)).await?) };
         let site = &open.insert(Site::open(&engine, decode(&assign.assignment)?, budget, None)).0;
         reports.send(encode(&Report::Ready)).await?;
+        let mut tells_if_wanted = claim != Claim::NOBODY;
         loop {
             let order = tokio::select! {
                 error = site.failure.wait() => return Err(error.clone()),
                 () = engine.spill_disk.until_hung(|| site.budget.has_run_out()) => {
                     reports.send(encode(&Report::DiskHangs)).await?;
+                    continue;
+                }
+                () = site.budget.until_wanted(), if tells_if_wanted => {
+                    tells_if_wanted = false;
+                    reports.send(encode(&Report::Wanted)).await?;
                     continue;
                 }
                 order = orders.recv() => order,

@@ -17,6 +17,7 @@ use async_stream::try_stream;
 use futures::future::{join_all, try_join_all};
 use lg_types::{Error, NodeId, Result, shrunk};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 pub use self::attempts::Goal;
 use self::attempts::Venue;
@@ -46,6 +47,8 @@ pub struct Statement {
     pub progress: Arc<Progress>,
     /// Nodes that are up, but on which it could not finish, or only slowly.
     pub avoided: Mutex<Vec<NodeId>>,
+    /// Other queries wait for what this one holds.
+    pub is_wanted: SetOnce<()>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
     /// Its nested queries keep to the gateway's node.
@@ -76,7 +79,7 @@ impl Statement {
         names: Names,
         snapshot: Arc<dyn Snapshot>,
     ) -> Arc<Statement> {
-        let budget = engine.memory.unreserved();
+        let budget = engine.memory.unreserved(request.quota.claim(false));
         let (progress, given, held_memory) = (Arc::default(), Holds::default(), budget.reservation());
         Arc::new(Statement {
             engine,
@@ -86,6 +89,7 @@ impl Statement {
             budget,
             progress,
             avoided: Mutex::default(),
+            is_wanted: SetOnce::new(),
             snapshot,
             names,
             nests_at_home: false.into(),

@@ -177,8 +177,8 @@ pub static TABLES: &[Table] = &[
     ),
     table(
         "pg_roles",
-        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolcanlogin bool, rolcreatedb bool, rolconfig text[], rolinherit bool=t, \
-         rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz, \
+        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolcanlogin bool, rolcreatedb bool, rolconfig text[], rolinherit bool, \
+         rolreplication bool, rolconnlimit int4, rolpassword text=********, rolvaliduntil timestamptz, \
          rolbypassrls bool=f",
         |catalog| {
             catalog
@@ -191,7 +191,10 @@ pub static TABLES: &[Table] = &[
                         role.superuser,
                         role.login,
                         role.superuser || role.creates_databases,
-                        schemas::preset_list(&role.settings)
+                        schemas::preset_list(&role.settings),
+                        true,
+                        false,
+                        role.connection_limit.map_or(-1, i64::from)
                     ]
                 })
                 .collect()

@@ -54,7 +54,7 @@ impl Script {
     /// Makes a superuser's session read names as the script spells them, and list the objects of all databases.
     /// It also sheds the limits that `ALTER DATABASE` has set for applications.
     pub const SETTINGS: &str = "SET leasegrid.database = '*'; SET search_path = public; \
-        SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0; \
+        SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0; SET transaction_timeout = 0; \
         SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off";
 
     pub(crate) fn of(catalog: &Catalog) -> Script {
@@ -117,6 +117,8 @@ impl Script {
         self.after_rows
             .extend(role.member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group))));
         self.after_rows.extend(role.creates_databases.then(|| format!("ALTER ROLE {name} CREATEDB")));
+        self.after_rows
+            .extend(role.connection_limit.map(|limit| format!("ALTER ROLE {name} CONNECTION LIMIT {limit}")));
         self.after_rows.extend(crate::schemas::preset_statements(&format!("ROLE {name}"), &role.settings));
     }
 

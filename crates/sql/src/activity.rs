@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -50,11 +50,22 @@ pub struct Activity {
     pub leases: Arc<lg_txn::LeaseUsers>,
     /// The nodes whose rows a view has left out, until its client is warned.
     pub unheard: Mutex<BTreeSet<NodeId>>,
+    /// Among its role's connections, if those are limited.
+    pub place: OnceLock<lg_query::Place>,
     venue: Venue,
     terminated: AtomicBool,
-    has_lost_lock: AtomicBool,
+    ending: OnceLock<Ending>,
     waker: AtomicWaker,
 }
+
+/// Why a session is terminated, if no administrator asked for that.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    LostLock,
+    TransactionTimeout,
+}
+
+const TRANSACTION_TIMEOUT: SqlState = SqlState(*b"25P04");
 
 /// A table whose line a session leaves now and then, to let writers pass. Meanwhile no owner knows that it waits.
 pub struct AwaitedTable {
@@ -154,17 +165,20 @@ impl Activity {
         self.waker.wake();
     }
 
-    pub fn end_for_lost_lock(&self) {
-        self.has_lost_lock.store(true, SeqCst);
+    pub fn end(&self, why: Ending) {
+        self.ending.get_or_init(|| why);
         self.interrupt(true);
     }
 
     pub fn interruption(&self, running: bool) -> Option<Error> {
         if self.terminated.load(SeqCst) {
-            if self.has_lost_lock.load(SeqCst) {
-                return Some(lg_txn::lost_advisory_lock());
-            }
-            return Some(error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+            return Some(match self.ending.get() {
+                Some(Ending::LostLock) => lg_txn::lost_advisory_lock(),
+                Some(Ending::TransactionTimeout) => {
+                    Error::new(TRANSACTION_TIMEOUT, "terminating connection due to transaction timeout")
+                }
+                None => error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"),
+            });
         }
         (running && self.venue.work().is_cancelled()).then(lg_memory::cancelled)
     }
@@ -181,7 +195,11 @@ pub fn is_fatal(error: &Error) -> bool {
     use SqlState as S;
     matches!(
         error.state,
-        S::CONNECTION_FAILURE | S::ADMIN_SHUTDOWN | S::IDLE_IN_TRANSACTION_TIMEOUT | S::IDLE_SESSION_TIMEOUT
+        S::CONNECTION_FAILURE
+            | S::ADMIN_SHUTDOWN
+            | S::IDLE_IN_TRANSACTION_TIMEOUT
+            | S::IDLE_SESSION_TIMEOUT
+            | TRANSACTION_TIMEOUT
     )
 }
 
@@ -212,7 +230,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let (doing, terminated, has_lost_lock, waker) = Default::default();
+        let (doing, terminated, ending, waker) = Default::default();
         let (secret, connected) = (u32::from_be_bytes(secret.expose()), micros_since_1970());
         let activity = Arc::new(Activity {
             pid,
@@ -230,7 +248,8 @@ impl Sessions {
             leases: Arc::default(),
             venue,
             terminated,
-            has_lost_lock,
+            ending,
+            place: OnceLock::new(),
             waker,
         });
         all.insert(pid, activity.clone());

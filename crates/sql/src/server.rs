@@ -85,6 +85,17 @@ pub struct Node {
     logins: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
+impl Node {
+    /// For what the nodes of a release before `version` would not understand.
+    pub fn check_finalized(&self, version: lg_types::release::Version, what: &str) -> Result<()> {
+        if self.host.active_version() < version {
+            return Err(Error::unsupported(format_args!("{what}, during an upgrade,"))
+                .with_detail("leasegrid finalize turns it on."));
+        }
+        Ok(())
+    }
+}
+
 pub type Inventory = lg_catalog_store::Inventory<Plans>;
 
 pub struct Server {
@@ -321,6 +332,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     if memory.held > memory.budget && !role.superuser {
         return Err(error!(OUT_OF_MEMORY, "this node's clients have used up its memory: connect to another"));
     }
+    let place = node.take_connection(&role).await?;
     let activity = {
         let _entry = node.entry.lock();
         if name == ADMIN && node.access.load().admin_password != access.admin_password {
@@ -328,6 +340,11 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         }
         node.sessions.add(node.host.node, &role, database, limit, address, venue.clone())?
     };
+    match place {
+        Some(place) => drop(activity.place.set(place)),
+        // The limit may have come during the login.
+        None => node.count_session(&activity),
+    }
     let mut session = Session::new(node.clone(), venue, activity, settings);
     session.came_by_alias = named("database") == Some(DATABASE_ALIAS);
     Ok(session)

@@ -28,6 +28,14 @@ const OFF: Rule = Rule::Fixed(&["false", "no", "0"]);
 /// Only a superuser may change it.
 pub const SLOW: &str = "log_min_duration_statement";
 
+/// An administrator's limits on a role.
+const SHARE: &str = "leasegrid.share";
+const MAX_QUERIES: &str = "leasegrid.max_queries";
+const MAX_STATEMENT_TIME: &str = "leasegrid.max_statement_time";
+const MAX_TRANSACTION_TIME: &str = "leasegrid.max_transaction_time";
+
+const MAX_SHARE: u32 = 10_000;
+
 /// The release of the tz database that is in use.
 const TZDATA: &str = "leasegrid.tzdata";
 
@@ -57,7 +65,11 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("lc_ctype", "C", Rule::ReadOnly),
     ("leasegrid.database", "", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
+    (MAX_QUERIES, "0", Rule::Acts),
+    (MAX_STATEMENT_TIME, "0", Rule::Acts),
+    (MAX_TRANSACTION_TIME, "0", Rule::Acts),
     ("leasegrid.restoring", "off", Rule::Acts),
+    (SHARE, "100", Rule::Acts),
     (TZDATA, "", Rule::ReadOnly),
     ("leasegrid.workers", "0", Rule::Acts),
     ("lock_timeout", "0", Rule::Acts),
@@ -83,7 +95,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("synchronize_seqscans", "off", Rule::Hint),
     ("TimeZone", "UTC", Rule::Acts),
     ("transaction_deferrable", "off", OFF),
-    ("transaction_timeout", "0", Rule::Fixed(&[])),
+    ("transaction_timeout", "0", Rule::Acts),
     ("work_mem", "4MB", Rule::Hint),
     ("xmloption", "content", Rule::Hint),
 ];
@@ -120,7 +132,13 @@ pub struct Settings {
     intervals: IntervalStyle,
     pub isolation: Isolation,
     pub read_only: bool,
+    /// The shorter of `statement_timeouts`.
     pub statement_timeout: Option<Duration>,
+    /// Each has the session's own, and then its role's limit.
+    statement_timeouts: [Option<Duration>; 2],
+    pub transaction_timeouts: [Option<Duration>; 2],
+    pub share: Option<u32>,
+    pub max_queries: Option<u32>,
     pub lock_timeout: Option<Duration>,
     /// A statement that takes this long is logged.
     pub slow_micros: Option<u64>,
@@ -145,11 +163,21 @@ pub fn unknown(name: &str) -> Error {
     lg_value::missing::setting(name)
 }
 
+/// Only `ALTER ROLE` sets one.
+pub fn is_limit(name: &str) -> bool {
+    [SHARE, MAX_QUERIES, MAX_STATEMENT_TIME, MAX_TRANSACTION_TIME]
+        .iter()
+        .any(|own| own.eq_ignore_ascii_case(name))
+}
+
+/// For a session that changes a setting.
 pub fn check_right(name: &str, is_superuser: impl FnOnce() -> bool) -> Result<()> {
-    if name.eq_ignore_ascii_case(SLOW) && !is_superuser() {
-        return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{SLOW}\""));
+    let denied =
+        || error!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{}\"", heading(name));
+    if is_limit(name) {
+        return Err(denied().with_detail("A superuser sets it with ALTER ROLE .. SET."));
     }
-    Ok(())
+    if name.eq_ignore_ascii_case(SLOW) && !is_superuser() { Err(denied()) } else { Ok(()) }
 }
 
 pub fn invalid(name: &str, value: &str) -> Error {
@@ -289,7 +317,21 @@ impl Settings {
     fn act(&mut self, name: &str, value: &str) -> Result<String> {
         let mut shown = value.to_owned();
         match name {
-            "statement_timeout" => (self.statement_timeout, shown) = timeout(name, value)?,
+            "statement_timeout" | MAX_STATEMENT_TIME => {
+                (self.statement_timeouts[usize::from(is_limit(name))], shown) = timeout(name, value)?;
+                self.statement_timeout = self.statement_timeouts.into_iter().flatten().min();
+            }
+            "transaction_timeout" | MAX_TRANSACTION_TIME => {
+                (self.transaction_timeouts[usize::from(is_limit(name))], shown) = timeout(name, value)?;
+            }
+            SHARE => {
+                let share = value.parse().ok().filter(|share| (1..=MAX_SHARE).contains(share));
+                self.share = Some(share.ok_or_else(|| invalid(name, value))?);
+            }
+            MAX_QUERIES => {
+                self.max_queries =
+                    Some(value.parse().map_err(|_| invalid(name, value))?).filter(|&most| most > 0);
+            }
             "lock_timeout" => (self.lock_timeout, shown) = timeout(name, value)?,
             SLOW if value.trim() == "-1" => self.slow_micros = None,
             SLOW => {

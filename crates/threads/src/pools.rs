@@ -43,14 +43,13 @@ pub fn background() -> &'static Handle {
 pub fn reserve() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
     POOL.get_or_init(|| {
-        start_courteous(
-            "reserve",
-            cores().div_ceil(2 * local_nodes()),
-            short_slices,
-            courtesy::starts_work_in_slices,
-        )
+        start_courteous("reserve", reserve_threads(), short_slices, courtesy::starts_work_in_slices)
     })
     .handle()
+}
+
+pub fn reserve_threads() -> usize {
+    cores().div_ceil(2 * local_nodes())
 }
 
 /// Calls `found` once a thread of the idle class gets a fair part of a core.

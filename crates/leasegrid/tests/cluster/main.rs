@@ -31,6 +31,7 @@ mod retries;
 mod rights;
 mod routing;
 mod secrets;
+mod shares;
 mod silence;
 mod sockets;
 mod sql_files;

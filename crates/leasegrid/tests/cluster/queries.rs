@@ -11,7 +11,7 @@ use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage};
 use crate::common::Cluster;
 
 /// Only a hang takes this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Each row with its cells joined by `|`.
 pub async fn lines(client: &Client, query: &str) -> Result<Vec<String>, Error> {

@@ -8,7 +8,7 @@ use crate::common::Cluster;
 use crate::queries::lines;
 use crate::retries::state;
 
-async fn log_in(cluster: &Cluster, node: u16, role: &str) -> Result<Client, tokio_postgres::Error> {
+pub async fn log_in(cluster: &Cluster, node: u16, role: &str) -> Result<Client, tokio_postgres::Error> {
     let mut config: Config = cluster.url(node).parse().unwrap();
     let (client, connection) = config.user(role).password(role).connect(NoTls).await?;
     tokio::spawn(connection);

@@ -100,7 +100,7 @@ impl Executor<'_> {
             mode,
             scope,
             wait,
-            move || activity.end_for_lost_lock(),
+            move || activity.end(crate::activity::Ending::LostLock),
         );
         // Another attempt would keep the session's locks, and meet the same deadlock.
         taken.await.inspect_err(|error| self.attempt.acted |= had_locks && error.state == SqlState::DEADLOCK)

@@ -82,12 +82,34 @@ impl Editor<'_> {
     pub(super) fn configure_database(&mut self, name: &str, preset: &Preset) -> Result<()> {
         self.own_object(ObjectKind::Database, &Name::new(name))?;
         let mut database = Database::clone(self.catalog.database(name)?);
-        apply_preset(&mut database.settings, preset)?;
+        refuse([(preset.name.as_deref().is_some_and(settings::is_limit), "this limit on a database")])?;
+        self.apply_preset(&mut database.settings, preset)?;
         if database.settings.get(settings::SLOW) != self.catalog.database(name)?.settings.get(settings::SLOW)
         {
             settings::check_right(settings::SLOW, || self.catalog.is_superuser(&self.session.role))?;
         }
         self.catalog.put(database);
+        Ok(())
+    }
+
+    /// Fails unless a session could start with it.
+    pub(super) fn apply_preset(&self, presets: &mut Presets, Preset { name, value }: &Preset) -> Result<()> {
+        match (name.as_deref().map(settings::heading), value) {
+            (Some(name), Some(value)) => {
+                refuse([(
+                    matches!(name, "leasegrid.restoring" | "leasegrid.database")
+                        || name == "role" && value != "none",
+                    "starting sessions with this setting",
+                )])?;
+                if settings::is_limit(name) || name == "transaction_timeout" && value != "0" {
+                    self.session.node.check_finalized(6, name)?;
+                }
+                presets.insert(name.into(), value.clone());
+                Settings::default().set_all(presets)?;
+            }
+            (Some(name), None) => drop(presets.remove(name)),
+            (None, _) => presets.clear(),
+        }
         Ok(())
     }
 
@@ -140,21 +162,4 @@ pub(super) fn defines_outside(statement: &Define) -> bool {
 pub(super) fn administers_outside(admin: &Admin) -> bool {
     let Admin::Grant(grant) = admin else { return true };
     matches!(grant.on, GrantOn::Roles(_) | GrantOn::Objects(ObjectKind::Database, ..))
-}
-
-/// Fails unless a session could start with it.
-pub(super) fn apply_preset(presets: &mut Presets, Preset { name, value }: &Preset) -> Result<()> {
-    match (name.as_deref().map(settings::heading), value) {
-        (Some(name), Some(value)) => {
-            refuse([(
-                matches!(name, "leasegrid.restoring" | "leasegrid.database"),
-                "starting sessions with this setting",
-            )])?;
-            presets.insert(name.into(), value.clone());
-            Settings::default().set_all(presets)?;
-        }
-        (Some(name), None) => drop(presets.remove(name)),
-        (None, _) => presets.clear(),
-    }
-    Ok(())
 }

@@ -94,8 +94,16 @@ impl Editor<'_> {
                 }
                 RoleOption::Preset(preset) => {
                     let mut role = self.role(name)?;
-                    super::database::apply_preset(&mut role.settings, preset)?;
+                    self.apply_preset(&mut role.settings, preset)?;
                     self.catalog.put(role);
+                }
+                RoleOption::ConnectionLimit(limit @ ..-1) => {
+                    return Err(error!(INVALID_PARAMETER_VALUE, "invalid connection limit: {limit}"));
+                }
+                RoleOption::ConnectionLimit(limit) => {
+                    let limit = u32::try_from(*limit).ok();
+                    limit.map_or(Ok(()), |_| self.session.node.check_finalized(6, "CONNECTION LIMIT"))?;
+                    self.change_role(name, |role| role.connection_limit = limit)?
                 }
                 RoleOption::Login(on) => self.change_role(name, |role| role.login = *on)?,
                 RoleOption::Password(Some(password))

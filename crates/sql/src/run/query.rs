@@ -207,6 +207,7 @@ impl Executor<'_> {
             workers: self.session.settings.workers,
             text: self.session.activity.statement(),
             role: self.session.activity.identity.to_string(),
+            quota: self.session.quota(),
         };
         self.session.node.engine.plan(part, request).await
     }

@@ -39,8 +39,20 @@ impl Session {
     fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
         let (_, lasting) =
             self.transaction.settings.get_or_insert_with(|| (self.settings.clone(), self.settings.clone()));
-        change(Arc::make_mut(&mut self.settings))?;
-        if local { Ok(()) } else { change(Arc::make_mut(lasting)) }
+        let mut changed = Settings::clone(&self.settings);
+        change(&mut changed)?;
+        if !local {
+            change(Arc::make_mut(lasting))?;
+        }
+        self.replace_settings(Arc::new(changed));
+        Ok(())
+    }
+
+    pub(super) fn replace_settings(&mut self, new: Arc<Settings>) {
+        let old = std::mem::replace(&mut self.settings, new);
+        if old.transaction_timeouts != self.settings.transaction_timeouts {
+            self.set_alarm();
+        }
     }
 
     pub fn set_transaction(&mut self, modes: Modes, session: bool) -> Result<()> {

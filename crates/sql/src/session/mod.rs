@@ -5,6 +5,7 @@ mod configure;
 mod exported;
 mod granted;
 mod leased;
+mod limits;
 mod meanings;
 mod overtaken;
 mod portal;
@@ -67,6 +68,7 @@ pub struct Session {
     pub portals: Portals,
     /// The one that it last read.
     pub feed: Option<Box<crate::feed::Feed>>,
+    query_place: lg_query::SessionPlace,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
 }
@@ -100,6 +102,7 @@ impl Session {
             statements: Default::default(),
             portals: Portals::default(),
             feed: None,
+            query_place: Default::default(),
             notices: Vec::new(),
         }
     }

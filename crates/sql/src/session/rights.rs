@@ -79,18 +79,19 @@ fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
 }
 
 impl Node {
-    pub fn serve_announcements(&self) {
+    pub fn serve_announcements(self: &Arc<Self>) {
         let store = self.store.clone();
         self.net.serve(move |_, Changing, responder| {
             store.end_trust();
             responder.reply(&());
         });
-        let (host, store, spare) = (self.host.clone(), self.store.clone(), self.spare.clone());
+        let own = self.clone();
         self.net.serve(move |_, Changed, responder| {
-            host.clock.note_catalog_change();
-            let (store, spare) = (store.clone(), spare.clone());
+            own.host.clock.note_catalog_change();
+            let node = own.clone();
             tokio::spawn(async move {
-                let (refreshed, ()) = tokio::join!(store.refresh_if_loaded(), spare.note_change());
+                let (refreshed, ()) = tokio::join!(node.store.refresh_if_loaded(), node.spare.note_change());
+                node.count_sessions();
                 refreshed.map(|()| responder.reply(&()))
             });
         });
@@ -147,6 +148,7 @@ impl Node {
             }
         };
         let _ = tokio::join!(told, timeout(CHECK_TIMEOUT, self.store.refresh()), self.spare.note_change());
+        self.count_sessions();
     }
 
     /// Returns once `node` has heard of a change, or has been declared down.

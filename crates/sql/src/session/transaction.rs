@@ -76,6 +76,7 @@ pub struct Transaction {
     /// For its latest statement that shows locks or sizes.
     pub survey: Option<Arc<crate::system::Survey>>,
     savepoints: Vec<Savepoint>,
+    pub(super) alarm: Option<super::limits::Alarm>,
     /// The time of its snapshot, once others may import that.
     pub(super) exported: Option<Arc<lg_types::Timestamp>>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
@@ -173,6 +174,9 @@ impl Session {
         if !transaction.started {
             (transaction.started, transaction.now) = (true, micros_since_1970());
             (transaction.level, transaction.read_only) = (self.settings.isolation, self.settings.read_only);
+            if self.settings.transaction_timeouts != [None; 2] {
+                self.set_alarm();
+            }
         }
     }
 
@@ -465,10 +469,11 @@ impl Session {
     }
 
     fn end_transaction(&mut self, committed: bool) {
-        if let Some((before, lasting)) = self.transaction.settings.take() {
-            self.settings = if committed { lasting } else { before }.back_from(&self.settings);
-        }
+        let settings = self.transaction.settings.take();
         self.transaction = Transaction::default();
+        if let Some((before, lasting)) = settings {
+            self.replace_settings(if committed { lasting } else { before }.back_from(&self.settings));
+        }
         self.portals.end_transaction(committed);
     }
 }

@@ -19,6 +19,7 @@ pub enum RoleOption {
     Password(Option<String>),
     InRoles(Vec<String>),
     CreatesDatabases(bool),
+    ConnectionLimit(i32),
     Preset(Preset),
 }
 

@@ -13,7 +13,7 @@ const ALWAYS_SO: [&str; 4] = ["inherit", "nocreaterole", "noreplication", "nobyp
 
 #[rustfmt::skip]
 const OTHER_OPTIONS: &[&str] = &[
-    "admin", "bypassrls", "connection limit", "createrole", "in group", "noinherit", "replication",
+    "admin", "bypassrls", "createrole", "in group", "noinherit", "replication",
     "role", "sysid", "unencrypted password", "user", "valid until",
 ];
 
@@ -90,6 +90,9 @@ impl Parser<'_> {
                 RoleOption::Login(word == "login")
             } else if let Some(word) = self.eat_any(&["createdb", "nocreatedb"]) {
                 RoleOption::CreatesDatabases(word == "createdb")
+            } else if self.eat("connection limit") {
+                let sign = if self.eat_any(&["-", "+"]) == Some("-") { -1 } else { 1 };
+                RoleOption::ConnectionLimit(sign * self.integer()?)
             } else if self.eat("password null") {
                 RoleOption::Password(None)
             } else if self.eat_any(&["password", "encrypted password"]).is_some() {

@@ -129,6 +129,7 @@ impl Session {
             survey: _,
             // Too early a time only keeps more changes.
             first_feed_storage: _,
+            alarm: _,
         } = &mut self.transaction;
         mark.writes.iter().for_each(|&savepoint| self.txn.rollback_to(savepoint));
         deferred.clone_from(&mark.deferred);
@@ -153,15 +154,15 @@ impl Session {
             draft.views_to_close.clone_from(&savepoint.views_to_close);
             self.sequences.forget_missing(&draft.current);
         }
-        if let Some((_, lasting)) = changed_settings {
-            *lasting = mark.changed_settings.as_ref().map_or(&mark.settings, |(_, then)| then).clone();
-            self.settings = mark.settings.clone().back_from(&self.settings);
-        }
         self.portals.close_since(savepoint.portals);
         // These stand for locks that PostgreSQL ends here. But a portal that stays may have first run since.
         if *level != Isolation::Serializable && !self.portals.has_recent() {
             meanings.clone_from(&savepoint.meanings);
             first_reads.clone_from(&savepoint.first_reads);
+        }
+        if let Some((_, lasting)) = changed_settings {
+            *lasting = mark.changed_settings.as_ref().map_or(&mark.settings, |(_, then)| then).clone();
+            self.replace_settings(mark.settings.clone().back_from(&self.settings));
         }
     }
 }

@@ -1,0 +1,168 @@
+//! Counts a role's connections, or its running queries, across the cluster (journal/fair-shares.md).
+//!
+//! One live node keeps each role's count, which is of the streams that are open to it. So a place is free again however
+//! its holder ends. When the keeper changes, each holder tells the next, which takes it in whatever the limit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_catalog::Oid;
+use lg_mux::{Lane, Net, Open, Receiver, Sender};
+use lg_types::cluster::{ClusterMap, Control};
+use lg_types::{HashMap, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::site::{decode, encode};
+
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// A client may close a connection and open the next at once, and the keeper hear of the two in either order.
+const LEAVING_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Counted {
+    /// One past the limit is refused.
+    Connections(Oid),
+    /// One past the limit waits.
+    Queries(Oid),
+}
+
+/// Since version 6. The answer says whether the place was given.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Take {
+    counted: Counted,
+    limit: u32,
+}
+
+impl Open for Take {
+    const METHOD: u16 = 0x621;
+}
+
+/// Counts until it is dropped.
+pub struct Place {
+    _leave: DropGuard,
+}
+
+pub struct Places {
+    net: Net,
+    control: Arc<dyn Control>,
+    /// The transport's, so that only its thread takes the lock.
+    runtime: tokio::runtime::Handle,
+    counts: Mutex<(HashMap<Counted, Count>, u64)>,
+}
+
+#[derive(Default)]
+struct Count {
+    holders: BTreeSet<u64>,
+    /// By arrival, each with its limit.
+    line: BTreeMap<u64, (u32, oneshot::Sender<()>)>,
+}
+
+fn keeper(map: &ClusterMap, counted: Counted) -> Option<NodeId> {
+    let (Counted::Connections(role) | Counted::Queries(role)) = counted;
+    let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
+    // Rendezvous hashing, by a rule that every release can repeat.
+    live.max_by_key(|node| (u64::from(role) << 16 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+impl Places {
+    pub(crate) fn start(net: Net, control: Arc<dyn Control>) -> Arc<Places> {
+        let runtime = tokio::runtime::Handle::current();
+        let places = Arc::new(Places { net, control, runtime, counts: Mutex::default() });
+        let own = places.clone();
+        places.net.accept(move |from, take: Take, answer, stream| {
+            own.runtime.spawn(own.clone().keep(from, take, answer, stream));
+        });
+        places
+    }
+
+    /// `None` if `limit` connections have one already. Dropping the future leaves the line.
+    pub async fn take(self: &Arc<Self>, counted: Counted, limit: u32) -> Option<Place> {
+        let (place, given) = self.spawn(Take { counted, limit });
+        given.await.ok().map(|()| place)
+    }
+
+    /// For what was there before its limit.
+    pub fn take_anyway(self: &Arc<Self>, counted: Counted) -> Place {
+        self.spawn(Take { counted, limit: u32::MAX }).0
+    }
+
+    fn spawn(self: &Arc<Self>, take: Take) -> (Place, oneshot::Receiver<()>) {
+        let ((tell, given), left) = (oneshot::channel(), CancellationToken::new());
+        self.runtime.spawn(left.clone().run_until_cancelled_owned(self.clone().hold(take, tell)));
+        (Place { _leave: left.drop_guard() }, given)
+    }
+
+    async fn hold(self: Arc<Self>, mut take: Take, tell: oneshot::Sender<()>) {
+        let (mut maps, mut tell, counted) = (self.control.watch(), Some(tell), take.counted);
+        loop {
+            let node = keeper(&self.control.map(), counted).unwrap_or(self.net.id());
+            let (_stream, mut answers) = self.net.open(node, Lane::Commit, &take);
+            let is_refused = async {
+                while let Ok(Some(answer)) = answers.recv().await {
+                    if decode(&answer) == Ok(false) {
+                        return true;
+                    }
+                    tell.take().map(|tell| tell.send(()));
+                    take.limit = u32::MAX;
+                }
+                sleep(ASK_AGAIN).await;
+                false
+            };
+            let is_moved = async {
+                maps.wait_for(|map| keeper(map, counted).is_some_and(|now| now != node)).await.is_ok()
+            };
+            tokio::select! {
+                is_refused = is_refused => if is_refused { return },
+                true = is_moved => {}
+            }
+        }
+    }
+
+    async fn keep(self: Arc<Self>, from: NodeId, take: Take, mut answer: Sender, mut stream: Receiver) {
+        let (given, turn) = oneshot::channel();
+        let id = self.change(take.counted, |count, id| drop(count.line.insert(id, (take.limit, given))));
+        let serve = async {
+            let is_given = match take.counted {
+                Counted::Connections(_) => tokio::time::timeout(LEAVING_TIME, turn).await.is_ok(),
+                Counted::Queries(_) => turn.await.is_ok(),
+            };
+            if answer.send(encode(&is_given)).await.is_ok() && is_given {
+                // The map shows a paused node as down long before its connection breaks.
+                let _ = self.control.watch().wait_for(|map| !map.state(from).is_live()).await;
+            }
+        };
+        tokio::select! {
+            () = serve => {}
+            _ = stream.recv() => {}
+        }
+        self.change(take.counted, |count, _| {
+            count.holders.remove(&id);
+            count.line.remove(&id);
+        });
+        answer.finish();
+    }
+
+    /// `change` gets a new number, which is also returned.
+    fn change(&self, counted: Counted, change: impl FnOnce(&mut Count, u64)) -> u64 {
+        let (counts, id) = &mut *self.counts.lock();
+        *id += 1;
+        let count = counts.entry(counted).or_default();
+        change(count, *id);
+        while let held = count.holders.len()
+            && let Some((id, (_, given))) =
+                count.line.extract_if(.., |_, (limit, _)| held < *limit as usize).next()
+        {
+            count.holders.insert(id);
+            let _ = given.send(());
+        }
+        if count.holders.is_empty() && count.line.is_empty() {
+            counts.remove(&counted);
+        }
+        *id
+    }
+}

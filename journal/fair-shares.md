@@ -1,0 +1,1 @@
+# Fair shares for queries
