@@ -30,7 +30,12 @@ struct Table<D> {
     indexes: Vec<(Oid, String, TableId, Vec<usize>, IndexKind)>,
     checks: Vec<(Oid, String, D, Vec<usize>)>,
     require_lease: bool,
+    #[serde(deserialize_with = "access")]
     access: Access,
+}
+
+fn access<'de, D: serde::Deserializer<'de>>(from: D) -> std::result::Result<Access, D::Error> {
+    Deserialize::deserialize(from).map(|(owner, grants)| Access::with_grants(owner, grants))
 }
 
 #[derive(Deserialize)]
@@ -58,6 +63,7 @@ struct View<D, Reads> {
     query: D,
     columns: Vec<(String, Type)>,
     _reads: Reads,
+    #[serde(deserialize_with = "access")]
     access: Access,
 }
 
@@ -74,6 +80,7 @@ struct Sequence {
     counter: u64,
     first: i64,
     owned_by: Option<(Oid, usize)>,
+    #[serde(deserialize_with = "access")]
     access: Access,
 }
 

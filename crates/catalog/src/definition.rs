@@ -192,6 +192,13 @@ impl Catalog {
             _ => Vec::new(),
         }
     }
+
+    pub fn column_position(&self, relation: &FullName, name: &str) -> lg_types::Result<usize> {
+        let columns = self.columns(self.oid(relation).unwrap_or_default());
+        columns.into_iter().find_map(|(position, own)| (own == name).then_some(position)).ok_or_else(|| {
+            lg_types::error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{relation}\" does not exist")
+        })
+    }
 }
 
 /// Nothing is dropped while a definition depends on it.

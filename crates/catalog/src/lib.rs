@@ -37,7 +37,7 @@ pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
 pub use lg_value::{Collation, Letters};
 pub use names::{FullName, Relation, Space, no_such_relation};
-pub use role::{ADMIN, Access, PUBLIC, Privilege, Role};
+pub use role::{ADMIN, Access, Grants, PUBLIC, Privilege, READ_ALL, Role};
 pub use schema::{Class, Database, DefaultPrivileges, Presets, Schema};
 pub use search::{SYSTEM_SCHEMAS, Search, TEMPORARY_SCHEMA, no_such_schema};
 pub use table::{Check, Column, Identity, Materialized, OnCommit, PrimaryKey, Table};

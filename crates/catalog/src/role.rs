@@ -1,17 +1,21 @@
 //! Roles, and what each may do.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Comments, Entry, FullName, Oid, Presets, Space, is_default, no_such_relation};
+use crate::{Catalog, Comments, Entry, FullName, Oid, Presets, Schema, Space, is_default, no_such_relation};
 
 /// The role that a new cluster has. It is not stored: its password is one of the cluster's secrets.
 pub const ADMIN: &str = "leasegrid";
 
 /// The grantee that stands for every role.
 pub const PUBLIC: &str = "public";
+
+/// Its members may read every relation. It is not stored either, and a role that 0.5.0 let have this name is an ordinary one.
+pub const READ_ALL: &str = "pg_read_all_data";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,7 +59,23 @@ pub enum Privilege {
 #[serde(deny_unknown_fields)]
 pub struct Access {
     pub owner: String,
-    grants: BTreeMap<String, BTreeSet<Privilege>>,
+    grants: Grants,
+    /// By the column's position.
+    #[serde(default, skip_serializing_if = "is_default")]
+    columns: BTreeMap<usize, Grants>,
+}
+
+/// By grantee.
+pub type Grants = BTreeMap<String, BTreeSet<Privilege>>;
+
+fn set_in(grants: &mut Grants, grantee: &str, privileges: &[Privilege], is_listed: bool) {
+    let listed = grants.entry(grantee.into()).or_default();
+    if is_listed {
+        listed.extend(privileges)
+    } else {
+        listed.retain(|own| !privileges.contains(own))
+    }
+    grants.retain(|_, listed| !listed.is_empty());
 }
 
 /// Among the grants, the key of what has been revoked from the owner. No role has this name.
@@ -74,7 +94,24 @@ impl Role {
 
 impl Access {
     pub fn owned_by(owner: &str) -> Access {
-        Access { owner: owner.into(), grants: BTreeMap::new() }
+        Access::with_grants(owner.into(), Grants::new())
+    }
+
+    pub fn with_grants(owner: String, grants: Grants) -> Access {
+        Access { owner, grants, columns: BTreeMap::new() }
+    }
+
+    pub fn column_grants(&self) -> &BTreeMap<usize, Grants> {
+        &self.columns
+    }
+
+    pub fn forget_column(&mut self, position: usize) {
+        self.columns.remove(&position);
+    }
+
+    pub fn set_on_column(&mut self, position: usize, grantee: &str, privileges: &[Privilege], is_held: bool) {
+        set_in(self.columns.entry(position).or_default(), grantee, privileges, is_held);
+        self.columns.retain(|_, grants| !grants.is_empty());
     }
 
     pub fn check_is_restored(&self, relation: &FullName) -> Result<()> {
@@ -97,17 +134,18 @@ impl Access {
     }
 
     pub fn names(&self, role: &str) -> bool {
-        self.owner == role || self.grants.contains_key(role)
+        self.owner == role || self.columns.values().chain([&self.grants]).any(|own| own.contains_key(role))
     }
 
-    /// Grants, or revokes.
+    /// Grants, or revokes from each column too.
     pub fn set(&mut self, grantee: &str, privileges: &[Privilege], is_held: bool) {
         let of_owner = (grantee == self.owner).then_some((WAIVED, !is_held));
         for (key, is_listed) in [(grantee, is_held && of_owner.is_none())].into_iter().chain(of_owner) {
-            let listed = self.grants.entry(key.into()).or_default();
-            if is_listed { listed.extend(privileges) } else { listed.retain(|own| !privileges.contains(own)) }
+            set_in(&mut self.grants, key, privileges, is_listed);
         }
-        self.grants.retain(|_, listed| !listed.is_empty());
+        for position in Vec::from_iter(self.columns.keys().copied().filter(|_| !is_held)) {
+            self.set_on_column(position, grantee, privileges, false);
+        }
     }
 
     /// What was granted to the old owner or the new becomes part of owning it.
@@ -116,6 +154,10 @@ impl Access {
         let held: Vec<_> =
             [&old, owner].into_iter().filter_map(|role| self.grants.remove(role)).flatten().collect();
         self.set(owner, &held, true);
+        self.columns.retain(|_, grants| {
+            grants.retain(|grantee, _| *grantee != old && grantee != owner);
+            !grants.is_empty()
+        });
     }
 }
 
@@ -173,9 +215,10 @@ impl Catalog {
 
     pub fn check_schema(&self, role: &str, schema: Oid, privilege: Privilege) -> Result<()> {
         let is_open = self.has_only_public && privilege == Privilege::Usage;
-        if is_open
-            || self.schema_numbered(schema).is_some_and(|own| self.allows(role, &own.access, privilege))
-        {
+        // Only one session can name a temporary schema, and may do so as any role.
+        let allows =
+            |own: &Arc<Schema>| own.session.is_some() || self.allows_in_schema(role, &own.access, privilege);
+        if is_open || self.schema_numbered(schema).is_some_and(allows) {
             return Ok(());
         }
         Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {}", self.schema_name(schema)))
@@ -203,7 +246,7 @@ impl Catalog {
         let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Truncate];
         let may = |access: &Access| {
             self.is_member(role, &access.owner)
-                || writes.iter().any(|&write| self.allows(role, access, write))
+                || writes.iter().any(|&write| self.allows_on_columns(role, access, write, []))
         };
         self.may_create(role) || self.tables().any(|table| may(&table.access))
     }
@@ -226,22 +269,67 @@ impl Catalog {
 
     /// What a definition names needs no right to its schema.
     pub fn check_relation(&self, role: &str, relation: &FullName, privilege: Privilege) -> Result<()> {
+        self.check_access(relation, |access| self.allows(role, access, privilege))
+    }
+
+    /// As [`Catalog::check_relation`], for a statement that names only the columns at these `positions`.
+    pub fn check_columns(
+        &self,
+        role: &str,
+        relation: &FullName,
+        privilege: Privilege,
+        positions: impl IntoIterator<Item = usize>,
+    ) -> Result<()> {
+        self.check_access(relation, |access| self.allows_on_columns(role, access, privilege, positions))
+    }
+
+    fn check_access(&self, relation: &FullName, is_allowed: impl FnOnce(&Access) -> bool) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
         // Only backups and restores span all databases.
         if self.search.database.is_some() {
             access.check_is_restored(relation)?;
         }
-        match self.allows(role, access, privilege) {
+        match is_allowed(access) {
             true => Ok(()),
             false => Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for relation {relation}")),
         }
     }
 
     pub fn allows(&self, role: &str, access: &Access, privilege: Privilege) -> bool {
-        let granted = |(grantee, privileges): (&str, &BTreeSet<Privilege>)| {
-            privileges.contains(&privilege) && (grantee == PUBLIC || self.is_member(role, grantee))
-        };
         let as_owner = self.is_member(role, &access.owner) && access.waived().all(|own| own != privilege);
-        self.is_superuser(role) || as_owner || access.grants().any(granted)
+        self.is_superuser(role)
+            || as_owner
+            || self.is_granted(role, &access.grants, privilege)
+            || privilege == Privilege::Select && self.reads_all(role)
+    }
+
+    pub fn allows_in_schema(&self, role: &str, access: &Access, privilege: Privilege) -> bool {
+        self.allows(role, access, privilege) || privilege == Privilege::Usage && self.reads_all(role)
+    }
+
+    /// With no `positions`, any column will do.
+    pub fn allows_on_columns(
+        &self,
+        role: &str,
+        access: &Access,
+        privilege: Privilege,
+        positions: impl IntoIterator<Item = usize>,
+    ) -> bool {
+        let is_granted = |grants| self.is_granted(role, grants, privilege);
+        self.allows(role, access, privilege)
+            || access.columns.values().any(is_granted)
+                && positions.into_iter().all(|position| access.columns.get(&position).is_some_and(is_granted))
+    }
+
+    fn is_granted(&self, role: &str, grants: &Grants, privilege: Privilege) -> bool {
+        grants.iter().any(|(grantee, privileges)| {
+            privileges.contains(&privilege)
+                && grantee != WAIVED
+                && (grantee == PUBLIC || self.is_member(role, grantee))
+        })
+    }
+
+    pub fn reads_all(&self, role: &str) -> bool {
+        self.is_member(role, READ_ALL) && self.role(READ_ALL).is_none()
     }
 }

@@ -66,7 +66,8 @@ impl Catalog {
         let schema = self
             .schema(search.database(), if item == OF_USER { role? } else { item })
             .filter(|own| own.session.is_none())?;
-        role.is_none_or(|role| self.allows(role, &schema.access, Privilege::Usage)).then_some(schema)
+        role.is_none_or(|role| self.allows_in_schema(role, &schema.access, Privilege::Usage))
+            .then_some(schema)
     }
 
     /// `qualifier` is the schema's name, perhaps after its database's. Only a superuser may name another database.

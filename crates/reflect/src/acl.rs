@@ -1,7 +1,9 @@
 //! Privileges in PostgreSQL's notation: `analyst=r/admin`.
 
+use std::collections::BTreeSet;
+
 use lg_catalog::Privilege::{self, *};
-use lg_catalog::{Access, Catalog, PUBLIC};
+use lg_catalog::{Access, Catalog, Oid, PUBLIC};
 use lg_types::{Error, Result};
 use lg_value::Value;
 
@@ -56,7 +58,18 @@ fn items(access: &Access, letters: Letters, with_owner: bool) -> Vec<Value> {
 
 /// NULL while only the owner has privileges, and has them all.
 pub fn list(access: &Access, letters: Letters) -> Option<Vec<Value>> {
-    (*access != Access::owned_by(&access.owner)).then(|| items(access, letters, true))
+    (access.grants().next().is_some() || access.waived().next().is_some())
+        .then(|| items(access, letters, true))
+}
+
+pub fn of_column(catalog: &Catalog, relation: Oid, column: &str) -> Option<Vec<Value>> {
+    let entry = catalog.entry(relation)?;
+    let access = entry.access().filter(|own| !own.column_grants().is_empty())?;
+    let grants = access.column_grants().get(&catalog.column_position(&entry.full_name(), column).ok()?)?;
+    let letters = |held: &BTreeSet<_>| {
+        String::from_iter(OF_TABLE.iter().filter(|own| held.contains(&own.0)).map(|own| own.1))
+    };
+    Some(grants.iter().map(|(grantee, held)| grant(grantee, &letters(held), &access.owner)).collect())
 }
 
 pub fn of_database(access: &Access) -> Option<Vec<Value>> {

@@ -84,6 +84,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("has_table_privilege", "text text | text", Type::Bool, privileges::on_table),
     ("has_sequence_privilege", "text text | text", Type::Bool, privileges::on_sequence),
     ("has_any_column_privilege", "text text | text", Type::Bool, privileges::on_any_column),
+    ("has_column_privilege", "text text text | text", Type::Bool, privileges::on_column),
     ("has_schema_privilege", "text text | text", Type::Bool, privileges::on_schema),
     ("has_database_privilege", "text text | text", Type::Bool, privileges::on_database),
     ("acldefault", "char oid", Type::Unknown, |c| {

@@ -253,7 +253,12 @@ pub fn is_of_other_session(catalog: &Catalog, schema: Oid) -> bool {
 }
 
 pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
-    catalog.role(name).map_or(0, |role| role.oid)
+    catalog.role(name).map_or(if name == lg_catalog::READ_ALL { read_all().oid } else { 0 }, |role| role.oid)
+}
+
+/// `pg_roles` lists it only while it has members, since programs take the other rows for roles that they can drop.
+pub fn read_all() -> lg_catalog::Role {
+    lg_catalog::Role { oid: 6181, name: lg_catalog::READ_ALL.into(), ..Default::default() }
 }
 
 pub fn numbers(table: &Table, positions: &[usize]) -> Vec<Value> {

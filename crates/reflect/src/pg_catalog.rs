@@ -53,8 +53,8 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_attribute",
         "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, \
-         attnotnull bool, atthasdef bool, attidentity char, attcollation oid, attgenerated char, attstorage char=p, \
-         attcompression char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
+         attnotnull bool, atthasdef bool, attidentity char, attcollation oid, attgenerated char, attstorage char, \
+         attcompression char, attisdropped bool, attislocal bool, attinhcount int2, attstattarget int2, \
          attacl text[], attoptions text[], attfdwoptions text[], attalign char, atthasmissing bool=f, attmissingval text[]",
         |catalog| {
             let mut rows = each_attribute(all_relations(catalog), |relation, a| {
@@ -73,6 +73,15 @@ pub static TABLES: &[Table] = &[
                             identity,
                             collation(ty, a.collation),
                             generated
+                        ],
+                        row![
+                            "p",
+                            "",
+                            false,
+                            true,
+                            0,
+                            Value::Null,
+                            acl::of_column(catalog, relation.oid, a.name)
                         ],
                     ]
                     .concat(),
@@ -183,6 +192,13 @@ pub static TABLES: &[Table] = &[
         |catalog| {
             catalog
                 .roles()
+                .cloned()
+                .chain(
+                    catalog
+                        .roles()
+                        .any(|role| catalog.reads_all(&role.name))
+                        .then(|| crate::objects::read_all().into()),
+                )
                 .map(|role| {
                     row![
                         role.oid,
@@ -221,7 +237,7 @@ pub static TABLES: &[Table] = &[
     ),
     table(
         "pg_auth_members",
-        "roleid oid, member oid, grantor oid, admin_option bool=f, inherit_option bool=t, set_option bool=f",
+        "roleid oid, member oid, grantor oid, admin_option bool=f, inherit_option bool=t, set_option bool=t",
         |catalog| {
             let pairs = catalog.roles().flat_map(|role| role.member_of.iter().map(|group| (group, role.oid)));
             pairs
@@ -479,7 +495,25 @@ fn dropped_columns(catalog: &Catalog) -> impl Iterator<Item = Vec<Value>> {
         dropped.map(|(position, own)| {
             let number = table.column_number(position);
             let name = format!("........pg.dropped.{number}........");
-            row![table.oid, name, 0, own.ty.size(), number, -1, 0, false, false, "", 0, "", "p", "", true]
+            row![
+                table.oid,
+                name,
+                0,
+                own.ty.size(),
+                number,
+                -1,
+                0,
+                false,
+                false,
+                "",
+                0,
+                "",
+                "p",
+                "",
+                true,
+                true,
+                0
+            ]
         })
     })
 }

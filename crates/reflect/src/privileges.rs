@@ -2,7 +2,7 @@
 //! privileges, of which any will do.
 
 use lg_catalog::Privilege::{self, *};
-use lg_catalog::{PUBLIC, no_such_relation};
+use lg_catalog::{FullName, PUBLIC, no_such_relation};
 use lg_types::{Result, error};
 use lg_value::Value;
 
@@ -30,7 +30,7 @@ fn has_any(call: &Call, objects: usize, holds: impl Fn(&str, &str) -> Option<boo
 }
 
 /// Everybody may read the catalogs. A number that is nobody's gives NULL.
-fn on_relation(call: &Call, objects: usize, known: &[Privilege]) -> Result<Value> {
+fn on_relation(call: &Call, objects: usize, known: &[Privilege], by_column: bool) -> Result<Value> {
     let at = call.args.len() - 1 - objects;
     let (name, is_system) = (call.relation(at)?, crate::is_system_relation(call.text(at)));
     let access = match call.catalog.access(&name) {
@@ -38,23 +38,42 @@ fn on_relation(call: &Call, objects: usize, known: &[Privilege]) -> Result<Value
         None if name.is_empty() => return Ok(Value::Null),
         access => Some(access.ok_or_else(|| no_such_relation(&name))?),
     };
+    let column =
+        (objects == 2 && !is_system).then(|| position(call, &name, call.text(at + 1))).transpose()?;
     has_any(call, objects, |role, word| {
         let privilege = called(known, word)?;
-        Some(access.map_or(privilege == Select, |access| call.catalog.allows(role, access, privilege)))
+        Some(access.map_or(privilege == Select, |access| match by_column {
+            true => call.catalog.allows_on_columns(role, access, privilege, column),
+            false => call.catalog.allows(role, access, privilege),
+        }))
     })
 }
 
+/// Of a column that is given by its name or its number.
+fn position(call: &Call, relation: &FullName, given: &str) -> Result<usize> {
+    let numbered = || {
+        let (number, table) = (given.parse::<i64>().ok()?, call.catalog.table(relation).ok());
+        let mut positions =
+            call.catalog.columns(call.catalog.oid(relation)?).into_iter().map(|(position, _)| position);
+        positions.find(|&own| table.map_or(own as i64 + 1, |table| table.column_number(own)) == number)
+    };
+    call.catalog.column_position(relation, given).or_else(|missing| numbered().ok_or(missing))
+}
+
 pub fn on_table(call: &Call) -> Result<Value> {
-    on_relation(call, 1, &[Select, Insert, Update, Delete, Truncate])
+    on_relation(call, 1, &[Select, Insert, Update, Delete, Truncate], false)
 }
 
 pub fn on_sequence(call: &Call) -> Result<Value> {
-    on_relation(call, 1, &[Select, Update, Usage])
+    on_relation(call, 1, &[Select, Update, Usage], false)
 }
 
-/// Privileges are granted on whole tables.
 pub fn on_any_column(call: &Call) -> Result<Value> {
-    on_relation(call, 1, &[Select, Insert, Update])
+    on_relation(call, 1, &[Select, Insert, Update], true)
+}
+
+pub fn on_column(call: &Call) -> Result<Value> {
+    on_relation(call, 2, &[Select, Insert, Update], true)
 }
 
 pub fn on_schema(call: &Call) -> Result<Value> {
@@ -63,7 +82,11 @@ pub fn on_schema(call: &Call) -> Result<Value> {
     let schema = call.catalog.schema_numbered(found.ok_or_else(|| lg_catalog::no_such_schema(given))?.0);
     has_any(call, 1, |role, word| {
         let privilege = called(&[Usage, Create], word)?;
-        Some(schema.map_or(privilege == Usage, |own| call.catalog.allows(role, &own.access, privilege)))
+        Some(
+            schema.map_or(privilege == Usage, |own| {
+                call.catalog.allows_in_schema(role, &own.access, privilege)
+            }),
+        )
     })
 }
 

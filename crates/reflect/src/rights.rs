@@ -5,7 +5,7 @@ use lg_value::{quote_identifier as quoted, quote_literal};
 
 use crate::Script;
 use crate::schemas::{default_privileges, in_database};
-use crate::script::grants;
+use crate::script::{column_grants, grants};
 
 /// A file for `psql`, with a statement on each line. It holds password verifiers.
 pub fn rights_script(catalog: &Catalog, entries: &[&Entry]) -> String {
@@ -43,8 +43,8 @@ fn on_one_line(mut sql: &str) -> String {
 
 fn rights_of(catalog: &Catalog, entry: &Entry) -> Vec<String> {
     let relation = |kind, name: &FullName, access| {
-        let name = catalog.relation_sql(name);
-        owner_and_grants(&format!("{kind} {name}"), &name, access)
+        let (of_columns, name) = (column_grants(catalog, name, access), catalog.relation_sql(name));
+        [owner_and_grants(&format!("{kind} {name}"), &name, access), of_columns].concat()
     };
     match entry {
         Entry::Role(role) => powers(role),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{
-    Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, PUBLIC, Role, SCHEMA,
-    Sequence, Table, name_list, type_sql,
+    Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, PUBLIC, Privilege, Role,
+    SCHEMA, Sequence, Table, name_list, type_sql,
 };
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
@@ -124,9 +124,11 @@ impl Script {
 
     fn relation(&mut self, catalog: &Catalog, kind: &str, name: &FullName, create: String, access: &Access) {
         self.list(catalog, kind, name);
+        let of_columns = column_grants(catalog, name, access);
         let name = catalog.relation_sql(name);
         self.before_rows.push(format!("CREATE {kind} {name} {create}"));
         self.access(kind, &name, access);
+        self.after_rows.extend(of_columns);
     }
 
     fn access(&mut self, kind: &str, name: &str, access: &Access) {
@@ -233,14 +235,41 @@ impl Script {
 
 /// Gives an object that only its owner may use these privileges.
 pub(crate) fn grants(object: &str, access: &Access) -> Vec<String> {
-    let (owner, word) = (quoted(&access.owner), |privilege| format!("{privilege:?}").to_uppercase());
+    let owner = quoted(&access.owner);
     let mut all =
         Vec::from_iter(access.waived().map(|own| format!("REVOKE {} ON {object} FROM {owner}", word(own))));
-    for (grantee, privileges) in access.grants() {
-        let grantee = if grantee == PUBLIC { "PUBLIC".into() } else { quoted(grantee) };
-        all.extend(privileges.iter().map(|&own| format!("GRANT {} ON {object} TO {grantee}", word(own))));
-    }
+    all.extend(granting(access.grants(), "", object));
     all
+}
+
+/// These come after [`grants`], whose revoking would take them too.
+pub(crate) fn column_grants(catalog: &Catalog, relation: &FullName, access: &Access) -> Vec<String> {
+    let of_column = |(position, name): (usize, &str)| {
+        let grants = access.column_grants().get(&position)?.iter().map(|(grantee, held)| (&**grantee, held));
+        Some(granting(grants, &format!(" ({})", quoted(name)), &catalog.relation_sql(relation)))
+    };
+    catalog
+        .columns(catalog.oid(relation).unwrap_or_default())
+        .into_iter()
+        .filter_map(of_column)
+        .flatten()
+        .collect()
+}
+
+fn granting<'a>(
+    grants: impl Iterator<Item = (&'a str, &'a BTreeSet<Privilege>)>,
+    columns: &str,
+    object: &str,
+) -> Vec<String> {
+    let statements = grants.flat_map(|(grantee, privileges)| {
+        let grantee = if grantee == PUBLIC { "PUBLIC".into() } else { quoted(grantee) };
+        privileges.iter().map(move |&own| format!("GRANT {}{columns} ON {object} TO {grantee}", word(own)))
+    });
+    statements.collect()
+}
+
+fn word(privilege: Privilege) -> String {
+    format!("{privilege:?}").to_uppercase()
 }
 
 pub(crate) fn generated(catalog: &Catalog, table: &Table, column: &Column) -> Option<String> {

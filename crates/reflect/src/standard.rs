@@ -20,7 +20,7 @@ const TO_WRITE: &[Privilege] = &[Insert, Update, Delete, Truncate];
 pub fn is_shown(catalog: &Catalog, role: &str, access: &Access, by: &[Privilege]) -> bool {
     catalog.is_superuser(role)
         || catalog.is_member(role, &access.owner)
-        || by.iter().any(|&privilege| catalog.allows(role, access, privilege))
+        || by.iter().any(|&privilege| catalog.allows_on_columns(role, access, privilege, []))
 }
 
 fn shown_constraints<'a>(

@@ -323,7 +323,6 @@ impl Signal {
 
 pub async fn signal_backend(session: &mut Session, pid: i64, terminate: bool) -> Result<bool> {
     let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
-    let from =
-        Sender::Role(Roles::open_to(&session.catalog(), session.activity.role_oid, |role| !role.superuser));
+    let from = Sender::Role(Roles::open_to(&session.catalog(), session.role_oid, |role| !role.superuser));
     Signal { pid, terminate, from }.send(&session.node).await
 }

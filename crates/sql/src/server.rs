@@ -30,6 +30,7 @@ use crate::run::Hints;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::statement::Plans;
+use crate::syntax::refuse;
 use crate::{ADMIN, Access, Usage};
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
@@ -325,6 +326,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     }
     settings.set_all(&role.settings)?;
     let settings = startup_settings(settings, &parameters, role.superuser)?;
+    refuse([(settings.role.is_some(), "starting a session with SET ROLE")])?;
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };

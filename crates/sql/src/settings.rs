@@ -81,7 +81,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("max_parallel_workers_per_gather", "2", Rule::Hint),
     ("password_encryption", "scram-sha-256", Rule::Fixed(&[])),
     ("plan_cache_mode", "auto", Rule::Hint),
-    ("role", "none", Rule::Fixed(&[])),
+    ("role", "none", Rule::Acts),
     ("row_security", "on", Rule::Hint),
     ("search_path", "\"$user\", public", Rule::Acts),
     ("server_encoding", "UTF8", Rule::ReadOnly),
@@ -127,6 +127,8 @@ pub struct Settings {
     pub search_path: Option<Arc<[String]>>,
     /// From `leasegrid.database`, which only counts for a superuser.
     pub database: Option<String>,
+    /// From `SET ROLE`.
+    pub role: Option<Arc<str>>,
     pub zone: Zone,
     pub date_order: DateOrder,
     intervals: IntervalStyle,
@@ -345,6 +347,7 @@ impl Settings {
                 (limit, shown) = timeout(name, value)?;
                 self.idle_in_transaction_timeout = Some(limit);
             }
+            "role" => self.role = (value != "none").then(|| value.into()),
             "timezone" => {
                 self.zone = Zone::parse(value)?;
                 shown = self.zone.to_string();

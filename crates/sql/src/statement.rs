@@ -215,11 +215,21 @@ impl Plans {
     }
 }
 
-/// A view reads with its owner's privileges.
-pub fn check_readable(catalog: &Catalog, role: &str, relation: &FullName) -> Result<()> {
-    catalog.check_relation(role, relation, Privilege::Select)?;
+/// `role` runs the statement, or owns the view that it is `within`. A view reads with its owner's privileges.
+fn check_use(
+    catalog: &Catalog,
+    bound: &lg_query::Bound,
+    (role, within): (&str, lg_query::Within),
+    relation: &FullName,
+    privilege: Privilege,
+) -> Result<()> {
+    let named = bound.named.of(within, privilege, catalog.oid(relation).unwrap_or_default());
+    catalog.check_columns(role, relation, privilege, named)?;
     let Some(view) = catalog.view(relation) else { return Ok(()) };
-    view.reads(catalog).iter().try_for_each(|inner| check_readable(catalog, &view.access.owner, inner))
+    let reader = (&*view.access.owner, Some(view.oid));
+    view.reads(catalog)
+        .iter()
+        .try_for_each(|inner| check_use(catalog, bound, reader, inner, Privilege::Select))
 }
 
 fn check_copyable(catalog: &Catalog, written: &ast::Name) -> Result<()> {
@@ -494,11 +504,12 @@ impl Session {
     }
 
     fn check_privileges(&self, bound: &lg_query::Bound, catalog: &Catalog) -> Result<()> {
-        bound
-            .privileges
-            .iter()
-            .try_for_each(|(name, needed)| catalog.check_privilege(&self.role, name, *needed))?;
-        bound.relations.iter().try_for_each(|relation| check_readable(catalog, &self.role, relation))
+        let check = |relation, privilege| check_use(catalog, bound, (&self.role, None), relation, privilege);
+        for (relation, privilege) in &bound.privileges {
+            check(relation, *privilege)?;
+            catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
+        }
+        bound.relations.iter().try_for_each(|relation| check(relation, Privilege::Select))
     }
 
     fn check_schemas(&self, bound: &lg_query::Bound, catalog: &Catalog) -> Result<()> {
@@ -518,7 +529,16 @@ impl Session {
             }
             found => found?,
         };
-        catalog.check_privilege(&self.role, &stored.name, Privilege::Insert)?;
+        let given = stored
+            .visible()
+            .filter(|(_, own)| columns.contains(&own.name) || columns.is_empty() && own.generated.is_none());
+        catalog.check_columns(
+            &self.role,
+            &stored.name,
+            Privilege::Insert,
+            given.map(|(position, _)| position),
+        )?;
+        catalog.check_schema(&self.role, stored.name.schema, Privilege::Usage)?;
         if !self.is_restoring()? {
             return Insert::of_given(namespace, stored, columns);
         }

@@ -92,3 +92,20 @@ async fn a_copy_leaves_a_dropped_columns_data_behind() {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chosen_role_lasts_only_while_its_membership_does() {
+    let cluster = Cluster::start_with(6, &[]);
+    let admin = cluster.connect(1).await;
+    admin.batch_execute(SETUP).await.unwrap();
+    let ann = log_in(&cluster, 6, "ann").await.unwrap();
+    for other in ["bo", "leasegrid"] {
+        assert_eq!(state(ann.batch_execute(&format!("SET ROLE {other}")).await), "42501");
+    }
+    ann.batch_execute("SET ROLE clerks").await.unwrap();
+    let read = ann.prepare(READ).await.unwrap();
+    ann.query_one(&read, &[]).await.unwrap();
+    admin.batch_execute("REVOKE clerks FROM ann").await.unwrap();
+    assert_eq!(state(ann.query_one(&read, &[]).await), "42501");
+    assert_eq!(lines(&ann, "RESET ROLE; SELECT current_user").await.unwrap(), ["ann"]);
+}

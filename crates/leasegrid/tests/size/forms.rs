@@ -133,7 +133,7 @@ const ALONE: [(&str, &str); 8] = [
 ];
 
 /// The same, but any node may have something to say, so each may get a message.
-const OF_EVERY_NODE: [(&str, &str); 11] = [
+const OF_EVERY_NODE: [(&str, &str); 12] = [
     ("any row", "SELECT * FROM events LIMIT 1"),
     ("any row that passes", "SELECT * FROM events WHERE body <> '' LIMIT 1"),
     ("any row at all", "SELECT EXISTS (SELECT FROM events WHERE at >= 0)"),
@@ -142,6 +142,7 @@ const OF_EVERY_NODE: [(&str, &str); 11] = [
     ("cursor over a table", "BEGIN; DECLARE c CURSOR FOR SELECT * FROM events; FETCH 2 FROM c; COMMIT"),
     ("table lock", "BEGIN; LOCK TABLE events; COMMIT"),
     ("new column", "ALTER TABLE events ADD extra int; ALTER TABLE events DROP extra"),
+    ("grant column", "GRANT SELECT (at) ON events TO PUBLIC; REVOKE SELECT ON events FROM PUBLIC"),
     ("grant", "GRANT SELECT ON events TO PUBLIC; REVOKE SELECT ON events FROM PUBLIC"),
     ("health", "SELECT count(*) FROM leasegrid.health"),
     ("sessions", "SELECT count(*) FROM pg_stat_activity"),

@@ -114,7 +114,7 @@ impl Binder<'_> {
     pub(super) fn within_domain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
         let Some(own) = to.name.user_type(self.catalog) else { return Ok(value) };
         self.system.note_definition();
-        if to.name.bare().is_none() && !self.in_view && !self.is_in_definition() {
+        if to.name.bare().is_none() && self.within.is_none() && !self.is_in_definition() {
             self.type_schemas.push(own.name.schema);
         }
         if std::mem::take(&mut self.casts_to_own_domain) {

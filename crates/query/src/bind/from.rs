@@ -179,7 +179,9 @@ impl Binder<'_> {
                         "column \"{name}\" specified in USING clause does not exist in {side} table"
                     )
                 };
-                pair.push(find_unqualified(&item.fields, &name)?.ok_or_else(missing)?.expr.clone());
+                let field = find_unqualified(&item.fields, &name)?.ok_or_else(missing)?;
+                self.require_to_read(field);
+                pair.push(field.expr.clone());
                 item.fields
                     .iter_mut()
                     .filter(|field| field.name == name)
@@ -286,7 +288,7 @@ impl Binder<'_> {
             found => found.unwrap_or_else(|_| lg_catalog::FullName::new(0, &written.name)),
         };
         let is_hidden = catalog.has_relation(&name) && self.namespace().is_system_table(written);
-        if is_hidden && !self.in_view {
+        if is_hidden && self.within.is_none() {
             super::types::check_not_before_system(catalog, lg_catalog::Space::Relations, &name)?;
             if NEWER_SYSTEM_TABLES.split(' ').any(|own| own == name.local) {
                 return Err(Error::new(
@@ -298,7 +300,7 @@ impl Binder<'_> {
         }
         // In 0.1.0 and 0.2.0 the user's came first.
         if !is_hidden || self.typer.keeps_old_rule() {
-            if catalog.has_relation(&name) && !self.in_view && !self.relations.contains(&name) {
+            if catalog.has_relation(&name) && self.within.is_none() && !self.relations.contains(&name) {
                 self.relations.push(name.clone());
             }
             if let Ok(table) = catalog.table(&name) {
@@ -314,7 +316,12 @@ impl Binder<'_> {
             }
             if let Some(view) = catalog.view(&name) {
                 self.note_relation(written, None);
-                return self.without_notes(|binder| binder.view(view)).map(item);
+                let mut item = item(self.without_notes(|binder| binder.view(view))?);
+                item.fields
+                    .iter_mut()
+                    .zip(0..)
+                    .for_each(|(field, position)| field.stored = Some((view.oid, position)));
+                return Ok(item);
             }
             if let Some(sequence) = catalog.sequence(&name) {
                 return self.without_notes(|binder| binder.sequence_row(sequence)).map(item);
@@ -381,6 +388,7 @@ impl Binder<'_> {
                 expr: column.expr(),
                 reach,
                 in_row: InRow::Declared(stored.name.clone()),
+                stored: Some((table.oid, position)),
             });
             columns.push((column, position));
         }
@@ -421,13 +429,13 @@ impl Binder<'_> {
         }
         let query = lg_syntax::query(&view.query.sql(self.catalog))
             .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
-        let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
-        self.in_view = true;
+        let around =
+            (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.within.replace(view.oid));
         let rules = (std::mem::take(&mut self.typer.as_before), self.typer.has_narrowed);
         self.foresee_whole_rows(&query);
         let bound = self.with_letters_of(view.name.schema, |own| own.settled_query(&query));
         (self.typer.as_before, self.typer.has_narrowed) = rules;
-        (self.levels, self.ctes, self.in_view) = around;
+        (self.levels, self.ctes, self.within) = around;
         let (_, mut rooted) = bound?;
         rooted.plan = fence::around(rooted.plan);
         self.origins.extend(rooted.columns.iter().zip(1..).map(|(own, number)| (own.id, (view.oid, number))));

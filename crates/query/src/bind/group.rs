@@ -62,6 +62,7 @@ impl Binder<'_> {
 
     /// The value of `field`, which may belong to a query around this one.
     pub(super) fn as_seen_here(&self, field: &Field) -> Expr {
+        self.require_to_read(field);
         let sees_groups =
             |level: &&Level| matches!(level.clause, Clause::Select | Clause::Having | Clause::WindowArgument);
         let around =

@@ -109,6 +109,7 @@ impl Binder<'_> {
         }
         let mut row = shape.defaults.clone();
         for (value, &position) in values.into_iter().zip(&shape.targets) {
+            self.require(Privilege::Insert, (shape.table.oid, position));
             let (Some(value), column) = (value, &shape.table.columns[position]) else { continue };
             if column.identity == Some(Identity::Always) && !shape.overriding_identity
                 || column.generated.is_some()
@@ -207,6 +208,13 @@ impl Binder<'_> {
         let arbiters = self.arbiters(table, indexes, alias, on.arbiter.as_ref())?;
         if on.arbiter.is_some() {
             self.privileges.extend([(table.name.clone(), Privilege::Select)]);
+            let read = |own: &Option<usize>| {
+                own.map_or_else(|| table.key.iter().copied().collect(), |at| table.indexes[at].columns_read())
+            };
+            arbiters
+                .iter()
+                .flat_map(read)
+                .for_each(|position| self.require(Privilege::Select, (table.oid, position)));
         }
         let Some(assignments) = &on.set else { return Ok(OnConflict { arbiters, update: None }) };
         if on.arbiter.is_none() {

@@ -125,7 +125,7 @@ impl Binder<'_> {
             return Ok(Vec::new());
         }
         refuse([
-            (self.in_view, "FOR UPDATE or FOR SHARE in a view"),
+            (self.within.is_some(), "FOR UPDATE or FOR SHARE in a view"),
             (select.distinct.is_some(), "FOR UPDATE or FOR SHARE with DISTINCT"),
         ])?;
         let items: Vec<_> = select.from.iter().flat_map(leaves).collect();

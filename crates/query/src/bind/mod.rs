@@ -18,6 +18,7 @@ mod literals;
 mod lock;
 mod merge;
 mod modify;
+mod named;
 mod notes;
 mod query;
 mod recursion;
@@ -46,6 +47,7 @@ pub use literals::Literals;
 pub use statement::{Bound, Effort, Namespace};
 pub use types::data_type;
 
+pub use self::named::{NamedColumns, Within};
 pub use self::notes::{Found, Notes, take_notes};
 use crate::plan::{Call, Column, Id, Ids, Names, Op, Plan, Rooted, expr};
 use crate::{Origin, System};
@@ -80,7 +82,8 @@ struct Binder<'a> {
     relation_count: usize,
     /// The columns of stored tables, with their domains.
     stored: HashMap<Id, Option<Oid>>,
-    in_view: bool,
+    within: Within,
+    named: NamedColumns,
     /// The next `WITH` is the statement's own, and so may have writes.
     with_may_write: bool,
     /// Those of `shared` that are such writes.
@@ -177,11 +180,12 @@ struct Field {
     expr: Expr,
     reach: Reach,
     in_row: whole_row::InRow,
+    stored: Option<named::Stored>,
 }
 
 impl Field {
     fn new(table: Option<String>, name: String, expr: Expr, reach: Reach) -> Field {
-        Field { table, name, expr, reach, in_row: whole_row::InRow::AsNamed }
+        Field { table, name, expr, reach, in_row: whole_row::InRow::AsNamed, stored: None }
     }
 }
 
@@ -213,7 +217,8 @@ impl<'a> Binder<'a> {
             effort: Effort::Full,
             relation_count: 0,
             stored: HashMap::default(),
-            in_view: false,
+            within: None,
+            named: NamedColumns::default(),
             with_may_write: false,
             writes: Vec::new(),
             spares_constants: false,
@@ -417,7 +422,7 @@ impl Scope for Binder<'_> {
     }
 
     fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
-        match self.in_view || self.over_one_row.is_some() {
+        match self.within.is_some() || self.over_one_row.is_some() {
             true => types::stored_type(written, self.catalog),
             false => data_type(written, self.catalog),
         }

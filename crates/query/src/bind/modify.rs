@@ -112,6 +112,7 @@ impl Binder<'_> {
             if set.iter().any(|(other, _)| *other == position) {
                 return Err(error!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\""));
             }
+            self.require(Privilege::Update, (table.oid, position));
             let column = &table.columns[position];
             let value = match value {
                 ast::Expr::Default => self.default(table, position)?,

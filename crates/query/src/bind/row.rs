@@ -90,7 +90,8 @@ impl Binder<'_> {
                 let expr = Expr::column(number * table.columns.len() + position, column.ty.clone())
                     .collated(Derived::declared(column.collation));
                 let reach = if number == 0 { Reach::Plain } else { Reach::Qualified };
-                super::Field::new(Some(alias.to_string()), column.name.clone(), expr, reach)
+                let field = super::Field::new(Some(alias.to_string()), column.name.clone(), expr, reach);
+                super::Field { stored: Some((table.oid, position)), ..field }
             }));
         }
         self.seeing_only(fields, clause, work)

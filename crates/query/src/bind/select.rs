@@ -244,6 +244,7 @@ impl Binder<'_> {
                             fields.filter(|field| field.reach != Reach::Named).cloned().collect()
                         }
                     };
+                    fields.iter().for_each(|field| self.require_to_read(field));
                     self.note_star(*span, &fields);
                     outputs.extend(fields.iter().map(of_field));
                 }

@@ -38,6 +38,7 @@ pub struct Bound {
     pub type_schemas: Vec<lg_catalog::Oid>,
     /// What else its role must be allowed.
     pub privileges: Vec<(FullName, Privilege)>,
+    pub named: super::NamedColumns,
     /// As [`Typer::doubtful`].
     pub doubtful: Vec<lg_value::Expr>,
 }
@@ -132,6 +133,7 @@ impl Binder<'_> {
             relations,
             type_schemas,
             privileges,
+            named,
             ..
         } = self;
         let (doubtful, params) = (std::mem::take(&mut typer.doubtful), typer.finish());
@@ -160,6 +162,7 @@ impl Binder<'_> {
             relations,
             type_schemas,
             privileges,
+            named,
             doubtful,
         })
     }

@@ -12,6 +12,7 @@ use crate::settings::{self, Isolation, Settings};
 #[derive(Clone)]
 pub struct Facts {
     pub pid: u32,
+    pub login: Arc<str>,
     pub role: Arc<str>,
     pub role_oid: lg_catalog::Oid,
     pub superuser: bool,
@@ -29,7 +30,7 @@ impl Facts {
             "transaction_isolation" => Ok(self.isolation.name()),
             "transaction_read_only" => Ok(settings::on_off(self.read_only)),
             "lc_ctype" => Ok(self.letters.locale()),
-            "session_authorization" => Ok(&self.role),
+            "session_authorization" => Ok(&self.login),
             "is_superuser" => Ok(settings::on_off(self.superuser)),
             _ => self.settings.get(name).ok_or_else(|| settings::unknown(name)),
         }
@@ -39,6 +40,7 @@ impl Facts {
         match (call, args) {
             (Call::Pid, _) => Ok(Value::Int(self.pid.into())),
             (Call::StatementStart, _) => Ok(Value::Timestamp(self.statement_start)),
+            (Call::Login, _) => Ok(Value::Text(self.login.to_string())),
             (Call::Role, _) => Ok(Value::Text(self.role.to_string())),
             (Call::Setting, [Value::Text(name), missing_ok @ ..]) => match self.setting(name) {
                 Err(_) if missing_ok == [Value::Bool(true)] => Ok(Value::Null),

@@ -78,6 +78,7 @@ pub enum Call {
     // From here on they only tell facts.
     Setting,
     Role,
+    Login,
     Pid,
     StatementStart,
     BlockingPids,
@@ -93,7 +94,7 @@ impl Call {
     fn effect(self) -> Effect {
         use Call::*;
         match self {
-            Setting | Role | Pid | StatementStart | BlockingPids => Effect::None,
+            Setting | Role | Login | Pid | StatementStart | BlockingPids => Effect::None,
             SetConfig => Effect::Configures,
             Acquire | TryAcquire | AcquireRange | TryAcquireRange | Renew | Release | Use | Revoke
             | RevokeRange => Effect::Leases,

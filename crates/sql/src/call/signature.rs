@@ -151,7 +151,7 @@ static FUNCTIONS: &[Signature] = &[
     function("current_setting", Call::Setting, &[TEXT, BOOL], Type::Text),
     function("current_user", Call::Role, &[], Type::Name),
     function("current_role", Call::Role, &[], Type::Name),
-    function("session_user", Call::Role, &[], Type::Name),
+    function("session_user", Call::Login, &[], Type::Name),
     function("user", Call::Role, &[], Type::Name),
     function("pg_backend_pid", Call::Pid, &[], Type::Int4),
     function("pg_blocking_pids", Call::BlockingPids, &[INT], Type::Int4),

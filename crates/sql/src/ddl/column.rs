@@ -29,6 +29,7 @@ pub(super) fn row_id_column(table: &mut Table) {
 
 /// The column keeps its place in stored rows.
 pub(super) fn hide_column(table: &mut Table, position: usize) {
+    table.access.forget_column(position);
     let column = &mut table.columns[position];
     let name = match column.is_row_id() {
         true => format!("{ROW_ID}........{}", position + 1),

@@ -1,6 +1,6 @@
 //! Roles, ownership, `GRANT` and `REVOKE`. None of these waits for a table's leases.
 
-use lg_catalog::{Access, Class, Entry, FullName, Oid, PUBLIC, Privilege, Role, no_such_relation};
+use lg_catalog::{Access, Class, Entry, FullName, Oid, PUBLIC, Privilege, READ_ALL, Role, no_such_relation};
 use lg_syntax::ast::{Name, RelationKind};
 use lg_types::{Error, Result, SqlState, error};
 use std::sync::Arc;
@@ -71,7 +71,7 @@ impl Editor<'_> {
     pub(super) fn create_role(&mut self, name: &str, options: &[RoleOption]) -> Result<()> {
         self.check_superuser("create roles")?;
         check_name(name)?;
-        if name == PUBLIC || name == NONE && !self.session.is_restoring()? {
+        if name == PUBLIC || [NONE, READ_ALL].contains(&name) && !self.session.is_restoring()? {
             return Err(reserved(name));
         } else if self.catalog.role(name).is_some() {
             return Err(error!(DUPLICATE_OBJECT, "role \"{name}\" already exists"));
@@ -133,7 +133,11 @@ impl Editor<'_> {
 
     fn set_membership(&mut self, member: &str, group: &str, on: bool) -> Result<()> {
         self.check_superuser("grant or revoke a role")?;
-        self.catalog.role(group).ok_or_else(|| no_such_role(group))?;
+        match self.catalog.role(group) {
+            Some(_) => {}
+            None if group == READ_ALL => self.session.node.check_finalized(6, READ_ALL)?,
+            None => return Err(no_such_role(group)),
+        }
         if on && self.catalog.is_member(group, member) {
             return Err(error!(INVALID_GRANT, "role \"{group}\" is a member of role \"{member}\""));
         }
@@ -154,7 +158,7 @@ impl Editor<'_> {
             self.change_access_of(lg_catalog::SCHEMA_OID, |access| {
                 access.set(name, &[Privilege::Create], false)
             });
-            if *name == *self.session.role {
+            if *name == *self.session.role || *name == *self.session.activity.role {
                 return Err(still_needed(name, "This session"));
             } else if let Some(relation) = self.catalog.relation_naming(name) {
                 return Err(still_needed(
@@ -256,7 +260,10 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn grant(&mut self, Grant { revoke, on, grantees }: &Grant) -> Result<()> {
+    pub(super) fn grant(&mut self, Grant { revoke, on, columns, grantees }: &Grant) -> Result<()> {
+        if !columns.is_empty() {
+            self.session.node.check_finalized(6, "a privilege on a column")?;
+        }
         for grantee in grantees {
             if grantee != PUBLIC && self.catalog.role(grantee).is_none() {
                 return Err(no_such_role(grantee));
@@ -287,6 +294,12 @@ impl Editor<'_> {
             };
             for relation in relations {
                 self.change_access(&relation, |access| access.set(grantee, privileges, !revoke))?;
+                for (column, privileges) in columns {
+                    let position = self.catalog.column_position(&relation, column)?;
+                    self.change_access(&relation, |access| {
+                        access.set_on_column(position, grantee, privileges, !revoke)
+                    })?;
+                }
             }
         }
         Ok(())

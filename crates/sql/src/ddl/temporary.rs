@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lg_catalog::{
-    ADMIN, Catalog, Entry, Oid, OnCommit, Privilege, Read, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA,
+    ADMIN, Access, Catalog, Entry, Oid, OnCommit, Privilege, Read, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA,
 };
 use lg_syntax::ast::{self, Commented, Define, Name, ObjectKind, RelationKind};
 use lg_txn::Wait;
@@ -111,7 +111,8 @@ impl Editor<'_> {
         let oid = self.session.temporary.unwrap_or_else(|| self.temporary_oid());
         (self.session.temporary, self.catalog.search.temporary) = (Some(oid), Some(oid));
         if self.catalog.entry(oid).is_none() {
-            let (name, access) = (format!("{TEMPORARY_SCHEMA}_{oid}"), self.own_access());
+            let (name, access) =
+                (format!("{TEMPORARY_SCHEMA}_{oid}"), Access::owned_by(&self.session.activity.role));
             let (database, session) = (self.session.database, Some(self.session.activity.id()));
             self.catalog.put(Schema { oid, database, name, access, session, ..Schema::default() });
         } else if self.catalog.contents(oid).count() >= MAX_OBJECTS {

@@ -12,6 +12,7 @@ use super::{Executor, Unit};
 use crate::call;
 use crate::program::Stored;
 use crate::run::{Arguments, Output};
+use crate::session::Session;
 use crate::statement::{Bound, Kind};
 use crate::syntax::Command;
 use crate::system::Viewer;
@@ -34,11 +35,17 @@ impl Executor<'_> {
     }
 
     async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
-        self.session.check_role(&self.session.catalog())?;
+        // A session that has lost the role which it chose can still give that up.
+        let check = match command {
+            Command::Set { name, .. } | Command::Reset(Some(name)) if name == "role" => Session::check_login,
+            Command::Transaction(_) | Command::DiscardAll => Session::check_login,
+            _ => Session::check_role,
+        };
+        check(self.session, &self.session.catalog())?;
         let before = self.session.transaction.draft.as_ref().map(|draft| draft.current.clone());
         let output = self.utility(command).await?;
         // It may have read a newer catalog.
-        self.session.check_role(&self.session.catalog())?;
+        check(self.session, &self.session.catalog())?;
         if let Some(before) = before.or_else(|| Some(self.session.transaction.draft.as_ref()?.base.clone())) {
             call::freeze_restarted(self.session, &before).await?;
         }
@@ -102,6 +109,7 @@ impl Executor<'_> {
             }
             Command::DiscardAll if self.session.is_outside_block() => {
                 self.attempt.resets_session = true;
+                self.session.set("role", None, false)?;
                 self.discard_temporary().await?;
                 self.session.txn.advisory_unlock_all().await?;
                 self.session.txn.leases.discard();

@@ -20,6 +20,7 @@ pub struct Frame<'a> {
 struct Suspended<'a> {
     attempt: &'a mut Attempt,
     role: (Arc<str>, Oid),
+    chosen_role: Option<Arc<str>>,
     level: Isolation,
     txn: lg_txn::Frame,
 }
@@ -31,6 +32,7 @@ impl Executor<'_> {
         let outer = Suspended {
             attempt: self.attempt,
             role: (session.role.clone(), session.role_oid),
+            chosen_role: session.settings.role.clone(),
             level: session.transaction.level,
             txn: std::mem::take(&mut session.txn.frame),
         };
@@ -69,6 +71,9 @@ impl Drop for Frame<'_> {
         outer.attempt.acted |= attempt.acted;
         std::mem::swap(&mut session.role, &mut outer.role.0);
         session.role_oid = outer.role.1;
+        if outer.chosen_role != session.settings.role {
+            session.follow_chosen_role();
+        }
         session.txn.frame = std::mem::take(&mut outer.txn);
         session.read_at(outer.level);
     }

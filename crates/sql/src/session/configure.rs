@@ -15,6 +15,9 @@ impl Session {
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let (name, initial) = (name.to_ascii_lowercase(), self.initial.clone());
         settings::check_right(&name, || self.catalog().is_superuser(&self.role))?;
+        if name == "role" {
+            self.check_may_set_role(value.filter(|&role| role != "none"))?;
+        }
         match (name.as_str(), value) {
             ("transaction_isolation", Some(level)) => {
                 let isolation = Some(Isolation::parse(level).ok_or_else(|| settings::invalid(&name, level))?);
@@ -31,8 +34,9 @@ impl Session {
     pub fn reset_all(&mut self) -> Result<()> {
         let initial = self.initial.clone();
         self.change_settings(false, |settings| {
-            settings.clone_from(&initial);
-            Ok(())
+            // As in PostgreSQL, the role stays.
+            let earlier = std::mem::replace(settings, Settings::clone(&initial));
+            settings.reset("role", &earlier)
         })
     }
 
@@ -52,6 +56,9 @@ impl Session {
         let old = std::mem::replace(&mut self.settings, new);
         if old.transaction_timeouts != self.settings.transaction_timeouts {
             self.set_alarm();
+        }
+        if old.role != self.settings.role {
+            self.follow_chosen_role();
         }
     }
 

@@ -11,6 +11,7 @@ mod overtaken;
 mod portal;
 mod prepared;
 mod rights;
+mod set_role;
 mod transaction;
 mod views;
 
@@ -40,7 +41,7 @@ const MAX_NAMED: usize = 10_000;
 
 pub struct Session {
     pub node: Arc<Node>,
-    /// Whom the running statement acts as. Only an inner statement can act as another than [`Activity::role`], which logged in.
+    /// Whom the running statement acts as. After `SET ROLE`, or in an inner statement, that may not be [`Activity::role`], which logged in.
     pub role: Arc<str>,
     pub role_oid: Oid,
     is_admin: bool,
@@ -140,6 +141,7 @@ impl Session {
         let superuser = self.catalog().is_superuser(&role);
         Facts {
             pid: self.activity.pid,
+            login: self.activity.role.clone(),
             role,
             role_oid,
             superuser,
@@ -174,9 +176,9 @@ impl Session {
         }
     }
 
-    /// For a search that has the session's role.
-    pub fn searches_as(&self, Search { role: _, database, path, temporary }: &Search) -> bool {
-        *database == self.searched_database()
+    pub fn searches_as(&self, Search { role, database, path, temporary }: &Search) -> bool {
+        role.as_ref() == Some(&self.role)
+            && *database == self.searched_database()
             && *path == self.settings.search_path
             && *temporary == self.temporary
     }

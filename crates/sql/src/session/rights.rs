@@ -242,8 +242,12 @@ impl Session {
         Ok(())
     }
 
-    /// Privileges are granted to names, so a session may use its name only while that means its own role.
     pub fn check_role(&self, catalog: &Catalog) -> Result<()> {
+        self.check_login(catalog).and_then(|()| self.check_chosen_role(catalog))
+    }
+
+    /// Privileges are granted to names, so a session may use its name only while that means its own role.
+    pub fn check_login(&self, catalog: &Catalog) -> Result<()> {
         if self.database != lg_catalog::DATABASE_OID && catalog.entry(self.database).is_none() {
             return Err(error!(INVALID_DATABASE_NAME, "this session's database has been dropped"));
         } // Their names may now mean other tables.

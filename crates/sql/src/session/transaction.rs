@@ -162,9 +162,10 @@ pub fn micros_since_1970() -> i64 {
 /// Whether `storage` is of a table whose rows `role` could not hold by changing them.
 fn is_guest(catalog: &Catalog, role: &str, storage: TableId) -> bool {
     catalog.table_in(storage).is_some_and(|table| {
-        [Privilege::Update, Privilege::Delete]
-            .iter()
-            .all(|&right| catalog.check_privilege(role, &table.name, right).is_err())
+        [Privilege::Update, Privilege::Delete].iter().all(|&right| {
+            catalog.check_columns(role, &table.name, right, []).is_err()
+                || catalog.check_schema(role, table.name.schema, Privilege::Usage).is_err()
+        })
     })
 }
 
@@ -209,7 +210,9 @@ impl Session {
     }
 
     fn may_write(&self) -> bool {
-        self.node.store.known().catalog.may_write(&self.activity.role)
+        let catalog = &self.node.store.known().catalog;
+        catalog.may_write(&self.activity.role)
+            || self.role != self.activity.role && catalog.may_write(&self.role)
     }
 
     pub fn check_not_failed(&self, command: Option<&Command>) -> Result<()> {

@@ -34,6 +34,8 @@ pub struct Preset {
 pub struct Grant {
     pub revoke: bool,
     pub on: GrantOn,
+    /// Only with [`GrantOn::Relations`]: each column with what is granted on it.
+    pub columns: Vec<(String, Vec<Privilege>)>,
     pub grantees: Vec<String>,
 }
 

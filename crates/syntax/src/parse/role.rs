@@ -49,6 +49,16 @@ fn privileges(names: &Named, possible: &[Privilege]) -> Result<Vec<Privilege>> {
     }
 }
 
+/// `None` is `ALL`. A foreign key needs `REFERENCES` on the whole table.
+fn privileges_of_column(name: Option<String>) -> Result<Vec<Privilege>> {
+    match name.as_deref() {
+        Some(name @ ("delete" | "truncate" | "trigger" | "usage" | "maintain")) => {
+            Err(error!(INVALID_GRANT, "invalid privilege type {} for column", name.to_uppercase()))
+        }
+        _ => privileges(&name.map(|name| vec![name]), &[Select, Insert, Update]),
+    }
+}
+
 impl Parser<'_> {
     fn role(&mut self) -> Result<String> {
         self.refuse_any("naming a role by", &OWN_ROLE)?;
@@ -151,13 +161,28 @@ impl Parser<'_> {
         if revoke && self.ahead(1).text == "option" {
             return unsupported("revoking only an option");
         }
-        let all = self.eat_any(&["all privileges", "all"]).is_some();
-        let names = if all { None } else { Some(self.list(Self::privilege)?) };
-        self.refuse("(", "a privilege on a column")?;
+        let (mut names, mut columns) = (Some(Vec::new()), Vec::new());
+        let is_all = self.eat_any(&["all privileges", "all"]).is_some();
+        loop {
+            let name = if is_all { None } else { Some(self.privilege()?) };
+            if self.eat("(") {
+                let (listed, held) = (self.list(Self::name)?, privileges_of_column(name)?);
+                self.expect(")")?;
+                columns.extend(listed.into_iter().map(|column| (column, held.clone())));
+            } else {
+                names = names.zip(name).map(|(names, name)| [names, vec![name]].concat());
+            }
+            if is_all || !self.eat(",") {
+                break;
+            }
+        }
         let on = match names {
             Some(roles) if !self.sees("on") => GrantOn::Roles(roles),
             names => self.expect("on").and_then(|()| objects(self, &names))?,
         };
+        if !columns.is_empty() && !matches!(on, GrantOn::Relations(Class::Tables, ..)) {
+            return Err(error!(INVALID_GRANT, "column privileges are only valid for relations"));
+        }
         self.expect(if revoke { "from" } else { "to" })?;
         let grantees = self.list(|parser| {
             if !matches!(on, GrantOn::Roles(_)) {
@@ -171,7 +196,7 @@ impl Parser<'_> {
             // Nobody can have passed it on.
             self.cascade();
         }
-        Ok(Grant { revoke, on, grantees })
+        Ok(Grant { revoke, on, columns, grantees })
     }
 
     /// Or a role.

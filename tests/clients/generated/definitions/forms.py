@@ -81,6 +81,8 @@ FORMS = {
     " IS [{label}|{label}|NULL]": 2,
     "GRANT {granted} TO {grantee}": 10,
     "REVOKE {granted} FROM {grantee}": 5,
+    "GRANT [SELECT|SELECT|INSERT|UPDATE] ({column}[|, {column}]) ON {table} TO {grantee}": 5,
+    "REVOKE [SELECT|INSERT|UPDATE] ({column}) ON {table} FROM {grantee}": 1,
     "[GRANT {role} TO {role}|REVOKE {role} FROM {role}]": 1.5,
     "{whose} [GRANT [{rights} ON TABLES|USAGE ON SEQUENCES] TO|REVOKE [SELECT|INSERT] ON TABLES FROM] {grantee}": 2,
     "INSERT INTO {table} {row}[||| RETURNING {column}| ON CONFLICT DO NOTHING]": 14,

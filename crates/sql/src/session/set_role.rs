@@ -1,0 +1,53 @@
+//! `SET ROLE`. The choice is a setting, so it ends or is undone as any other. Limits and leases stay the login's.
+
+use std::sync::{Arc, Weak};
+
+use lg_catalog::{ADMIN, Catalog};
+use lg_types::{Result, error};
+
+use super::Session;
+
+impl Session {
+    fn chosen_role(&self) -> &Arc<str> {
+        self.settings.role.as_ref().unwrap_or(&self.activity.role)
+    }
+
+    pub(super) fn check_may_set_role(&self, role: Option<&str>) -> Result<()> {
+        if self.role != *self.chosen_role() {
+            return Err(error!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot set parameter \"role\" while acting for another role"
+            ));
+        }
+        role.map_or(Ok(()), |role| self.check_may_become(&self.catalog(), role))
+    }
+
+    fn check_may_become(&self, catalog: &Catalog, role: &str) -> Result<()> {
+        if catalog.role(role).is_none() {
+            Err(error!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist"))
+        } else if !catalog.acts_as(&self.activity.role, role) {
+            Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{role}\""))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The right to the role may have been revoked since it was chosen.
+    pub(crate) fn check_chosen_role(&self, catalog: &Catalog) -> Result<()> {
+        match &self.settings.role {
+            Some(role) if self.check_may_become(catalog, role).is_err() => {
+                Err(error!(INSUFFICIENT_PRIVILEGE, "this session may no longer act as role \"{role}\"")
+                    .with_detail("RESET ROLE."))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn follow_chosen_role(&mut self) {
+        self.role = self.chosen_role().clone();
+        self.role_oid = self.catalog().role(&self.role).map_or(0, |role| role.oid);
+        self.is_admin = *self.role == *ADMIN && *self.activity.role == *ADMIN;
+        // So that the next statement checks the choice against a catalog that it has confirmed.
+        self.followed = Weak::new();
+    }
+}
