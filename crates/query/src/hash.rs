@@ -100,6 +100,34 @@ impl Keys {
         hashes
     }
 
+    /// For each row, a number that rises with its first key, if that is an integer, a time, text or a UUID.
+    /// NULL and any other key give zero.
+    pub fn ordinals(&self) -> Vec<i64> {
+        let of_bytes = |bytes: Option<&[u8]>| {
+            let (bytes, mut first) = (bytes.unwrap_or_default(), [0; 8]);
+            first.iter_mut().zip(bytes).for_each(|(own, byte)| *own = *byte);
+            i64::from_be_bytes(first) ^ i64::MIN
+        };
+        let key = &self.0.columns[0];
+        let mut ordinals = match key.data_type() {
+            DataType::Int64 | DataType::Timestamp(..) => {
+                key.to_data().buffer::<i64>(0)[..self.0.rows].to_vec()
+            }
+            DataType::Date32 => {
+                key.to_data().buffer::<i32>(0)[..self.0.rows].iter().map(|&day| day.into()).collect()
+            }
+            DataType::Utf8 => {
+                key.as_string::<i32>().iter().map(|text| of_bytes(text.map(str::as_bytes))).collect()
+            }
+            DataType::FixedSizeBinary(_) => key.as_fixed_size_binary().iter().map(of_bytes).collect(),
+            _ => vec![0; self.0.rows],
+        };
+        for (ordinal, is_valid) in ordinals.iter_mut().zip(key.nulls().into_iter().flatten()) {
+            *ordinal *= i64::from(is_valid);
+        }
+        ordinals
+    }
+
     /// The least and greatest value of a first key that is held as an integer.
     pub fn bounds(&self) -> Option<[i64; 2]> {
         let first = self.0.columns.first()?;

@@ -82,6 +82,8 @@ pub struct Request {
     pub system: Arc<dyn System>,
     /// `leasegrid.workers`. `None` uses as many as the data calls for.
     pub workers: Option<usize>,
+    /// `leasegrid.joins_in_place`.
+    pub joins_in_place: bool,
     /// For [`Engine::running`].
     pub text: Arc<str>,
     pub role: String,

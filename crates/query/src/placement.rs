@@ -2,15 +2,18 @@
 
 use std::collections::VecDeque;
 
+use lg_catalog::Table;
 use lg_rows::ScanOptions;
 use lg_types::cluster::NodeState;
 use lg_types::{HashMap, NodeId, shrunk};
 
+use crate::batch::Batch;
 use crate::deal::Dealer;
 use crate::exchange::split::MAX_BUFFERED;
+use crate::hash::Keys;
 use crate::operator::ScanWork;
 use crate::optimize::{Estimator, Width};
-use crate::plan::{Op, Plan};
+use crate::plan::{Homes, Op, Plan, Stored};
 use crate::replan::reads_all_first;
 use crate::site::Roster;
 use crate::statement::Located;
@@ -79,6 +82,26 @@ pub fn roster(
     let workers = if nodes.is_empty() { 0 } else { workers };
     nodes.insert(0, own);
     Roster { nodes, workers }
+}
+
+/// Where a scan's rows are, by the first column of their key. One that is still to be planned has too many files to list.
+pub fn homes(scan: &Located, table: &Table, roster: &Roster) -> Option<Homes> {
+    let (nodes, ty) = (roster.worker_sites().len(), &table.columns[*table.key.first()?].ty);
+    if nodes < 2 || roster.workers < nodes || !scan.is_planned() {
+        return None;
+    }
+    let ordinal = |key: &[u8]| {
+        let value = lg_value::key::decode(lg_value::key::prefix(key, 1)).ok().filter(|own| own.len() == 1)?;
+        let batch = Batch { columns: vec![lg_columns::from_values(ty, &value).ok()?], rows: 1 };
+        Keys::new([ty], &batch).ok()?.ordinals().pop()
+    };
+    let mut start = i64::MIN;
+    let stored = scan.parts().enumerate().map(|(nth, part)| {
+        start = ordinal(&part.range.start).map_or(start, |own| own.max(start));
+        let first_worker = roster.scan_site_on(part.node).and_then(|site| roster.workers_at(site).next());
+        Stored { start, first_worker: first_worker.unwrap_or(nth % nodes), bytes: part.bytes }
+    });
+    Homes::new(&Vec::from_iter(stored), nodes)
 }
 
 /// Each site's share of each scan. A part goes to the node that holds it, or else to the least loaded.

@@ -30,7 +30,7 @@ use crate::memory::Budget;
 use crate::optimize::{self, Doubts, Estimator, ScanFacts, Width};
 use crate::part::{Holds, Reading};
 use crate::placement;
-use crate::plan::{Held, Names, Op, Rooted, Scan, Source};
+use crate::plan::{Held, Homes, Names, Op, Rooted, Scan, Source};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
 use crate::{Engine, Part, Request, Snapshot, System};
@@ -194,9 +194,14 @@ impl Statement {
         let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
         let sampled =
             has_join && located.iter().map(Located::rows).sum::<u64>() >= shrunk(MIN_SAMPLED_ROWS, 2);
-        let facts =
+        let mut facts =
             join_all(scans.iter().zip(&located).map(|(scan, located)| self.facts(scan, located, sampled)))
                 .await;
+        if has_join && self.request.joins_in_place && self.engine.host.active_version() >= Homes::SINCE {
+            for (facts, located) in facts.iter_mut().zip(&located) {
+                facts.homes = placement::homes(located, &facts.table, &roster).map(Arc::new);
+            }
+        }
         let mut estimator = Estimator::new(facts, self.request.evaluator());
         let width = Width { workers: roster.workers, nodes: roster.worker_sites().len() };
         let root = optimize::arrange(root, &mut estimator, width, &mut names);
@@ -207,7 +212,13 @@ impl Statement {
     async fn facts(&self, scan: &Scan, located: &Located, sampled: bool) -> ScanFacts {
         let (table, read) = (self.part.common.tables[scan.table].clone(), located.rows());
         let sample = if sampled { self.engine.samples.get(self, &scan.ranges, located).await } else { None };
-        ScanFacts { table, rows: (read + located.skipped_rows()) as f64, read: read as f64, sample }
+        ScanFacts {
+            table,
+            rows: (read + located.skipped_rows()) as f64,
+            read: read as f64,
+            sample,
+            homes: None,
+        }
     }
 
     /// Makes it a shared query, which runs when it is first read.

@@ -65,6 +65,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("lc_ctype", "C", Rule::ReadOnly),
     ("leasegrid.database", "", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
+    ("leasegrid.joins_in_place", "on", Rule::Acts),
     (MAX_QUERIES, "0", Rule::Acts),
     (MAX_STATEMENT_TIME, "0", Rule::Acts),
     (MAX_TRANSACTION_TIME, "0", Rule::Acts),
@@ -150,6 +151,8 @@ pub struct Settings {
     pub workers: Option<usize>,
     /// `leasegrid.fast_paths` is off, so that tests can compare the general path with the fast ones.
     pub skips_fast_paths: bool,
+    /// `leasegrid.joins_in_place` is off, so that a benchmark can load the network with both sides.
+    pub shuffles_both_sides: bool,
     pub restoring: bool,
     /// The backup is of 0.1.0 or 0.2.0.
     pub restoring_older: bool,
@@ -380,6 +383,10 @@ impl Settings {
             "leasegrid.fast_paths" => {
                 self.skips_fast_paths = !boolean(name, value)?;
                 shown = on_off(!self.skips_fast_paths).into();
+            }
+            "leasegrid.joins_in_place" => {
+                self.shuffles_both_sides = !boolean(name, value)?;
+                shown = on_off(!self.shuffles_both_sides).into();
             }
             "leasegrid.restoring" => {
                 if value == "older" {

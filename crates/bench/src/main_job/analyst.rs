@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::data::{REGIONS, SCANS_PER_SHIPMENT};
 use super::driver::PASSING;
 use super::orders::saved_nothing;
+use super::report::InPlace;
 use super::{JoinsAlone, Shared, progress_bar};
 
 const JOIN: &str = "SELECT c.region,
@@ -83,15 +84,30 @@ pub async fn alone(job: &Shared) -> Result<JoinsAlone> {
     let progress = progress_bar("joins alone", 1 + u64::from(TIMED));
     let mut client = job.connect(&mut 0).await?;
     set_workers(job, &mut client).await?;
-    let plan = client.run(&format!("EXPLAIN ANALYZE {}", join_text(job))).await.context("the first join")?;
-    let summary = plan.rows.iter().find_map(|row| row.text(0)?.trim().strip_prefix("Shuffled: "));
-    let mut figures =
-        summary.into_iter().flat_map(str::split_whitespace).filter_map(|word| word.parse().ok());
-    let (shuffled_bytes, wire_bytes, workers) = (figures.next(), figures.next(), figures.next());
+    let [shuffled_bytes, wire_bytes, workers] =
+        shuffle_of(job, &mut client).await.context("the first join")?;
     progress.inc(1);
     let seconds = time_alone(job, &progress).await?;
     progress.finish_and_clear();
-    Ok(JoinsAlone { seconds, shuffled_bytes, wire_bytes, workers })
+    Ok(JoinsAlone { seconds, shuffled_bytes, wire_bytes, workers, in_place: None })
+}
+
+/// Runs the join for its bytes before and after encoding, and its workers.
+async fn shuffle_of(job: &Shared, client: &mut Client) -> lg_types::Result<[Option<u64>; 3]> {
+    let plan = client.run(&format!("EXPLAIN ANALYZE {}", join_text(job))).await?;
+    let summary = plan.rows.iter().find_map(|row| row.text(0)?.trim().strip_prefix("Shuffled: "));
+    let mut figures =
+        summary.into_iter().flat_map(str::split_whitespace).filter_map(|word| word.parse().ok());
+    Ok(std::array::from_fn(|_| figures.next()))
+}
+
+/// One join as the planner would have it. That is not the main job's, so its figures stand apart.
+async fn in_place(job: &Shared) -> Result<Option<InPlace>> {
+    let mut client = job.connect(&mut 0).await?;
+    client.run(&format!("SET leasegrid.workers = {}", job.options.workers)).await?;
+    let started = Instant::now();
+    let [_, wire_bytes, _] = shuffle_of(job, &mut client).await?;
+    Ok(wire_bytes.map(|wire_bytes| InPlace { seconds: started.elapsed().as_secs_f64(), wire_bytes }))
 }
 
 /// Times the joins again after the trials, while the cluster settles. The quickest timing counts, the `first`
@@ -103,7 +119,11 @@ pub async fn settled(job: &Shared, first: JoinsAlone) -> Result<JoinsAlone> {
         timings.push(time_alone(job, &progress).await?);
     }
     progress.finish_and_clear();
-    Ok(JoinsAlone { seconds: timings.into_iter().fold(first.seconds, f64::min), ..first })
+    Ok(JoinsAlone {
+        seconds: timings.into_iter().fold(first.seconds, f64::min),
+        in_place: in_place(job).await?,
+        ..first
+    })
 }
 
 /// Neither of the last two timings is 5% quicker than every one before them.
@@ -125,8 +145,12 @@ async fn time_alone(job: &Shared, progress: &ProgressBar) -> Result<f64> {
     Ok((try_join_all(analysts).await?.iter().sum::<Duration>() / job.options.analysts).as_secs_f64())
 }
 
+/// The main job shuffles both sides. PostgreSQL and releases before 0.6.0 lack the setting for that.
 async fn set_workers(job: &Shared, client: &mut Client) -> lg_types::Result<()> {
-    client.run(&format!("SET leasegrid.workers = {}", job.options.workers)).await.map(drop)
+    let name = "'leasegrid.joins_in_place'";
+    let both_sides =
+        format!("SELECT set_config({name}, 'off', false) WHERE current_setting({name}, true) = 'on'");
+    client.run(&format!("{both_sides}; SET leasegrid.workers = {}", job.options.workers)).await.map(drop)
 }
 
 /// Runs the join and checks its answer.

@@ -95,6 +95,14 @@ pub struct JoinsAlone {
     pub shuffled_bytes: Option<u64>,
     pub wire_bytes: Option<u64>,
     pub workers: Option<u64>,
+    pub in_place: Option<InPlace>,
+}
+
+/// With `leasegrid.joins_in_place` on.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct InPlace {
+    pub seconds: f64,
+    pub wire_bytes: u64,
 }
 
 /// Busy cores of the generator's machine. They include the cluster's only if it runs there too.
@@ -290,6 +298,13 @@ impl fmt::Display for Report {
                 write!(f, " and shuffles {bytes:.0} MB ({wire:.0} MB on the wire) among {workers} workers")?;
             }
             writeln!(f)?;
+            if let Some(InPlace { seconds, wire_bytes }) = alone.in_place {
+                let wire = wire_bytes as f64 / 1e6;
+                writeln!(
+                    f,
+                    "Apart from the main job, one join in place takes {seconds:.2} s ({wire:.0} MB on the wire)"
+                )?;
+            }
         }
         for trial in &self.trials {
             self.write_trial(trial, f)?;

@@ -343,3 +343,50 @@ async fn a_deep_plan_runs_and_one_too_deep_for_the_stack_is_refused() {
         assert_eq!(refused.code(), Some(&SqlState::STATEMENT_TOO_COMPLEX), "{call}");
     }
 }
+
+#[tokio::test]
+async fn a_join_on_the_larger_sides_key_sends_only_the_other_and_keeps_its_answer() {
+    let cluster = Cluster::start_with(6, &["--", "--segment-kib", "256"]);
+    let client = wide(&cluster, 2, 9).await;
+    let wire_bytes = |plan: String| -> u64 {
+        plan.split(" on the wire").next().unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+    };
+    for (ty, key) in [
+        ("int8", "i * 3 - 50000"),
+        ("uuid", "md5(i::text)::uuid"),
+        ("text", "md5(i::text)"),
+        ("date", "date '1900-01-01' + i"),
+    ] {
+        // Over 100,000 rows make a load, which writes files at once. Some children have no parent, or no key.
+        let setup = format!(
+            "DROP TABLE IF EXISTS parents, children;
+            CREATE TABLE parents (id {ty}, n int, note text, PRIMARY KEY (id, n));
+            CREATE TABLE children (parent {ty}, n int);
+            INSERT INTO parents SELECT {key}, i % 3, md5(i || 'a') || md5(i || 'b') FROM generate_series(1, 110000) i;
+            INSERT INTO children SELECT CASE WHEN i % 100 > 0 THEN {key} END, i % 2 FROM generate_series(-5000, 120000, 7) i"
+        );
+        client.batch_execute(&setup).await.unwrap();
+        let summary = "count(*), count(id), count(parent), sum(ascii(note) + c.n)";
+        for query in [
+            format!("SELECT {summary} FROM parents p FULL JOIN children c ON parent = id"),
+            format!("SELECT {summary} FROM parents p FULL JOIN children c ON p.n = c.n AND parent = id"),
+            // The groups, with NULL's, and the second join rely on where the first has left the rows.
+            "SELECT count(*), max(n), max(note) FROM (SELECT count(*) n, max(note) note
+            FROM children c LEFT JOIN parents p ON id = parent GROUP BY parent) g"
+                .into(),
+            format!(
+                "SELECT {summary} FROM (SELECT parent AS own FROM children) d FULL JOIN
+            (parents p LEFT JOIN children c ON parent = id) ON own = id"
+            ),
+        ] {
+            client.batch_execute("SET leasegrid.joins_in_place = off").await.unwrap();
+            let (shuffled, expected) = (plan(&client, &query).await, lines(&client, &query).await.unwrap());
+            client.batch_execute("RESET leasegrid.joins_in_place").await.unwrap();
+            assert_eq!(lines(&client, &query).await.unwrap(), expected, "{ty}: {query}");
+            if query.contains("parents p FULL") {
+                plan_with(&client, &query, "to the nodes that store").await;
+                assert!(wire_bytes(plan(&client, &query).await) * 2 < wire_bytes(shuffled), "{ty}: {query}");
+            }
+        }
+    }
+}

@@ -100,9 +100,9 @@ pub fn produce(
     let (mut batches, kept) = (worker.start_coded(input)?, positions(&exchange.output, &input.output)?);
     let roster = &worker.site.roster;
     let mut hashed = match route {
-        Route::Hash { keys, hot, grain } => Some((
+        Route::Hash { keys, steering, grain } => Some((
             expr::all_positioned(keys, &input.output)?,
-            Splitter::among_workers(roster.workers, worker.index % roster.workers, hot.clone(), *grain),
+            Splitter::among_workers(roster.workers, worker.index % roster.workers, steering.clone(), *grain),
         )),
         _ => None,
     };

@@ -14,7 +14,7 @@ use lg_types::Result;
 use super::pile::{Pile, Source};
 use crate::batch::Batch;
 use crate::hash::{self, Keys};
-use crate::plan::Hot;
+use crate::plan::Steering;
 
 const MESSAGE_BYTES: usize = 64 << 10;
 /// All shares together. More would leave the processor's cache before it is sent.
@@ -26,7 +26,7 @@ const MOST_LOTS: usize = 4;
 
 pub struct Splitter {
     round: u64,
-    hot: Hot,
+    steering: Steering,
     /// A row with a NULL key meets no other, so any share will do.
     pub scatters_nulls: bool,
     grain: u32,
@@ -56,12 +56,21 @@ struct Share {
 impl Splitter {
     pub fn new(shares: usize, round: u64) -> Splitter {
         let (chosen, lots) = (vec![Vec::new(); shares], Vec::new());
-        Splitter { round, hot: Hot::None, scatters_nulls: false, grain: 0, own: 0, chosen, lots, bytes: 0 }
+        Splitter {
+            round,
+            steering: Steering::None,
+            scatters_nulls: false,
+            grain: 0,
+            own: 0,
+            chosen,
+            lots,
+            bytes: 0,
+        }
     }
 
     /// For a shuffle, in which each share is a worker.
-    pub fn among_workers(workers: usize, own: usize, hot: Hot, grain: u32) -> Splitter {
-        Splitter { hot, grain, own, ..Splitter::new(workers, hash::SHUFFLE_ROUND) }
+    pub fn among_workers(workers: usize, own: usize, steering: Steering, grain: u32) -> Splitter {
+        Splitter { steering, grain, own, ..Splitter::new(workers, hash::SHUFFLE_ROUND) }
     }
 
     /// Returns the stretches that were not piled up, each with its share.
@@ -87,7 +96,13 @@ impl Splitter {
         let (grain, least_rows) = (self.grain, LEAST_STRETCH_BYTES.div_ceil(batch.row_bytes()));
         let (mut stretches, mut start) = (Vec::new(), 0);
         for stretch in keys.chunk_by(|a, b| a >> grain == b >> grain) {
-            let share = hash::share_in_turn(stretch[0] >> grain, self.chosen.len());
+            let (number, count) = (stretch[0] >> grain, self.chosen.len());
+            let share = match &self.steering {
+                Steering::Home(homes) => {
+                    homes.worker(number << grain, count, |own| hash::share_in_turn(number, own))
+                }
+                _ => hash::share_in_turn(number, count),
+            };
             if stretch.len() >= least_rows {
                 stretches.push((share, batch.slice(start, stretch.len())));
             } else {
@@ -100,14 +115,19 @@ impl Splitter {
 
     fn choose_by_hash(&mut self, keys: &Keys) {
         let (count, nulls) = (self.chosen.len(), self.scatters_nulls.then(|| keys.nulls()).flatten());
+        let ordinals = if let Steering::Home(_) = self.steering { keys.ordinals() } else { Vec::new() };
         for (hash, row) in keys.hashes().into_iter().zip(0..) {
-            match &self.hot {
+            match &self.steering {
                 _ if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row as usize)) => {
                     self.chosen[hash::share(row.into(), self.round, count)].push(row)
                 }
-                Hot::Stay(hot) if hot.contains(&hash) => self.chosen[self.own].push(row),
-                Hot::Copy(hot) if hot.contains(&hash) => {
+                Steering::Stay(hot) if hot.contains(&hash) => self.chosen[self.own].push(row),
+                Steering::Copy(hot) if hot.contains(&hash) => {
                     self.chosen.iter_mut().for_each(|chosen| chosen.push(row))
+                }
+                Steering::Home(homes) => {
+                    let choose = |own| hash::share(hash, self.round, own);
+                    self.chosen[homes.worker(ordinals[row as usize], count, choose)].push(row)
                 }
                 _ => self.chosen[hash::share(hash, self.round, count)].push(row),
             }
@@ -211,7 +231,7 @@ mod tests {
         let scattered = (0..3000).map(|row| (row % 50 > 0).then_some(row * 7919 % 10_000 - 5000));
         let keys: Int64Array = in_order.chain(scattered).collect();
         let batch = Batch { rows: keys.len(), columns: vec![Arc::new(keys)] };
-        let mut splitter = Splitter::among_workers(5, 0, Hot::None, 10);
+        let mut splitter = Splitter::among_workers(5, 0, Steering::None, 10);
         let (stretches, piles) = (splitter.push(&Keys(batch.clone()), &batch), splitter.drain().unwrap());
         assert_eq!((stretches.len(), piles.len()), (8, 5));
         let (mut homes, mut rows) = (std::collections::HashMap::new(), 0);

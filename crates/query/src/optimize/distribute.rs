@@ -11,7 +11,7 @@ use lg_value::{Expr, Type};
 use self::distinct::Deduplication;
 pub use self::distinct::part_from_lists;
 use super::Estimator;
-use crate::plan::{Aggregate, Call, Column, Hot, JoinKind, Names, Op, Plan, Route, expr};
+use crate::plan::{Aggregate, Call, Column, JoinKind, Names, Op, Plan, Route, Steering, expr};
 
 /// Every node builds a broadcast table on one thread, and keeps all of it.
 const MAX_BROADCAST_BYTES: f64 = 48e6;
@@ -87,17 +87,34 @@ struct Placed {
     plan: Plan,
     /// The rows are on the workers that each of these lists of keys would send them to.
     hashed: Vec<Vec<Expr>>,
-    /// As in [`Route::Hash`], for all of them.
+    /// For all of them.
+    dealing: Dealing,
+}
+
+/// As in [`Route::Hash`].
+#[derive(Clone, PartialEq)]
+struct Dealing {
+    steering: Steering,
     grain: u32,
+}
+
+impl Dealing {
+    fn by_hash(grain: u32) -> Dealing {
+        Dealing { steering: Steering::None, grain }
+    }
+
+    fn route(self, keys: Vec<Expr>) -> Route {
+        Route::Hash { keys, steering: self.steering, grain: self.grain }
+    }
 }
 
 impl Placed {
     fn anywhere(plan: Plan) -> Placed {
-        Placed { plan, hashed: Vec::new(), grain: 0 }
+        Placed { plan, hashed: Vec::new(), dealing: Dealing::by_hash(0) }
     }
 
-    fn is_hashed(&self, keys: &[Expr], grain: u32) -> bool {
-        self.grain == grain && self.hashed.iter().any(|hashed| hashed == keys)
+    fn is_hashed(&self, keys: &[Expr], dealing: &Dealing) -> bool {
+        self.dealing == *dealing && self.hashed.iter().any(|hashed| hashed == keys)
     }
 
     fn gathered(self) -> Plan {
@@ -119,12 +136,8 @@ impl Placed {
         } else if keys.is_empty() || keys.iter().any(expr::is_volatile) {
             Placed::anywhere(self.gathered())
         } else {
-            let grain = if let [key] = &keys[..] { estimator.grain(&[key]) } else { 0 };
-            Placed {
-                hashed: vec![keys.clone()],
-                grain,
-                plan: self.sent(Route::Hash { keys, hot: Hot::None, grain }),
-            }
+            let dealing = Dealing::by_hash(if let [key] = &keys[..] { estimator.grain(&[key]) } else { 0 });
+            Placed { hashed: vec![keys.clone()], plan: self.sent(dealing.clone().route(keys)), dealing }
         }
     }
 
@@ -138,7 +151,7 @@ impl Placed {
             }
             _ => self.hashed,
         };
-        Placed { plan: Plan { rows, ..self.plan.then(op) }, hashed, grain: self.grain }
+        Placed { plan: Plan { rows, ..self.plan.then(op) }, hashed, dealing: self.dealing }
     }
 }
 
@@ -284,14 +297,14 @@ impl Distributor<'_> {
                 }
             }
         }
-        let keys = [0, 1].map(|side| join.keys.iter().map(|pair| pair[side].clone()).collect::<Vec<_>>());
-        let grain = match &join.keys[..] {
-            _ if left.hashed.contains(&keys[0]) => left.grain,
-            _ if right.hashed.contains(&keys[1]) => right.grain,
-            [pair] => self.estimator.grain(&pair.each_ref()),
-            _ => 0,
+        let mut keys = [0, 1].map(|side| join.keys.iter().map(|pair| pair[side].clone()).collect::<Vec<_>>());
+        let mut dealing = match &join.keys[..] {
+            _ if left.hashed.contains(&keys[0]) => left.dealing.clone(),
+            _ if right.hashed.contains(&keys[1]) => right.dealing.clone(),
+            [pair] => Dealing::by_hash(self.estimator.grain(&pair.each_ref())),
+            _ => Dealing::by_hash(0),
         };
-        let in_place = [left.is_hashed(&keys[0], grain), right.is_hashed(&keys[1], grain)];
+        let in_place = [left.is_hashed(&keys[0], &dealing), right.is_hashed(&keys[1], &dealing)];
         if !join.kind.keeps()[0] {
             // A join filter will have dropped the left rows that find no partner.
             bytes[0] = bytes[0].min((bytes[0] * rows / left.plan.rows).max(LEAST_SIEVED_BYTES));
@@ -301,19 +314,30 @@ impl Distributor<'_> {
         let small = bytes[1] < MAX_BROADCAST_BYTES && copied <= shuffled;
         join.broadcast = !at_gateway && left.plan.spread && !join.kind.tracks_right() && (small || !is_keyed);
 
-        let (inputs, hashed, grain) = if join.broadcast {
-            (vec![left.plan, right.sent(Route::Broadcast)], left.hashed, left.grain)
+        let (inputs, hashed, dealing) = if join.broadcast {
+            (vec![left.plan, right.sent(Route::Broadcast)], left.hashed, left.dealing)
         } else if at_gateway || !is_keyed || !(left.plan.spread || right.plan.spread) {
-            (vec![left.gathered(), right.gathered()], Vec::new(), 0)
+            (vec![left.gathered(), right.gathered()], Vec::new(), Dealing::by_hash(0))
         } else {
             let hot = match &keys[0][..] {
                 [key] if !join.kind.tracks_right() && !in_place[0] => self.estimator.hot_keys(key),
                 _ => Vec::new(),
             };
-            let (inputs, hashed) = shuffle([left, right], keys, hot, grain, &join.kind);
-            (inputs, hashed, grain)
+            // The larger side's rows stay on the nodes that store them, if they are joined by their key.
+            let larger = usize::from(bytes[1] > bytes[0]);
+            let homes = |(nth, key)| Some((nth, self.estimator.homes(&[&left, &right][larger].plan, key)?));
+            if hot.is_empty()
+                && in_place == [false; 2]
+                && let Some((nth, homes)) = keys[larger].iter().enumerate().find_map(homes)
+            {
+                join.keys.swap(0, nth);
+                keys.iter_mut().for_each(|keys| keys.swap(0, nth));
+                dealing.steering = Steering::Home(homes);
+            }
+            let (inputs, hashed) = shuffle([left, right], keys, hot, &dealing, &join.kind);
+            (inputs, hashed, dealing)
         };
-        Placed { plan: Plan { rows, ..Plan::new(Op::Join(join), inputs) }, hashed, grain }
+        Placed { plan: Plan { rows, ..Plan::new(Op::Join(join), inputs) }, hashed, dealing }
     }
 }
 
@@ -322,20 +346,25 @@ fn shuffle(
     sides: [Placed; 2],
     keys: [Vec<Expr>; 2],
     hot: Vec<u64>,
-    grain: u32,
+    dealing: &Dealing,
     kind: &JoinKind,
 ) -> (Vec<Plan>, Vec<Vec<Expr>>) {
     let even = hot.is_empty();
-    let hot = if even { [Hot::None, Hot::None] } else { [Hot::Stay(hot.clone()), Hot::Copy(hot)] };
+    let dealings = match even {
+        true => [dealing.clone(), dealing.clone()],
+        false => {
+            [Steering::Stay(hot.clone()), Steering::Copy(hot)].map(|steering| Dealing { steering, grain: 0 })
+        }
+    };
     let (mut inputs, mut hashed) = (Vec::new(), Vec::new());
-    for (side, ((input, keys), hot)) in sides.into_iter().zip(keys).zip(hot).enumerate() {
+    for (side, ((input, keys), dealing)) in sides.into_iter().zip(keys).zip(dealings).enumerate() {
         if even && kind.shows()[side] && !kind.keeps()[1 - side] {
             hashed.push(keys.clone());
         }
-        inputs.push(if even && input.is_hashed(&keys, grain) {
+        inputs.push(if even && input.is_hashed(&keys, &dealing) {
             input.plan
         } else {
-            input.sent(Route::Hash { keys, hot, grain: if even { grain } else { 0 } })
+            input.sent(dealing.route(keys))
         });
     }
     (inputs, hashed)

@@ -13,7 +13,7 @@ use super::bounds;
 use crate::batch::Batch;
 use crate::eval::Evaluator;
 use crate::hash::Keys;
-use crate::plan::{Column, Id, Ids, JoinKind, Op, Plan, Scan, expr};
+use crate::plan::{Column, Homes, Id, Ids, JoinKind, Op, Plan, Scan, expr};
 
 /// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
 const HOT_SHARE: f64 = 0.03;
@@ -30,6 +30,7 @@ pub struct ScanFacts {
     pub read: f64,
     /// Rows from all over those ranges, with the scan's columns.
     pub sample: Option<Batch>,
+    pub homes: Option<Arc<Homes>>,
 }
 
 /// A stored column before any filter.
@@ -157,6 +158,18 @@ impl Estimator {
         allowed.filter(|_| domains().flatten().any(|domain| domain.leads)).unwrap_or(0)
     }
 
+    /// Where `plan`'s rows are, if `key` begins the primary key of a scan and they have not moved since.
+    pub fn homes(&self, plan: &Plan, key: &Expr) -> Option<Arc<Homes>> {
+        match &plan.op {
+            Op::Scan(scan) => {
+                self.domain(key).filter(|domain| domain.leads && domain.slot == scan.slot)?;
+                self.scans[scan.slot].homes.clone()
+            }
+            Op::Exchange(_) | Op::Union { .. } => None,
+            _ => self.homes(plan.inputs.first()?, key),
+        }
+    }
+
     fn domain(&self, expr: &Expr) -> Option<&Domain> {
         self.domains.get(&expr::as_column(expr)?)
     }
@@ -167,7 +180,7 @@ impl Estimator {
     }
 
     fn scan(&mut self, scan: &Scan) -> f64 {
-        let ScanFacts { table, rows, read, sample } = &self.scans[scan.slot];
+        let ScanFacts { table, rows, read, sample, .. } = &self.scans[scan.slot];
         let sample = sample.as_ref().filter(|sample| sample.rows > 0);
         for (index, (column, position)) in scan.columns.iter().enumerate() {
             let unique = table.key == [*position];

@@ -6,7 +6,7 @@ use lg_catalog::Table;
 use lg_types::KeyRange;
 use lg_value::{Arithmetic, Comparison, Expr, Kind, Value};
 
-use super::{Hot, JoinKind, Names, Op, Plan, Route, Source, expr};
+use super::{JoinKind, Names, Op, Plan, Route, Source, Steering, expr};
 
 const LONGEST_SHOWN_BYTES: usize = 16 << 10;
 
@@ -88,12 +88,15 @@ impl Writer<'_> {
             Op::Exchange(Route::Gather) => "Gather".into(),
             Op::Exchange(Route::Sorted) => "Gather sorted runs".into(),
             Op::Exchange(Route::Broadcast) => "Broadcast".into(),
-            Op::Exchange(Route::Hash { keys, hot, grain }) => {
-                let hot = match hot {
-                    Hot::None if *grain > 0 => format!(", in stretches of {}", 1 << grain),
-                    Hot::None => String::new(),
-                    Hot::Stay(keys) => format!(", leaving {} hot keys in place", keys.len()),
-                    Hot::Copy(keys) => format!(", copying {} hot keys to all", keys.len()),
+            Op::Exchange(Route::Hash { keys, steering, grain }) => {
+                let hot = match steering {
+                    Steering::None if *grain > 0 => format!(", in stretches of {}", 1 << grain),
+                    Steering::None => String::new(),
+                    Steering::Home(homes) => {
+                        format!(", to the nodes that store {} ranges of it", homes.stretches())
+                    }
+                    Steering::Stay(keys) => format!(", leaving {} hot keys in place", keys.len()),
+                    Steering::Copy(keys) => format!(", copying {} hot keys to all", keys.len()),
                 };
                 format!("Shuffle by {}{hot}", self.list(keys, ", "))
             }

@@ -345,17 +345,19 @@ pub enum Route {
     Broadcast,
     /// To the worker that the keys select. With a `grain`, the key is one integer, and those that differ only in
     /// that many low bits stay together.
-    Hash { keys: Vec<Expr>, hot: Hot, grain: u32 },
+    Hash { keys: Vec<Expr>, steering: Steering, grain: u32 },
 }
 
-/// The hashes of join keys that are too common for one worker, and what becomes of their rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Hot {
+/// Where rows go, besides by their hash. The lists are the hashes of join keys that are too common for one worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Steering {
     None,
     /// The probing side keeps them where they are.
     Stay(Vec<u64>),
     /// The building side sends them to every worker.
     Copy(Vec<u64>),
+    /// Since version 6: each to a worker of the node that stores its first key.
+    Home(std::sync::Arc<super::Homes>),
 }
 
 /// Defines the shared and the mutable view of an operator's parts from one description.
