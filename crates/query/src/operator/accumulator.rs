@@ -45,6 +45,9 @@ pub fn new(call: &Call, ty: &Type, eval: &Evaluator) -> Result<Box<dyn Accumulat
         }))
     };
     Ok(match (call.reduce, ty) {
+        _ if let Some(make) = super::percentile::maker(call) => {
+            make(call, ty, Fold::new(call.reduce, &call.args, ty, eval)?)
+        }
         _ if call.merge().is_none() => general()?,
         (Reduce::Count, _) => Box::new(Count(Vec::new())),
         (Reduce::Sum | Reduce::Total, Type::Int8) => exact(0),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use async_stream::try_stream;
+use datafusion_execution::memory_pool::MemoryConsumer;
 use datafusion_expr::EmitTo;
 use datafusion_physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion_physical_plan::aggregates::order::GroupClustering;
@@ -17,7 +18,7 @@ use lg_value::Expr;
 use super::accumulator::{self, Accumulator};
 use super::repeats::{self, Repeats};
 use super::spill::{self, Gathered, Shape};
-use super::{Turn, Worker, at, by_rows, flatten, paced};
+use super::{Turn, Worker, at, by_rows, flatten, paced, percentile};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::{Evaluator, conform};
 use crate::memory;
@@ -79,10 +80,13 @@ fn streaming(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batche
 fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, round: u64) -> Batches {
     Box::pin(try_stream! {
         let (site, (aggregate, shape)) = (&worker.site, &*spec);
-        // So many splits leave few groups, which can be summed up however many rows they have.
-        if round > spill::MAX_ROUNDS && aggregate.calls.iter().all(|(_, call)| call.merge().is_some()) {
+        // So many splits leave few groups, which take far less than their rows do.
+        let is_compact = |(_, call): &(_, Call)| call.merge().is_some() || percentile::row_bytes(call).is_some();
+        if round > spill::MAX_ROUNDS && aggregate.calls.iter().all(is_compact) {
             let (mut groups, mut turn) = (Groups::new(aggregate, &site.eval, true)?, Turn::new());
+            let memory = MemoryConsumer::new("groups").register(&site.budget.assuring(spill::ALWAYS_FITS));
             while let Some(batch) = input.try_next().await? {
+                memory.try_grow(collected(aggregate, &batch)?).map_err(|_| memory::exhausted("an aggregate's input"))?;
                 groups.add(&batch)?;
                 turn.share().await;
             }
@@ -115,6 +119,9 @@ fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, r
 /// The memory that the calls which keep their input need for a batch.
 fn collected(aggregate: &Aggregate, batch: &Batch) -> Result<usize> {
     let of_call = |call: &Call| {
+        if let Some(bytes) = percentile::row_bytes(call) {
+            return Ok(bytes * batch.rows);
+        }
         let mut kept = batch.select(&by_rows::inputs(call).map(at).collect::<Vec<_>>());
         if let Some(filter) = &call.filter {
             kept = kept.filter(batch.columns[at(filter)].as_boolean())?;
@@ -126,7 +133,9 @@ fn collected(aggregate: &Aggregate, batch: &Batch) -> Result<usize> {
 
 /// The memory that a batch may come to need, if each row is a group.
 fn cost(aggregate: &Aggregate, batch: &Batch) -> usize {
-    let per_call = |(_, call): &(_, Call)| if call.merge().is_some() { 16 } else { 96 };
+    let per_call = |(_, call): &(_, Call)| {
+        if call.merge().is_some() { 16 } else { percentile::row_bytes(call).map_or(96, |bytes| bytes + 16) }
+    };
     2 * batch.bytes() + batch.rows * (24 + aggregate.calls.iter().map(per_call).sum::<usize>())
 }
 

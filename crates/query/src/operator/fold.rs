@@ -61,18 +61,24 @@ impl Fold {
     pub fn finish(&self, state: Value) -> Result<Value> {
         match (self.reduce, state) {
             (Reduce::Count | Reduce::Total, Value::Null) => Ok(Value::Int(0)),
-            (Reduce::Percentile { interpolate }, Value::Array(items)) => {
-                self.percentile(&items[0], &items[1..], interpolate)
+            (Reduce::Percentile { .. }, Value::Array(items)) => {
+                self.percentile(&items[0], items.len() - 1, &mut |place| Ok(items[1 + place].clone()))
             }
             (_, state) => Ok(state),
         }
     }
 
-    fn percentile(&self, fraction: &Value, sorted: &[Value], interpolate: bool) -> Result<Value> {
+    /// `nth` gives one of `count` values, by its place in their order.
+    pub fn percentile(
+        &self,
+        fraction: &Value,
+        count: usize,
+        nth: &mut dyn FnMut(usize) -> Result<Value>,
+    ) -> Result<Value> {
         if let Value::Array(fractions) = fraction {
             return fractions
                 .iter()
-                .map(|own| self.percentile(own, sorted, interpolate))
+                .map(|own| self.percentile(own, count, nth))
                 .collect::<Result<_>>()
                 .map(Value::Array);
         }
@@ -80,11 +86,11 @@ impl Fold {
         if !(0.0..=1.0).contains(&fraction) {
             return Err(error!(NUMERIC_OUT_OF_RANGE, "percentile value {fraction} is not between 0 and 1"));
         }
-        if !interpolate {
-            return Ok(sorted[((fraction * sorted.len() as f64).ceil() as usize).saturating_sub(1)].clone());
+        if self.reduce == (Reduce::Percentile { interpolate: false }) {
+            return nth(((fraction * count as f64).ceil() as usize).saturating_sub(1));
         }
-        let place = fraction * (sorted.len() - 1) as f64;
-        Ok(match (&sorted[place.floor() as usize], &sorted[place.ceil() as usize]) {
+        let place = fraction * (count - 1) as f64;
+        Ok(match (&nth(place.floor() as usize)?, &nth(place.ceil() as usize)?) {
             (Value::Float(low), Value::Float(high)) if low != high => {
                 Value::Float(low + (high - low) * place.fract())
             }

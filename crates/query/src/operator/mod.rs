@@ -10,6 +10,7 @@ mod fold;
 mod frame;
 pub mod join;
 mod pace;
+mod percentile;
 mod ranges;
 mod recursion;
 mod repeats;

@@ -27,7 +27,7 @@ pub const SHARES: usize = 32;
 /// A share that is still too large after this many splits is made of one key.
 pub const MAX_ROUNDS: u64 = 4;
 /// So little is never worth a split, whatever the query's other workers hold.
-const ALWAYS_FITS: usize = 2 << 20;
+pub const ALWAYS_FITS: usize = 2 << 20;
 /// Arrow counts a text column's bytes in 31 bits, and a table numbers its rows in 32.
 const MAX_IN_MEMORY: usize = 3 << 30;
 
