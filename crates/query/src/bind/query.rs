@@ -202,10 +202,11 @@ impl Binder<'_> {
                 && mentions(within, &name) > 1,
             "naming twice a volatile WITH query that reads an outer query's columns",
         )])?;
-        let differs = rooted.plan.any_expr(expr::is_volatile)
+        let runs_once = rooted.plan.any_expr(expr::is_volatile)
             || self.leases(&rooted.plan)
-            || mentions(within, &name) > 1 && rooted.plan.depends_on_order();
-        if differs && rooted.plan.stands_alone() {
+            || mentions(within, &name) > 1
+                && (cte.materialized == Some(true) || rooted.plan.depends_on_order());
+        if runs_once && rooted.plan.stands_alone() {
             let like = rooted.columns.clone();
             let source = Source::Shared(self.share(rooted));
             rooted = self.held(source, &headings, like.into_iter());
