@@ -43,7 +43,7 @@ pub use collation::{Collation, Derived};
 pub use cost::Allowance;
 pub use enums::{Enum, Labels};
 pub use expr::{Comparison, Env, Expr, Inputs, Kind, catch, may_be_about_value};
-pub use function::{Function, quote_identifier, quote_literal};
+pub use function::{Function, quote_identifier, quote_literal, truncation, whole_field};
 pub use layout::{Column, Layout};
 pub use letters::Letters;
 pub use record::Fields;

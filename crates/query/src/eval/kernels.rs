@@ -4,22 +4,25 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::kernels::{boolean, cmp, comparison, numeric, temporal, zip::zip};
+use arrow::compute::kernels::{boolean, cmp, comparison, numeric, zip::zip};
 use arrow::compute::{cast, is_not_null, is_null};
 use arrow::datatypes::{DataType, Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use lg_types::HashSet;
-use lg_value::{Arithmetic, Comparison, Expr, Kind, Type, Value};
+use lg_value::{Arithmetic, Comparison, Context, Expr, Kind, Type, Value};
 
-use super::{Vector, conform, decimal, search};
+use super::{Vector, conform, decimal, search, time};
 use crate::plan::expr::{ONLY_ROW, as_constant};
 
 /// Applies `expr`'s operator to its computed arguments, of which at least one is not constant.
-pub fn apply(expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRef> {
+pub fn apply(expr: &Expr, args: &[Vector], rows: usize, context: &Context) -> Option<ArrayRef> {
     let truth = |vector: &Vector| Some(vector.clone().full(rows).ok()?.as_boolean_opt()?.clone());
     let result = match (&expr.kind, args) {
         (Kind::Arithmetic(op), [a, b]) => return arithmetic(*op, a, b, &expr.ty),
+        (Kind::Cast(_), [from]) if expr.ty == Type::Date => {
+            return time::date(from, &expr.args[0].ty, context);
+        }
         (Kind::Cast(_), [from]) => return convert(from, &expr.args[0].ty, &expr.ty),
-        (Kind::Call(function), _) => return call(function.name(), expr, args, rows),
+        (Kind::Call(function), _) => return call(function.name(), expr, args, rows, context),
         (Kind::Case, [arms @ .., otherwise]) => {
             return choose(
                 arms.chunks(2).map(|arm| Some((truth(&arm[0])?, &arm[1]))),
@@ -135,17 +138,13 @@ fn convert(vector: &Vector, from: &Type, to: &Type) -> Option<ArrayRef> {
         | (Type::Int2 | Type::Int4 | Type::Int8, Type::Int8 | Type::Float8 | Type::Text)
         | (Type::Float4, Type::Float8) => cast(&vector.array, &lg_columns::data_type(to)).ok(),
         (Type::Date, Type::Timestamp) => {
-            let midnight = |day| is_ordinary_day(day).then(|| i64::from(day) * 86_400_000_000).ok_or(());
+            let midnight =
+                |day| time::is_ordinary_day(day).then(|| i64::from(day) * 86_400_000_000).ok_or(());
             let days = vector.array.as_primitive::<Date32Type>();
             Some(Arc::new(days.try_unary::<_, TimestampMicrosecondType, _>(midnight).ok()?))
         }
         _ => None,
     }
-}
-
-/// From the year 1 to 9999, where every calendar and range agrees.
-fn is_ordinary_day(day: i32) -> bool {
-    (-719_162..=2_932_896).contains(&day)
 }
 
 /// For each row, the result of the first arm that holds.
@@ -165,7 +164,7 @@ fn choose<'v>(
     chosen?.full(rows).ok()
 }
 
-fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRef> {
+fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize, context: &Context) -> Option<ArrayRef> {
     let text = |index: usize| as_constant(expr.args.get(index)?)?.as_str();
     // Padding counts in a pattern match on char(n).
     let is_text = |index: usize| matches!(expr.args[index].ty, Type::Text | Type::Varchar(_));
@@ -180,18 +179,8 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRe
             let positions = search::positions(within, wanted);
             Arc::new(Int32Array::new(positions.into(), NullBuffer::union(within.nulls(), wanted.nulls())))
         }
-        ("extract", [_, date]) if expr.args[1].ty == Type::Date && matches!(expr.ty, Type::Numeric(_)) => {
-            let part = match text(0)? {
-                "year" => temporal::DatePart::Year,
-                "month" => temporal::DatePart::Month,
-                "day" => temporal::DatePart::Day,
-                _ => return None,
-            };
-            let ordinary = date.array.as_primitive::<Date32Type>().iter().flatten().all(is_ordinary_day);
-            let numbers = temporal::date_part(ordinary.then_some(&date.array)?, part).ok()?;
-            let numbers = Vector { array: numbers, constant: false };
-            conform(decimal::widen(&numbers, &Type::Int4, &Type::Numeric(None))?, &expr.ty).ok()?
-        }
+        ("extract" | "date_part", [_, values]) => time::field(expr, values, context)?,
+        ("date_trunc", [_, values]) => time::truncate(expr, values, context)?,
         _ => return None,
     })
 }

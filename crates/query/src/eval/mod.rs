@@ -10,6 +10,7 @@ mod kernels;
 mod search;
 #[cfg(test)]
 mod tests;
+mod time;
 
 use std::sync::Arc;
 
@@ -135,7 +136,7 @@ impl Evaluator {
             _ => {
                 let args = expr.args.iter().map(|arg| self.vector(arg, batch)).collect::<Result<Vec<_>>>()?;
                 let varies = args.iter().any(|arg| !arg.constant);
-                match varies.then(|| kernels::apply(expr, &args, batch.rows)).flatten() {
+                match varies.then(|| kernels::apply(expr, &args, batch.rows, &self.context)).flatten() {
                     Some(array) => array,
                     None => self.without_kernel(expr, args, batch.rows)?,
                 }

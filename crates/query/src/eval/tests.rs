@@ -7,6 +7,17 @@ use lg_value::typing::Typer;
 use super::*;
 
 const BIG: &str = "99999999999999999999999999999999999999";
+/// With both changes of New York's clocks, and a time before it had a zone.
+const TIMES: [&str; 8] = [
+    "2026-03-08 07:30:15.5+00",
+    "2026-11-01 05:59:59+00",
+    "2026-11-01 06:30+00",
+    "2027-01-01 02:00+00",
+    "1800-12-31 23:59:59.9",
+    "0001-01-01 01:00+00",
+    "0044-03-15 12:00 BC",
+    "-infinity",
+];
 
 fn samples() -> Vec<(Type, Vec<&'static str>)> {
     vec![
@@ -21,6 +32,8 @@ fn samples() -> Vec<(Type, Vec<&'static str>)> {
         (Type::Text, vec!["", "a", "é", "bé\na", "a ", "%"]),
         (Type::Char(Some(3)), vec!["a", "ab "]),
         (Type::Date, vec!["2026-02-28", "0044-03-15 BC", "infinity"]),
+        (Type::Timestamp, TIMES.into()),
+        (Type::TimestampTz, TIMES.into()),
         (Type::Bool, vec!["t", "f"]),
     ]
 }
@@ -30,7 +43,10 @@ const EXPRESSIONS: &str = "a + b; a - b; a * b; a / b; a % b; a * b * b; 1 - a; 
     coalesce(a, b); coalesce(a, 0); CASE WHEN a > b THEN a ELSE b END; CASE WHEN b <> 0 THEN a / b END;
     CASE WHEN a > 0 THEN 1 WHEN a < 0 THEN 2.5 END; a::int4; a::int8; a::float8; a::text; a::numeric;
     a::numeric(20,4); a::numeric(3,0); a::timestamp; a LIKE 'a'; a LIKE '%a'; a NOT LIKE '_'; a LIKE 'b_%';
-    a LIKE '\\%'; strpos(a, b); strpos(a, 'a'); extract(year FROM a); extract(day FROM a) + 1";
+    a LIKE '\\%'; strpos(a, b); strpos(a, 'a'); extract(year FROM a); extract(day FROM a) + 1;
+    extract(hour FROM a); extract(second FROM a); extract(isodow FROM a); extract(epoch FROM a); a::date;
+    date_part('Minutes', a); date_part('week', a); date_part('timezone', a); date_part('soon', a);
+    date_trunc('hour', a); date_trunc('day', a); date_trunc('week', a); date_trunc('MON', a); date_trunc('dow', a)";
 
 struct Pair([Type; 2], Typer);
 
@@ -47,7 +63,8 @@ impl Scope for Pair {
 
 #[test]
 fn kernels_agree_with_the_definitions() {
-    let eval = Evaluator { context: Context::default(), system: None };
+    let zone = lg_value::Zone::parse("America/New_York").unwrap();
+    let eval = Evaluator { context: Context { zone, ..Context::default() }, system: None };
     let values = |(ty, texts): &(Type, Vec<&str>)| -> Vec<Value> {
         texts.iter().map(|text| Value::parse(text, ty, &eval.context).unwrap()).chain([Value::Null]).collect()
     };

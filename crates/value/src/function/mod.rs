@@ -27,6 +27,7 @@ use lg_types::{Error, HashMap, Result, SqlState, error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 pub use string::{quote_identifier, quote_literal};
+pub use time::{truncation, whole_field};
 
 use crate::typing::common_type;
 use crate::{Coercion, Context, Expr, Interval, Letters, Type, Value, missing};

@@ -238,31 +238,58 @@ fn unsupported_unit(call: &Call, word: &str) -> Error {
 }
 
 fn truncate(call: &Call, zone: Zone) -> Result<Value> {
-    let (unit, at) = (known_unit(call)?, call.micros(1)?);
-    let (local, days) = (zone.to_local(at), zone.to_local(at).div_euclid(DAY));
-    let date = Civil::from_days(days);
-    let first_day = match unit_size(unit) {
-        _ if !is_finite(at) => return Ok(Value::Timestamp(at)),
-        (0, 0, micros) => {
-            return checked_timestamp((at - local.rem_euclid(micros)).into()).map(Value::Timestamp);
-        }
+    truncated(call.micros(1)?, unit_size(known_unit(call)?), zone).map(Value::Timestamp)
+}
+
+/// `date_trunc` for many timestamps.
+pub fn truncation(word: &str, zone: Zone) -> Option<impl Fn(i64) -> Result<i64> + use<>> {
+    let size = unit_size(unit(word)?);
+    Some(move |at| truncated(at, size, zone))
+}
+
+fn truncated(at: i64, size: (i64, i64, i64), zone: Zone) -> Result<i64> {
+    let local = zone.to_local(at);
+    let days = local.div_euclid(DAY);
+    let first_day = match size {
+        _ if !is_finite(at) => return Ok(at),
+        (0, 0, micros) => return checked_timestamp((at - local.rem_euclid(micros)).into()),
         (0, 1, _) => days,
         (0, ..) => days - weekday(days - 1),
         (months, ..) => {
+            let date = Civil::from_days(days);
             // Centuries and millennia start with their year 1.
             let since_start = (date.year - i64::from(months > 120)) * 12 + date.month - 1;
             Civil { day: 1, ..date }.add_months(-since_start.rem_euclid(months)).days()
         }
     };
-    zone.to_instant(timestamp_at(first_day, 0)?).map(Value::Timestamp)
+    zone.to_instant(timestamp_at(first_day, 0)?)
+}
+
+fn other_field(word: &str) -> Option<&'static str> {
+    OTHER_FIELDS.into_iter().find(|name| name.eq_ignore_ascii_case(word))
+}
+
+/// `extract` for many local times, if the field is a small whole number. Dates have no time of day.
+pub fn whole_field(word: &str, has_time: bool) -> Option<impl FnMut(i64) -> i32 + use<>> {
+    let field = other_field(word).or_else(|| unit(word))?;
+    let is_of_time = has_time && matches!(time_digits(field, 0), Some((_, 0)));
+    // Neighbouring rows are often of one day.
+    let mut last = (0, if is_of_time { 0 } else { date_field(field, 0)? });
+    Some(move |local: i64| {
+        if is_of_time {
+            return time_digits(field, local.rem_euclid(DAY)).unwrap_or_default().0 as i32;
+        } else if let days = local.div_euclid(DAY)
+            && days != last.0
+        {
+            last = (days, date_field(field, days).unwrap_or_default());
+        }
+        last.1 as i32
+    })
 }
 
 fn extract(call: &Call) -> Result<Option<BigDecimal>> {
     let word = call.text(0)?;
-    let field = OTHER_FIELDS
-        .into_iter()
-        .find(|name| name.eq_ignore_ascii_case(word))
-        .map_or_else(|| known_unit(call), Ok)?;
+    let field = other_field(word).map_or_else(|| known_unit(call), Ok)?;
     let whole = |n: i64| BigDecimal::from(n);
     let of_date = |days| date_field(field, days).map(whole);
     let number = match (call.args[1], field) {
@@ -315,15 +342,19 @@ fn date_field(field: &str, days: i64) -> Option<i64> {
 }
 
 fn time_field(field: &str, micros: i64) -> Option<BigDecimal> {
-    let (digits, scale) = match field {
+    time_digits(field, micros).map(|(digits, scale)| BigDecimal::new(digits.into(), scale))
+}
+
+/// With their scale.
+fn time_digits(field: &str, micros: i64) -> Option<(i64, i64)> {
+    Some(match field {
         "hour" => (micros / HOUR, 0),
         "minute" => (micros / MINUTE % 60, 0),
         "second" => (micros % MINUTE, 6),
         "millisecond" => (micros % MINUTE, 3),
         "microsecond" => (micros % MINUTE, 0),
         _ => return None,
-    };
-    Some(BigDecimal::new(digits.into(), scale))
+    })
 }
 
 fn interval_field(field: &str, interval: Interval) -> Option<BigDecimal> {

@@ -130,7 +130,7 @@ impl Zone {
         i64::from(seconds) * SECOND
     }
 
-    pub(crate) fn to_local(self, instant: i64) -> i64 {
+    pub fn to_local(self, instant: i64) -> i64 {
         if is_finite(instant) { instant + self.offset(instant) } else { instant }
     }
 
