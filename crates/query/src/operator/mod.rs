@@ -12,6 +12,7 @@ pub mod join;
 mod pace;
 mod percentile;
 mod ranges;
+mod ranking;
 mod recursion;
 mod repeats;
 mod scan;

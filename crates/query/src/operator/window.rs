@@ -1,16 +1,19 @@
-//! Window functions. Rows are sorted by partition and order, and each partition is held in memory.
+//! Window functions. Rows are sorted by partition and order, and each partition is held in memory,
+//! unless a [`Ranking`] will do.
 
 use std::collections::VecDeque;
 
 use async_stream::try_stream;
 use datafusion_execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use futures::TryStreamExt;
+use futures::future::ready;
+use futures::{StreamExt, TryStreamExt};
 use lg_types::Result;
 use lg_value::{Type, Value};
 
 use super::frame::{self, Partition};
+use super::ranking::Ranking;
 use super::sliding::Sliding;
-use super::{Turn, Worker, at, flatten, sort};
+use super::{Turn, Worker, at, flatten, map, sort};
 use crate::batch::{self, BATCH_BYTES, Batch, Batches};
 use crate::eval::Evaluator;
 use crate::memory;
@@ -20,19 +23,24 @@ use crate::plan::{Column, Op, Plan, SortKey, Window, WindowCall, WindowFunction}
 const ASSURED_BYTES: usize = 8 << 20;
 
 pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
-    if let Op::Window(window) = &plan.op {
-        window
-            .calls
-            .iter()
-            .flat_map(|(_, call)| &call.frame)
-            .try_for_each(|edge| frame::check(edge, &worker.site.eval))?;
-    }
-    let (Op::Window(window), exprs) = flatten(plan, 0)? else { unreachable!("the caller saw a window") };
+    let (Op::Window(planned), (Op::Window(window), exprs)) = (&plan.op, flatten(plan, 0)?) else {
+        unreachable!("the caller saw a window")
+    };
+    planned
+        .calls
+        .iter()
+        .flat_map(|(_, call)| &call.frame)
+        .try_for_each(|edge| frame::check(edge, &worker.site.eval))?;
     let types: Vec<Type> = exprs.iter().map(|expr| expr.ty.clone()).collect();
     let (site, input) = (worker.site.clone(), worker.start_with(exprs, &plan.inputs[0])?);
     let keys = window.partition.iter().cloned().map(SortKey::ascending).chain(window.order.clone()).collect();
     let all_types = types.iter().chain(batch::types(&plan.inputs[0].output)).cloned().collect();
     let mut sorted = sort::sort(worker, input, all_types, keys, None)?;
+    if let Some(mut ranking) = Ranking::new(planned, &window, &types) {
+        return Ok(map(sorted.try_filter(|batch| ready(batch.rows > 0)).boxed(), move |batch| {
+            ranking.rank(batch)
+        }));
+    }
     Ok(Box::pin(try_stream! {
         let mut aggregates = aggregates(&window, &site.eval)?;
         let (mut output, mut held) = (Output::new(&window), Vec::<Vec<Value>>::new());
