@@ -1,1 +1,58 @@
 # Fair shares for queries
+
+**Problem.** One first-come line admitted all queries to a node's memory, and Tokio ran their tasks in the order of waking. Behind 32 large joins,
+joins of 0.04 and 0.11 s took 79 s. Twelve unread cursors of one role stopped another role's join for over 100 s. No limit could be set for a role.
+
+## What is short
+
+Expected memory does not tell. It counts only a join's built side, so a join of 15 core-seconds reserved about twice what one of 0.3 did.
+The bytes that all operators are expected to give do tell them apart. The threshold, 128 MB a node, is not tuned. A wrong guess holds
+short queries' memory until it ends, and their cores for a second.
+
+## Memory
+
+| Option | Outcome |
+|---|---|
+| Keep a quarter of the pool for short queries | Built first, and it failed `cancelling_or_losing_the_gateway_frees_every_worker`. Two joins that cannot spill, each needing half the pool, used to run together. One now got less, and failed with `53200` |
+| **A quarter on top of the pool** | Nothing that fitted stops fitting. The node's own budget still guards the sum |
+| A fixed part for each role | Not built: a lone role would spill while the pool stood empty |
+| Restart a query that outgrows its guess | Not built: it wastes most when the node is busiest |
+
+No running query is made to give memory back, so a role may find the pool taken by another's. It then starts after 5 s with what is free, spills, and grows ahead of the line.
+The gateway sends the time already waited, or a query that queues at 200 nodes in turn would wait 5 s at each.
+
+## Cores
+
+A gate with as many permits as threads never has a waiter, since no more tasks than threads are ever polled. So the line must be joined by the *waker*
+(`schedule/turns.rs`). A thread that always has a next task never runs Tokio's deferred wakes or timers, so a task yields once before it passes its turn on.
+Short queries weigh eight times their share, and have no strict priority, so a flood of them starves nobody. The `prompt` threads have no line.
+
+## Unread results
+
+| Option | Outcome |
+|---|---|
+| Stop counting an idle query's memory | Its tables stay allocated, so others would meet the node's budget instead |
+| Cancel it | Breaks a slow export |
+| Always run it into a file | A result grid would compute millions of rows that nobody wants |
+| **Run it into a file once another query waits** | Workers say so with one message. The file has a limit, since a result may be endless |
+
+## Counts across the cluster
+
+Asking every node at each login would cost more as the cluster grows, and wait for a paused node. So one node, chosen by the role's number, counts the streams that holders keep open to it.
+Nothing is stored, and nothing expires. The price is a moment of overshoot when the keeper changes.
+
+A role's limits are settings in its `ALTER ROLE .. SET` list, so backups carry them unchanged. `statement_timeout` itself stays liftable, as in PostgreSQL: `pg_dump` sets it to 0.
+
+## Figures
+
+Eight nodes on six cores of a machine at a load of about 90, with `--query-memory-mib 1024`, 2 million shipments and 10 million scans. One run, of the `quick` profile.
+The 32 large joins all ended with the same answer.
+
+| Seconds | Alone | Behind 32 large joins |
+|---|--:|--:|
+| A large join | 9.1 | 52 to 141 |
+| Last week's shipments with their scans | 0.10 | 2.7 |
+| Revenue by segment | 0.29 | 2.7 |
+| Shipments never invoiced | 0.23 | 3.0 |
+
+The goal of 1 s is not shown. The nodes got about 3 of their 6 cores.
