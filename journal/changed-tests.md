@@ -210,3 +210,4 @@ A model that had not written them read these. It found that the first could have
 | `tokens_fall_when_all_forget_a_leap.py` | It demanded that three lost disks of eight lose a log. Where spares have stood in, they do not, and `accept-loss` rightly says that nothing is lost | Such a try must still give a higher token, and another follows until one loses the log | Unchecked |
 | `accept_loss_rolls_back_unnamed_load.py` | A try had no verdict if nothing at all was given up. But under load, 3 of 12 runs kept the commit's log and lost another table's. The commit then rightly failed with `40001` | A try has no verdict if the commit's own table was not given up, it failed with `40001`, and now also neither table has its rows | Unchecked |
 | `cluster/console.rs` | Nothing | Two tests also demand the notices of a silent node, and of a login or logout that waits | Unchecked |
+| `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | Unchecked |

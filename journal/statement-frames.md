@@ -34,6 +34,8 @@ A frame has no snapshot of its own to keep. Its level says which it reads by: th
 
 ## The shape for a lane without futures
 
+[The lane that was built](express-lane.md) has these steps and hand-overs, but leaves its requests to the same futures as the driver.
+
 A lane keeps the connection's own `Session` and `Attempt`, and no copy of their state. Then a hand-over moves nothing: leases, buffered writes and the rows that
 came with grants are in the session already. Each step below is a function that does not wait, and the driver runs the same ones.
 

@@ -51,6 +51,15 @@ impl<R> Reply<R> {
     }
 }
 
+/// What a caller does after giving up must not overtake a call that is still [gathered](crate::gather).
+impl<R> Drop for Reply<R> {
+    fn drop(&mut self) {
+        if !self.receiver.is_terminated() {
+            lg_threads::crowd::release_held();
+        }
+    }
+}
+
 impl<R: DeserializeOwned> Future for Reply<R> {
     type Output = Result<R, NetError>;
 

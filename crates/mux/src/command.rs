@@ -15,13 +15,16 @@ use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::stream::Ends;
-use crate::{Credentials, Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Room, Sender};
+use crate::{
+    Call, Credentials, Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Room, Sender,
+};
 
 /// Most messages are short, and so need no allocation that one thread makes and another frees.
 pub(crate) type Encoded = SmallVec<[u8; 96]>;
 
 pub(crate) enum Command {
     Call { to: NodeId, lane: Lane, method: u16, body: Encoded, waiter: Option<Waiter>, is_independent: bool },
+    Calls(Vec<Command>),
     Reply { to: NodeId, session: u64, lane: Lane, id: u64, body: Result<Encoded, NetError> },
     Open { to: NodeId, lane: Lane, method: u16, body: Encoded, ends: Ends },
     Stream { peer: NodeId, key: u64, command: StreamCommand },
@@ -37,6 +40,13 @@ pub(crate) enum Command {
     Totals(oneshot::Sender<[LaneStats; 4]>),
     Chore(Chore),
     Shutdown,
+}
+
+impl Command {
+    pub fn call<C: Call>(to: NodeId, lane: Lane, request: &C, waiter: Option<Waiter>) -> Command {
+        let (method, is_independent) = (C::METHOD, C::IS_INDEPENDENT);
+        Command::Call { to, lane, method, body: encode(request), waiter, is_independent }
+    }
 }
 
 pub(crate) enum StreamCommand {
@@ -62,8 +72,13 @@ impl Commands {
 
     /// After a shutdown, dropping the command fails whoever waits on it.
     pub fn send(&self, command: Command) {
+        lg_threads::crowd::release_held();
         let _ = self.queue.send(command);
         self.bell.ring();
+    }
+
+    pub fn is(&self, other: &Commands) -> bool {
+        Arc::ptr_eq(&self.bell, &other.bell)
     }
 }
 

@@ -38,6 +38,7 @@ mod delay;
 mod detour;
 mod error;
 mod frame;
+mod gather;
 mod gauge;
 mod limit;
 mod link;

@@ -15,7 +15,7 @@ use crate::gauge::{Gauge, LinkReading};
 use crate::stream::Ends;
 use crate::{
     Arrived, Call, Credentials, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder,
-    Sender,
+    Sender, gather,
 };
 
 /// No cluster works over longer links, so a longer measure is of a peer that was paused.
@@ -106,6 +106,14 @@ impl Net {
         Reply::new(receiver)
     }
 
+    /// Like [`Net::call`], for a member of a crowd that will now wait for the reply. It is queued with the other calls of the
+    /// crowd's pass, or as soon as the reply is dropped. Until then another thread's messages may overtake it.
+    pub fn call_with_pass<C: Call>(&self, to: NodeId, lane: Lane, request: &C) -> Reply<C::Reply> {
+        let (sender, receiver) = oneshot::channel();
+        gather::add(&self.0.commands, Command::call(to, lane, request, Some(Waiter::Future(sender))));
+        Reply::new(receiver)
+    }
+
     /// Like [`Net::call`], but needs no task: `then` runs on the transport's, and must not block.
     pub fn call_then<C: Call>(
         &self,
@@ -124,14 +132,7 @@ impl Net {
     }
 
     fn request<C: Call>(&self, to: NodeId, lane: Lane, request: &C, waiter: Option<Waiter>) {
-        self.send(Command::Call {
-            to,
-            lane,
-            method: C::METHOD,
-            body: encode(request),
-            waiter,
-            is_independent: C::IS_INDEPENDENT,
-        });
+        self.send(Command::call(to, lane, request, waiter));
     }
 
     /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the

@@ -211,6 +211,7 @@ impl Node {
                     (Err(error), None) => tracing::error!(method, "dropped a notification: {error}"),
                 }
             }
+            Command::Calls(calls) => calls.into_iter().for_each(|call| self.command(call)),
             Command::Open { to, lane, method, body, ends } => match check_size(&body) {
                 Ok(()) => self.link_to(to).open(lane, method, body, ends, now),
                 Err(error) => ends.fail(error),

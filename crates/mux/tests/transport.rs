@@ -116,6 +116,32 @@ async fn messages_of_every_size_reach_a_peer_and_oneself() {
     carries_every_size(&one, &one).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn nothing_that_follows_from_a_call_overtakes_it_while_it_waits_for_its_pass() {
+    let ((_network, one, two), (heard, mut arrivals)) = (memory_pair(1), mpsc::unbounded_channel());
+    two.serve::<Numbered>(move |_, Numbered(number, _), responder| {
+        heard.send(number).unwrap();
+        responder.reply(&());
+    });
+    let ((done, is_done), numbered) =
+        (tokio::sync::oneshot::channel(), |number| Numbered(number, Bytes::new()));
+    let member = async move {
+        let call = |number| one.call_with_pass(TWO, Lane::Commit, &numbered(number));
+        let notify = |number| one.notify(TWO, Lane::Commit, &numbered(number));
+        let mut replies = vec![call(0), call(1)];
+        notify(2);
+        drop(call(3));
+        std::thread::scope(|scope| drop(scope.spawn(|| notify(4))));
+        replies.push(call(5));
+        let apart = two.call_with_pass(ONE, Lane::Commit, &Echo(noise(8)));
+        replies.extend([call(6), call(7)]);
+        done.send((futures::future::try_join_all(replies).await, apart.await))
+    };
+    lg_threads::crowd::Home::start(tokio::runtime::Handle::current(), 0).unwrap().spawn(member, Vec::new());
+    assert_eq!(is_done.await.unwrap(), (Ok(vec![(); 5]), Ok(noise(8))));
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| arrivals.try_recv().ok())), Vec::from_iter(0..8));
+}
+
 #[tokio::test]
 async fn tcp_carries_messages_and_reports_a_dead_peer() {
     let credentials = new_credentials();

@@ -143,6 +143,7 @@ impl Venue {
             {
                 return Some(done);
             } else if self.0.heavy.load(Relaxed) {
+                crowd::release_held();
                 let away = self.clone().while_heavy(work, Handle::current());
                 match pool.spawn(away).await.ok()? {
                     ControlFlow::Break(done) => return Some(done),

@@ -10,6 +10,8 @@ pub use lg_syntax::ast::Isolation;
 use lg_types::{Error, Result, error};
 use lg_value::{Context, DateOrder, IntervalStyle, Tzdata, Zone};
 
+use crate::driver::Step;
+
 /// The PostgreSQL release whose behaviour clients may expect.
 pub const SERVER_VERSION: &str = "16.0";
 
@@ -64,6 +66,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("lc_collate", "C", Rule::ReadOnly),
     ("lc_ctype", "C", Rule::ReadOnly),
     ("leasegrid.database", "", Rule::Acts),
+    ("leasegrid.express_steps", "4", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
     ("leasegrid.joins_in_place", "on", Rule::Acts),
     (MAX_QUERIES, "0", Rule::Acts),
@@ -153,6 +156,8 @@ pub struct Settings {
     pub skips_fast_paths: bool,
     /// `leasegrid.joins_in_place` is off, so that a benchmark can load the network with both sides.
     pub shuffles_both_sides: bool,
+    /// How many of the express lane's last [steps](Step) `leasegrid.express_steps` leaves to the driver.
+    pub skipped_express_steps: u8,
     pub restoring: bool,
     /// The backup is of 0.1.0 or 0.2.0.
     pub restoring_older: bool,
@@ -379,6 +384,10 @@ impl Settings {
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;
                 shown = on_off(self.read_only).into();
+            }
+            "leasegrid.express_steps" => {
+                let skipped = value.parse().ok().and_then(|steps| Step::COUNT.checked_sub(steps));
+                self.skipped_express_steps = skipped.ok_or_else(|| invalid(name, value))?;
             }
             "leasegrid.fast_paths" => {
                 self.skips_fast_paths = !boolean(name, value)?;

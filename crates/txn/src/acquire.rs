@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Renew, RenewAll, Unlock, Wait};
 use lg_types::{
     Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Timestamp,
-    Token, TxnId, error,
+    Token, TxnId, error, seldom,
 };
 use lg_value::Row;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -97,14 +97,14 @@ impl Session {
                 None => request.at_once(key, |acquire| acquire).await?,
                 Some(row) => {
                     let tokens;
-                    (tokens, *row) = Box::pin(request.at_once(key, AcquireRow)).await?;
+                    (tokens, *row) = seldom(|| request.at_once(key, AcquireRow)).await?;
                     tokens
                 }
             },
             (_, None) => return Err(error!(INVALID_PARAMETER_VALUE, "the wait is too long")),
             (_, Some(overdue)) => {
                 let overdue = overdue + PER_LEASE * sorted.len() as u32;
-                Box::pin(timeout_at(overdue, request.in_steps(&sorted))).await.map_err(|_| Overdue)??
+                seldom(|| timeout_at(overdue, request.in_steps(&sorted))).await.map_err(|_| Overdue)??
             }
         };
         let (sole, users) = (request.identity.once.id, std::mem::take(&mut request.users));
@@ -309,15 +309,16 @@ impl<'a> Acquiring<'a> {
         if let Ok((_, granted)) = &answer
             && copies.load(Relaxed) > 1
         {
-            Box::pin(self.renew(&[(span.clone(), granted.tokens()[0])])).await?;
+            let lease = [(span.clone(), granted.tokens()[0])];
+            seldom(|| self.renew(&lease)).await?;
         }
         self.unanswered.take_if(|_| !answer.as_ref().is_err_and(is_outage));
         let (tablet, tokens) = answer?;
         holder.leave(&tablet);
         if self.needs_users() && !tokens.is_surely_new() {
             let (asked, lease) = (Instant::now(), [(span.clone(), tokens.tokens()[0])]);
-            Box::pin(self.find_users(std::slice::from_ref(span))).await?;
-            Box::pin(self.restart_terms(&lease, asked, 1)).await?;
+            seldom(|| self.find_users(std::slice::from_ref(span))).await?;
+            seldom(|| self.restart_terms(&lease, asked, 1)).await?;
         }
         Ok(tokens)
     }

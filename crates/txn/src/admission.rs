@@ -21,7 +21,7 @@ use std::task::Poll;
 
 use futures::future::BoxFuture;
 use lg_tablet::protocol::{Blockers, Wait};
-use lg_types::{Key, NodeId, Result, Span, TableId};
+use lg_types::{Key, NodeId, Result, Span, TableId, seldom};
 use tokio::time::timeout_at;
 
 use crate::deadline::{Deadline, Overdue};
@@ -112,7 +112,7 @@ impl Session {
         }
         let deadline = Deadline::start(*wait);
         let place = match deadline.overdue_at() {
-            Some(limit) => Box::pin(timeout_at(limit, place)).await.map_err(|_| Overdue)?,
+            Some(limit) => seldom(|| timeout_at(limit, place)).await.map_err(|_| Overdue)?,
             None => place.await,
         };
         *wait = deadline.left();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_tablet::protocol::{Applied, Apply, Count, CountOnce, Hold, Wait};
-use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId};
+use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId, seldom};
 use lg_value::Change;
 
 use crate::deadline::{Deadline, Overdue};
@@ -44,7 +44,7 @@ impl Session {
         if !self.leases.are_plain() {
             tokio::select! {
                 biased;
-                checked = Box::pin(self.check_fences(table.id, &spans)) => checked?,
+                checked = seldom(|| self.check_fences(table.id, &spans)) => checked?,
                 cause = &mut cancel => return Err(cause),
             }
         }
@@ -132,7 +132,7 @@ impl Gateway {
         };
         cancelled.store(true, Relaxed);
         holder.leave_queues();
-        match Box::pin(tokio::time::timeout(CANCEL_GRACE, answer)).await {
+        match seldom(|| tokio::time::timeout(CANCEL_GRACE, answer)).await {
             Ok(Ok((_, applied))) => Ok(applied),
             Ok(Err(error)) if error.state == SqlState::OUTCOME_UNKNOWN => Err(error),
             Ok(Err(_)) => Err(cause),

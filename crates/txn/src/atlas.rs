@@ -28,6 +28,8 @@ struct View {
     map: Arc<ClusterMap>,
     /// Tablets of `map`, sorted by table and first key.
     copied: Vec<(TableId, Key, Arc<TabletInfo>)>,
+    /// The place in `copied` of the one that was found last, which is mostly the next to be waited for.
+    last: usize,
     waiting: Slab<Note>,
 }
 
@@ -50,7 +52,7 @@ impl Atlas {
         let atlas = Arc::new(Atlas(PerThread::new(|| {
             let mut maps = control.watch();
             let map = maps.borrow_and_update().clone();
-            View { maps, map, copied: Vec::new(), waiting: Slab::new() }
+            View { maps, map, copied: Vec::new(), last: 0, waiting: Slab::new() }
         })));
         tokio::spawn(atlas.clone().wake_superseded(control.watch()));
         tokio::spawn(atlas.clone().wake_slow());
@@ -119,7 +121,8 @@ impl View {
         let mut after = self.copied.partition_point(|(own, start, _)| (*own, start) <= (table, key));
         let before = self.copied[..after].last();
         if before.is_some_and(|(own, _, tablet)| *own == table && tablet.range.ends_after(key)) {
-            return Some(&self.copied[after - 1].2);
+            self.last = after - 1;
+            return Some(&self.copied[self.last].2);
         }
         let copy = Arc::new(TabletInfo::clone(self.map.tablet_at(table, key)?));
         if self.copied.len() == MAX_COPIED {
@@ -130,7 +133,10 @@ impl View {
         Some(&self.copied[after].2)
     }
 
-    fn supersedes(&mut self, tablet: &TabletInfo) -> bool {
+    fn supersedes(&mut self, tablet: &Arc<TabletInfo>) -> bool {
+        if self.copied.get(self.last).is_some_and(|(.., last)| Arc::ptr_eq(last, tablet)) {
+            return false;
+        }
         let now = self.tablet_at(tablet.table, &tablet.range.start);
         now.is_none_or(|now| (now.id, now.epoch) != (tablet.id, tablet.epoch))
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Commit, Decide, Prepare, Roster, Vote};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, HashSet, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error};
+use lg_types::{Error, HashSet, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error, seldom};
 use smallvec::SmallVec;
 use tokio::time::timeout;
 
@@ -47,7 +47,7 @@ impl Transaction {
         let committing =
             Committing { gateway, identity: Identity::new(gateway), holder, is_under_term, tables };
         if !self.tables.values().any(Footprint::has_writes) {
-            return Box::pin(committing.confirm()).await;
+            return seldom(|| committing.confirm()).await;
         }
         let (mut saving, mut waits) = (pin!(committing.save()), 1);
         let saved = loop {
@@ -106,7 +106,7 @@ impl Committing<'_> {
     async fn save(self) -> Result<()> {
         let mut retry = Retry::new(route(self.tables[0].0, self.tables[0].1));
         match self.save_at_one(&mut retry).await {
-            Ok(Some(tablets)) => Box::pin(self.save_at_several(&tablets, retry.may_have_run())).await,
+            Ok(Some(tablets)) => seldom(|| self.save_at_several(&tablets, retry.may_have_run())).await,
             saved => {
                 self.holder.end().await;
                 saved.map(drop)
@@ -119,7 +119,7 @@ impl Committing<'_> {
         for (table, footprint, _) in &self.tables {
             // No request has yet made sure that this node's map has the table.
             if footprint.owed.is_some() && !self.gateway.atlas.has_table(*table) {
-                let _ = Box::pin(self.gateway.control.refresh()).await;
+                let _ = seldom(|| self.gateway.control.refresh()).await;
             }
         }
         loop {
@@ -133,7 +133,7 @@ impl Committing<'_> {
                 self.holder.leave(tablet);
                 return Ok(None);
             }
-            Box::pin(self.gateway.back_off(retry)).await?;
+            seldom(|| self.gateway.back_off(retry)).await?;
         }
     }
 

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
 use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, ReleaseLocal, Renew, Revoke, Window};
-use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, Token, error};
+use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, Token, error, seldom};
 use tokio::time::{Instant, sleep};
 
 use crate::few::FewMap;
@@ -201,7 +201,7 @@ impl Session {
         spread.sort_unstable_by(|a, b| a.0.start().cmp(b.0.start()));
         spread.dedup();
         let counted =
-            if spread.is_empty() { 0 } else { Box::pin(self.release_spread(route, &spread)).await? };
+            if spread.is_empty() { 0 } else { seldom(|| self.release_spread(route, &spread)).await? };
         Ok((ended.len() + counted) as u64)
     }
 
@@ -230,7 +230,7 @@ impl Session {
 
     async fn begin_release(&self, route: Route, leases: &[(Span, Token)]) -> Result<Identity> {
         if self.gateway.has_unheard_tablets() {
-            Box::pin(self.hear_owners(route.table.id, leases)).await?;
+            seldom(|| self.hear_owners(route.table.id, leases)).await?;
         }
         Ok(Identity::new(&self.gateway))
     }

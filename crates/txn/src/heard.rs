@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lg_tablet::protocol::Blockers;
-use lg_types::{HashSet, Key, KeyRange, Result, SqlState, TableId, TabletId};
+use lg_types::{HashSet, Key, KeyRange, Result, SqlState, TableId, TabletId, seldom};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -76,7 +76,7 @@ impl Gateway {
             let tablet = self.atlas.tablet_at(table, key);
             if !tablet.is_some_and(|tablet| self.heard.tablets.lock().contains(&tablet.id)) {
                 let (tablet, _) =
-                    Box::pin(self.ask(Route::reading(Table::system(table)), key, |_| probe())).await?;
+                    seldom(|| self.ask(Route::reading(Table::system(table)), key, |_| probe())).await?;
                 self.heard.tablets.lock().insert(tablet.id);
             }
         }

@@ -23,6 +23,17 @@ impl Footprint {
     pub(crate) fn intent(&mut self, key: &Key) -> Option<&mut Intent> {
         if self.has_intents { self.keys.get_mut(key)?.intent.as_mut() } else { None }
     }
+
+    /// The keys whose leases keep key shares out, though it has only updated their rows.
+    fn plain_writes(&self) -> impl Iterator<Item = &Key> {
+        let plain =
+            self.keys.iter().filter(|(_, held)| held.intent.is_some_and(|own| own < Intent::KeyWrite));
+        plain.map(|(key, _)| key).filter(|key| matches!(self.writes.get(key), Some(Some(_))))
+    }
+
+    pub(crate) fn may_admit_sharers(&self) -> bool {
+        self.has_intents && self.plain_writes().next().is_some()
+    }
 }
 
 impl Session {
@@ -71,10 +82,7 @@ impl Session {
             keys: leg.items.iter().map(Span::start).cloned().collect(),
         };
         for (&table, own) in Vec::from_iter(self.txn.tables.iter().filter(|(_, own)| own.has_intents)) {
-            let plain =
-                own.keys.iter().filter(|(_, held)| held.intent.is_some_and(|own| own < Intent::KeyWrite));
-            let updated = plain.filter(|(key, _)| matches!(own.writes.get(key), Some(Some(_))));
-            let spans = normalize(updated.map(|(key, _)| Span::Key(key.clone())).collect());
+            let spans = normalize(own.plain_writes().cloned().map(Span::Key).collect());
             if !spans.is_empty() {
                 self.gateway.each(Route::reading(Table::system(table)), &spans, request).await?;
             }

@@ -6,7 +6,7 @@ use std::pin::pin;
 
 use lg_tablet::protocol::{Lock, Locked, Page, Read, Wait, Window};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Key, Mode, Result, Span};
+use lg_types::{Key, Mode, Result, Span, seldom};
 use lg_value::Row;
 
 use crate::deadline::Deadline;
@@ -29,23 +29,31 @@ impl Session {
     }
 
     pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {
-        let has_written = self.txn.tables.get(&table.id).is_some_and(|own| own.writes.contains_key(&key));
-        if self.is_plain(table)
-            && !has_written
-            && let Some(row) = only_row(self.read_key(table, &key).await?)
-        {
-            return Ok(row);
-        }
-        let mut scan = Box::pin(self.scan(table, vec![Span::Key(key)], Reading::default())).await?;
-        Ok(Box::pin(scan.all()).await?.pop().map(|(_, row)| row))
+        self.get_key(table, &key, false).await
     }
 
-    async fn read_key(&mut self, table: Table, key: &Key) -> Result<Page> {
-        let _place = self.admit(table, Some(key)).await?;
-        let route = Route::reading(self.as_saved(table)?);
-        let (_, page) = self.gateway.ask(route, key, |tablet| self.read_request(table, key, tablet)).await?;
-        self.note_read(table, key);
-        Ok(page)
+    /// If the read `is_all` that its transaction does, nothing need be kept of the lease that its owner has checked.
+    pub async fn get_key(&mut self, table: Table, key: &Key, is_all: bool) -> Result<Option<Row>> {
+        let has_written = self.txn.tables.get(&table.id).is_some_and(|own| own.writes.contains_key(key));
+        if self.is_plain(table) && !has_written {
+            let _place = self.admit(table, Some(key)).await?;
+            let route = Route::reading(self.as_saved(table)?);
+            let (_, page) =
+                self.gateway.ask(route, key, |tablet| self.read_request(table, key, tablet)).await?;
+            let row = only_row(page);
+            if !is_all || row.is_none() {
+                self.note_read(table, key);
+            }
+            if let Some(row) = row {
+                return Ok(row);
+            }
+        }
+        seldom(|| self.scan_key(table, key)).await
+    }
+
+    async fn scan_key(&mut self, table: Table, key: &Key) -> Result<Option<Row>> {
+        let mut scan = self.scan(table, vec![Span::Key(key.clone())], Reading::default()).await?;
+        Ok(scan.all().await?.pop().map(|(_, row)| row))
     }
 
     fn read_request(&self, table: Table, key: &Key, tablet: &TabletInfo) -> Read {
@@ -70,7 +78,7 @@ impl Session {
                 return Ok(row.clone());
             }
         }
-        let mut locked = Box::pin(self.lock_spans(table, vec![Span::Key(key.clone())], locking)).await?;
+        let mut locked = seldom(|| self.lock_spans(table, vec![Span::Key(key.clone())], locking)).await?;
         Ok(locked.rows.pop().map(|(_, row)| row))
     }
 

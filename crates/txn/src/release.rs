@@ -5,7 +5,7 @@
 //! Any other statement releases where it says so, and puts the fence back if it then fails.
 
 use futures::future::join_all;
-use lg_types::{Result, Span, TableId, Timestamp, Token};
+use lg_types::{Result, Span, TableId, Timestamp, Token, seldom};
 
 use crate::explicit::{Errand, SIDE_BY_SIDE};
 use crate::outwait::{Outwait, is_outage};
@@ -35,7 +35,7 @@ impl Session {
             }
             return Ok(live > 0);
         }
-        let live = Box::pin(self.ask_about_one(table, span, token, Errand::Nothing)).await?;
+        let live = seldom(|| self.ask_about_one(table, span, token, Errand::Nothing)).await?;
         let Some(whole) = own.or(live.clone()) else { return Ok(false) };
         Ok(self.defer(token, Some((table, whole))) && live.is_some())
     }

@@ -16,7 +16,9 @@ use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request, Response, owner_is_full};
 use lg_types::cluster::TabletInfo;
 use lg_types::warrant::{self, WARRANTED};
-use lg_types::{Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Token, error};
+use lg_types::{
+    Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Timestamp, Token, error, seldom,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Gateway, news};
@@ -158,7 +160,7 @@ impl Gateway {
         make: impl Fn(&Leg<T>) -> O,
     ) -> Result<Vec<(Leg<'a, T>, O::Output)>> {
         let (1, Some(Span::Key(key))) = (items.len(), items.first().map(T::span)) else {
-            return Box::pin(self.at_once(route, items, make)).await;
+            return seldom(|| self.at_once(route, items, make)).await;
         };
         let leg = |tablet: Arc<TabletInfo>| Leg { covers: tablet.range.clone(), tablet, items };
         let (tablet, answer) = self.ask(route, key, |tablet| make(&leg(tablet.clone()))).await?;
@@ -227,7 +229,7 @@ impl Gateway {
             {
                 return Ok(Some((leg, answer)));
             }
-            Box::pin(self.back_off(&mut retry)).await?;
+            seldom(|| self.back_off(&mut retry)).await?;
         }
     }
 
@@ -245,7 +247,7 @@ impl Gateway {
             {
                 return Ok((tablet, answer));
             }
-            Box::pin(self.back_off(&mut retry)).await?;
+            seldom(|| self.back_off(&mut retry)).await?;
         }
     }
 
@@ -284,23 +286,29 @@ impl Gateway {
     ) -> impl Future<Output = Result<Option<O::Output>>> {
         // Not `async`, since a future keeps room for its arguments until it ends.
         let Route { lane, table, .. } = retry.route;
+        let Some((now, waited)) = self.start_attempt(retry) else { return Either::Left(ready(Ok(None))) };
+        let request = Request { layout: table.version, waited, ..Request::to(tablet, now, op) };
+        let reply = match lane {
+            Lane::Lease => Either::Left(seldom(|| self.call_renewal(tablet, request))),
+            _ => Either::Right(self.net.call_with_pass(tablet.owner.node, lane, &request)),
+        };
+        Either::Right(self.answer::<O>(tablet, reply, retry))
+    }
+
+    /// The request's time, and how long it has waited. `None` if its warrant must be confirmed first.
+    fn start_attempt(&self, retry: &mut Retry) -> Option<(Timestamp, Option<Duration>)> {
         // A renewal never waits for the catalog.
         let (now, warranted_until) =
-            (self.host.clock.now(), warrant::until().filter(|_| lane != Lane::Lease));
+            (self.host.clock.now(), warrant::until().filter(|_| retry.route.lane != Lane::Lease));
         retry.is_warranted = warranted_until.is_some();
         let waited = match (retry.first_sent, warranted_until) {
             (sent, None) => sent.map(|sent| sent.elapsed().max(WARRANTED + Duration::from_nanos(1))),
             (None, Some(until)) if now < until => Some(WARRANTED),
-            (_, Some(_)) => return Either::Left(ready(Ok(None))),
+            (_, Some(_)) => return None,
         };
         retry.first_sent.get_or_insert_with(Instant::now);
-        let request = Request { layout: table.version, waited, ..Request::to(tablet, now, op) };
         self.host.meters.owner_requests.add(1);
-        let reply = match lane {
-            Lane::Lease => Either::Left(Box::pin(self.call_renewal(tablet, request))),
-            _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
-        };
-        Either::Right(self.answer::<O>(tablet, reply, retry))
+        Some((now, waited))
     }
 
     async fn answer<O: Op>(
@@ -315,61 +323,44 @@ impl Gateway {
             retry.progress();
         }
         let mut reply = pin!(reply);
-        let mut prompt = None;
         if earlier.is_none()
             && retry.route.lane != Lane::Lease
             && let Either::Left((response, _)) =
                 select(reply.as_mut(), self.atlas.superseded_or_slow(tablet)).await
         {
-            prompt = Some(response);
+            return self.read_reply::<O>(response, is_only_copy, retry);
         }
-        let response = match prompt {
-            Some(response) => response,
-            None => match Box::pin(self.late_answer(tablet, reply, retry)).await? {
-                Some(response) => response,
-                None => return Ok(None),
-            },
-        };
+        match seldom(|| self.late_answer(tablet, reply, retry)).await? {
+            Some(response) => self.read_reply::<O>(response, is_only_copy, retry),
+            None => Ok(None),
+        }
+    }
+
+    fn read_reply<O: Op>(
+        &self,
+        response: Result<Response<O::Output>, NetError>,
+        is_only_copy: bool,
+        retry: &mut Retry,
+    ) -> Result<Option<O::Output>> {
         if !matches!(response, Err(NetError::Unreachable))
             && retry.resent.is_some_and(|resent| resent.elapsed() > SETTLED_IN)
         {
             retry.progress();
         }
-        let response = match response {
+        let Response { clock, result } = match response {
             Ok(response) => response,
-            Err(NetError::TooLarge) => {
-                let limit = MAX_MESSAGE_BYTES >> 20;
-                let error =
-                    error!(LIMIT_EXCEEDED, "a transaction may write at most {limit} MiB to one tablet");
-                return Err(if is_only_copy { error } else { retry.unless_saved(error) });
-            }
-            Err(error @ NetError::ReplyTooLarge) => return Err(retry.unless_saved(error.into())),
-            Err(NetError::NoRoom) if is_only_copy => return Err(owner_is_full()),
-            Err(NetError::NoRoom) => return Err(retry.unless_saved(owner_is_full())),
-            Err(_) => return Ok(None),
+            Err(cause) => return retry.after_loss(cause, is_only_copy).map(|()| None),
         };
-        self.host.clock.observe(response.clock);
-        if retry.is_warranted && matches!(response.result, Ok(_) | Err(Refusal::Failed(_))) {
+        self.host.clock.observe(clock);
+        if retry.is_warranted && matches!(result, Ok(_) | Err(Refusal::Failed(_))) {
             warrant::discard();
         }
-        match response.result {
+        match result {
             Ok(answer) => {
-                news::note_answer::<O>(&answer, response.clock);
+                news::note_answer::<O>(&answer, clock);
                 Ok(Some(answer))
             }
-            Err(Refusal::Moved) => Ok(None),
-            Err(Refusal::Unserved) => {
-                // On the lease lane a request is hedged, and so has other copies.
-                retry.route.may_have_run = !is_only_copy || retry.route.lane == Lane::Lease;
-                Ok(None)
-            }
-            // Only a write outwaits its own cancellation. This one was for an earlier wait, and came a slower way.
-            Err(Refusal::Failed(error)) if error.state == SqlState::QUERY_CANCELED && !retry.route.saves => {
-                Ok(None)
-            }
-            Err(Refusal::Failed(error)) => Err(error),
-            Err(Refusal::Unable(error)) if is_only_copy => Err(error),
-            Err(Refusal::Unable(error)) => Err(retry.unless_saved(error)),
+            Err(refusal) => retry.after_refusal(refusal, is_only_copy).map(|()| None),
         }
     }
 
@@ -457,6 +448,39 @@ impl Retry {
     /// The tablet has a new owner, or one that was reached, so there is fresh hope.
     fn progress(&mut self) {
         (self.since, self.backoff) = (None, Duration::ZERO);
+    }
+
+    /// Fails unless the request should be sent again.
+    #[cold]
+    fn after_loss(&self, cause: NetError, is_only_copy: bool) -> Result<()> {
+        let error = match cause {
+            NetError::TooLarge => {
+                let limit = MAX_MESSAGE_BYTES >> 20;
+                error!(LIMIT_EXCEEDED, "a transaction may write at most {limit} MiB to one tablet")
+            }
+            NetError::ReplyTooLarge => return Err(self.unless_saved(cause.into())),
+            NetError::NoRoom => owner_is_full(),
+            _ => return Ok(()),
+        };
+        Err(if is_only_copy { error } else { self.unless_saved(error) })
+    }
+
+    /// The same, once an owner has answered.
+    #[cold]
+    fn after_refusal(&mut self, refusal: Refusal, is_only_copy: bool) -> Result<()> {
+        match refusal {
+            Refusal::Moved => Ok(()),
+            Refusal::Unserved => {
+                // On the lease lane a request is hedged, and so has other copies.
+                self.route.may_have_run = !is_only_copy || self.route.lane == Lane::Lease;
+                Ok(())
+            }
+            // Only a write outwaits its own cancellation. This one was for an earlier wait, and came a slower way.
+            Refusal::Failed(error) if error.state == SqlState::QUERY_CANCELED && !self.route.saves => Ok(()),
+            Refusal::Failed(error) => Err(error),
+            Refusal::Unable(error) if is_only_copy => Err(error),
+            Refusal::Unable(error) => Err(self.unless_saved(error)),
+        }
     }
 
     pub fn may_have_run(&self) -> bool {

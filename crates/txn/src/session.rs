@@ -6,7 +6,7 @@ pub(crate) mod others_writes;
 use std::sync::Arc;
 
 use lg_tablet::protocol::{Hold, Vouch, Wait};
-use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error};
+use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error, seldom};
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
 
@@ -292,15 +292,23 @@ impl Session {
         self.txn.show_loads();
     }
 
+    /// Whether a commit would find nothing to save, check, free or forget, and so can be left out.
+    pub fn is_blank(&self) -> bool {
+        self.txn.is_blank()
+            && self.leases.outlast_transaction()
+            && !self.leases.watches_writes()
+            && !self.has_advisory_locks()
+    }
+
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
     pub async fn commit(&mut self) -> Result<()> {
         let ending = Ending(self);
         let result = if ending.0.txn.tables.is_empty() {
             Ok(())
         } else if ending.0.txn.has_loaded {
-            Box::pin(ending.0.save_with_loads()).await
+            seldom(|| ending.0.save_with_loads()).await
         } else if ending.0.has_advisory_locks() {
-            Box::pin(ending.0.save_under_locks()).await
+            seldom(|| ending.0.save_under_locks()).await
         } else {
             ending.0.save().await
         };
@@ -311,8 +319,8 @@ impl Session {
     }
 
     pub(crate) async fn save(&mut self) -> Result<()> {
-        if self.txn.tables.values().any(|own| own.has_intents) {
-            Box::pin(self.admit_sharers_to_plain_writes()).await?;
+        if self.txn.tables.values().any(Footprint::may_admit_sharers) {
+            seldom(|| self.admit_sharers_to_plain_writes()).await?;
         }
         let txn = &self.txn;
         txn.keep_entries()?;
@@ -326,7 +334,7 @@ impl Session {
         // One that owes all its leases is new work.
         let owed = txn.tables.values().find_map(|own| own.owed.as_ref()).filter(|_| txn.holder.is_none());
         let _place = match owed {
-            Some(owed) => Box::pin(self.admit_as_new(owed.table, owed.keys.keys().next())).await?,
+            Some(owed) => seldom(|| self.admit_as_new(owed.table, owed.keys.keys().next())).await?,
             None => None,
         };
         if owed.is_some() {
@@ -360,15 +368,40 @@ impl Session {
             holder.end().await;
         }
         if !releases.is_empty() {
-            Box::pin(self.release_now_or_later(releases)).await;
+            seldom(|| self.release_now_or_later(releases)).await;
         }
         if self.has_advisory_locks() {
-            Box::pin(self.end_transaction_locks()).await;
+            seldom(|| self.end_transaction_locks()).await;
         }
     }
 }
 
 impl Transaction {
+    /// Whether it is as it began.
+    fn is_blank(&self) -> bool {
+        // Every field is named, so that a new one does not compile until it has its place here.
+        matches!(self, Transaction {
+            isolation: Isolation::ReadCommitted,
+            holder: None,
+            shown: None,
+            gives_way: None,
+            loses_deadlocks: false,
+            shares_entries: false,
+            snapshot: None,
+            newer_copies,
+            refilled,
+            tables,
+            sources,
+            leased_requests: 0,
+            rekeyed: Timestamp::MIN,
+            has_loaded: false,
+            leased_loads_at: None,
+            has_only_loads: false,
+            bytes: 0,
+            undo: None,
+        } if newer_copies.is_empty() && refilled.is_empty() && tables.is_empty() && sources.is_empty())
+    }
+
     pub fn holder(&mut self, gateway: &Arc<Gateway>) -> &Holder {
         let holder = self.holder.get_or_insert_with(|| {
             let holder = Holder::new(gateway, TxnId(gateway.host.clock.now()));

@@ -14,6 +14,7 @@ mod patience;
 pub mod release;
 mod rounds;
 mod say;
+mod seldom;
 mod shrink;
 pub mod warrant;
 
@@ -27,6 +28,7 @@ pub use pacer::Pacer;
 pub use patience::Patience;
 pub use rounds::Rounds;
 pub use say::{list, say};
+pub use seldom::seldom;
 pub use shrink::shrunk;
 
 /// Iterates in the same order on every run, so that a simulator's seed replays exactly.

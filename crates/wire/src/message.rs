@@ -124,24 +124,33 @@ impl<'a> Message<'a> {
 pub(crate) struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
+    #[inline]
     fn take(&mut self, count: usize) -> Result<&'a [u8]> {
         self.0.split_off(..count).ok_or_else(|| violation("insufficient data left in message"))
     }
 
+    #[inline]
     fn u16(&mut self) -> Result<u16> {
         self.take(2).map(|bytes| u16::from_be_bytes([bytes[0], bytes[1]]))
     }
 
+    #[inline]
     pub fn u32(&mut self) -> Result<u32> {
         self.take(4).map(|bytes| u32::from_be_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]))
     }
 
     pub fn text(&mut self) -> Result<&'a str> {
+        // As the names of most portals are.
+        if let [0, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok("");
+        }
         let end = memchr::memchr(0, self.0).ok_or_else(|| violation("invalid string in message"))?;
         str::from_utf8(&self.take(end + 1)?[..end])
             .map_err(|_| error!(INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\""))
     }
 
+    #[inline]
     pub fn value(&mut self) -> Result<Option<&'a [u8]>> {
         match self.u32()? {
             u32::MAX => Ok(None),
@@ -164,6 +173,7 @@ impl<'a> Fields<'a> {
         }
     }
 
+    #[inline]
     fn formats(&mut self) -> Result<Formats> {
         match self.u16()? {
             0 => Ok(Formats::TEXT),

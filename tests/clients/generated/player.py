@@ -4,6 +4,7 @@ import select
 import time
 from collections import Counter
 from contextlib import ExitStack, closing, suppress
+from itertools import product
 
 import psycopg
 from psycopg import pq
@@ -150,8 +151,8 @@ class Stage:
                 name: stack.enter_context(closing(Connection(url))) for name, url in zip("abc", urls, strict=True)
             }
             stack.callback(self.clear, clients, tables)
-            for client in clients.values() if not story.fast_paths else ():
-                client.db.execute("SET leasegrid.fast_paths = off")
+            for client, setting in product(clients.values(), story.settings()):
+                client.db.execute(setting)
             for step in rehearsal.steps:
                 for statement in step.statements if step.form == PREPARED else ():
                     clients[step.client].prepare(statement.sql.format_map(tables))
@@ -241,7 +242,7 @@ def transcript(story, scenes):
     """In the form of crates/leasegrid/tests/stories, but for pipelines."""
     tables = {table: table for table in TABLES}
     lines = [f"a> {definitions(story.index, tables)}", f"a> {first_rows(story, tables)}"]
-    lines += [f"{name}> SET leasegrid.fast_paths = off" for name in "abc" if not story.fast_paths]
+    lines += [f"{name}> {setting}" for name in "abc" for setting in story.settings()]
     for scene in scenes:
         if scene.step:
             sql = "; ".join(map(with_literals, scene.step.statements)).replace("{t}", "t").replace("{u}", "u")

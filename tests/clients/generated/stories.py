@@ -29,6 +29,7 @@ from .statements import Where
 SCRIPT, PREPARED, PARSED = "", " prepared", " parsed"
 INDEXES = {"plain": None, "indexed": "INDEX ON {0} (n)", "unique": "UNIQUE INDEX ON {0} (code)"}
 WAITS = ["WAITS"]
+EXPRESS_STEPS = 4
 SHOWS_NOTHING = "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "CLOSE", "LOCK"
 
 
@@ -45,6 +46,12 @@ class Story:
     fast_paths: bool
     rows: dict
     steps: tuple
+    express_steps: int = EXPRESS_STEPS
+
+    def settings(self):
+        fast_paths = [] if self.fast_paths else ["fast_paths = off"]
+        lane = [] if self.express_steps == EXPRESS_STEPS else [f"express_steps = {self.express_steps}"]
+        return [f"SET leasegrid.{setting}" for setting in fast_paths + lane]
 
 
 @dataclass
@@ -182,7 +189,9 @@ class Author:
     def __init__(self, seed):
         self.random = dice = random.Random(seed)
         rows = {(table, id): 10 * id for table in TABLES for id in IDS if self.chance(0.75)}
-        self.rehearsal = Rehearsal(Story(self.pick("plain", *INDEXES), self.chance(0.8), rows, ()))
+        # Half of the stories leave the express lane before one of its steps. That takes no throw from the rest.
+        express_steps = min(random.Random(f"express {seed}").randrange(2 * EXPRESS_STEPS), EXPRESS_STEPS)
+        self.rehearsal = Rehearsal(Story(self.pick("plain", *INDEXES), self.chance(0.8), rows, (), express_steps))
         self.hot, self.names = dice.choice(IDS), 0
         # Each story leaves some things out, so that the rest meet more often.
         self.levels = dice.sample([READ_COMMITTED] * 2 + [REPEATABLE_READ, SERIALIZABLE], 2)
@@ -442,3 +451,5 @@ def simpler(story):
         yield replace(story, index="plain")
     if not story.fast_paths:
         yield replace(story, fast_paths=True)
+    if story.express_steps != EXPRESS_STEPS:
+        yield replace(story, express_steps=EXPRESS_STEPS)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_txn::{LeaseName, Terms};
-use lg_types::{Error, Mode, Result, SqlState, Token, error};
+use lg_types::{Error, Mode, Result, SqlState, Token, error, seldom};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Inputs, Kind, Type, Value};
 use smallvec::SmallVec;
@@ -202,10 +202,10 @@ impl Executor<'_> {
         };
         // An old catalog would have sent it to storage that the table has left.
         if seems_ended && request.args.len() > 1 {
-            Box::pin(self.session.node.store.try_refresh()).await?;
-            Box::pin(self.session.node.confirm_catalog()).await?;
+            seldom(|| self.session.node.store.try_refresh()).await?;
+            seldom(|| self.session.node.confirm_catalog()).await?;
             if self.session.node.store.known().catalog.version != version {
-                return Box::pin(self.act_on_named(request)).await;
+                return seldom(|| self.act_on_named(request)).await;
             }
         }
         result
@@ -243,7 +243,7 @@ impl Executor<'_> {
                         "lease_use() lasts for one transaction: use it after BEGIN"
                     ));
                 }
-                Box::pin(self.session.txn.use_lease(table, key, token)).await?;
+                seldom(|| self.session.txn.use_lease(table, key, token)).await?;
                 if let Some(table) = leased {
                     self.tell_portals(&table, &[token]).await?;
                 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use lg_syntax::ast::Define;
 use lg_threads::crowd;
 use lg_threads::prefetch::{self, Lines};
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, Result, SqlState, error, seldom};
 use lg_value::Type;
 use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
 use tokio::time::{Instant, Sleep};
@@ -152,7 +152,7 @@ impl Connection {
     pub async fn serve(mut self: Box<Self>) {
         self.greet();
         let ended = lg_types::warrant::scope(lg_txn::news::scope(self.converse())).await;
-        Box::pin(self.close(ended)).await;
+        seldom(|| self.close(ended)).await;
     }
 
     fn greet(&mut self) {
@@ -186,7 +186,7 @@ impl Connection {
             let mut execution = if left_open.is_none() { self.take_execution() } else { None };
             prefetch::step();
             let (result, ends_request) = match &mut execution {
-                None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),
+                None if let Some(name) = left_open => (seldom(|| self.start_portal(&name)).await, false),
                 Some((bound, formats)) => {
                     let result = self.execute_unnamed(bound, formats).await;
                     (result.inspect_err(|_| self.note_unfinished(&bound.statement.text)), true)
@@ -195,7 +195,7 @@ impl Connection {
                     && self.one_by_one == 0
                     && self.unstarted.is_none()
                     && self.socket.reader.steps().nth(1).is_some()
-                    && let Some(result) = Box::pin(self.run_ahead()).await =>
+                    && let Some(result) = seldom(|| self.run_ahead()).await =>
                 {
                     (result, false)
                 }
@@ -209,7 +209,7 @@ impl Connection {
                     }
                     frame if self.skipping && frame.tag != b'S' => {
                         self.note_unfinished_frame(&frame);
-                        Box::pin(self.session.txn.statement_failed()).await;
+                        seldom(|| self.session.txn.statement_failed()).await;
                         continue;
                     }
                     // What is left of a COPY that has failed, perhaps for want of room for these very pieces.
@@ -228,7 +228,7 @@ impl Connection {
                 Err(error) if is_fatal(&error) || self.attempt.resets_session => return Err(error),
                 Err(error) => {
                     self.skipping = !ends_request;
-                    Box::pin(self.fail(error)).await?;
+                    seldom(|| self.fail(error)).await?;
                 }
                 Ok(()) => {}
             }
@@ -346,6 +346,9 @@ impl Connection {
     }
 
     fn send_notices(&mut self) {
+        if self.session.notices.is_empty() && self.activity.unheard.lock().is_empty() {
+            return;
+        }
         for node in std::mem::take(&mut *self.activity.unheard.lock()) {
             self.session
                 .warn(error!(WARNING, "node {node} did not answer, so its part of the result is missing"));
@@ -362,7 +365,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         lg_types::warrant::discard();
-        if self.session.txn.leases.has_missed() && !Box::pin(self.client_is_ahead()).await {
+        if self.session.txn.leases.has_missed() && !seldom(|| self.client_is_ahead()).await {
             self.session.txn.leases.client_has_heard();
         }
         let (settings, transaction) = (&self.session.settings, &self.session.transaction);
@@ -414,9 +417,13 @@ impl Connection {
         self.deadline = Deadline::after(self.session.settings.statement_timeout);
     }
 
-    /// Ends a transaction that no `BEGIN` started.
+    /// Whether a transaction is open that no `BEGIN` started.
+    fn is_in_implicit(&self) -> bool {
+        self.session.transaction.started && self.session.transaction.block == Block::None
+    }
+
     async fn end_implicit(&mut self) -> Result<()> {
-        match self.session.transaction.started && self.session.transaction.block == Block::None {
+        match self.is_in_implicit() {
             true => {
                 executor!(self).prepare_commit(&mut watch!(self)).await?;
                 Box::pin(self.session.commit()).await
@@ -533,8 +540,10 @@ impl Connection {
         self.start_statement(bound.statement.shown.clone());
         self.session.portals.close_unnamed();
         let output = self.run(bound, formats, None, true).await?;
-        if self.session.transaction.block == Block::None {
-            return self.end_implicit().await;
+        if self.is_in_implicit() {
+            return seldom(|| self.end_implicit()).await;
+        } else if self.session.transaction.block == Block::None {
+            return Ok(());
         }
         self.session.portals.open(
             "",

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, seldom};
 use lg_value::{Context, Value, ValueRef};
 use lg_wire::{Field, Formats, Writer};
 use smallvec::SmallVec;
 
 use super::{Client, Connection, Untold, executor, watch};
-use crate::driver;
+use crate::driver::{self, Step};
 use crate::heading::Heading;
 use crate::program::Point;
 use crate::run::{ALL, Count, OnlyRow, Output};
@@ -75,22 +75,27 @@ impl Encoder<'_> {
                 return Ok(());
             }
         };
-        let (mut fields, mut values) = (SmallVec::<[_; 16]>::new(), SmallVec::<[_; 16]>::new());
+        let mut fields = SmallVec::<[_; 16]>::new();
         for field in row.fields()?.take(places.iter().max().map_or(0, |last| last + 1)) {
             fields.push(field?);
         }
-        for &place in places {
-            let missing = || Ok(ValueRef::Other(layout.columns[place].missing.clone()));
-            values.push(fields.get(place).map_or_else(missing, |field| field.value())?);
-        }
-        let values =
-            values.iter().map(|value| (!matches!(value, ValueRef::Other(Value::Null))).then_some(value));
-        lg_wire::data_row(out, values, |position, value, out| match value {
-            ValueRef::Text(text) => out.extend_from_slice(text.as_bytes()),
-            ValueRef::Other(value) => self.value(position, value, out),
-            other => self.value(position, &other.clone().into(), out),
+        // A row may be older than its last columns.
+        let present = places.iter().map(|&place| {
+            let is_null = fields
+                .get(place)
+                .map_or_else(|| layout.columns[place].missing.is_null(), |own| own.is_null());
+            (!is_null).then_some(place)
         });
-        Ok(())
+        let (start, mut result) = (out.len(), Ok(()));
+        lg_wire::data_row(out, present, |position, place, out| {
+            match fields.get(place).map(|own| own.value()) {
+                Some(Ok(ValueRef::Text(text))) => out.extend_from_slice(text.as_bytes()),
+                Some(Ok(value)) => self.value(position, &value.into(), out),
+                Some(Err(damage)) => result = Err(damage),
+                None => self.value(position, &layout.columns[place].missing, out),
+            }
+        });
+        result.inspect_err(|_| out.truncate(start))
     }
 }
 
@@ -109,22 +114,31 @@ impl Connection {
             && (bound.simple.is_some() || self.socket.reader.steps().next().is_some());
         self.session.granted.advance(is_followed);
         if bound.statement.kind.needs_connection() {
-            return Box::pin(self.run_with_client(bound, formats, limit, last)).await;
+            return seldom(|| self.run_with_client(bound, formats, limit, last)).await;
         } else if let Some(Command::Close(Some(name))) = bound.statement.command() {
-            Box::pin(self.before_closing(name)).await?;
+            seldom(|| self.before_closing(name)).await?;
         }
         bound.arguments.wanted = limit.map(|rows| rows as usize);
         bound.arguments.is_sent_at_once = limit.is_none()
             && matches!(bound.statement.kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
         bound.untold.take_if(|untold| !untold.holds(&self.writer));
         let parsed = bound.untold.as_ref().map(|_| bound.statement.clone());
-        let mut output = driver::execute(self, bound, last).await?;
+        let mut output = match last && limit.is_none() && self.session.is_express(&bound.statement) {
+            true => driver::express(self, bound).await?,
+            false => seldom(|| driver::execute(self, bound, last)).await?,
+        };
         if let Some((untold, parsed)) = bound.untold.take().zip(parsed)
             && !Arc::ptr_eq(&parsed, &bound.statement)
         {
             self.retell(untold, bound.statement.clone(), formats);
         }
-        self.answer(bound, &mut output, formats, limit, last).await?;
+        if last && limit.is_none() && self.may_answer_at_once(&output) {
+            self.describe_if_simple(bound, formats);
+            let sent = self.write_only_row(bound, &mut output, formats)?;
+            self.write_tag(&mut output, sent);
+        } else {
+            seldom(|| self.answer(bound, &mut output, formats, limit, last)).await?;
+        }
         self.count_call(&bound.statement);
         Ok(output)
     }
@@ -200,17 +214,40 @@ impl Connection {
         limit: Option<u64>,
         last: bool,
     ) -> Result<()> {
-        let columns = bound.statement.columns.as_deref();
-        if bound.simple.is_some() && columns.is_some() {
-            describe(&mut self.writer, columns, formats);
+        self.describe_if_simple(bound, formats);
+        if output.only.is_none() {
+            return self.finish(output, bound.statement.columns.as_deref(), formats, limit, last).await;
         }
-        let Some((row, columns)) = output.only.take().zip(columns) else {
-            return self.finish(output, columns, formats, limit, last).await;
-        };
         self.check_answer().await?;
+        let sent = self.write_only_row(bound, output, formats)?;
+        self.conclude(output, sent, false, last).await
+    }
+
+    /// Whether [`Connection::answer`] would have no rows to fetch or send in parts, and nothing to commit or check.
+    fn may_answer_at_once(&mut self, output: &Output) -> bool {
+        self.session.may_take(Step::Answer)
+            && !output.may_have_rows()
+            && output.basis.is_none()
+            && !self.is_in_implicit()
+            && match output.count {
+                Count::None => CONTROL_TAGS.contains(&output.command),
+                _ => !self.session.txn.must_vouch(),
+            }
+    }
+
+    fn describe_if_simple(&mut self, bound: &Bound<'_>, formats: &Formats) {
+        if bound.simple.is_some() && bound.statement.columns.is_some() {
+            describe(&mut self.writer, bound.statement.columns.as_deref(), formats);
+        }
+    }
+
+    /// Counts the rows that it has written.
+    fn write_only_row(&mut self, bound: &Bound<'_>, output: &mut Output, formats: &Formats) -> Result<u64> {
+        let Some((row, columns)) = output.only.take().zip(bound.statement.columns.as_deref()) else {
+            return Ok(0);
+        };
         let encoder = Encoder { columns, formats, context: self.output_context() };
-        encoder.only_row(self.writer.buffer(), row, bound.statement.point())?;
-        self.conclude(output, 1, false, last).await
+        encoder.only_row(self.writer.buffer(), row, bound.statement.point()).map(|()| 1)
     }
 
     /// For the rarer callers, which would each make the common future larger.
@@ -254,14 +291,8 @@ impl Connection {
         has_more: bool,
         last: bool,
     ) -> Result<()> {
-        self.timing.rows = if let Count::Affected(rows) = output.count
-            && !has_more
-        {
-            rows
-        } else {
-            sent
-        };
         if has_more {
+            self.timing.rows = sent;
             self.session.txn.statement_succeeded();
             self.writer.portal_suspended();
             return Ok(());
@@ -274,6 +305,12 @@ impl Connection {
         } else if !CONTROL_TAGS.contains(&output.command) {
             watch!(self).over(self.session.check_verdict()).await?;
         }
+        self.write_tag(output, sent);
+        Ok(())
+    }
+
+    /// The statement has succeeded.
+    fn write_tag(&mut self, output: &mut Output, sent: u64) {
         self.attempt.resets_session = false;
         self.session.txn.statement_succeeded();
         self.send_notices();
@@ -283,8 +320,8 @@ impl Connection {
             Count::Affected(ref mut rows) => Some(std::mem::take(rows)),
             Count::Returned => Some(sent),
         };
+        self.timing.rows = count.unwrap_or(sent);
         self.writer.command_complete(output.command, count);
-        Ok(())
     }
 
     /// Whether a Sync would make a commit that can fail.

@@ -9,6 +9,7 @@
 mod batch;
 mod command;
 mod copy;
+mod express;
 mod frame;
 mod plan;
 mod restart;
@@ -23,6 +24,7 @@ use lg_value::Context;
 
 pub use batch::Batch;
 pub use copy::Copying;
+pub use express::{Step, express};
 pub use restart::{Restart, Unit};
 pub use statement::execute;
 
@@ -106,14 +108,26 @@ pub trait Work<H> {
 
 /// Makes attempts until one succeeds, or fails in a way that the client must hear of.
 pub async fn drive<H: Host, W: Work<H>>(host: &mut H, work: &mut W) -> Result<W::Done> {
-    let mut retries = Retries::begin(host.parts().0.session, work.unit());
+    let retries = Retries::begin(host.parts().0.session, work.unit());
+    drive_on(host, work, retries, None).await
+}
+
+/// The same, for work that has begun, and whose first attempt may have ended in a `failure`.
+async fn drive_on<H: Host, W: Work<H>>(
+    host: &mut H,
+    work: &mut W,
+    mut retries: Retries,
+    mut failure: Option<Error>,
+) -> Result<W::Done> {
     loop {
-        let error = match work.attempt(host).await {
+        if let Some(error) = failure {
+            let (executor, mut watch) = host.parts();
+            Box::pin(retries.restart(error, executor, &mut watch)).await?;
+        }
+        match work.attempt(host).await {
             Ok(done) => return Ok(done),
-            Err(error) => error,
-        };
-        let (executor, mut watch) = host.parts();
-        Box::pin(retries.restart(error, executor, &mut watch)).await?;
+            Err(error) => failure = Some(error),
+        }
     }
 }
 

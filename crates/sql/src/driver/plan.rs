@@ -1,7 +1,7 @@
 //! One attempt at a planned statement: fit the plan to the catalog, prepare, run and end.
 //!
-//! The rules never wait. Whatever may wait is a *chore*, which runs only if a test that does not wait has asked for it. So a
-//! caller without futures can apply the same rules, and hand over at the first chore (journal/statement-frames.md).
+//! The rules never wait. Whatever may wait is a *chore*, which runs only if a test that does not wait has asked for it. So the
+//! [express lane](super::express) applies the same rules, and hands over at the first chore.
 
 use std::pin::pin;
 
@@ -23,7 +23,7 @@ impl Planning {
     }
 }
 
-fn plan_of<'a>(bound: &'a Bound) -> Result<&'a Planning> {
+pub(super) fn plan_of<'a>(bound: &'a Bound) -> Result<&'a Planning> {
     match &bound.statement.kind {
         Kind::Planned(planning) => Ok(planning),
         Kind::Utility(_) => Err(Error::internal("a statement lost its plan")),
@@ -71,6 +71,30 @@ impl Executor<'_> {
         }
         self.attempt.meanings = None;
         Ok(output)
+    }
+
+    /// The start of [`Executor::attempt_plan`], for a transaction with no snapshot or catalog of its own. `false` at the first
+    /// chore, and for a plan with views.
+    pub(super) fn opens_at_once(&mut self, bound: &mut Bound<'_>) -> Result<bool> {
+        let transaction = &self.session.transaction;
+        if !transaction.level.is_read_committed()
+            || transaction.catalog().is_some()
+            || self.needs_newer_catalog(bound, false)?
+        {
+            return Ok(false);
+        }
+        self.session.begin_work();
+        bound.arguments.context = self.session.context();
+        let planning = plan_of(bound)?;
+        if !self.session.may_run(planning) || planning.reads_views() {
+            return Ok(false);
+        }
+        self.check_may_start(planning)?;
+        if self.has_chores(planning) {
+            return Ok(false);
+        }
+        self.adopt(planning);
+        Ok(!self.is_heavy(planning, &bound.arguments))
     }
 
     /// Whether its transaction will keep the catalog that this statement sees.
@@ -168,7 +192,7 @@ impl Executor<'_> {
     }
 
     /// The owner commits it, so [`Executor::end`] must have nothing to check.
-    fn may_run_at_owner(&self, planning: &Planning, arguments: &Arguments) -> Result<bool> {
+    pub(super) fn may_run_at_owner(&self, planning: &Planning, arguments: &Arguments) -> Result<bool> {
         // After `LOCK TABLE` it keeps its lease, so that it need not wait for one lock after another.
         let is_allowed = matches!(planning.purpose, Purpose::Send)
             && self.attempt.alone

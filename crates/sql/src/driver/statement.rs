@@ -81,15 +81,36 @@ impl Executor<'_> {
         } else if self.session.txn.has_loads() || self.session.transaction.draft.is_some() {
             Box::pin(self.prepare_commit(watch)).await?;
         }
-        let has_effects = self.attempt.acted
-            || self.session.transaction.rows_written > 0
-            || plan.is_some_and(|plan| plan.writes().is_some());
-        self.attempt.ended_in = Some(self.session.context());
+        let has_effects = self.note_commit(plan);
         self.session.commit().await?;
         if has_effects {
             watch.deadline.commit();
         }
         Ok(())
+    }
+
+    /// [`Executor::end`] for a first attempt. If that would wait for anything, this does nothing and returns `false`.
+    pub(super) fn ends_at_once(&mut self, plan: &Planning, output: &Output, watch: &mut Watch<'_>) -> bool {
+        let commits = self.commits_before(output);
+        if self.has_checks(Some(plan), output) || commits && !self.session.has_nothing_to_commit() {
+            return false;
+        }
+        self.note_outcome(Some(plan));
+        if commits {
+            if self.note_commit(Some(plan)) {
+                watch.deadline.commit();
+            }
+            self.session.end_transaction(true);
+        }
+        true
+    }
+
+    /// Call before a lone statement's commit. Returns whether it will then be too late to cancel the statement.
+    fn note_commit(&mut self, plan: Option<&Planning>) -> bool {
+        self.attempt.ended_in = Some(self.session.context());
+        self.attempt.acted
+            || self.session.transaction.rows_written > 0
+            || plan.is_some_and(|plan| plan.writes().is_some())
     }
 
     fn commits_before(&self, output: &Output) -> bool {
@@ -154,11 +175,7 @@ impl Executor<'_> {
     /// Does the part of a commit that can still be interrupted, since that would leave the rest's outcome unknown. A
     /// failure ends the transaction, as the commit's would.
     pub async fn prepare_commit(&mut self, watch: &mut Watch<'_>) -> Result<()> {
-        let has_work = self.session.portals.any_to_hold()
-            || !self.session.transaction.deferred.is_empty()
-            || self.session.transaction.draft.is_some()
-            || self.session.txn.has_loads();
-        if !has_work || self.session.transaction.block == Block::Failed {
+        if !self.session.has_work_before_commit() || self.session.transaction.block == Block::Failed {
             return Ok(());
         }
         let work = async {

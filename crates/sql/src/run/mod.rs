@@ -32,7 +32,7 @@ mod write;
 
 use std::collections::VecDeque;
 
-use lg_types::{Result, error};
+use lg_types::{Result, Timestamp, error};
 use lg_value::{Context, Inputs, Row, Value};
 
 pub use basis::Basis;
@@ -168,9 +168,7 @@ impl Executor<'_> {
         {
             Box::pin(self.session.hold_views(meanings)).await?;
         }
-        let keeps_snapshot =
-            !self.attempt.alone && self.session.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
-        let locks_first = keeps_snapshot && self.attempt.is_first && program.write_command.is_some();
+        let locks_first = self.keeps_snapshot() && self.attempt.is_first && program.write_command.is_some();
         // After a wait behind a table lock, which only the general path notices.
         let may_search_again = locks_first && program.body.source().needs_snapshot();
         match &program.point {
@@ -180,8 +178,7 @@ impl Executor<'_> {
                     || may_search_again
                     || arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
-                let is_noted = keeps_snapshot || !self.attempt.alone && !program.sources.is_empty();
-                let began = is_noted.then(|| self.session.node.host.clock.now());
+                let began = self.start_reads(program);
                 let output = self.run_point(point, arguments).await?;
                 if locks_first {
                     // It has leased all that it read, so a later snapshot shows the same.
@@ -192,6 +189,16 @@ impl Executor<'_> {
             }
             _ => Box::pin(self.run_in_batches(program, arguments)).await,
         }
+    }
+
+    fn keeps_snapshot(&self) -> bool {
+        !self.attempt.alone && self.session.transaction.isolation() == lg_txn::Isolation::RepeatableRead
+    }
+
+    /// The time at which a point's reads begin, if its transaction must note them.
+    pub fn start_reads(&self, program: &Program) -> Option<Timestamp> {
+        let is_noted = self.keeps_snapshot() || !self.attempt.alone && !program.sources.is_empty();
+        is_noted.then(|| self.session.node.host.clock.now())
     }
 
     /// A change to a view need not wait for rows that nobody else can see. But it must not overtake them for ever.

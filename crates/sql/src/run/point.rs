@@ -1,7 +1,7 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_types::{Error, Key, Mode, Result, Token, error};
+use lg_types::{Error, Key, Mode, Result, Token, error, seldom};
 use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
@@ -60,7 +60,7 @@ fn written(command: &'static str, returns: bool, returned: Option<Values>) -> Ou
 }
 
 impl Executor<'_> {
-    pub(super) async fn run_point(&mut self, point: &Point, arguments: &Arguments) -> Result<Output> {
+    pub async fn run_point(&mut self, point: &Point, arguments: &Arguments) -> Result<Output> {
         let (lookup, lock) = match point {
             Point::Compute(output) => {
                 let row = self.evaluate_all(output, arguments.over(&[]), 1).await?;
@@ -87,7 +87,10 @@ impl Executor<'_> {
                 self.session.txn.note_read(lookup.stored.storage(), &key);
                 row
             }
-            None => self.session.txn.get(lookup.stored.storage(), key.clone()).await?,
+            None => {
+                let is_all = self.attempt.alone && self.attempt.meanings.is_none();
+                self.session.txn.get_key(lookup.stored.storage(), &key, is_all).await?
+            }
             Some(lock) => {
                 self.session.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?
             }
@@ -95,7 +98,9 @@ impl Executor<'_> {
         if row.is_some() && lock.is_some_and(|lock| lock.mode == Mode::Total) {
             self.session.txn.note_for_update(lookup.stored.table.id, &key);
         }
-        self.confirm_meanings().await?;
+        if self.attempt.meanings.is_some() {
+            seldom(|| self.confirm_meanings()).await?;
+        }
         let found = row.map(|row| (key, row));
         self.session.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
         self.use_row(point, found, arguments)

@@ -1,7 +1,7 @@
 //! The one rule for what a transaction with leases may be shown (journal/answers-under-leases.md).
 
 use lg_txn::news;
-use lg_types::Result;
+use lg_types::{Result, seldom};
 
 use super::{Block, Session};
 
@@ -10,7 +10,7 @@ impl Session {
     pub async fn check_answer(&mut self) -> Result<()> {
         if self.txn.must_vouch() {
             let created = self.transaction.draft.as_ref().map_or(&[][..], |draft| &draft.created);
-            Box::pin(self.txn.vouch(created)).await?;
+            seldom(|| self.txn.vouch(created)).await?;
         }
         Ok(())
     }

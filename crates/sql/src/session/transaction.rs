@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use lg_catalog::{Catalog, DATABASE, DATABASE_ALIAS, Privilege, Role};
-use lg_types::{Error, Result, TableId, error};
+use lg_types::{Error, Result, TableId, error, seldom};
 use lg_wire::Status;
 
 pub use self::mark::Mark;
@@ -306,14 +306,16 @@ impl Session {
         Ok(())
     }
 
+    pub fn begin_block(&mut self, modes: Modes, tag: &'static str) -> Result<Output> {
+        if std::mem::replace(&mut self.transaction.block, Block::Open) == Block::Open {
+            self.warn(error!(ACTIVE_TRANSACTION, "there is already a transaction in progress"));
+        }
+        self.set_modes(modes).map(|()| Output::done(tag))
+    }
+
     pub async fn control(&mut self, control: &TransactionControl) -> Result<Output> {
         let (command, chain) = match control {
-            TransactionControl::Begin { modes, tag } => {
-                if std::mem::replace(&mut self.transaction.block, Block::Open) == Block::Open {
-                    self.warn(error!(ACTIVE_TRANSACTION, "there is already a transaction in progress"));
-                }
-                return self.set_modes(*modes).map(|()| Output::done(tag));
-            }
+            TransactionControl::Begin { modes, tag } => return self.begin_block(*modes, tag),
             TransactionControl::Savepoint(name) => {
                 return self.savepoint(name).map(|()| Output::done("SAVEPOINT"));
             }
@@ -390,31 +392,44 @@ impl Session {
         }
     }
 
+    /// Whether [`Executor::prepare_commit`](crate::driver::Executor::prepare_commit) has anything to do.
+    pub fn has_work_before_commit(&self) -> bool {
+        self.portals.any_to_hold()
+            || !self.transaction.deferred.is_empty()
+            || self.transaction.draft.is_some()
+            || self.txn.has_loads()
+    }
+
+    /// Whether [`Session::commit`] would come to no more than [`Session::end_transaction`].
+    pub fn has_nothing_to_commit(&self) -> bool {
+        self.txn.is_blank() && self.temporary.is_none() && !self.has_extras()
+    }
+
+    fn has_extras(&self) -> bool {
+        let Transaction { id: None, draft: None, new_password: None, meanings, .. } = &self.transaction
+        else {
+            return true;
+        };
+        !meanings.is_empty() || self.txn.barred_tables().next().is_some() || self.may_be_overtaken()
+    }
+
     /// Ends the transaction, whatever the result.
     pub async fn commit(&mut self) -> Result<()> {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
         if self.temporary.is_some()
-            && let Err(error) = Box::pin(ddl::end_temporary_tables(self)).await
+            && let Err(error) = seldom(|| ddl::end_temporary_tables(self)).await
         {
-            Box::pin(self.rollback()).await;
+            seldom(|| self.rollback()).await;
             return Err(error);
         }
-        let result = match &self.transaction {
-            Transaction { id: None, draft: None, new_password: None, meanings, .. }
-                if meanings.is_empty()
-                    && self.txn.barred_tables().next().is_none()
-                    && !self.may_be_overtaken() =>
-            {
-                match self.transaction.block {
-                    Block::None => self.txn.commit_statement().await,
-                    _ => self.txn.commit().await,
-                }
-            }
-            _ => Box::pin(self.commit_with_extras()).await,
+        let result = match self.transaction.block {
+            _ if self.has_extras() => seldom(|| self.commit_with_extras()).await,
+            Block::None => self.txn.commit_statement().await,
+            _ => self.txn.commit().await,
         };
         self.end_transaction(result.is_ok());
         if result.is_ok() && self.txn.leases.watches_writes() {
-            Box::pin(self.note_own_writes()).await;
+            seldom(|| self.note_own_writes()).await;
         }
         result
     }
@@ -471,7 +486,8 @@ impl Session {
         }
     }
 
-    fn end_transaction(&mut self, committed: bool) {
+    /// The last step of a commit or rollback.
+    pub fn end_transaction(&mut self, committed: bool) {
         let settings = self.transaction.settings.take();
         self.transaction = Transaction::default();
         if let Some((before, lasting)) = settings {

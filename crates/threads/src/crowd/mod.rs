@@ -25,7 +25,7 @@ use self::line::{Line, Member};
 use self::pace::Pace;
 pub use self::socket::Socket;
 use self::socket::{OUTBOX, Outbox};
-pub use self::wishes::{poll_step, resume_first, take_step};
+pub use self::wishes::{hold_back, poll_step, release_held, resume_first, take_step};
 use crate::doorbell::{self, Doorbell};
 use crate::prefetch::{self, Lines};
 
@@ -94,6 +94,7 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
                 prefetch::step();
                 batch[nth].poll();
             }
+            release_held();
         });
         let mut line = self.line.lock();
         batch.drain(..).for_each(|member| line.give_back(member));

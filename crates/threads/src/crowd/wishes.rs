@@ -16,6 +16,7 @@ pub(super) struct Wishes {
 thread_local! {
     /// `None` while no member is being polled.
     static WISHES: Cell<Option<Wishes>> = const { Cell::new(None) };
+    static HELD_BACK: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
 /// Polls a member, and notes what it asks for.
@@ -26,6 +27,16 @@ pub(super) fn hear<T>(poll: impl FnOnce() -> T) -> (T, Wishes) {
 
 pub(super) fn is_member() -> bool {
     WISHES.get().is_some()
+}
+
+/// Has `release` called once, on this thread, when the pass's members have run. `false` outside a crowd.
+pub fn hold_back(release: fn()) -> bool {
+    is_member().then(|| HELD_BACK.set(Some(release))).is_some()
+}
+
+/// Releases now what the pass's members have [held back](hold_back). A member calls it before it goes to another thread.
+pub fn release_held() {
+    HELD_BACK.take().into_iter().for_each(|release| release());
 }
 
 /// Goes to the back of the line after many steps without a wait. Members have this in place of Tokio's budget.

@@ -112,7 +112,7 @@ impl Asker {
 impl Leases {
     /// How many are attached.
     pub fn count(&self) -> usize {
-        self.starts.len()
+        self.attached.len()
     }
 
     /// Whether the owner of a key can judge a request for it alone: any lease is on one key, and as the owner knows it.
@@ -142,6 +142,9 @@ impl Leases {
 
     /// The one that covers `key`.
     pub fn at(&self, table: TableId, key: &Key) -> Option<&Lease> {
+        if self.attached.is_empty() {
+            return None;
+        }
         let (_, before) = self.attached.range(..=(table, key.clone())).next_back()?;
         (before.table == table && before.span.contains(key)).then_some(before)
     }
@@ -269,8 +272,16 @@ impl Leases {
         self.refused.release(token);
     }
 
+    /// Whether [`Leases::end_transaction`] would change nothing.
+    pub(crate) fn outlast_transaction(&self) -> bool {
+        self.beside.is_empty() && self.borrowed.is_empty() && self.releases.is_empty()
+    }
+
     /// Forgets the leases that end with a transaction, and returns those that their owners must be told of.
     pub(crate) fn end_transaction(&mut self, saved: bool) -> Vec<(TableId, Span, Token)> {
+        if self.outlast_transaction() {
+            return Vec::new();
+        }
         self.beside.clear();
         for token in std::mem::take(&mut self.borrowed) {
             // It may have been acquired again by its name.

@@ -230,15 +230,15 @@ impl Leases {
 
     /// The lists keep room for the next statement on one lease.
     fn end_statement(&mut self) {
-        fn emptied<T>(mut list: Vec<T>) -> Vec<T> {
-            list.clear();
-            list.shrink_to(4);
-            list
-        }
-        let Statement { asked, undo, .. } = std::mem::take(&mut self.statement);
+        let Statement { writes, has_released_all, acquires_by_row, unfinished, asked, undo } =
+            &mut self.statement;
+        (*writes, *has_released_all, *acquires_by_row, *unfinished) = Default::default();
         if !undo.is_empty() {
             self.refused.all.iter_mut().for_each(|own| own.is_logged = false);
+            undo.clear();
         }
-        (self.statement.asked, self.statement.undo) = (emptied(asked), emptied(undo));
+        asked.clear();
+        asked.shrink_to(4);
+        undo.shrink_to(4);
     }
 }
