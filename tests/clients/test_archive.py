@@ -102,6 +102,10 @@ class Archive:
         """Largest first."""
         return sorted(self.place.glob(f"data/{pattern}"), key=lambda path: -path.stat().st_size)
 
+    def heads(self, kind="rounds"):
+        """The JSON files of rounds or of folds, oldest first."""
+        return sorted(self.place.glob(f"**/{kind}/*.json"), key=lambda path: path.name)
+
 
 def connect(cluster):
     return psycopg.connect(cluster.urls[0], autocommit=True)
@@ -395,6 +399,51 @@ def test_any_moment_comes_back(shared, db, archive, follower):
     assert "no changes of that moment" in archive.refuses("restore", "--to", "2001-01-01", cluster=shared)
 
 
+def test_folds_stand_for_their_rounds_and_may_be_damaged(archive, own_cluster):
+    """The clock leaps into the next minute or hour after each step. `big` changes too much for a fold to merge."""
+    minute, moments = 60 * 10**6 << 12, []
+
+    def restores(at, digests):
+        said = ""
+        for table, before in digests.items():
+            said += archive("restore", "--to-clock", at, "--table", table, "--as", "copy", cluster=own_cluster)
+            assert digest(db, "copy") == before
+            db.execute("DROP TABLE copy")
+        return said
+
+    with connect(own_cluster) as db:
+        each(db, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE big (id int PRIMARY KEY, note text)")
+        db.execute("INSERT INTO t SELECT generate_series(1, 9), 0")
+        with archive.followed(own_cluster):
+            for step, period in enumerate([60 * minute, minute, 60 * minute, minute]):
+                each(db, f"UPDATE t SET n = n + 1; DELETE FROM t WHERE id = {step}; INSERT INTO t VALUES (-{step}, 0)")
+                db.execute(f"""INSERT INTO big SELECT g, repeat('{step}', 50000) FROM generate_series({step}, 99) g
+                    ON CONFLICT (id) DO UPDATE SET note = excluded.note""")
+                moments.append((clock(db), {table: digest(db, table) for table in ("t", "big")}))
+                await_archived(archive, db)
+                clock(db, (clock(db) // period + 1) * period)
+                await_archived(archive, db)
+            until(lambda: any(int(own.stem[17:], 16) > moments[2][0] for own in archive.place.glob("folds/*.json")))
+        for moment in moments:
+            restores(*moment)
+        archive("verify")
+
+        hour = max(archive.place.glob("folds/*.json"))
+        for file in hour, *archive.place.glob(f"folds/{hour.name[:16]}-*-0"):
+            file.write_bytes((sound := file.read_bytes())[:-2])
+            assert file.name in archive.refuses("verify") and file.name in restores(*moments[-1])
+            file.write_bytes(sound)
+        for own in archive.heads():
+            if hour.name[:16] < own.stem < hour.stem[17:]:
+                own.unlink()
+        assert "every round" not in restores(*moments[-1])
+
+        archive("backup", cluster=own_cluster)
+        archive("prune", "--keep", 1)
+        assert not list(archive.place.glob("folds/*")) and len(list(archive.place.glob("hours/*"))) == 1
+        archive("verify")
+
+
 @pytest.mark.long
 def test_a_bad_delete_is_undone_by_its_date_and_flaws_in_changes_are_named(shared, db, archive, follower):
     before = load(db, 10)
@@ -407,9 +456,12 @@ def test_a_bad_delete_is_undone_by_its_date_and_flaws_in_changes_are_named(share
     assert "no longer keeps changes" in follower.communicate(timeout=TIMEOUT)[0]
     restore = "restore", "--table", "t", "--as", "copy"
     backed_up = json.loads((archive.place / "backups/000001.json").read_text())["value"]["contents"]["at"]
-    ends = {own: json.loads(own.read_text())["value"]["until"]["at"] for own in archive.place.glob("rounds/*")}
-    first, *_ = rounds = sorted(own for own, end in ends.items() if end > backed_up)
-    changes = [archive.place / path for own in rounds for path in re.findall(r'changes/[^"]+', own.read_text())]
+    ends = {own: json.loads(own.read_text())["value"]["until"]["at"] for own in archive.heads()}
+    first, *_ = rounds = [own for own, end in ends.items() if end > backed_up]
+    changes = [archive.place / path for own in rounds for path in re.findall(r'[^"]*changes/[^"]+', own.read_text())]
+    # A fold would spare the restore these files.
+    for fold in archive.heads("folds"):
+        fold.unlink()
     for file in first, *changes:
         sound = file.read_bytes()
         for wrong in sound[:-2], rounds[-1].read_bytes(), None:
@@ -555,7 +607,7 @@ def test_a_round_that_fails_on_old_disks_does_not_join_two_histories(archive, ow
         assert "on disks from before" in archive.refuses("restore", cluster=own_cluster)
         db.execute("ALTER TABLE aside RENAME TO t")
     # The command has read the archive, and waits for the catalog. Then neither a round nor a backup can be completed.
-    folders = [archive.place / "rounds", archive.place / "running"]
+    folders = [archive.place / name for name in ("rounds", "hours", "running")]
     with connect(own_cluster) as db, connect(own_cluster) as watcher, connect(own_cluster) as passed:
         passed.execute("BEGIN; CREATE ROLE clerk")
         db.execute("BEGIN; REVOKE ALL ON t FROM PUBLIC")
@@ -599,9 +651,9 @@ def test_a_follower_that_slept_lays_no_changes_over_a_backup_that_was_undone(arc
 @pytest.mark.long
 def test_a_hole_among_the_rounds_is_listed_and_gets_a_new_backup(shared, db, archive, follower):
     insert(shared, "a")
-    until(lambda: len(list(archive.place.glob("rounds/*.json"))) > 4)
+    until(lambda: len(archive.heads()) > 4)
     follower.kill()
-    sorted(archive.place.glob("rounds/*.json"))[-2].unlink()
+    archive.heads()[-2].unlink()
     assert re.search("earlier moments from backup 1.*\n.*follow no backup", archive("list"))
     with archive.followed(shared):
         until(lambda: "from backup 2" in archive("list"))
@@ -627,11 +679,11 @@ def test_the_archive_keeps_up_while_the_followers_node_is_frozen(shared, db, arc
     pid = json.loads(shared.command("status", "--json"))["nodes"][0]["pid"]
     os.kill(pid, signal.SIGSTOP)
     try:
-        count = len(list(archive.place.glob("rounds/*.json")))
-        until(lambda: len(list(archive.place.glob("rounds/*.json"))) > count + 1)
+        count = len(archive.heads())
+        until(lambda: len(archive.heads()) > count + 1)
     finally:
         os.kill(pid, signal.SIGCONT)
-    for file in archive.place.glob("rounds/*.json"):
+    for file in archive.heads():
         assert file.stat().st_mtime - json.loads(file.read_text())["value"]["after"]["date"] / 1e6 < 10
 
 

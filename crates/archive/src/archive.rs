@@ -1,13 +1,15 @@
 //! Reads and writes an archive's files, each of which is there whole or not at all.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,15 @@ pub struct Stored {
 }
 
 impl Stored {
+    pub(crate) fn new(path: String, bytes: &[u8]) -> Stored {
+        Stored { path, bytes: bytes.len() as u64, crc: crc32fast::hash(bytes) }
+    }
+
+    pub(crate) fn check(&self, bytes: Bytes) -> Result<Bytes> {
+        let is_sound = bytes.len() as u64 == self.bytes && crc32fast::hash(&bytes) == self.crc;
+        if is_sound { Ok(bytes) } else { Err(self.damaged()) }
+    }
+
     pub fn missing(&self) -> Error {
         error!(DATA_CORRUPTED, "the archive lacks the file {}", self.path)
     }
@@ -133,9 +144,21 @@ impl Archive {
     }
 
     pub async fn read(&self, file: &Stored) -> Result<Bytes> {
-        let bytes = self.get(&file.path).await?.ok_or_else(|| file.missing())?;
-        let is_sound = bytes.len() as u64 == file.bytes && crc32fast::hash(&bytes) == file.crc;
-        if is_sound { Ok(bytes) } else { Err(file.damaged()) }
+        file.check(self.get(&file.path).await?.ok_or_else(|| file.missing())?)
+    }
+
+    /// Of a file that must have `size` bytes.
+    pub(crate) async fn read_range(&self, file: &Stored, size: u64, range: Range<u64>) -> Result<Bytes> {
+        let (path, part) = (&Path::from(&*file.path), Some(range).filter(|range| *range != (0..size)));
+        let get = async {
+            match self.store.get_opts(path, GetOptions::new().with_range(part.clone())).await {
+                Ok(found) if found.meta.size == size => found.bytes().await.map(Some),
+                // A range beyond a file's end is refused.
+                Err(cause) if part.is_none() || self.store.head(path).await?.size == size => Err(cause),
+                _ => Ok(None),
+            }
+        };
+        self.while_mounted(self.ask(get)).await?.ok_or_else(|| file.missing())?.ok_or_else(|| file.damaged())
     }
 
     pub async fn decode<T: DeserializeOwned>(&self, file: &Stored) -> Result<T> {
@@ -144,7 +167,7 @@ impl Archive {
 
     /// Returns once it is durable.
     pub async fn write(&self, path: String, bytes: Bytes) -> Result<Stored> {
-        let file = Stored { path, bytes: bytes.len() as u64, crc: crc32fast::hash(&bytes) };
+        let file = Stored::new(path, &bytes);
         self.while_mounted(self.change(self.store.put(&file.path.as_str().into(), bytes.into()))).await?;
         self.check_arrived(&file.path).await.map(|()| file)
     }
@@ -175,12 +198,29 @@ impl Archive {
         check().chain(files.map_err(|cause| failure(&self.location, cause))).chain(check()).boxed()
     }
 
+    /// The name of each thing that lies directly in `folder`.
+    pub(crate) async fn folders(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let found =
+            self.while_mounted(self.change(self.store.list_with_delimiter(Some(&folder.into())))).await?;
+        let paths = found.common_prefixes.iter().chain(found.objects.iter().map(|file| &file.location));
+        Ok(paths
+            .filter_map(|path| Some(path.prefix_match(&folder.into())?.next()?.as_ref().into()))
+            .collect())
+    }
+
     /// Some may be gone already.
     pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
         let mut outcomes =
             self.store.delete_stream(stream::iter(paths).map(|path| Ok(Path::parse(path)?)).boxed());
         while self.ask(outcomes.try_next()).await? != Some(None) {}
         Ok(())
+    }
+}
+
+pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Files of changes: owners write them in each round, and any node sorts some for a restore.
+//! Copies changes: owners write them in each round, and any node sorts some for a restore.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,23 +6,23 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use lg_rows::load::Errand;
 use lg_rows::{Position, RowNumber, Sorted, Storage, Target, Task, Unsorted, persist};
 use lg_txn::Gateway;
-use lg_types::{Error, Key, KeyRange, NodeId, Result, TableId, Timestamp};
-use lg_value::Row;
+use lg_types::release::formats;
+use lg_types::{KeyRange, NodeId, Result, TableId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::rounds::{ChangeFile, Changes};
+use crate::layout::{CHANGES, Name, in_hour, stem};
+use crate::sealed::seal_as;
+use crate::sections::{Changes, FILE_BYTES, Packer, Section, WholeFile, plain_bytes_of};
 use crate::workers::Workers;
-use crate::{Archive, CHANGES, Cluster, Job, Round, Way};
+use crate::{Cluster, Job, Round, Way};
 
-const FILE_BYTES: usize = 8 << 20;
-const TABLETS_A_TASK: usize = 256;
-const TABLES_AT_ONCE: usize = 64;
-const FILES_AT_ONCE: usize = 16;
+const TABLETS_AT_ONCE: usize = 16;
 
-/// `None` deletes.
-type Change = (Timestamp, Key, Option<Row>);
+/// Some keys of a storage, and the time after which their changes are wanted.
+type Source = (TableId, KeyRange, Timestamp);
 
 /// What the command asks of the cluster.
 #[derive(Serialize, Deserialize)]
@@ -50,68 +50,135 @@ impl CopyChanges {
         Workers::new(cluster, job).await.map(CopyChanges)
     }
 
-    /// For the round that starts at `round`. Each of the `sources` has its own time to start after.
-    pub async fn copy(
-        &self,
-        round: Timestamp,
-        sources: &[(TableId, KeyRange, Timestamp)],
-        until: Timestamp,
-    ) -> Result<Changes> {
-        let copies = Vec::from_iter(sources.iter().map(|source| self.copy_table(round, source, until)));
-        let mut all: Changes = stream::iter(copies).buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
-        all.retain(|_, files| !files.is_empty());
-        Ok(all)
-    }
-
-    async fn copy_table(
-        &self,
-        round: Timestamp,
-        &(table, ref range, after): &(TableId, KeyRange, Timestamp),
-        until: Timestamp,
-    ) -> Result<(TableId, Vec<ChangeFile>)> {
-        let Workers { cluster: Cluster { gateway, control, .. }, way, .. } = &self.0;
-        let (map, mut by_owner) = (control.map(), BTreeMap::<Option<NodeId>, Vec<_>>::new());
-        for range in gateway.by_tablet(table, range) {
-            by_owner
-                .entry(map.tablet_at(table, &range.start).map(|tablet| tablet.owner.node))
-                .or_default()
-                .push(range);
-        }
-        let mut tasks = Vec::new();
-        for (&owner, ranges) in &by_owner {
-            for ranges in ranges.chunks(TABLETS_A_TASK) {
-                tasks.push(persist(move || {
-                    let stem = format!("{CHANGES}/{:016x}-{:016x}", round.0, gateway.host.random());
-                    self.0.run(
-                        owner,
-                        PutChanges { way: way.clone(), stem, table, ranges: ranges.into(), after, until },
-                    )
-                }));
+    /// For the round that starts at `round`.
+    pub async fn copy(&self, round: Timestamp, sources: &[Source], until: Timestamp) -> Result<Changes> {
+        let Workers { cluster: Cluster { gateway, control, .. }, archive, .. } = &self.0;
+        let (map, mut by_owner) = (control.map(), BTreeMap::<Option<NodeId>, Vec<Source>>::new());
+        for &(table, ref range, after) in sources {
+            for range in gateway.by_tablet(table, range) {
+                let owner = map.tablet_at(table, &range.start).map(|tablet| tablet.owner.node);
+                by_owner.entry(owner).or_default().push((table, range, after));
             }
         }
-        Ok((table, try_join_all(tasks).await?.into_iter().flat_map(|(files, _)| files).collect()))
+        let has_sections = gateway.host.active_version() >= Round::SECTIONS_SINCE;
+        let folder = if has_sections { in_hour(CHANGES, round) } else { CHANGES.into() };
+        let new_stem = &|| stem(&folder, round, gateway.host.random());
+        let tasks = Vec::from_iter(by_owner.iter().map(|(&owner, sources)| async move {
+            if !has_sections {
+                return self.copy_by_table(owner, sources, until, new_stem).await;
+            }
+            let task =
+                || PutChanges { way: self.0.way.clone(), stem: new_stem(), sources: sources.clone(), until };
+            Ok(persist(|| self.0.run(owner, task())).await?.0)
+        }));
+        let mut all = Changes::new();
+        for (table, sections) in try_join_all(tasks).await?.into_iter().flatten() {
+            all.entry(table).or_default().extend(sections);
+        }
+        if !has_sections {
+            return Ok(all);
+        }
+        let mut lists = Packer::new(archive, new_stem(), FILE_BYTES);
+        for (table, sections) in all {
+            lists.add_sections(table, sections).await?;
+        }
+        lists.finish().await
+    }
+
+    /// As version 5 does.
+    async fn copy_by_table(
+        &self,
+        owner: Option<NodeId>,
+        sources: &[Source],
+        until: Timestamp,
+        new_stem: &impl Fn() -> String,
+    ) -> Result<Changes> {
+        let mut all = Changes::new();
+        for own in Vec::from_iter(sources.chunk_by(|last, next| last.0 == next.0)) {
+            let (way, (table, _, after)) = (&self.0.way, own[0].clone());
+            let ranges = || own.iter().map(|(_, range, _)| range.clone()).collect();
+            let task =
+                || PutTable { way: way.clone(), stem: new_stem(), table, ranges: ranges(), after, until };
+            for file in persist(|| self.0.run(owner, task())).await?.0 {
+                all.entry(table).or_default().push(file.into());
+            }
+        }
+        Ok(all)
     }
 
     /// The end of a chain that another command, or an earlier try, may have taken past `last`.
     pub async fn catch_up(&self, mut last: Round) -> Result<Round> {
-        while self.0.archive.has(&Round::path(last.until.at)).await? {
-            last = self.0.archive.round(&last.archive, last.until.at).await?;
+        loop {
+            let (folder, name) = (last.next_folder(), Name::round(last.until.at));
+            if !self.0.archive.has(&name.path(&folder)).await? {
+                return Ok(last);
+            }
+            last = self.0.archive.round(&last.archive, &folder, name).await?;
         }
-        Ok(last)
     }
 
-    /// Returns the round that counts, which is another if a second command, or an earlier try, was first.
-    pub async fn publish(&self, round: Round) -> Result<Round> {
-        let (archive, after) = (&self.0.archive, round.after.at);
-        match archive.create(&Round::path(after), crate::seal(&round)?).await? {
+    /// Returns the round that counts after `last`, which is another if a second command, or an earlier try, was first.
+    pub async fn publish(&self, last: &Round, round: Round) -> Result<Round> {
+        let (archive, folder, name) = (&self.0.archive, last.next_folder(), Name::round(round.after.at));
+        let sealed = seal_as(formats::ARCHIVE_ROUND.at(round.version), &round)?;
+        match archive.create(&name.path(&folder), sealed).await? {
             true => Ok(round),
-            false => archive.round(&round.archive, after).await,
+            false => archive.round(&round.archive, &folder, name).await,
         }
     }
 }
 
+/// All of one owner's changes. They are not paced, or the archive would fall behind.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PutChanges {
+    pub way: Way,
+    stem: String,
+    /// Those of one storage follow each other.
+    sources: Vec<Source>,
+    until: Timestamp,
+}
+
+impl Errand for PutChanges {
+    const METHOD: u16 = 0x735;
+    type Output = (Changes, u64);
+}
+
+impl PutChanges {
+    pub async fn run(self, storage: Arc<Storage>, gateway: Arc<Gateway>) -> Result<(Changes, u64)> {
+        Ok((self.write(&storage, &gateway, FILE_BYTES).await?, 0))
+    }
+
+    async fn write(self, storage: &Arc<Storage>, gateway: &Arc<Gateway>, capacity: usize) -> Result<Changes> {
+        let (archive, until) = (self.way.open().await?, self.until);
+        let start = |(table, range, after): Source| async move {
+            let mut reader = gateway.changes(storage, table, range, Position::after(after));
+            reader.peek(until).await.map(drop).map(|()| (table, reader))
+        };
+        let mut readers = stream::iter(self.sources).map(start).buffered(TABLETS_AT_ONCE).boxed();
+        let mut packer = Packer::new(&archive, self.stem, capacity);
+        let (mut current, mut changes, mut bytes) = (TableId::CATALOG, Vec::new(), 0);
+        while let Some((table, mut reader)) = readers.try_next().await? {
+            while reader.peek(until).await?.is_some() {
+                // The empty key only marks a change of definition, for feeds.
+                let Some(change) = reader.pop().filter(|change| !change.position.key.is_empty()) else {
+                    continue;
+                };
+                if table != current || bytes >= FILE_BYTES {
+                    packer.add_changes(current, std::mem::take(&mut changes)).await?;
+                    (current, bytes) = (table, 0);
+                }
+                bytes +=
+                    plain_bytes_of(changes.push_mut((change.position.at, change.position.key, change.row)));
+            }
+        }
+        packer.add_changes(current, changes).await?;
+        packer.finish().await
+    }
+}
+
+/// [`PutChanges`] of version 5: for one storage, with a file for each section.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PutTable {
     pub way: Way,
     stem: String,
     table: TableId,
@@ -120,95 +187,55 @@ pub(crate) struct PutChanges {
     until: Timestamp,
 }
 
-impl lg_rows::load::Errand for PutChanges {
+impl Errand for PutTable {
     const METHOD: u16 = 0x733;
-    type Output = (Vec<ChangeFile>, u64);
+    type Output = (Vec<WholeFile>, u64);
 }
 
-impl PutChanges {
-    pub async fn run(self, storage: Arc<Storage>, gateway: Arc<Gateway>) -> Result<(Vec<ChangeFile>, u64)> {
-        let start = |range: &KeyRange| {
-            let mut reader =
-                gateway.changes(&storage, self.table, range.clone(), Position::after(self.after));
-            async move { reader.peek(self.until).await.map(drop).map(|()| reader) }
-        };
-        let mut readers =
-            stream::iter(Vec::from_iter(self.ranges.iter().map(start))).buffer_unordered(FILES_AT_ONCE);
-        let (mut files, mut changes, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some(mut reader) = readers.try_next().await? {
-            while reader.peek(self.until).await?.is_some() {
-                // The empty key only marks a change of definition, for feeds.
-                let Some(change) = reader.pop().filter(|change| !change.position.key.is_empty()) else {
-                    continue;
-                };
-                bytes += size_of::<Change>()
-                    + change.position.key.len()
-                    + change.row.as_ref().map_or(0, |row| row.0.len());
-                changes.push((change.position.at, change.position.key, change.row));
-                if bytes >= FILE_BYTES {
-                    files.push(
-                        self.write(files.len(), std::mem::take(&mut changes), std::mem::take(&mut bytes))
-                            .await?,
-                    );
-                }
-            }
-        }
-        if bytes > 0 {
-            files.push(self.write(files.len(), changes, bytes).await?);
-        }
-        // Changes are not paced, or the archive would fall behind.
-        Ok((files, 0))
-    }
-
-    async fn write(&self, nth: usize, changes: Vec<Change>, plain_bytes: usize) -> Result<ChangeFile> {
-        let packed =
-            lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&changes).map_err(Error::internal)?);
-        let stored = self.way.open().await?.write(format!("{}-{nth}", self.stem), packed.into()).await?;
-        Ok(ChangeFile { stored, plain_bytes })
+impl PutTable {
+    pub async fn run(self, storage: Arc<Storage>, gateway: Arc<Gateway>) -> Result<(Vec<WholeFile>, u64)> {
+        let PutTable { way, stem, table, ranges, after, until } = self;
+        let sources = ranges.into_iter().map(|range| (table, range, after)).collect();
+        let written = PutChanges { way, stem, sources, until }.write(&storage, &gateway, 0).await?;
+        Ok((written.into_values().flatten().map(WholeFile::from).collect(), 0))
     }
 }
 
-impl Archive {
-    /// Each key's last change up to `until`.
-    pub(crate) async fn latest(
-        &self,
-        files: &[ChangeFile],
-        until: Timestamp,
-    ) -> Result<BTreeMap<Key, Option<Row>>> {
-        let reads = Vec::from_iter(files.iter().map(|file| self.changes_in(file)));
-        let (mut reads, mut latest) = (stream::iter(reads).buffered(FILES_AT_ONCE), BTreeMap::new());
-        while let Some(changes) = reads.try_next().await? {
-            latest
-                .extend(changes.into_iter().filter(|(at, ..)| *at <= until).map(|(_, key, row)| (key, row)));
-        }
-        Ok(latest)
-    }
-
-    pub(crate) async fn changes_in(&self, ChangeFile { stored, .. }: &ChangeFile) -> Result<Vec<Change>> {
-        let plain = lz4_flex::block::decompress_size_prepended(&self.read(stored).await?)
-            .map_err(|_| stored.damaged())?;
-        postcard::from_bytes(&plain).map_err(|_| stored.damaged())
-    }
-}
-
-/// Makes one run of some files that follow each other.
+/// Makes one run of some sections that follow each other.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SortChanges {
+pub(crate) struct SortChanges<S = Section> {
     pub way: Way,
-    pub files: Vec<ChangeFile>,
+    pub sections: Vec<S>,
     pub until: Timestamp,
     pub target: Target,
 }
 
 impl Task for SortChanges {
-    const METHOD: u16 = 0x734;
+    const METHOD: u16 = 0x736;
     type Output = (Sorted, u64);
 
     async fn run(self, storage: &Arc<Storage>) -> Result<(Sorted, u64)> {
         let mut rows = Unsorted::default();
-        for (key, row) in self.way.open().await?.latest(&self.files, self.until).await? {
+        for (key, row) in self.way.open().await?.latest(&self.sections, self.until).await? {
             rows.push(key, row.as_ref(), RowNumber::NONE);
         }
-        Ok((rows.write(storage, &self.target).await?, self.files.iter().map(|file| file.stored.bytes).sum()))
+        let bytes = self.sections.iter().map(|section| section.stored.bytes).sum();
+        Ok((rows.write(storage, &self.target).await?, bytes))
+    }
+}
+
+impl Task for SortChanges<WholeFile> {
+    const METHOD: u16 = 0x734;
+    type Output = (Sorted, u64);
+
+    async fn run(self, storage: &Arc<Storage>) -> Result<(Sorted, u64)> {
+        self.with_form::<Section>().run(storage).await
+    }
+}
+
+impl<S> SortChanges<S> {
+    pub fn with_form<T: From<S>>(self) -> SortChanges<T> {
+        let SortChanges { way, sections, until, target } = self;
+        SortChanges { way, sections: sections.into_iter().map(T::from).collect(), until, target }
     }
 }

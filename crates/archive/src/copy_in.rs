@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_rows::{Load, LoadKind, Loaded, Phase, Sorter, Storage, Target, Task, persist};
+use lg_rows::{Load, LoadKind, Loaded, Phase, Sorted, Sorter, Storage, Target, Task, persist};
 use lg_segment::Segment;
 use lg_txn::{Loading, Table};
 use lg_types::{Key, KeyRange, Result, SqlState, TableId, Timestamp, error};
@@ -14,15 +14,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::SortChanges;
 use crate::contents::{DataFile, rows_in};
-use crate::rounds::{ChangeFile, Changes};
+use crate::sections::{Changes, Section, WholeFile};
 use crate::workers::Workers;
-use crate::{Cluster, Contents, Job, OneTable, Piece, Rounds, Way};
+use crate::{Cluster, Contents, Job, OneTable, Period, Piece, Round, Rounds, Way};
 
 /// Tablets adopt this many for each worker at a time. They then split as they grow, and repair what they have.
 const SEGMENTS_A_COMMIT: usize = 8;
 const COMMITS: usize = 3;
-/// Of changes, however small.
-const FILES_A_TASK: usize = 256;
+/// However small they are.
+const SECTIONS_A_TASK: usize = 256;
+const SECTIONS_A_COMMIT: usize = 1 << 16;
+const STORAGES_AT_ONCE: usize = 8;
+/// So many storages' sections are gathered in one walk along the rounds.
+const STORAGES_A_WALK: usize = 512;
 
 /// What the command asks of the cluster.
 #[derive(Serialize, Deserialize)]
@@ -41,64 +45,102 @@ pub struct Restore {
     pub is_own_past: bool,
     /// It only finds out whether the definitions fit in.
     pub is_trial: bool,
+    /// It reads every round, since a fold is damaged.
+    #[serde(default)]
+    pub ignores_folds: bool,
 }
 
 pub struct CopyIn<'a> {
     workers: Workers,
-    contents: &'a Contents,
-    changes: Changes,
-    until: Timestamp,
+    restore: &'a Restore,
+    has_sections: bool,
 }
 
 impl CopyIn<'_> {
-    pub async fn new(
-        cluster: Cluster,
-        &Restore { ref job, ref archive, ref contents, until, .. }: &Restore,
-    ) -> Result<CopyIn<'_>> {
-        let (active, workers) =
-            (cluster.gateway.host.active_version(), Workers::new(cluster, job.clone()).await?);
+    pub async fn new(cluster: Cluster, restore: &Restore) -> Result<CopyIn<'_>> {
+        let has_sections = cluster.gateway.host.active_version() >= Round::SECTIONS_SINCE;
+        Ok(CopyIn { workers: Workers::new(cluster, restore.job.clone()).await?, restore, has_sections })
+    }
+
+    /// Fails if the backup, or any changes, are too new for the cluster.
+    async fn changes_of(&self, storages: &[TableId]) -> Result<Changes> {
+        let Restore { archive, contents, until, ignores_folds, .. } = self.restore;
+        let folds =
+            if self.has_sections && !ignores_folds { &[Period::Hour, Period::Minute][..] } else { &[] };
+        let rounds = Rounds::list(&self.workers.archive, archive).await?;
         let (changes, version) =
-            Rounds::list(&workers.archive, archive).await?.changes(contents.at, until).await?;
-        let version = version.max(contents.version);
+            rounds.changes([contents.at, *until], folds, |id| storages.contains(&id)).await?;
+        let (version, active) =
+            (version.max(contents.version), self.workers.cluster.gateway.host.active_version());
         if version > active {
             return Err(error!(
                 FEATURE_NOT_SUPPORTED,
                 "the backup has version {version}, and the cluster {active}: upgrade it, and run `leasegrid finalize`"
             ));
         }
-        Ok(CopyIn { workers, contents, changes, until })
-    }
-
-    fn changes_of(&self, storage: TableId) -> &[ChangeFile] {
-        self.changes.get(&storage).map_or(&[], Vec::as_slice)
+        Ok(changes)
     }
 
     /// The rows of the catalog's table.
     pub async fn catalog(&self) -> Result<BTreeMap<Key, Row>> {
-        let mut rows: BTreeMap<Key, Row> = self.workers.archive.decode(&self.contents.catalog).await?;
-        for (key, row) in self.workers.archive.latest(self.changes_of(TableId::CATALOG), self.until).await? {
-            rows.remove(&key);
-            rows.extend(row.map(|row| (key, row)));
+        let (archive, changes) = (&self.workers.archive, self.changes_of(&[TableId::CATALOG]).await?);
+        let mut rows: BTreeMap<Key, Row> = archive.decode(&self.restore.contents.catalog).await?;
+        let mut batches =
+            archive.without_lists(changes.into_values().flatten().collect()).chunks(SECTIONS_A_TASK);
+        while let Some(batch) = batches.next().await {
+            for (key, row) in archive.latest(&Result::<Vec<_>>::from_iter(batch)?, self.restore.until).await?
+            {
+                rows.remove(&key);
+                rows.extend(row.map(|row| (key, row)));
+            }
         }
         Ok(rows)
     }
 
-    /// Gives empty storage the rows of the archive's storage `from`.
-    pub async fn fill(&self, kind: LoadKind, from: TableId) -> Result<()> {
-        let (Cluster { gateway, storage, .. }, table) = (&self.workers.cluster, Table::system(kind.table));
-        let load = Load::new(storage, LoadKind { replaces: true, ..kind });
-        let loading = gateway.session("").begin_load(load, table, None).await?;
-        // Doing a step again only lays the same rows over themselves.
-        for list in self.contents.lists.get(&from).map_or(&[][..], Vec::as_slice) {
-            let pieces: Vec<Piece> = self.workers.archive.decode(list).await?;
+    /// Gives each empty storage the rows of one in the archive.
+    pub async fn fill(&self, all: &[(LoadKind, TableId)]) -> Result<()> {
+        for some in all.chunks(STORAGES_A_WALK) {
+            let mut changes = self.changes_of(&Vec::from_iter(some.iter().map(|(_, from)| *from))).await?;
+            let fills =
+                Vec::from_iter(some.iter().map(|(kind, from)| {
+                    self.fill_one(kind, *from, changes.remove(from).unwrap_or_default())
+                }));
+            stream::iter(fills).buffer_unordered(STORAGES_AT_ONCE).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    /// Doing a step again only lays the same rows over themselves.
+    async fn fill_one(&self, kind: &LoadKind, from: TableId, changes: Vec<Section>) -> Result<()> {
+        let (archive, tasks_a_commit) = (&self.workers.archive, SEGMENTS_A_COMMIT * self.workers.count());
+        for list in self.restore.contents.lists.get(&from).map_or(&[][..], Vec::as_slice) {
+            let pieces: Vec<Piece> = archive.decode(list).await?;
             let segments = Vec::from_iter(
                 pieces.iter().flat_map(|piece| piece.segments.iter().map(|files| (&piece.range, &files[..]))),
             );
-            for batch in segments.chunks(SEGMENTS_A_COMMIT * self.workers.count()) {
-                persist(|| self.adopt(&loading, batch)).await?;
+            for batch in segments.chunks(tasks_a_commit) {
+                persist(|| async { self.adopt(&self.begin_load(kind).await?, batch).await }).await?;
             }
         }
-        persist(|| self.replay(&loading, self.changes_of(from))).await
+        let (mut sections, mut batch, mut bytes) = (archive.without_lists(changes), Vec::new(), 0);
+        loop {
+            let next = sections.try_next().await?;
+            let is_full = batch.len() >= SECTIONS_A_COMMIT
+                || bytes >= tasks_a_commit * self.workers.cluster.storage.piece_bytes();
+            if is_full || (next.is_none() && !batch.is_empty()) {
+                persist(|| async { self.replay(&self.begin_load(kind).await?, &batch).await }).await?;
+                (batch, bytes) = (Vec::new(), 0);
+            }
+            let Some(section) = next else { return Ok(()) };
+            bytes += batch.push_mut(section).plain_bytes;
+        }
+    }
+
+    /// Each commit has its own, since a load remembers all that it has written.
+    async fn begin_load(&self, kind: &LoadKind) -> Result<Loading> {
+        let Cluster { gateway, storage, .. } = &self.workers.cluster;
+        let load = Load::new(storage, LoadKind { replaces: true, ..kind.clone() });
+        gateway.session("").begin_load(load, Table::system(kind.table), None).await
     }
 
     async fn adopt(&self, loading: &Loading, batch: &[(&KeyRange, &[DataFile])]) -> Result<()> {
@@ -123,28 +165,15 @@ impl CopyIn<'_> {
     }
 
     /// An external sort of the changes, as of a load's rows, in which each key keeps its last.
-    async fn replay(&self, loading: &Loading, files: &[ChangeFile]) -> Result<()> {
-        let (load, Workers { way, .. }, mut bytes) = (&loading.sorter.load, &self.workers, 0);
-        let has_room = |last: &ChangeFile, _: &ChangeFile| {
-            bytes += last.plain_bytes.max(load.storage.piece_bytes() / FILES_A_TASK);
+    async fn replay(&self, loading: &Loading, sections: &[Section]) -> Result<()> {
+        let (load, mut bytes) = (&loading.sorter.load, 0);
+        let has_room = |last: &Section, _: &Section| {
+            bytes += last.plain_bytes.max(load.storage.piece_bytes() / SECTIONS_A_TASK);
             bytes = if bytes < load.storage.piece_bytes() { bytes } else { 0 };
             bytes > 0
         };
-        let sorts = Vec::from_iter(files.chunk_by(has_room).map(|files| {
-            persist(move || async move {
-                self.workers
-                    .run(
-                        None,
-                        SortChanges {
-                            way: way.clone(),
-                            files: files.into(),
-                            until: self.until,
-                            target: load.target()?,
-                        },
-                    )
-                    .await
-            })
-        }));
+        let sorts =
+            Vec::from_iter(sections.chunk_by(has_room).map(|own| persist(move || self.sort(load, own))));
         let (mut sorts, mut sorter) =
             (stream::iter(sorts).buffered(self.workers.count()), Sorter::new(load.clone()));
         load.enter(Phase::Sorting);
@@ -152,6 +181,15 @@ impl CopyIn<'_> {
             sorter.add_run(run)?;
         }
         self.commit(loading, Vec::from_iter(sorter.finish_with_latest().await?)).await
+    }
+
+    async fn sort(&self, load: &Load, sections: &[Section]) -> Result<(Sorted, u64)> {
+        let (way, until) = (self.workers.way.clone(), self.restore.until);
+        let task = SortChanges { way, sections: sections.to_vec(), until, target: load.target()? };
+        match self.has_sections {
+            true => self.workers.run(None, task).await,
+            false => self.workers.run(None, task.with_form::<WholeFile>()).await,
+        }
     }
 
     async fn commit(&self, loading: &Loading, runs: Vec<Loaded>) -> Result<()> {

@@ -4,8 +4,10 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use lg_types::{Result, Timestamp, error};
 
+use crate::sections::Change;
 use crate::{Mark, Rounds};
 
 /// How far the moment that is restored may be from the date that was asked for.
@@ -31,8 +33,16 @@ impl Rounds<'_> {
             return Err(self.not_reached().await);
         };
         if late.since(early) > TOLERANCE {
-            for file in self.changes(early, late).await?.0.values().flatten() {
-                if self.archive.changes_in(file).await?.iter().any(|&(at, ..)| early < at && at <= late) {
+            let (all, _) = self.changes([early, late], &[], |_| true).await?;
+            let mut sections = self.archive.without_lists(all.into_values().flatten().collect());
+            while let Some(section) = sections.try_next().await? {
+                if self
+                    .archive
+                    .unpack::<Change>(&section)
+                    .await?
+                    .iter()
+                    .any(|&(at, ..)| early < at && at <= late)
+                {
                     return Err(error!(
                         INVALID_PARAMETER_VALUE,
                         "the archive cannot tell which commits came before that date, since the cluster was down or a \
@@ -47,20 +57,25 @@ impl Rounds<'_> {
     /// There are none for a date after the last round.
     async fn possible_times(&self, date: i64) -> Result<Vec<Timestamp>> {
         let (mut times, mut next) = (Vec::new(), None);
-        let mut stretches = Vec::from_iter(self.starts.len().checked_sub(1).map(|last| (0, last)));
+        let mut stretches =
+            Vec::from_iter(self.first_from(Timestamp::MIN).await?.zip(self.last_by(Timestamp::MAX).await?));
         while let Some((first, last)) = stretches.pop() {
             let (after, until) = match futures::try_join!(self.read_sound(first), self.read_sound(last))? {
                 (Some(first), Some(last)) => (first.after, last.until),
                 _ if first == last => continue,
                 (sound, _) => {
-                    stretches.push(if sound.is_some() { (first, last - 1) } else { (first + 1, last) });
+                    stretches.extend(match sound {
+                        Some(_) => self.last_before(last).await?.map(|last| (first, last)),
+                        None => self.first_after(first).await?.map(|first| (first, last)),
+                    });
                     continue;
                 }
             };
             let has_date = (after.date..=until.date).contains(&date);
             if first < last && (has_date || !after.is_in_step_with(until)) {
-                let middle = first.midpoint(last);
-                stretches.extend([(middle + 1, last), (first, middle)]);
+                let middle = Timestamp(first.0.midpoint(last.0));
+                stretches.extend(self.first_after(middle).await?.map(|first| (first, last)));
+                stretches.extend(self.last_by(middle).await?.map(|last| (first, last)));
             } else if has_date {
                 times.extend([after, until].map(|mark| mark.carried_to(date).max(after.at).min(until.at)));
             } else if date < after.date {

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lg_types::release::Version;
-use lg_types::{Error, Result, SqlState, TableId, Timestamp, error};
+use lg_types::{Error, Result, TableId, Timestamp, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Stored};
+use crate::Rounds;
+use crate::archive::unless_damaged;
+use crate::layout::{FOLDS, Name, Period, ROUNDS, in_hour};
+use crate::sections::Changes;
 
-pub const ROUNDS: &str = "rounds";
-pub const CHANGES: &str = "changes";
-const ROUNDS_AT_ONCE: usize = 32;
+pub(crate) const ROUNDS_AT_ONCE: usize = 32;
 
 /// The cluster's time is not the date, so the archive keeps pairs of both.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,26 +41,18 @@ pub struct Round {
     pub files: Changes,
 }
 
-/// For each storage. Of two files that have the same key, the one with the earlier changes comes first.
-pub type Changes = BTreeMap<TableId, Vec<ChangeFile>>;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ChangeFile {
-    pub stored: Stored,
-    pub(crate) plain_bytes: usize,
-}
-
 impl Round {
     /// So a round may take twice as long again before 10 s of commits are missing.
     pub const PERIOD: Duration = Duration::from_secs(3);
 
-    pub fn path(after: Timestamp) -> String {
-        format!("{ROUNDS}/{:016x}.json", after.0)
-    }
+    /// From this version on, a node writes one file for all storages, and there are hours and folds.
+    pub const SECTIONS_SINCE: Version = 6;
 
-    /// That of the round which a file in [`ROUNDS`] or [`CHANGES`] belongs to.
-    pub fn start_of(path: &str) -> Option<Timestamp> {
-        u64::from_str_radix(path.split_once('/')?.1.get(..16)?, 16).ok().map(Timestamp)
+    /// Where the next round lies. That follows from this one alone, so all who try to write it meet at one name.
+    /// Earlier releases look only outside the hours. They find a chain's first new round there, and refuse its format.
+    pub(crate) fn next_folder(&self) -> String {
+        let is_outside = self.version < Round::SECTIONS_SINCE || self.until.at == self.began;
+        if is_outside { ROUNDS.into() } else { in_hour(ROUNDS, self.until.at) }
     }
 
     /// Fails unless it has all that follows the time that was `reached`.
@@ -71,7 +64,8 @@ impl Round {
                 self.after
             ))
         } else if self.after.at > reached {
-            Err(error!(DATA_CORRUPTED, "the archive lacks the file before {}", Round::path(self.after.at)))
+            let next = Name::round(self.after.at).path(ROUNDS);
+            Err(error!(DATA_CORRUPTED, "the archive lacks the file before {next}"))
         } else {
             Ok(())
         }
@@ -84,57 +78,29 @@ pub struct Span {
     pub until: Mark,
 }
 
-/// Those that an archive had when it was listed.
-pub struct Rounds<'a> {
-    pub(crate) archive: &'a Archive,
-    id: &'a str,
-    pub(crate) starts: Vec<Timestamp>,
-}
-
-impl<'a> Rounds<'a> {
-    pub async fn list(archive: &'a Archive, id: &'a str) -> Result<Rounds<'a>> {
-        let (mut files, mut starts) = (archive.list(ROUNDS), Vec::new());
-        while let Some((path, _)) = files.try_next().await? {
-            starts.extend(Round::start_of(&path).filter(|&start| Round::path(start) == path));
-        }
-        starts.sort();
-        Ok(Rounds { archive, id, starts })
-    }
-
-    pub(crate) async fn read(&self, nth: usize) -> Result<Round> {
-        self.archive.round(self.id, self.starts[nth]).await
-    }
-
+impl Rounds<'_> {
     /// `None` if it is damaged.
-    pub(crate) async fn read_sound(&self, nth: usize) -> Result<Option<Round>> {
-        match self.read(nth).await {
-            Err(flaw) if flaw.state == SqlState::DATA_CORRUPTED => Ok(None),
-            round => round.map(Some),
-        }
+    pub(crate) async fn read_sound(&self, start: Timestamp) -> Result<Option<Round>> {
+        unless_damaged(self.read(start).await)
     }
 
     /// For work that a damaged one must not stop.
     pub async fn last_if_sound(&self) -> Result<Option<Round>> {
-        let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
-        self.read_sound(last).await
+        unless_damaged(self.last().await).map(Option::flatten)
     }
 
     pub async fn last(&self) -> Result<Option<Round>> {
-        let Some(last) = self.starts.len().checked_sub(1) else { return Ok(None) };
+        let Some(last) = self.last_by(Timestamp::MAX).await? else { return Ok(None) };
         self.read(last).await.map(Some)
-    }
-
-    fn count_before(&self, at: Timestamp) -> usize {
-        self.starts.partition_point(|&start| start < at)
     }
 
     /// The end of the last chain that began by `at`.
     pub async fn end_of_chain(&self, at: Timestamp) -> Result<Option<Mark>> {
-        let mut count = self.starts.len();
-        while let Some(last) = count.checked_sub(1) {
+        let mut before = Timestamp::MAX;
+        while let Some(last) = self.last_before(before).await? {
             match self.read(last).await? {
                 Round { began, until, .. } if began <= at => return Ok(Some(until)),
-                Round { began, .. } => count = self.count_before(began).min(last),
+                Round { began, .. } => before = began.min(last),
             }
         }
         Ok(None)
@@ -142,20 +108,22 @@ impl<'a> Rounds<'a> {
 
     /// Oldest first. To spare reading every round, it looks for missing ones only where a period is unaccounted for.
     pub async fn spans(&self) -> Result<Vec<Span>> {
-        let (mut spans, mut count) = (Vec::new(), self.starts.len());
+        let starts = Vec::from_iter(self.all(ROUNDS).await?.iter().map(|(name, _)| name.after));
+        let (mut spans, mut count) = (Vec::new(), starts.len());
         while let Some(mut first) = count.checked_sub(1) {
             count = first;
-            let Some(Round { began, until, .. }) = self.read_sound(first).await? else { continue };
-            while first > self.count_before(began)
-                && (self.starts[first].since(self.starts[first - 1]) < Round::PERIOD * 3 / 2
+            let Some(Round { began, until, .. }) = self.read_sound(starts[first]).await? else { continue };
+            while first > 0
+                && starts[first - 1] >= began
+                && (starts[first].since(starts[first - 1]) < Round::PERIOD * 3 / 2
                     || self
-                        .read_sound(first - 1)
+                        .read_sound(starts[first - 1])
                         .await?
-                        .is_some_and(|own| own.until.at >= self.starts[first]))
+                        .is_some_and(|own| own.until.at >= starts[first]))
             {
                 first -= 1;
             }
-            spans.insert(0, Span { after: self.starts[first], until });
+            spans.insert(0, Span { after: starts[first], until });
             count = first;
         }
         Ok(spans)
@@ -163,43 +131,60 @@ impl<'a> Rounds<'a> {
 
     /// The end of the last, or its start if it is damaged.
     pub async fn reached(&self) -> Result<Timestamp> {
-        Ok(self.last_if_sound().await?.map_or(self.start_for(Timestamp::MAX), |last| last.until.at))
-    }
-
-    fn first_needed(&self, at: Timestamp) -> usize {
-        self.starts.partition_point(|&start| start <= at).saturating_sub(1)
+        let start = self.start_for(Timestamp::MAX).await?;
+        Ok(self.last_if_sound().await?.map_or(start, |last| last.until.at))
     }
 
     /// Rounds that start before this have nothing after `at`.
-    pub fn start_for(&self, at: Timestamp) -> Timestamp {
-        self.starts.get(self.first_needed(at)).copied().unwrap_or_default()
+    pub async fn start_for(&self, at: Timestamp) -> Result<Timestamp> {
+        match self.last_by(at).await? {
+            Some(start) => Ok(start),
+            None => Ok(self.first_from(at).await?.unwrap_or_default()),
+        }
     }
 
     /// Whether the changes after a backup are of another history, since the cluster was put back on disks from before it.
     pub async fn have_undone(&self, backup: Timestamp) -> Result<bool> {
-        if self.starts.is_empty() {
-            return Ok(false);
-        }
-        let Round { after, until, noted, .. } = self.read(self.first_needed(backup)).await?;
+        let Some(start) = self.last_by(backup).await? else { return Ok(false) };
+        let Round { after, until, noted, .. } = self.read(start).await?;
         Ok((after.at..until.at).contains(&backup) && !noted.contains(&backup))
     }
 
-    /// From the last that starts by `at`.
-    pub fn since(&self, at: Timestamp) -> impl Stream<Item = Result<Round>> + Send {
-        stream::iter(self.first_needed(at)..self.starts.len())
-            .map(|nth| self.read(nth))
-            .buffered(ROUNDS_AT_ONCE)
+    /// How many rounds and folds start at `first` or later, and each of those in order, with whether it is a fold.
+    pub async fn since(
+        &self,
+        first: Timestamp,
+    ) -> Result<(usize, impl Stream<Item = (bool, Result<Round>)>)> {
+        let mut all = [self.all(ROUNDS).await?, self.all(FOLDS).await?].concat();
+        all.retain(|(name, _)| name.after >= first);
+        all.sort();
+        let count = all.len();
+        let reads = stream::iter(all).map(move |(name, folder)| async move {
+            (name.until.is_some(), self.read_in(&folder, name).await)
+        });
+        Ok((count, reads.buffered(ROUNDS_AT_ONCE)))
     }
 
-    /// Every change between two times, and some on either side. Also returns the highest version that they have.
-    pub(crate) async fn changes(&self, after: Timestamp, until: Timestamp) -> Result<(Changes, Version)> {
-        let (mut all, mut version, mut reached, mut rounds) = (Changes::new(), 0, after, self.since(after));
+    /// Each key's last change between two times, among others, of the storages that are `wanted`. Also returns the
+    /// highest version that any changes have.
+    pub(crate) async fn changes(
+        &self,
+        [after, until]: [Timestamp; 2],
+        folds: &[Period],
+        wanted: impl Fn(TableId) -> bool,
+    ) -> Result<(Changes, Version)> {
+        let steps = self.steps(self.start_for(after).await?, until, folds);
+        let reads = steps.map_ok(|(folder, name)| async move { self.read_in(&folder, name).await });
+        let mut rounds = reads.try_buffered(ROUNDS_AT_ONCE).boxed();
+        let (mut all, mut version, mut reached) = (Changes::new(), 0, after);
         while reached < until {
             let Some(round) = rounds.try_next().await? else { return Err(self.not_reached().await) };
             if round.until.at > reached {
                 round.check_follows(reached)?;
                 (reached, version) = (round.until.at, round.version.max(version));
-                round.files.into_iter().for_each(|(id, files)| all.entry(id).or_default().extend(files));
+                for (id, sections) in round.files.into_iter().filter(|(id, _)| wanted(*id)) {
+                    all.entry(id).or_default().extend(sections);
+                }
             }
         }
         Ok((all, version))
@@ -216,17 +201,6 @@ impl<'a> Rounds<'a> {
             ),
             Err(flaw) => flaw,
         }
-    }
-}
-
-impl Archive {
-    pub(crate) async fn round(&self, id: &str, after: Timestamp) -> Result<Round> {
-        let path = Round::path(after);
-        let round: Round = crate::unseal(&path, &self.get(&path).await?.unwrap_or_default())?;
-        if round.archive != id || round.after.at != after {
-            return Err(error!(DATA_CORRUPTED, "the archive's file {path} belongs elsewhere"));
-        }
-        Ok(round)
     }
 }
 

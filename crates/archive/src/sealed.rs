@@ -1,7 +1,7 @@
 //! The files that no other file vouches for. They are JSON, with the format's version and a checksum.
 
 use bytes::Bytes;
-use lg_types::release::formats;
+use lg_types::release::{NEWEST, Version, formats};
 use lg_types::{Error, Result, error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 
 use crate::archive::damaged;
 
-const FORMAT: u8 = formats::ARCHIVE.fixed();
+const FORMAT: Version = formats::ARCHIVE.fixed();
+const NEWEST_FORMAT: Version = formats::ARCHIVE_ROUND.at(NEWEST);
 
 fn checksum(mut value: Value) -> u32 {
     value.sort_all_objects();
@@ -17,17 +18,21 @@ fn checksum(mut value: Value) -> u32 {
 }
 
 pub fn seal(value: &impl Serialize) -> Result<Bytes> {
+    seal_as(FORMAT, value)
+}
+
+pub(crate) fn seal_as(format: Version, value: &impl Serialize) -> Result<Bytes> {
     let value = serde_json::to_value(value).map_err(Error::internal)?;
-    Ok(format!("{}\n", json!({ "format": FORMAT, "crc": checksum(value.clone()), "value": value })).into())
+    Ok(format!("{}\n", json!({ "format": format, "crc": checksum(value.clone()), "value": value })).into())
 }
 
 pub fn unseal<T: DeserializeOwned>(path: &str, bytes: &[u8]) -> Result<T> {
     let file: Value = serde_json::from_slice(bytes).map_err(|_| damaged(path))?;
     let format = file["format"].as_u64().ok_or_else(|| damaged(path))?;
-    if format != u64::from(FORMAT) {
+    if ![FORMAT, NEWEST_FORMAT].map(u64::from).contains(&format) {
         return Err(error!(
             FEATURE_NOT_SUPPORTED,
-            "the archive's file {path} has format {format}, and this program reads {FORMAT}"
+            "the archive's file {path} has format {format}, and this program reads {FORMAT} and {NEWEST_FORMAT}"
         ));
     }
     let value = T::deserialize(&file["value"]).ok();

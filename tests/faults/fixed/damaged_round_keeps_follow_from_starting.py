@@ -19,7 +19,7 @@ async def main() -> int:
         assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)") == []
         cli("archive", "follow", archive, url, timeout=5)
         if not os.environ.get("CONTROL"):
-            os.truncate(max(glob.glob(f"{archive}/rounds/*.json")), 40)
+            os.truncate(max(glob.glob(f"{archive}/**/rounds/*.json", recursive=True), key=os.path.basename), 40)
         print(cli("archive", "verify", archive)[1])
         assert (said := cli("archive", "backup", archive, url))[0] == 0, said
         restored = cli("archive", "restore", archive, url, "--table", "t", "--as", "copy")

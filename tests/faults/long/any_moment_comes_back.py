@@ -144,11 +144,11 @@ async def differ_from_feed(c, path):
 
 
 def values(place, pattern):
-    return [json.loads(own.read_text())["value"] for own in sorted(place.glob(pattern))]
+    return [json.loads(own.read_text())["value"] for own in sorted(place.glob(pattern), key=os.path.basename)]
 
 
-def flipped(sound):
-    return sound[:99] + bytes([sound[99] ^ 1]) + sound[100:]
+def flipped(sound, at=99):
+    return sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]
 
 
 async def drop_tables(c):
@@ -159,15 +159,16 @@ async def drop_tables(c):
 async def check_flaws(c, place):
     """In the largest file of the first backup, and in that of the changes which follow it."""
     first, second, *_ = (own["contents"]["at"] for own in values(place, "backups/*"))
-    rounds = [own for own in values(place, "rounds/*.json") if first < own["until"]["at"] < second]
+    rounds = [own for own in values(place, "**/rounds/*.json") if first < own["until"]["at"] < second]
     # A restore reads no changes of storage that `TRUNCATE` has replaced by then.
     live = [str(id) for ids in rounds[-1]["storage"].values() for id in ids]
-    changes = [place / file["stored"]["path"] for own in rounds for id in live for file in own["files"].get(id, [])]
+    sections = [section for own in rounds for id in live for section in own["files"].get(id, [])]
+    changes = {place / own["stored"]["path"]: own["margins"][0] + own["stored"]["bytes"] // 2 for own in sections}
     restore = "restore", place, "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
     for files in place.glob("data/*1/*.rows"), changes:
         *_, other, file = sorted(files, key=os.path.getsize)
         sound = file.read_bytes()
-        for wrong in flipped(sound), None, other.read_bytes():
+        for wrong in flipped(sound, changes.get(file, 99)), None, other.read_bytes():
             file.unlink() if wrong is None else file.write_bytes(wrong)
             for code, said in await archive("verify", place), await archive(*restore):
                 assert code == 1 and file.name in said, said
@@ -178,7 +179,7 @@ async def check_flaws(c, place):
 async def check_flaw_in_replaced_storage(c, place, moments):
     """In the largest file of changes that lies between a moment and its backup, and whose storage is gone by then."""
     backups = [own["contents"]["at"] for own in values(place, "backups/*")]
-    all_rounds, files = values(place, "rounds/*.json"), {}
+    all_rounds, files = values(place, "**/rounds/*.json"), {}
     for at, digests in moments:
         backup = max(own for own in backups if own <= int(at))
         rounds = [own for own in all_rounds if backup < own["until"]["at"] <= int(at)]
@@ -237,7 +238,13 @@ async def main():
         old.stop()
         assert (said := await archive("verify", place))[0] == 0, said
         with cluster(FLAGS, 7, PORT + 100) as new:
+            # A fold would spare a restore the damaged file.
+            folds = {own: own.read_bytes() for own in Path(place).glob("**/folds/*.json")}
+            for fold in folds:
+                fold.unlink()
             await check_flaws(new, Path(place))
+            for fold, sound in folds.items():
+                fold.write_bytes(sound)
             await check_flaw_in_replaced_storage(new, Path(place), moments)
             for at, digests in moments:
                 restore = asyncio.create_task(archive("restore", place, "--to-clock", at, "--url", new.url(1)))

@@ -12,8 +12,8 @@ from lib import cluster, verdict
 
 
 def goes_on(archive):
-    count, end = len(glob.glob(f"{archive}/rounds/*.json")), time.monotonic() + 30
-    while len(glob.glob(f"{archive}/rounds/*.json")) < count + 2:
+    count, end = len(glob.glob(f"{archive}/hours/*/rounds/*.json")), time.monotonic() + 30
+    while len(glob.glob(f"{archive}/hours/*/rounds/*.json")) < count + 2:
         if time.monotonic() > end:
             return False
         time.sleep(0.1)

@@ -1,11 +1,11 @@
-//! Keeps a cluster archiving its changes. The command only holds the keys and asks for each round.
+//! Keeps a cluster archiving its changes. The command holds the keys, asks for each round, and folds the old ones.
 
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lg_archive::{Follow, Job, KEYS_REFUSED, Location, Round};
+use lg_archive::{Follow, Job, KEYS_REFUSED, Location, Period, Round};
 use lg_client::Url;
 use lg_types::{SqlState, Timestamp, say};
 use tokio::sync::watch;
@@ -45,6 +45,8 @@ pub async fn follow(
 
     let (chain, chains) = watch::channel((last.began, source.clone()));
     let backing_up = back_up_each_chain(&job, chains);
+    let (minute, minutes) = watch::channel(Timestamp::MIN);
+    let folding = fold_each_minute(backups, minutes);
     let following = async {
         let mut ticks = interval(Round::PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -76,6 +78,10 @@ pub async fn follow(
                     let _next_time = timeout(Round::PERIOD / 2, noting).await;
                     let now = (round.began, source.clone());
                     chain.send_if_modified(|chain| std::mem::replace(chain, now).0 != round.began);
+                    if round.version >= Round::SECTIONS_SINCE {
+                        let now = Period::Minute.around(round.after.at).start;
+                        minute.send_if_modified(|minute| std::mem::replace(minute, now) != now);
+                    }
                     last = round;
                 }
                 Err(cause) if state_of(&cause) == Some(SqlState::NOT_IN_PREREQUISITE_STATE) => {
@@ -100,6 +106,7 @@ pub async fn follow(
     tokio::select! {
         ended = following => ended,
         ended = backing_up => ended,
+        ended = folding => ended,
     }
 }
 
@@ -158,6 +165,17 @@ async fn back_up_each_chain(
                 eprintln!("The changes still need a backup: {cause:#}");
                 sleep(BACKUP_AGAIN_AFTER).await;
             }
+        }
+    }
+}
+
+/// It starts with the oldest rounds that lack a fold, also those of earlier releases.
+async fn fold_each_minute(backups: &Backups, mut minutes: watch::Receiver<Timestamp>) -> Result<Infallible> {
+    let mut next = Timestamp::MIN;
+    loop {
+        minutes.changed().await?;
+        if let Err(cause) = async { anyhow::Ok(backups.rounds().await?.fold(&mut next).await?) }.await {
+            eprintln!("Some rounds are not folded yet: {cause:#}");
         }
     }
 }

@@ -6,12 +6,19 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use futures::TryStreamExt;
-use lg_archive::{CHANGES, DATA, Location, ROUNDS, Round, folder};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::HumanBytes;
+use lg_archive::{Archive, CHANGES, DATA, FOLDS, Location, Period, ROUNDS, folder, hour_folder, start_of};
+use lg_types::Timestamp;
 
 use super::backup::LANDMARKS;
 use super::manifest::{Backups, PRUNED, path_of};
 use super::verify::Needed;
+use crate::progress_bar;
+
+/// As many as S3 takes in one request.
+const FILES_A_DELETE: usize = 1000;
+const FOLDERS_AT_ONCE: usize = 16;
 
 /// Keeps the newest and `older` more, and all since the last that was not undone. Returns how many backups and bytes it has deleted.
 pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
@@ -33,12 +40,11 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
     }
     let Needed { mut files, since, flaws } = needed;
     let (mut unneeded, mut bytes) = (Vec::new(), 0);
-    let first_round = rounds.start_for(since.unwrap_or_default());
-    for top in [ROUNDS, CHANGES, DATA, LANDMARKS] {
+    let first_round = rounds.start_for(since.unwrap_or_default()).await?;
+    for top in [DATA, LANDMARKS] {
         let mut found = archive.list(top);
         while let Some((path, size)) = found.try_next().await? {
-            let is_past = Round::start_of(&path).is_some_and(|start| start < first_round)
-                || path.rsplit_once('/').is_some_and(|(own, _)| is_complete(top, own, newest));
+            let is_past = path.rsplit_once('/').is_some_and(|(own, _)| is_complete(top, own, newest));
             match files.get(&path) {
                 Some(file) if file.bytes == size => drop(files.remove(&path)),
                 None if is_past => {
@@ -63,13 +69,40 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
     // Marks come first, so that no backup looks whole and is not. But a full volume has no room for them yet.
     let marked = mark().await;
     archive.delete(unneeded).await?;
+    let hours = Vec::from_iter(rounds.hours().range(..first_round).copied());
+    bytes += delete_changes(archive, &hours, first_round).await?;
     if marked.is_err() {
         mark().await.context("the old backups are deleted, but still listed: run this again")?;
     }
     if let Location::Directory(root) = location {
         [DATA, LANDMARKS].into_iter().for_each(|top| tidy(root, top, newest));
+        for &hour in hours.iter().filter(|&&hour| Period::Hour.around(hour).end <= first_round) {
+            let _next_time = fs::remove_dir_all(root.join(hour_folder(hour)));
+        }
     }
     Ok((old.len(), bytes))
+}
+
+/// Of all rounds and folds that start `before` a time. Returns how many bytes they had.
+async fn delete_changes(archive: &Archive, hours: &[Timestamp], before: Timestamp) -> Result<u64> {
+    let folders = [FOLDS, ROUNDS, CHANGES].map(String::from).into_iter();
+    let folders = Vec::from_iter(folders.chain(hours.iter().copied().map(hour_folder)));
+    let (bar, bytes) = (progress_bar("Deleting", folders.len() as u64), std::cell::Cell::new(0));
+    let clear = async |folder: &String| {
+        let is_past =
+            |(path, _): &(String, u64)| std::future::ready(start_of(path).is_some_and(|own| own < before));
+        let mut batches = archive.list(folder).try_filter(is_past).try_chunks(FILES_A_DELETE);
+        while let Some(batch) = batches.try_next().await.map_err(|failed| failed.1)? {
+            bytes.update(|all| all + batch.iter().map(|(_, size)| size).sum::<u64>());
+            archive.delete(batch.into_iter().map(|(path, _)| path).collect()).await?;
+            bar.set_message(HumanBytes(bytes.get()).to_string());
+        }
+        bar.inc(1);
+        anyhow::Ok(())
+    };
+    stream::iter(&folders).map(clear).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
+    bar.finish_and_clear();
+    Ok(bytes.get())
 }
 
 /// Whether `path` is the folder of a backup up to the `newest`.

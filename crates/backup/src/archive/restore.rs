@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, bail, ensure};
-use lg_archive::{Location, OneTable, Restore};
+use lg_archive::{FOLDS, Location, OneTable, Restore};
 use lg_client::Url;
 use lg_types::{SqlState, Timestamp};
 use lg_value::{Type, Value};
@@ -97,6 +97,18 @@ impl Point {
     }
 }
 
+/// Returns whether that may help. The rounds have all that a fold has.
+fn do_without_folds(request: &mut Restore, cause: &anyhow::Error) -> bool {
+    let helps = !request.ignores_folds
+        && state_of(cause) == Some(SqlState::DATA_CORRUPTED)
+        && cause.to_string().contains(&format!("{FOLDS}/"));
+    if helps {
+        eprintln!("Reading every round instead: {cause:#}");
+        request.ignores_folds = true;
+    }
+    helps
+}
+
 /// Returns what it has restored, in words.
 pub async fn restore(
     url: &Url,
@@ -124,8 +136,13 @@ pub async fn restore(
         is_in_place,
         is_own_past: false,
         is_trial: true,
+        ignores_folds: false,
     };
-    super::call(&mut source, CALL, &request).await?;
+    while let Err(cause) = super::call(&mut source, CALL, &request).await {
+        if !do_without_folds(&mut request, &cause) {
+            return Err(cause);
+        }
+    }
 
     if is_in_place && request.only.as_ref().is_some_and(|only| only.new_name != only.name) {
         // No token has been issued for that table, but its row ids come from the clock too.
@@ -149,6 +166,7 @@ pub async fn restore(
     let (rows, mut tries) = (if request.only.is_some() { 0 } else { request.contents.stored_rows }, 1);
     while let Err(cause) = super::run(&mut source, CALL, &request, &request.job, rows).await {
         match state_of(&cause) {
+            _ if do_without_folds(&mut request, &cause) => {}
             Some(SqlState::SERIALIZATION_FAILURE) if tries < TRIES => eprintln!("Starting again: {cause:#}"),
             Some(SqlState::CONNECTION_FAILURE | SqlState::OUTCOME_UNKNOWN) => {
                 return Err(cause.context("the restore has left either all its tables or none"));

@@ -182,7 +182,7 @@ async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Ro
         // If nobody has gone on, the cluster has gone back in time.
         return if end.until.at > known { Ok(end) } else { Err(changes_are_gone()) };
     }
-    let Round { began, until: after, mut storage, .. } = last;
+    let (began, after, mut storage) = (last.began, last.until, last.storage.clone());
     let mut starts =
         BTreeMap::from_iter(storage.values().flatten().chain([&TableId::CATALOG]).map(|&id| (id, after.at)));
     let until = mark(node, gateway.time_of(&Vec::from_iter(starts.keys().copied())).await?).await;
@@ -213,7 +213,7 @@ async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Ro
         _ => Err(error!(SERIALIZATION_FAILURE, "another command has archived these changes")),
     };
     Archiving::update(gateway, intend).await?;
-    let round = copy.publish(round).await?;
+    let round = copy.publish(&last, round).await?;
     let confirm = |mut old: Archiving| Archiving {
         archived: old.archived.max(round.until.at),
         noted: old.noted.split_off(&round.until.at),

@@ -5,6 +5,7 @@
 use super::{NEWEST, OLDEST, REHEARSAL, Version};
 
 pub const ARCHIVE: Format = Format(&[4]);
+pub const ARCHIVE_ROUND: Format = Format(&[4, 6]);
 pub const BACKUP: Format = Format(&[1, 2, 3, 4, 5]);
 pub const CATALOG: Format = Format(&[1, 2, 3, 4]);
 pub const CATALOG_COPY: Format = Format(&[1]);

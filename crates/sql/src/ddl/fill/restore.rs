@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use lg_archive::{CopyIn, Graft, Restore};
 use lg_catalog::{Catalog, Database, Entry, Sequence, Table};
 use lg_rows::Position;
@@ -15,8 +14,6 @@ use crate::ddl::Editor;
 use crate::driver::Executor;
 use crate::store::{self, Section};
 use crate::system::Vocabulary;
-
-const TABLES_AT_ONCE: usize = 8;
 
 impl Executor<'_> {
     pub async fn restore(&mut self, restore: &Restore, copy: CopyIn<'_>) -> Result<()> {
@@ -40,10 +37,10 @@ impl Executor<'_> {
                 let from = std::mem::replace(&mut kind.table, fill.id);
                 storage.insert(from, fill.id);
                 editor.session.transaction.fills.push(fill);
-                copies.push(copy.fill(kind, from));
+                copies.push((kind, from));
             }
         }
-        stream::iter(copies).buffer_unordered(TABLES_AT_ONCE).try_collect::<()>().await?;
+        copy.fill(&copies).await?;
         editor.finish_fills().await?;
 
         // The catalog may have changed meanwhile.
