@@ -211,3 +211,10 @@ A model that had not written them read these. It found that the first could have
 | `accept_loss_rolls_back_unnamed_load.py` | A try had no verdict if nothing at all was given up. But under load, 3 of 12 runs kept the commit's log and lost another table's. The commit then rightly failed with `40001` | A try has no verdict if the commit's own table was not given up, it failed with `40001`, and now also neither table has its rows | Unchecked |
 | `cluster/console.rs` | Nothing | Two tests also demand the notices of a silent node, and of a login or logout that waits | Unchecked |
 | `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | Unchecked |
+
+## The archive's hours and folds
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `test_archive.py`, `damaged_round_keeps_follow_from_starting.py`, `long/killed_follower_holds_up_another.py` | They look for rounds in `hours/` too, and one test puts that folder out of reach as well | Rounds have moved | unchecked |
+| `test_a_bad_delete_is_undone..`, `long/any_moment_comes_back.py` | They take the folds away before they damage files of changes. The second flips a byte in a live storage's section, not byte 99 | A restore rightly reads neither rounds that a fold stands for, nor other storages' sections | unchecked |

@@ -90,12 +90,17 @@ impl Archive {
 
     /// `None` if the file is missing.
     async fn ask<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<Option<T>> {
-        match tokio::time::timeout(3 * PATIENCE, request).await {
-            Ok(Ok(answer)) => Ok(Some(answer)),
-            Ok(Err(object_store::Error::NotFound { .. })) => Ok(None),
-            Ok(Err(cause)) => Err(failure(&self.location, cause)),
-            Err(_) => Err(failure(&self.location, "it does not answer")),
+        let mut request = std::pin::pin!(request);
+        // One long timeout would also end a request that was only left unpolled.
+        for _ in 0..3 {
+            match tokio::time::timeout(PATIENCE, &mut request).await {
+                Ok(Ok(answer)) => return Ok(Some(answer)),
+                Ok(Err(object_store::Error::NotFound { .. })) => return Ok(None),
+                Ok(Err(cause)) => return Err(failure(&self.location, cause)),
+                Err(_) => {}
+            }
         }
+        Err(failure(&self.location, "it does not answer"))
     }
 
     async fn change<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {

@@ -41,6 +41,8 @@ pub enum Follow {
     Stop(Option<String>),
     /// Returns whether the cluster is followed, and an archive that has `reached` this time ends in its own past.
     HasPassed { archive: String, reached: Timestamp },
+    /// Returns the flaws that the nodes find in these files, of which each is given by its sections.
+    Check { job: Job, files: Vec<Vec<Section>> },
 }
 
 pub struct CopyChanges(Workers);

@@ -1,6 +1,6 @@
 //! The nodes' side of an archive (docs/formats/archive.md): they copy segments' files to it and from it, all at once.
 //!
-//! `location`, `archive` and `resend` reach the files, and `contents` lists a backup's. `copy_out` and `copy_in` share the copying among
+//! `location`, `archive` and `resend` reach the files, and `contents` lists a backup's. `copy_out`, `copy_in` and `check` share the work among
 //! `workers`, as `changes` does for the `rounds` between backups. Their files have `sections`, lie where `layout` says,
 //! and are summed up by `folds`. `listing` finds a round, `dates` a moment, and `stop` marks the end.
 //! `graft` adds a backup's definitions to a cluster's.
@@ -8,6 +8,7 @@
 
 mod archive;
 mod changes;
+mod check;
 mod contents;
 mod copy_in;
 mod copy_out;
@@ -27,6 +28,7 @@ mod workers;
 
 pub use archive::{Archive, KEYS_REFUSED, LABEL, Label, Stored};
 pub use changes::{CopyChanges, Follow};
+pub use check::check_on_nodes;
 pub use contents::{Contents, DATA, Piece, folder};
 pub use copy_in::{CopyIn, Restore};
 pub use copy_out::{Backup, CopyOut};

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use lg_types::{Result, error};
 use object_store::aws::{AmazonS3Builder, Checksum};
-use object_store::client::SpawnedReqwestConnector;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -113,11 +112,10 @@ impl Location {
             .with_allow_http(true)
             .with_no_system_certificates(is_plain)
             .with_timeout_disabled();
-        let inner = SpawnedReqwestConnector::new(lg_threads::pools::archives()?);
         // It always gets keys, or it would ask the machine's metadata service for some.
         let mut s3 = AmazonS3Builder::new()
             .with_client_options(options)
-            .with_http_connector(Connector { inner, is_known })
+            .with_http_connector(Connector { threads: lg_threads::pools::archives()?, is_known })
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             // Object Lock demands a checksum, and the signature needs this one anyway.
             .with_checksum_algorithm(Checksum::SHA256)

@@ -2,6 +2,7 @@
 //!
 //! Every request of an archive may be repeated: a conditional write looks whether it has met its own first try.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,9 +13,10 @@ use http::{Response, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    SpawnedReqwestConnector,
+    ReqwestConnector, SpawnService,
 };
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
 /// For all tries of one request.
@@ -29,28 +31,30 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub(crate) struct Connector {
-    pub inner: SpawnedReqwestConnector,
+    /// All tries run there, so a caller that reads ahead may leave a request unpolled for long.
+    pub threads: Handle,
     /// Whether someone has had an answer from this address.
     pub is_known: bool,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Resender::new(self.inner.connect(options)?, self.is_known)))
+        let resender = Resender::new(ReqwestConnector::default().connect(options)?, self.is_known);
+        Ok(HttpClient::new(SpawnService::new(resender, self.threads.clone())))
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Resender {
     client: HttpClient,
-    is_known: AtomicBool,
+    is_known: Arc<AtomicBool>,
     /// How many times the usual silence is allowed. Otherwise a slow server would get every request several times.
-    slowness: Mutex<f32>,
+    slowness: Arc<Mutex<f32>>,
 }
 
 impl Resender {
     fn new(client: HttpClient, is_known: bool) -> Resender {
-        Resender { client, is_known: is_known.into(), slowness: Mutex::new(1.0) }
+        Resender { client, is_known: Arc::new(is_known.into()), slowness: Arc::new(1.0.into()) }
     }
 
     /// Reads the body too, which may stall as well.
@@ -114,8 +118,6 @@ pub(crate) fn has_code(text: &str, codes: &[&str]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use object_store::client::HttpRequestBody;
 
     use super::*;

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::sections::WholeFile;
-use crate::{Archive, Location, changes, copy_in, copy_out};
+use crate::{Archive, Location, changes, check, copy_in, copy_out};
 
 /// How long a node keeps its connections to an archive, and the keys to it.
 const KEPT_OPEN: Duration = Duration::from_secs(30);
@@ -29,6 +29,7 @@ pub fn serve(storage: &Arc<Storage>, gateway: Arc<Gateway>) {
     serve_task(storage, |task: &copy_in::GetSegment| task.way.location.to_string());
     serve_task(storage, |task: &changes::SortChanges| task.way.location.to_string());
     serve_task(storage, |task: &changes::SortChanges<WholeFile>| task.way.location.to_string());
+    serve_task(storage, |task: &check::CheckFiles| task.way.location.to_string());
     let own = gateway.clone();
     storage.serve_outside(
         |task: &changes::PutTable| task.way.location.to_string(),

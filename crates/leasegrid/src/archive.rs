@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
-use lg_backup::archive::{self, Choice, Location, Point};
+use lg_backup::archive::{self, Choice, Location, Nodes, Point};
 use lg_types::{Timestamp, say};
 
 use crate::backup::{Target, TokenArgs};
@@ -64,6 +64,8 @@ pub enum Command {
         /// Only the files of this backup
         #[arg(long, value_name = "NUMBER")]
         backup: Option<u32>,
+        #[command(flatten)]
+        readers: Readers,
     },
     /// Delete old backups, and the files that only they need. A backup may run meanwhile
     Prune {
@@ -72,6 +74,8 @@ pub enum Command {
         /// How many of the newest backups stay
         #[arg(long, value_name = "COUNT")]
         keep: NonZeroUsize,
+        #[command(flatten)]
+        readers: Readers,
     },
 }
 
@@ -91,6 +95,25 @@ pub struct CopyArgs {
     /// The most that each node copies
     #[arg(long, value_name = "MIB", default_value = "40")]
     mib_per_second: NonZeroU32,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("nodes").args(["dir", "url", "mib_per_second"]).multiple(true).requires("on_nodes"))]
+pub struct Readers {
+    /// Have all nodes of a cluster read the files, not this machine
+    #[arg(long)]
+    on_nodes: bool,
+    #[command(flatten)]
+    target: Target,
+    /// The most that each node reads
+    #[arg(long, value_name = "MIB", default_value = "40")]
+    mib_per_second: NonZeroU32,
+}
+
+impl Readers {
+    async fn nodes(&self) -> Result<Option<Nodes>> {
+        Ok(if self.on_nodes { Some((self.target.url().await?, self.mib_per_second)) } else { None })
+    }
 }
 
 impl Place {
@@ -142,12 +165,14 @@ pub async fn run(command: Command) -> Result<()> {
             }
             ensure!(all.iter().all(Result::is_ok), "some backups cannot be read");
         }
-        Command::Verify { place, backup } => {
-            let (backups, bytes) = archive::verify(&place.location()?, backup).await?;
+        Command::Verify { place, backup, readers } => {
+            let (backups, bytes) =
+                archive::verify(&place.location()?, backup, readers.nodes().await?.as_ref()).await?;
             say(format!("Checked {backups} backups ({}): all are sound.", HumanBytes(bytes)))?
         }
-        Command::Prune { place, keep } => {
-            let (backups, bytes) = archive::prune(&place.location()?, keep.get() - 1).await?;
+        Command::Prune { place, keep, readers } => {
+            let (backups, bytes) =
+                archive::prune(&place.location()?, keep.get() - 1, readers.nodes().await?.as_ref()).await?;
             say(format!("Pruned {backups} backups, and freed {}.", HumanBytes(bytes)))?
         }
     }

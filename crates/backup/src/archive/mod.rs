@@ -1,6 +1,7 @@
 //! The commands of `leasegrid archive` (docs/formats/archive.md). The nodes copy the rows, in `lg_archive`.
 
 mod backup;
+mod checker;
 mod follow;
 mod manifest;
 mod prune;
@@ -18,6 +19,7 @@ use lg_value::quote_literal;
 use serde::Serialize;
 
 pub use self::backup::backup;
+pub use self::checker::Nodes;
 pub use self::follow::{follow, stop};
 pub use self::manifest::list;
 pub use self::prune::prune;

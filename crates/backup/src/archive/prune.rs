@@ -12,16 +12,17 @@ use lg_archive::{Archive, CHANGES, DATA, FOLDS, Location, Period, ROUNDS, folder
 use lg_types::Timestamp;
 
 use super::backup::LANDMARKS;
+use super::checker::{Checker, Nodes};
 use super::manifest::{Backups, PRUNED, path_of};
-use super::verify::Needed;
+use super::verify::{Needed, check_backups};
 use crate::progress_bar;
 
 /// As many as S3 takes in one request.
 const FILES_A_DELETE: usize = 1000;
-const FOLDERS_AT_ONCE: usize = 16;
+const DELETES_AT_ONCE: usize = 16;
 
 /// Keeps the newest and `older` more, and all since the last that was not undone. Returns how many backups and bytes it has deleted.
-pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
+pub async fn prune(location: &Location, older: usize, nodes: Option<&Nodes>) -> Result<(usize, u64)> {
     let backups @ Backups { archive, numbers, .. } = &Backups::open(location).await?;
     let newest = backups.newest()?;
     let (rounds, mut first_kept) = (backups.rounds().await?, (numbers.len() - 1).saturating_sub(older));
@@ -34,11 +35,12 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
         }
     }
     let (old, kept) = numbers.split_at(first_kept);
-    let mut needed = Needed::by(backups, kept).await;
+    let Needed { mut files, since, mut flaws } = Needed::by(backups, kept).await?;
     if !old.is_empty() {
-        needed.read_all(backups).await?;
+        let mut checker = Checker::new(backups, (kept, "prune"), nodes, flaws).await?;
+        check_backups(&mut checker, &files).await?;
+        flaws = checker.finish().await?.0;
     }
-    let Needed { mut files, since, flaws } = needed;
     let (mut unneeded, mut bytes) = (Vec::new(), 0);
     let first_round = rounds.start_for(since.unwrap_or_default()).await?;
     for top in [DATA, LANDMARKS] {
@@ -68,7 +70,12 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
     };
     // Marks come first, so that no backup looks whole and is not. But a full volume has no room for them yet.
     let marked = mark().await;
-    archive.delete(unneeded).await?;
+    let bar = progress_bar("Deleting", unneeded.len() as u64);
+    let delete =
+        async |paths: &[String]| archive.delete(paths.into()).await.map(|()| bar.inc(paths.len() as u64));
+    let deletes = stream::iter(unneeded.chunks(FILES_A_DELETE)).map(delete);
+    deletes.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+    bar.finish_and_clear();
     let hours = Vec::from_iter(rounds.hours().range(..first_round).copied());
     bytes += delete_changes(archive, &hours, first_round).await?;
     if marked.is_err() {
@@ -87,7 +94,7 @@ pub async fn prune(location: &Location, older: usize) -> Result<(usize, u64)> {
 async fn delete_changes(archive: &Archive, hours: &[Timestamp], before: Timestamp) -> Result<u64> {
     let folders = [FOLDS, ROUNDS, CHANGES].map(String::from).into_iter();
     let folders = Vec::from_iter(folders.chain(hours.iter().copied().map(hour_folder)));
-    let (bar, bytes) = (progress_bar("Deleting", folders.len() as u64), std::cell::Cell::new(0));
+    let (bar, bytes) = (progress_bar("Changes", folders.len() as u64), std::cell::Cell::new(0));
     let clear = async |folder: &String| {
         let is_past =
             |(path, _): &(String, u64)| std::future::ready(start_of(path).is_some_and(|own| own < before));
@@ -100,7 +107,7 @@ async fn delete_changes(archive: &Archive, hours: &[Timestamp], before: Timestam
         bar.inc(1);
         anyhow::Ok(())
     };
-    stream::iter(&folders).map(clear).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
+    stream::iter(&folders).map(clear).buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
     bar.finish_and_clear();
     Ok(bytes.get())
 }

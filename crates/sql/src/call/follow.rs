@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round};
+use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round, check_on_nodes};
 use lg_catalog::{Entry, TEMPORARY_OIDS};
 use lg_rows::{Position, RowChange, changes_are_gone};
 use lg_txn::Wait;
@@ -45,6 +45,10 @@ impl Executor<'_> {
             Follow::HasPassed { archive, reached } => {
                 let state = Archiving::read(&node.gateway).await?.filter(|own| own.archive == archive);
                 return Ok(state.is_some_and(|own| own.has_passed(reached)).to_string().into());
+            }
+            Follow::Check { job, files } => {
+                let flaws = check_on_nodes(cluster, job, &files).await?;
+                return serde_json::to_string(&flaws).map(Value::Text).map_err(Error::internal);
             }
             Follow::Stop(archive) => {
                 if archive.is_none() {
