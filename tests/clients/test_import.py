@@ -70,6 +70,15 @@ def test_parquet_values_arrive_unchanged(cluster, db, tmp_path, compression):
     assert rows == [tuple(read for _, read in values.values()), (None,) * len(values)]
 
 
+def test_wide_parquet_values_are_read_a_few_at_a_time(cluster, db, tmp_path):
+    """A batch of 1,024 would pass the 2 GiB at which Arrow's strings end. The cluster refuses the first row."""
+    duckdb.sql(f"COPY (SELECT repeat('x', 2200000) v FROM range(1100)) TO '{tmp_path}/v.parquet' (COMPRESSION zstd)")
+    db.execute("CREATE TABLE wide (v varchar(9))")
+    said = attempt(cluster, "wide", tmp_path / "v.parquet").stderr
+    db.execute("DROP TABLE wide")
+    assert "too long for type" in said, said
+
+
 @pytest.fixture
 def stored(cluster, db):
     """Imports a file into a column `v` of some type. Returns its values as text, or else what the command said."""

@@ -162,7 +162,7 @@ fn short_slices() {
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_BATCH as u32,
-            sched_nice: libc::nice(5),
+            sched_nice: niceness(5),
             sched_runtime: courtesy::SLICE.as_nanos() as u64,
             ..std::mem::zeroed()
         };
@@ -176,8 +176,17 @@ fn lower_share() {
     #[cfg(target_os = "linux")]
     // SAFETY: the call takes no pointer, and on Linux changes only the calling thread's priority.
     unsafe {
-        libc::nice(10);
+        libc::setpriority(libc::PRIO_PROCESS, 0, niceness(10));
     }
+}
+
+/// So many steps below the process, whichever thread has started this one. But no thread may rise.
+#[cfg(target_os = "linux")]
+fn niceness(steps: i32) -> i32 {
+    // SAFETY: the calls take no pointer.
+    let [process, own] =
+        [std::process::id(), 0].map(|id| unsafe { libc::getpriority(libc::PRIO_PROCESS, id) });
+    (process + steps).clamp(own, 19)
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -196,6 +205,18 @@ mod tests {
         let task = pool.spawn(crate::relayed(async { STARTED.get().is_some() }));
         HAS_WORK.wait();
         assert!(futures::executor::block_on(task).unwrap());
+    }
+
+    #[test]
+    fn a_thread_that_a_lowered_one_starts_sinks_no_further() {
+        // SAFETY: the call takes no pointer.
+        let read = || unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+        let lowered = move || {
+            lower_share();
+            read()
+        };
+        let both = move || [lowered(), std::thread::spawn(lowered).join().unwrap()];
+        assert_eq!(std::thread::spawn(both).join().unwrap(), [(read() + 10).min(19); 2]);
     }
 
     #[tokio::test]

@@ -49,7 +49,10 @@ pub fn server_config(chain: &str, key: &str) -> Result<ServerConfig> {
     let builder =
         ServerConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
     let only = SingleCertAndKey::from(CertifiedKey::new(chain, key));
-    Ok(builder.with_no_client_auth().with_cert_resolver(Arc::new(only)))
+    let mut config = builder.with_no_client_auth().with_cert_resolver(Arc::new(only));
+    // Clients of TLS 1.2 prefer AES-GCM, under which a connection ends after 2^24 records.
+    config.ignore_client_order = true;
+    Ok(config)
 }
 
 /// rustls's own parser refuses X.509 version 1, which OpenSSL before 3.2 writes by default.

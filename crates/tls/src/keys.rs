@@ -28,10 +28,13 @@ impl Keys {
     }
 }
 
-/// ring's own, in its order.
+/// ring's own, in its order. But TLS 1.2 cannot change its keys, so there the ciphers whose keys never wear out come first.
 pub(crate) fn suites() -> Vec<SupportedCipherSuite> {
-    static SUITES: LazyLock<Vec<SupportedCipherSuite>> =
-        LazyLock::new(|| rustls::crypto::ring::DEFAULT_CIPHER_SUITES.iter().copied().map(noting).collect());
+    static SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
+        let mut all = Vec::from_iter(rustls::crypto::ring::DEFAULT_CIPHER_SUITES.iter().copied().map(noting));
+        all.sort_by_key(|suite| matches!(suite, SupportedCipherSuite::Tls12(own) if own.common.confidentiality_limit < u64::MAX));
+        all
+    });
     SUITES.clone()
 }
 

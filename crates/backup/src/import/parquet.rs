@@ -12,6 +12,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::basic::{LogicalType, Type as PhysicalType};
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::dates::DateOrder;
@@ -19,18 +20,36 @@ use super::table::Column;
 use super::texts::{Marks, texts};
 use crate::feed::{Data, Sink};
 
-/// By default the reader turns INT96 into nanoseconds, which wrap outside the years 1677 to 2262.
+const BATCH_ROWS: i64 = 1024;
+const BATCH_BYTES: i64 = 16 << 20;
+/// A wider guess would slow the files whose columns are only long.
+const WIDEST_GUESS: i64 = 128 << 10;
+
 fn open(path: &Path) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let file = File::open(path)?;
-    let mut footer = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
-    let wide = fields_with(footer.parquet_schema(), |leaf| leaf.physical_type() == PhysicalType::INT96);
-    if !wide.is_empty() {
-        let mut fields = footer.schema().fields().to_vec();
-        wide.into_iter().for_each(|nth| fields[nth] = in_microseconds(&fields[nth]));
-        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
-        footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?;
-    }
-    Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer))
+    let footer = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let int96 = fields_with(footer.parquet_schema(), |leaf| leaf.physical_type() == PhysicalType::INT96);
+    let fields =
+        footer.schema().fields().iter().enumerate().map(|(nth, own)| widened(own, int96.contains(&nth)));
+    let options = ArrowReaderOptions::new().with_schema(Schema::new(Vec::from_iter(fields)).into());
+    let footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?;
+    let rows = footer.metadata().row_groups().iter().map(batch_rows).fold(BATCH_ROWS, i64::min);
+    Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer).with_batch_size(rows.max(1) as usize))
+}
+
+/// By the group's mean row.
+fn batch_rows(group: &RowGroupMetaData) -> i64 {
+    let sizes = |own: &ColumnChunkMetaData| {
+        own.unencoded_byte_array_data_bytes().unwrap_or(0).max(own.uncompressed_size())
+    };
+    let mean = group.columns().iter().map(sizes).fold(0, i64::saturating_add) / group.num_rows().max(1);
+    // Not all writers say how large a dictionary's values are once they are repeated. One may be all of it.
+    let is_unknown = |own: &&ColumnChunkMetaData| {
+        own.column_type() == PhysicalType::BYTE_ARRAY && own.unencoded_byte_array_data_bytes().is_none()
+    };
+    let guess =
+        group.columns().iter().filter(is_unknown).map(|own| own.uncompressed_size().min(WIDEST_GUESS));
+    BATCH_BYTES / guess.fold(mean, i64::max).max(1)
 }
 
 /// The positions of those whose values, or whose lists' items, pass the test.
@@ -39,13 +58,16 @@ fn fields_with(schema: &SchemaDescriptor, test: impl Fn(&ColumnDescriptor) -> bo
     leaves.map(|leaf| schema.get_column_root_idx(leaf)).collect()
 }
 
-fn in_microseconds(field: &FieldRef) -> FieldRef {
+/// By default a batch's strings end at 2 GiB, and INT96 becomes nanoseconds, which wrap outside the years 1677 to 2262.
+fn widened(field: &FieldRef, is_int96: bool) -> FieldRef {
     use DataType::*;
     Arc::new(field.as_ref().clone().with_data_type(match field.data_type() {
-        Timestamp(_, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
-        List(item) | LargeList(item) | FixedSizeList(item, _) => List(in_microseconds(item)),
+        Utf8 => LargeUtf8,
+        Binary => LargeBinary,
+        Timestamp(_, zone) if is_int96 => Timestamp(TimeUnit::Microsecond, zone.clone()),
+        List(item) | LargeList(item) | FixedSizeList(item, _) => List(widened(item, is_int96)),
         Dictionary(_, values) => {
-            return in_microseconds(&field.as_ref().clone().with_data_type(*values.clone()).into());
+            return widened(&field.as_ref().clone().with_data_type(*values.clone()).into(), is_int96);
         }
         other => other.clone(),
     }))

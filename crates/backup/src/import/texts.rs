@@ -73,8 +73,8 @@ pub(super) fn texts(array: &dyn Array, ty: &Type, marks: Marks) -> Result<Vec<Va
             Ok(show(Value::Uuid(array.as_fixed_size_binary().value(row).try_into()?), &Type::Uuid))
         }),
         // Some writers do not mark their strings.
-        (Binary, _) => each(&|row| Ok(str::from_utf8(array.as_binary::<i32>().value(row))?.into())),
-        (LargeBinary | BinaryView | FixedSizeBinary(_), _) => cast_to(&Binary),
+        (LargeBinary, _) => each(&|row| Ok(str::from_utf8(array.as_binary::<i64>().value(row))?.into())),
+        (Binary | BinaryView | FixedSizeBinary(_), _) => cast_to(&LargeBinary),
         (List(_), Type::Array(item)) => each(&|row| {
             let items = texts(&array.as_list::<i32>().value(row), item, marks)?;
             Ok(show(Value::Array(items), &Type::Array(Type::Text.into())))

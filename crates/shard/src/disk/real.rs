@@ -1,6 +1,7 @@
 //! Files under one directory. Whatever may wait for the device runs on a blocking thread.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
@@ -30,6 +31,8 @@ const DESCRIPTOR_RETRY: Duration = Duration::from_millis(50);
 const STUCK_RETRY: Duration = Duration::from_secs(2);
 /// More than a full thin device is likely to have left over from deleted files.
 const TRIAL_BYTES: usize = 32 << 20;
+/// Beyond so many the oldest is synced, since its writer may have gone.
+const MOST_UNSYNCED: usize = 128;
 
 thread_local! {
     /// This thread is one writer's own. See [`Disk::host`].
@@ -48,6 +51,8 @@ struct Root {
     trying: tokio::sync::Mutex<()>,
     /// The last file to be overwritten. Opening it again would be a fifth of a commit's work.
     overwritten: Mutex<Option<CommitFile>>,
+    /// Files stay open from a write to their sync. The kernel may evict a closed one, and forget that writing it back failed.
+    unsynced: Mutex<VecDeque<(PathBuf, File)>>,
 }
 
 impl RealDisk {
@@ -64,6 +69,7 @@ impl RealDisk {
             is_stuck: AtomicBool::new(false),
             trying: Default::default(),
             overwritten: Mutex::default(),
+            unsynced: Mutex::default(),
         }))))
     }
 
@@ -115,6 +121,23 @@ impl RealDisk {
 }
 
 impl Root {
+    fn keep_open(&self, path: &Path, file: File) -> io::Result<()> {
+        let oldest = {
+            let mut all = self.unsynced.lock();
+            if all.iter().all(|(own, _)| own != path) {
+                all.push_back((path.into(), file));
+            }
+            if all.len() > MOST_UNSYNCED { all.pop_front() } else { None }
+        };
+        oldest.map_or(Ok(()), |(_, file)| self.stop_unless(file.sync_data()))
+    }
+
+    fn take_unsynced(&self, path: &Path) -> Option<File> {
+        let mut all = self.unsynced.lock();
+        let nth = all.iter().position(|(own, _)| own == path)?;
+        all.remove(nth).map(|(_, file)| file)
+    }
+
     /// Where the file system has room, it is a thin device that has run out, and that has lost a write.
     fn had_no_room(&self, error: &io::Error) -> bool {
         match error.kind() {
@@ -199,16 +222,21 @@ impl Disk for RealDisk {
     }
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
-        self.change(name, move |_, path| {
+        self.change(name, move |root, path| {
             directory::create(parent(path))?;
-            File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&data, offset)
+            let file = File::options().write(true).create(true).truncate(false).open(path)?;
+            file.write_all_at(&data, offset)?;
+            root.keep_open(path, file)
         })
         .await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
         self.change(name, |root, path| {
-            root.stop_unless(File::open(path)?.sync_data())?;
+            // The path may lead to another file by now, so the one that was kept open only holds its place.
+            let (file, kept) = (File::open(path)?, root.take_unsynced(path));
+            root.stop_unless(file.sync_data())?;
+            drop((file, kept));
             root.stop_unless(File::open(parent(path))?.sync_all())
         })
         .await
@@ -265,6 +293,8 @@ impl Disk for RealDisk {
             // Opened first, since the renaming cannot be repeated.
             let dir = File::open(parent(to))?;
             fs::rename(&from, to)?;
+            root.take_unsynced(to);
+            root.take_unsynced(&from).map_or(Ok(()), |file| root.keep_open(to, file))?;
             root.stop_unless(dir.sync_all())
         })
         .await
@@ -296,7 +326,11 @@ impl Disk for RealDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.change(name, |_, path| if_found(fs::remove_file(path)).map(drop)).await
+        self.change(name, |root, path| {
+            root.take_unsynced(path);
+            if_found(fs::remove_file(path)).map(drop)
+        })
+        .await
     }
 }
 
@@ -396,6 +430,29 @@ fn explain(path: &Path, error: io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_file_is_open_from_its_write_to_its_sync_but_only_so_many_are() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(dir.path()).unwrap();
+        let open = || {
+            let targets =
+                fs::read_dir("/proc/self/fd").unwrap().filter_map(|own| fs::read_link(own.ok()?.path()).ok());
+            targets.filter(|target| target.starts_with(dir.path())).count()
+        };
+        for name in ["a", "a", "b", "c"] {
+            disk.write(name, 0, "text".into()).await.unwrap();
+        }
+        assert_eq!(open(), 3);
+        disk.rename("a", "b").await.unwrap();
+        disk.sync("b").await.unwrap();
+        disk.remove("c").await.unwrap();
+        assert_eq!(open(), 0);
+        for name in 0..=MOST_UNSYNCED {
+            disk.write(&name.to_string(), 0, "text".into()).await.unwrap();
+        }
+        assert_eq!(open(), MOST_UNSYNCED);
+    }
 
     #[test]
     fn errors_have_the_kinds_that_callers_act_on() {
