@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use lg_catalog_store::Restoring;
 use lg_rows::{Load, LoadKind, Loaded, Phase, Sorted, Sorter, Storage, Target, Task, persist};
 use lg_segment::Segment;
 use lg_txn::{Loading, Table};
-use lg_types::{Key, KeyRange, Result, SqlState, TableId, Timestamp, error};
+use lg_types::{Error, Key, KeyRange, Result, SqlState, TableId, Timestamp, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,22 @@ pub struct Restore {
     /// It reads every round, since a fold is damaged.
     #[serde(default)]
     pub ignores_folds: bool,
+}
+
+impl Restore {
+    /// Restores of one name would collide, so a later one may take an earlier one's place.
+    pub fn name(&self) -> Result<u64> {
+        let text = serde_json::to_vec(&self.only).map_err(Error::internal)?;
+        Ok(u64::from(crc32fast::hash(self.archive.as_bytes())) << 32 | u64::from(crc32fast::hash(&text)))
+    }
+}
+
+/// What a commit tells later tries: that the copy of the archive's storage `from` has so many of its segments.
+#[derive(Clone, Copy)]
+struct Progress<'a> {
+    restoring: Option<&'a Restoring>,
+    from: TableId,
+    segments: usize,
 }
 
 pub struct CopyIn<'a> {
@@ -97,29 +114,42 @@ impl CopyIn<'_> {
         Ok(rows)
     }
 
-    /// Gives each empty storage the rows of one in the archive.
-    pub async fn fill(&self, all: &[(LoadKind, TableId)]) -> Result<()> {
+    /// Gives each storage the rows of one in the archive. It is empty, unless `restoring` has found it.
+    pub async fn fill(&self, all: &[(LoadKind, TableId)], restoring: Option<&Restoring>) -> Result<()> {
         for some in all.chunks(STORAGES_A_WALK) {
             let mut changes = self.changes_of(&Vec::from_iter(some.iter().map(|(_, from)| *from))).await?;
-            let fills =
-                Vec::from_iter(some.iter().map(|(kind, from)| {
-                    self.fill_one(kind, *from, changes.remove(from).unwrap_or_default())
-                }));
+            let fills = Vec::from_iter(some.iter().map(|(kind, from)| {
+                let progress = Progress { restoring, from: *from, segments: 0 };
+                self.fill_one(kind, progress, changes.remove(from).unwrap_or_default())
+            }));
             stream::iter(fills).buffer_unordered(STORAGES_AT_ONCE).try_collect::<()>().await?;
         }
         Ok(())
     }
 
-    /// Doing a step again only lays the same rows over themselves.
-    async fn fill_one(&self, kind: &LoadKind, from: TableId, changes: Vec<Section>) -> Result<()> {
+    /// Doing a step again only lays the same rows over themselves. A later try replays all changes.
+    async fn fill_one(
+        &self,
+        kind: &LoadKind,
+        mut progress: Progress<'_>,
+        changes: Vec<Section>,
+    ) -> Result<()> {
         let (archive, tasks_a_commit) = (&self.workers.archive, SEGMENTS_A_COMMIT * self.workers.count());
-        for list in self.restore.contents.lists.get(&from).map_or(&[][..], Vec::as_slice) {
+        let found = progress.restoring.and_then(|own| own.found.get(&progress.from));
+        let done = found.filter(|own| own.storage == kind.table).map_or(0, |own| own.segments);
+        for list in self.restore.contents.lists.get(&progress.from).map_or(&[][..], Vec::as_slice) {
             let pieces: Vec<Piece> = archive.decode(list).await?;
             let segments = Vec::from_iter(
                 pieces.iter().flat_map(|piece| piece.segments.iter().map(|files| (&piece.range, &files[..]))),
             );
-            for batch in segments.chunks(tasks_a_commit) {
-                persist(|| async { self.adopt(&self.begin_load(kind).await?, batch).await }).await?;
+            let (there, lacking) =
+                segments.split_at(done.saturating_sub(progress.segments).min(segments.len()));
+            self.workers.meter.advance(rows_in(there.iter().flat_map(|(_, files)| *files)));
+            progress.segments += there.len();
+            for batch in lacking.chunks(tasks_a_commit) {
+                progress.segments += batch.len();
+                persist(|| async { self.adopt(&self.begin_load(kind).await?, batch, progress).await })
+                    .await?;
             }
         }
         let (mut sections, mut batch, mut bytes) = (archive.without_lists(changes), Vec::new(), 0);
@@ -128,7 +158,8 @@ impl CopyIn<'_> {
             let is_full = batch.len() >= SECTIONS_A_COMMIT
                 || bytes >= tasks_a_commit * self.workers.cluster.storage.piece_bytes();
             if is_full || (next.is_none() && !batch.is_empty()) {
-                persist(|| async { self.replay(&self.begin_load(kind).await?, &batch).await }).await?;
+                persist(|| async { self.replay(&self.begin_load(kind).await?, &batch, progress).await })
+                    .await?;
                 (batch, bytes) = (Vec::new(), 0);
             }
             let Some(section) = next else { return Ok(()) };
@@ -143,13 +174,18 @@ impl CopyIn<'_> {
         gateway.session("").begin_load(load, Table::system(kind.table), None).await
     }
 
-    async fn adopt(&self, loading: &Loading, batch: &[(&KeyRange, &[DataFile])]) -> Result<()> {
+    async fn adopt(
+        &self,
+        loading: &Loading,
+        batch: &[(&KeyRange, &[DataFile])],
+        progress: Progress<'_>,
+    ) -> Result<()> {
         let load = &loading.sorter.load;
         load.enter(Phase::Copying);
         let copies = Vec::from_iter(
             batch.iter().map(|&(range, files)| persist(move || self.copy(load, range, files))),
         );
-        self.commit(loading, load.pile_up(try_join_all(copies).await?.concat())).await
+        self.commit(loading, load.pile_up(try_join_all(copies).await?.concat()), progress).await
     }
 
     async fn copy(&self, load: &Load, range: &KeyRange, files: &[DataFile]) -> Result<Vec<Arc<Segment>>> {
@@ -165,7 +201,7 @@ impl CopyIn<'_> {
     }
 
     /// An external sort of the changes, as of a load's rows, in which each key keeps its last.
-    async fn replay(&self, loading: &Loading, sections: &[Section]) -> Result<()> {
+    async fn replay(&self, loading: &Loading, sections: &[Section], progress: Progress<'_>) -> Result<()> {
         let (load, mut bytes) = (&loading.sorter.load, 0);
         let has_room = |last: &Section, _: &Section| {
             bytes += last.plain_bytes.max(load.storage.piece_bytes() / SECTIONS_A_TASK);
@@ -180,7 +216,7 @@ impl CopyIn<'_> {
         while let Some((run, _)) = sorts.try_next().await? {
             sorter.add_run(run)?;
         }
-        self.commit(loading, Vec::from_iter(sorter.finish_with_latest().await?)).await
+        self.commit(loading, Vec::from_iter(sorter.finish_with_latest().await?), progress).await
     }
 
     async fn sort(&self, load: &Load, sections: &[Section]) -> Result<(Sorted, u64)> {
@@ -192,10 +228,13 @@ impl CopyIn<'_> {
         }
     }
 
-    async fn commit(&self, loading: &Loading, runs: Vec<Loaded>) -> Result<()> {
+    async fn commit(&self, loading: &Loading, runs: Vec<Loaded>, progress: Progress<'_>) -> Result<()> {
         let mut tries = 0;
         loop {
             let mut txn = self.workers.cluster.gateway.session("");
+            if let Some(restoring) = progress.restoring {
+                restoring.note(&mut txn, progress.from, progress.segments).await?;
+            }
             txn.load_runs(loading, runs.clone());
             let Err(error) = txn.commit().await else { return Ok(()) };
             let (map, table) = (self.workers.cluster.control.map(), loading.sorter.load.table);

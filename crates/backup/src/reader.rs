@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A scan does not survive a lost or overloaded node.
 const FAIL_A_READ: [SqlState; 3] =
     [SqlState::OUT_OF_MEMORY, SqlState::INSUFFICIENT_RESOURCES, SqlState::SYSTEM_ERROR];
-const END_A_SESSION: [SqlState; 3] =
+pub const END_A_SESSION: [SqlState; 3] =
     [SqlState::CONNECTION_FAILURE, SqlState::ADMIN_SHUTDOWN, SqlState::CANNOT_CONNECT_NOW];
 
 /// Whether the snapshot may have survived it.

@@ -46,16 +46,16 @@ pub fn key() -> Key {
     rows::key_of(Section::Commits, NAME)
 }
 
-fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<Option<T>> {
+pub(crate) fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<Option<T>> {
     match row.map(|row| row.get(DEFINITION)).transpose()?.flatten() {
         Some(Value::Bytes(bytes)) => postcard::from_bytes(&bytes).map(Some).map_err(Error::internal),
         _ => Ok(None),
     }
 }
 
-fn encode(name: &str, value: &impl Serialize) -> Result<Row> {
+pub(crate) fn encode(section: Section, name: &str, value: &impl Serialize) -> Result<Row> {
     let bytes = postcard::to_allocvec(value).map_err(Error::internal)?;
-    Ok(rows::row(Section::Commits, name, Value::Bytes(bytes), Value::Null).1)
+    Ok(rows::row(section, name, Value::Bytes(bytes), Value::Null).1)
 }
 
 async fn read<T: DeserializeOwned>(gateway: &Arc<Gateway>, name: &str) -> Result<Option<T>> {
@@ -71,7 +71,7 @@ async fn update<T: Serialize + DeserializeOwned>(
     let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::Forever);
     let found = txn.lock(TABLE, vec![Span::Key(key.clone())], locking).await?.rows;
     let new = change(decode(found.first().map(|(_, row)| row))?)?;
-    txn.write(TABLE.id, key, new.map(|new| encode(name, &new)).transpose()?)?;
+    txn.write(TABLE.id, key, new.map(|new| encode(Section::Commits, name, &new)).transpose()?)?;
     txn.commit().await
 }
 
@@ -123,7 +123,7 @@ impl Archiving {
     }
 
     pub(crate) fn row(&self) -> Result<Row> {
-        encode(NAME, self)
+        encode(Section::Commits, NAME, self)
     }
 
     pub fn noting(mut self, at: Timestamp) -> Archiving {

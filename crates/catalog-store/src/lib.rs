@@ -10,6 +10,7 @@ mod format;
 mod inventory;
 mod notes_for_v5;
 mod older;
+mod restoring;
 mod rows;
 mod spare;
 mod spell;
@@ -22,6 +23,7 @@ pub use changes::{check_size, read_version, save};
 pub use inventory::{Inventory, Storage};
 pub use notes_for_v5::declare_to_v5;
 pub use older::Upgrade;
+pub use restoring::{Filled, Restoring};
 pub use rows::{
     DEFINITION, INTACT, NUMBER, Section, TABLE, key_of, number_in, numbered_row, restore_row, row,
     setting_row,

@@ -25,8 +25,9 @@ pub enum Section {
     Entries,
     Counters = 5,
     Commits,
-    /// These two have leases but no rows: see `sql/src/ddl/ahead.rs`.
+    /// Leases (see `sql/src/ddl/ahead.rs`), and the rows of unfinished restores.
     Guards,
+    /// Leases but no rows.
     Gates,
     /// So has this. Its names are the keys of advisory locks.
     Advisory,

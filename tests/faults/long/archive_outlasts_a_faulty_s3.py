@@ -1,6 +1,6 @@
 """One request to S3 in a hundred fails or hangs. Every command must finish, and `follow` stay within 10 s.
 
-RATE sets another share. Six nodes at a third meet as many faults in a round as 200 at 1%. It needs an idle machine.
+RATE sets another share. It needs an idle machine.
 """
 
 import asyncio

@@ -9,11 +9,13 @@ use lg_types::{SqlState, Timestamp};
 use lg_value::{Type, Value};
 
 use super::manifest::{Backups, Manifest, path_of};
+use crate::reader::{END_A_SESSION, Tries};
 use crate::source::Source;
 use crate::state_of;
 use crate::tokens::{self, Tokens};
 
 const CALL: &str = "SELECT leasegrid_copy_in($1)";
+const IN_DOUBT: &str = "the restore has left either all its tables or none";
 /// Each follows the death of an owner just as the restore committed, or a change to the catalog after one.
 const TRIES: usize = 5;
 
@@ -164,16 +166,28 @@ pub async fn restore(
         is_in_place && !lacks_commits && !super::tokens::knows_of_old_disks(backups).await?;
     request.is_trial = false;
     let (rows, mut tries) = (if request.only.is_some() { 0 } else { request.contents.stored_rows }, 1);
+    let (mut faults, mut is_in_doubt) = (Tries::default(), false);
     while let Err(cause) = super::run(&mut source, CALL, &request, &request.job, rows).await {
         match state_of(&cause) {
             _ if do_without_folds(&mut request, &cause) => {}
-            Some(SqlState::SERIALIZATION_FAILURE) if tries < TRIES => eprintln!("Starting again: {cause:#}"),
-            Some(SqlState::CONNECTION_FAILURE | SqlState::OUTCOME_UNKNOWN) => {
-                return Err(cause.context("the restore has left either all its tables or none"));
+            Some(SqlState::SERIALIZATION_FAILURE) if tries < TRIES => {
+                eprintln!("Going on: {cause:#}");
+                tries += 1;
+            }
+            Some(state) if state == SqlState::OUTCOME_UNKNOWN || END_A_SESSION.contains(&state) => {
+                source.note_broken_connection(&cause);
+                faults.pause("Going on through another node", cause).await.context(IN_DOUBT)?;
+                is_in_doubt = true;
+            }
+            Some(SqlState::SYSTEM_ERROR) => faults.pause("Going on", cause).await?,
+            _ if is_in_doubt => return Err(cause.context(IN_DOUBT)),
+            Some(SqlState::IO_ERROR) => {
+                return Err(
+                    cause.context(format!("nothing was restored yet: run this again, for clock {until}"))
+                );
             }
             _ => return Err(cause.context("nothing was restored")),
         }
-        tries += 1;
     }
     Ok(format!("{}{later}", manifest.title()))
 }

@@ -1,6 +1,6 @@
 //! Marks an archive that answers again after `stop --archive-is-gone`, so that a restore does not trust its bound.
 //!
-//! Only a directory can be reached, since nodes keep no keys to S3.
+//! Only a directory can be reached, since nodes keep no keys to S3. The same chore frees the room of abandoned restores.
 
 use std::sync::Weak;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use lg_types::{Key, Result, TableId};
 use tokio::time::sleep;
 
 use crate::server::Node;
-use crate::store::MissedStop;
+use crate::store::{MissedStop, Restoring};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
@@ -35,6 +35,7 @@ pub(super) async fn keep_looking(node: Weak<Node>) {
         if catalogs_owner != Some(node.host.node) {
             continue;
         }
+        let _next_time = Restoring::discard_idle(&node.gateway).await;
         for missed in MissedStop::all(&node.gateway).await.unwrap_or_default() {
             if let Err(error) = mark(&node, &missed).await {
                 tracing::debug!(%error, "a stopped archive is still out of reach");

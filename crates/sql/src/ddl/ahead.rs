@@ -3,18 +3,18 @@
 use lg_catalog::Oid;
 use lg_syntax::ast::{Define, Name};
 use lg_txn::{Locking, Wait};
-use lg_types::{KeyRange, Mode, Result, Span, SqlState, error};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::{Value, key};
 
 use super::Editor;
 use crate::run::Loads;
 use crate::server::Node;
 use crate::session::Session;
-use crate::store::{self, Section};
+use crate::store::{self, Filled, Section};
 
 /// Keeps storage that no catalog names yet from being swept up. It outlives a new start of its transaction.
 pub(super) struct Guard {
-    side: lg_txn::Session,
+    pub side: lg_txn::Session,
     /// Of a catalog from before the storage was made.
     version: u64,
 }
@@ -38,11 +38,13 @@ impl Guard {
     }
 }
 
-/// Whether storage that the catalog does not name can only be garbage. It stays so until the transaction ends.
-pub(super) async fn nothing_is_guarded(session: &mut Session) -> bool {
+/// All storage that the catalog does not name and that is no garbage, unless a guard hides some. That stays so until the
+/// transaction ends.
+pub(super) async fn kept_unnamed(session: &mut Session) -> Option<Vec<TableId>> {
     let guards = KeyRange::with_prefix(key::encode([&Value::Int(Section::Guards as i64)]));
-    let locking = Locking { wait: Wait::For(Default::default()), ..Locking::without_rows(Mode::Shared) };
-    session.txn.lock(store::TABLE, vec![Span::Range(guards)], locking).await.is_ok()
+    let locking = Locking::new(Mode::Shared, Wait::For(Default::default()));
+    let rows = session.txn.lock(store::TABLE, vec![Span::Range(guards)], locking).await.ok()?.rows;
+    Some(Filled::all_in(&rows).ok()?.iter().map(|own| own.storage).collect())
 }
 
 /// A change must wait for its table's loads, and should not have the catalog in hand meanwhile.

@@ -43,15 +43,20 @@ impl Drop for Fill {
 }
 
 impl Fill {
+    /// For storage that has been started.
+    fn of(node: Arc<Node>, guard: Option<Guard>, kind: lg_rows::LoadKind) -> Fill {
+        let (id, layout, side) = (kind.table, Layout::clone(&kind.layout), node.gateway.session(""));
+        Fill { id, layout, node, guard, side, kind, few: Vec::new(), few_bytes: 0, loading: None }
+    }
+
     pub(super) async fn start(
         node: Arc<Node>,
         guard: Option<Guard>,
         kind: lg_rows::LoadKind,
     ) -> Result<Fill> {
-        let (id, layout, side) = (kind.table, Layout::clone(&kind.layout), node.gateway.session(""));
-        let filling = Layout { version: Layout::FILLING, require_lease: false, ..layout.clone() };
-        let mut fill =
-            Fill { id, layout, node, guard, side, kind, few: Vec::new(), few_bytes: 0, loading: None };
+        let mut fill = Fill::of(node, guard, kind);
+        let (id, filling) =
+            (fill.id, Layout { version: Layout::FILLING, require_lease: false, ..fill.layout.clone() });
         let everything = vec![Span::Range(KeyRange::default())];
         fill.side.lock(lg_txn::Table::system(id), everything, Locking::without_rows(Mode::Exclusive)).await?;
         fill.side.set_layout(id, filling);

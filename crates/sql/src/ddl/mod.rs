@@ -324,10 +324,17 @@ async fn unused_storage(
     // whatever else exists by now and is not in the new catalog was left by a node that died.
     let sweeps = *lease == Lease::Definitions
         && current.version != base.version
-        && session.node.control.map().tables.len() != 1 + current.storage_count() + unused.len()
-        && ahead::nothing_is_guarded(session).await;
-    if sweeps {
-        session.node.control.map().tables.keys().copied().filter(is_unused).collect()
+        && session.node.control.map().tables.len() != 1 + current.storage_count() + unused.len();
+    if sweeps && let Some(kept) = ahead::kept_unnamed(session).await {
+        session
+            .node
+            .control
+            .map()
+            .tables
+            .keys()
+            .copied()
+            .filter(|id| is_unused(id) && !kept.contains(id))
+            .collect()
     } else {
         unused
     }

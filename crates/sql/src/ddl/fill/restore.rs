@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use lg_archive::{CopyIn, Graft, Restore};
 use lg_catalog::{Catalog, Database, Entry, Sequence, Table};
-use lg_rows::Position;
+use lg_rows::{LoadKind, Position};
 use lg_txn::Locking;
-use lg_types::{Key, KeyRange, Mode, Result, Span, error};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::{Constraint, Expr, Row};
 
+use super::{Fill, Guard};
 use crate::call::count;
 use crate::ddl::Editor;
 use crate::driver::Executor;
-use crate::store::{self, Section};
+use crate::store::{self, Restoring, Section};
 use crate::system::Vocabulary;
 
 impl Executor<'_> {
@@ -29,18 +30,7 @@ impl Executor<'_> {
         if restore.is_trial {
             return Ok(());
         }
-        let (mut storage, mut copies) = (BTreeMap::new(), Vec::new());
-        for table in added.iter().filter_map(Entry::table) {
-            for of in table.indexes.iter().map(Some).chain([None]) {
-                let (mut kind, fill) =
-                    (editor.executor().load_kind(table, of), editor.start_fill(table, of).await?);
-                let from = std::mem::replace(&mut kind.table, fill.id);
-                storage.insert(from, fill.id);
-                editor.session.transaction.fills.push(fill);
-                copies.push((kind, from));
-            }
-        }
-        copy.fill(&copies).await?;
+        let storage = editor.fill_from(&copy, restore, &added).await?;
         editor.finish_fills().await?;
 
         // The catalog may have changed meanwhile.
@@ -73,6 +63,60 @@ impl Executor<'_> {
 }
 
 impl Editor<'_> {
+    /// Fills storage for the tables among `added`, and goes on with what an earlier try has left. Returns it by the archive's.
+    async fn fill_from(
+        &mut self,
+        copy: &CopyIn<'_>,
+        restore: &Restore,
+        added: &[Entry],
+    ) -> Result<BTreeMap<TableId, TableId>> {
+        let (node, mut restoring) = (self.session.node.clone(), None);
+        // A draft would destroy the storage if it failed.
+        if node.host.active_version() >= Restoring::SINCE && self.session.transaction.draft.is_none() {
+            let moment = [restore.contents.at, restore.until];
+            restoring = Some(Restoring::begin(&node.gateway, restore.name()?, moment).await?);
+        }
+        let (mut fills, mut copies) = (Vec::new(), Vec::new());
+        for table in added.iter().filter_map(Entry::table) {
+            for of in table.indexes.iter().map(Some).chain([None]) {
+                let kind = self.executor().load_kind(table, of);
+                let found =
+                    restoring.as_ref().and_then(|own| own.found.get(&kind.table)).map(|own| own.storage);
+                let fill = match found.filter(|id| node.control.map().tables.contains_key(id)) {
+                    Some(table) => Fill::of(node.clone(), None, LoadKind { table, ..kind.clone() }),
+                    None => {
+                        let mut fill = self.start_fill(table, of).await?;
+                        // Without its guard, a fill leaves its storage for the next try.
+                        if let Some(restoring) = &restoring
+                            && let Some(guard) = fill.guard.take()
+                        {
+                            restoring.add(guard.side, kind.table, fill.id).await?;
+                        }
+                        fill
+                    }
+                };
+                let from = kind.table;
+                copies.push((LoadKind { table: fills.push_mut(fill).id, ..kind }, from));
+            }
+        }
+        if let Err(error) = copy.fill(&copies, restoring.as_ref()).await {
+            if let Some(restoring) = restoring.filter(|_| error.state == SqlState::DISK_FULL) {
+                let _discarded_later = restoring.give_up().await;
+            }
+            return Err(error);
+        }
+        if let Some(restoring) = restoring {
+            let mut guards = Vec::new();
+            for _ in &fills {
+                guards.push(Guard::take(&node, self.session.activity.pid).await?);
+            }
+            restoring.end(&Vec::from_iter(fills.iter().map(|fill| fill.id))).await?;
+            fills.iter_mut().for_each(|fill| fill.guard = guards.pop());
+        }
+        self.session.transaction.fills = fills;
+        Ok(copies.into_iter().map(|(kind, from)| (from, kind.table)).collect())
+    }
+
     /// A sequence that stands in for the backup's must not give that one's values again. Returns those that may or may
     /// not have been set back, each with the step that makes sure.
     async fn check_go_on<'a>(
