@@ -98,7 +98,7 @@ class Archive:
     def refuses(self, *args, cluster=None):
         return self(*args, cluster=cluster, code=1)
 
-    def files(self, pattern="*/*.rows"):
+    def files(self, pattern="**/*.rows"):
         """Largest first."""
         return sorted(self.place.glob(f"data/{pattern}"), key=lambda path: -path.stat().st_size)
 
@@ -265,7 +265,7 @@ def test_later_backups_share_files_and_pruning_keeps_those(shared, db, archive):
     db.execute("DELETE FROM t WHERE g = 5")
     second = digest(db, "t")
     archive("backup", cluster=shared)
-    old, new = ({file.name for file in archive.files(f"00000{number}/*.rows")} for number in (1, 2))
+    old, new = ({file.name for file in archive.files(f"00000{number}/**/*.rows")} for number in (1, 2))
     assert old and new and not old & new
     archive("restore", "--backup", 1, "--table", "t", "--as", "copy", cluster=shared)
     assert digest(db, "copy") == first
@@ -311,7 +311,7 @@ def test_a_damaged_missing_or_foreign_file_is_named_and_changes_nothing(shared, 
         own("prune", "--keep", 2)
         db.execute("DROP TABLE t")
     empty = definitions(db)
-    for pattern in "data/*2/*.rows", "data/*2/*.list", "data/*2/*.catalog", "backups/*2.json", "archive.json":
+    for pattern in "data/*2/**/*.rows", "data/*2/*.list", "data/*2/*.catalog", "backups/*2.json", "archive.json":
         file, other = (next(own.place.glob(pattern)) for own in (archive, foreign))
         sound = file.read_bytes()
         middle = sound.find(b'"cluster": "') + 13
@@ -341,7 +341,7 @@ def test_a_damaged_file_is_neither_inherited_nor_all_that_pruning_leaves(shared,
     archive("backup", cluster=shared)
     archive("restore", "--table", "t", "--as", "copy", cluster=shared)
     assert digest(db, "copy") == before
-    damage(file := archive.files("000002/*.rows")[0])
+    damage(file := archive.files("000002/**/*.rows")[0])
     assert file.name in archive.refuses("prune", "--keep", 1)
 
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::{DataFile, file_name, rows_in};
 use crate::workers::Workers;
-use crate::{Cluster, Contents, DATA, Job, Piece, Stored, Way, folder};
+use crate::{Cluster, Contents, DATA, Job, Piece, Round, Stored, Way, folder};
 
 const FILES_A_LIST: usize = 4096;
 const TABLES_AT_ONCE: usize = 16;
@@ -96,6 +96,14 @@ impl CopyOut {
         self.workers.cluster.gateway.host.random()
     }
 
+    /// One of 256, since a directory takes only some millions of names. Version 5 would not prune those.
+    fn folder_for(&self, number: u64) -> String {
+        match self.workers.cluster.gateway.host.active_version() >= Round::SECTIONS_SINCE {
+            true => format!("{}/{:02x}", self.folder, crc32fast::hash(&number.to_be_bytes()) as u8),
+            false => self.folder.clone(),
+        }
+    }
+
     async fn save(&self, kind: &str, value: &impl Serialize) -> Result<Stored> {
         self.workers.archive.encode(format!("{}/{:016x}.{kind}", self.folder, self.random()), value).await
     }
@@ -166,7 +174,8 @@ impl CopyOut {
         })));
         let unflushed = async {
             let Some(rows) = unflushed else { return Ok(Vec::new()) };
-            let (way, folder, layout) = (self.workers.way.clone(), self.folder.clone(), layout.clone());
+            let (way, folder, layout) =
+                (self.workers.way.clone(), self.folder_for(self.random()), layout.clone());
             self.assign(
                 0,
                 rows.owner,
@@ -180,7 +189,8 @@ impl CopyOut {
 
     async fn copy_file(&self, segment: &Arc<Segment>, position: usize) -> Result<DataFile> {
         let name = file_name(segment.id, position);
-        let folders = self.earlier.get(&name).into_iter().chain([&self.folder]);
+        let own = self.folder_for(segment.id.0);
+        let folders = self.earlier.get(&name).into_iter().chain([&own]);
         let (way, paths) =
             (self.workers.way.clone(), folders.map(|folder| format!("{folder}/{name}")).collect());
         let task = PutFile { way, paths, segment: segment.clone(), position };

@@ -165,7 +165,7 @@ async def check_flaws(c, place):
     sections = [section for own in rounds for id in live for section in own["files"].get(id, [])]
     changes = {place / own["stored"]["path"]: own["margins"][0] + own["stored"]["bytes"] // 2 for own in sections}
     restore = "restore", place, "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
-    for files in place.glob("data/*1/*.rows"), changes:
+    for files in place.glob("data/*1/**/*.rows"), changes:
         *_, other, file = sorted(files, key=os.path.getsize)
         sound = file.read_bytes()
         for wrong in flipped(sound, changes.get(file, 99)), None, other.read_bytes():

@@ -46,7 +46,8 @@ pub async fn prune(location: &Location, older: usize, nodes: Option<&Nodes>) -> 
     for top in [DATA, LANDMARKS] {
         let mut found = archive.list(top);
         while let Some((path, size)) = found.try_next().await? {
-            let is_past = path.rsplit_once('/').is_some_and(|(own, _)| is_complete(top, own, newest));
+            let is_past =
+                path.match_indices('/').nth(1).is_some_and(|(end, _)| is_complete(top, &path[..end], newest));
             match files.get(&path) {
                 Some(file) if file.bytes == size => drop(files.remove(&path)),
                 None if is_past => {
@@ -120,12 +121,22 @@ fn is_complete(top: &str, path: &str, newest: u32) -> bool {
 
 /// Removes what listings hide: empty folders, and the `NAME#1` that a node leaves if it dies in a write.
 fn tidy(root: &Path, top: &str, newest: u32) {
-    let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
-    for own in entries(&root.join(top))
+    entries(&root.join(top))
         .filter(|own| is_complete(top, &format!("{top}/{}", own.file_name().display()), newest))
-    {
-        let drafts = entries(&own.path()).filter(|file| file.file_name().as_encoded_bytes().contains(&b'#'));
-        drafts.for_each(|draft| drop(fs::remove_file(draft.path())));
-        let _not_empty = fs::remove_dir(own.path());
+        .for_each(|own| tidy_folder(&own.path()));
+}
+
+fn tidy_folder(folder: &Path) {
+    for own in entries(folder) {
+        if own.file_type().is_ok_and(|kind| kind.is_dir()) {
+            tidy_folder(&own.path());
+        } else if own.file_name().as_encoded_bytes().contains(&b'#') {
+            let _next_time = fs::remove_file(own.path());
+        }
     }
+    let _not_empty = fs::remove_dir(folder);
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
 }
