@@ -24,6 +24,7 @@
 //! | `sets`, `ledger` | the leader | Which stores share segments, and which shards may move between them |
 
 mod admin;
+mod brief;
 mod copy;
 mod delta;
 mod feed;

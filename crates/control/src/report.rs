@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use lg_mux::Net;
 use lg_types::cluster::{Service, TabletReport};
 use lg_types::release::Version;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::brief::{InspectBriefly, condense};
 use crate::feed::Feed;
 use crate::protocol::{Condition, Inspect, Inspected, IsDiskFull, IsDiskLate, Recency, ReportOf, Reports};
 use crate::raft::Voter;
@@ -94,27 +96,38 @@ impl Reporter {
             let report = reports.borrow().1.get(&tablet).cloned();
             responder.reply(&report);
         });
-        net.serve::<Inspect>(move |_, Inspect { version, tablets }, responder| {
+        let inspect = move |Inspect { version, tablets }| {
             let (mut maps, mut latest) = (maps.clone(), latest.clone());
             let (host, voter, condition) = (host.clone(), voter.clone(), condition.clone());
             latest.mark_unchanged();
-            tokio::spawn(timeout(FRESH_WITHIN, async move {
+            let inspected = async move {
                 maps.wait_for(|map| map.version >= version).await.ok()?;
                 if tablets == Recency::SinceAsked {
                     latest.changed().await.ok()?;
                 }
                 let is_recent = |(seen, _): &(u64, _)| tablets == Recency::Any || *seen >= version;
                 let tablets = latest.wait_for(is_recent).await.ok()?.1.clone();
-                responder.reply(&Inspected {
+                Some(Inspected {
                     boot: host.boot,
                     tablets,
                     clock: host.clock.now(),
                     is_behind: voter.is_behind(),
                     condition: condition(),
                     vitals: Vitals::of(&host),
-                });
-                Some(())
-            }));
+                })
+            };
+            timeout(FRESH_WITHIN, inspected).map(|answer| answer.ok().flatten())
+        };
+        let in_full = inspect.clone();
+        net.serve(move |_, question: Inspect, responder| {
+            tokio::spawn(in_full(question).map(|answer| answer.map(|answer| responder.reply(&answer))));
+        });
+        net.serve(move |_, InspectBriefly { inspect: question, watched }, responder| {
+            let reply = move |answer: Inspected| {
+                let (shared, sharers) = condense(&answer.tablets, &watched);
+                responder.reply(&(Inspected { tablets: Arc::new(shared), ..answer }, sharers));
+            };
+            tokio::spawn(inspect(question).map(|answer| answer.map(reply)));
         });
     }
 

@@ -159,8 +159,8 @@ impl Leader {
                 }
             }
             if self.departures.lock().proofs.values().any(|proof| proof.finding() != Finding::Free) {
-                let (census, this) = (self.take_census(Recency::SinceAsked).await, self.clone());
-                let nodes = Vec::from_iter(self.departures.lock().proofs.keys().copied());
+                let nodes = BTreeSet::from_iter(self.departures.lock().proofs.keys().copied());
+                let (census, this) = (self.take_census(Recency::SinceAsked, &nodes).await, self.clone());
                 let unrelated =
                     join_all(nodes.into_iter().map(|node| self.unrelated_to(node, &census))).await;
                 let advance = move || {
@@ -205,7 +205,7 @@ mod tests {
 
         let node = cluster.map().nodes[&NodeId(owner.0 % 8 + 1)].clone();
         let mut proof = Proof { node, writers: None, tablets: None, is_wanted: false };
-        proof.advance(&Census { map: cluster.map(), answers: BTreeMap::new() }, &BTreeSet::new());
+        proof.advance(&Census::of(cluster.map()), &BTreeSet::new());
         assert_eq!(proof.writers, Some([owner].into()));
     }
 }

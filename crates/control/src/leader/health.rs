@@ -71,7 +71,10 @@ impl Leader {
             self.lagging(&voters.iter().copied().filter(is_asked).collect(), INSPECT_TIMEOUT).await
         };
         let census = async {
-            let census = self.take_census(recency).await;
+            let census = match request {
+                Request::Health => self.take_census_of_health(recency).await,
+                _ => self.take_full_census(recency).await,
+            };
             let cuts = if let Request::Health = request { self.cuts(&census).await } else { Vec::new() };
             (census, cuts)
         };
@@ -169,7 +172,7 @@ fn tablets(count: usize) -> String {
 }
 
 fn assess(leader: NodeId, census: &Census) -> Health {
-    let (Census { map, answers: answered }, mut troubled) = (census, BTreeMap::<String, usize>::new());
+    let (Census { map, answers: answered, .. }, mut troubled) = (census, BTreeMap::<String, usize>::new());
     for tablet in map.tablets() {
         let (owner, report) = (tablet.owner.node, census.report(tablet));
         let mut members = tablet.log.iter().flat_map(|log| &log.members);
@@ -218,7 +221,7 @@ fn assess(leader: NodeId, census: &Census) -> Health {
 }
 
 /// Such a node keeps its tablets and its place in logs for the seconds that it takes to be found stalled.
-fn stopped_disks(Census { map, answers }: &Census) -> impl Iterator<Item = String> {
+fn stopped_disks(Census { map, answers, .. }: &Census) -> impl Iterator<Item = String> {
     answers
         .iter()
         .filter(|(node, answer)| answer.condition.has_disk_stopped() && map.state(**node).can_save())
