@@ -62,6 +62,20 @@ It does not: the owner runs each tablet's job as before, and answers once. A tab
 A scanner could have been an ordinary worker with an empty share, but each of 136 would then open 200 streams for each exchange. A filter at the store, whose rows go to a worker first,
 would send them twice. A query that gives rows as it runs has no scanners, since it cannot start again, and would rely on every node.
 
+## One ceiling for a wide scan
+
+A tablet may show a snapshot only if no successor will write beneath it, so it first saves a ceiling above it. A cold tablet has none ahead. So each join of the main job
+had 20,000 tablets write to six stores each, and waited for the slowest fsync. The test of size hid that: it takes the least of runs that follow each other within a ceiling's second.
+
+| Option | Outcome |
+|---|---|
+| A longer lead for cold tablets | Any takeover would make all clocks leap that far, or hold writes up for as long |
+| Stores remember the clock of a confirmation | Still three messages for each tablet, and a store that restarts forgets |
+| One tablet's ceiling stands for its table's | No tablet could open while that one is stuck |
+| **A ceiling in the map** | Raft orders it with the changes of owner, so every later successor has it. It costs one change of the map a second, and only while wide scans run |
+
+The gateway asks for it, and tells owners that they are covered. If no leader answers in 100 ms, tablets save their own, as before.
+
 ## What it costs
 
 - **About 25 µs a file in a dealt scan,** for the threads that each deal wakes. A count of 13,000 files of 4 kB took 0.63 core-seconds in place of 0.31. A real file has 8 MB.
@@ -71,5 +85,4 @@ would send them twice. A query that gives rows as it runs has no scanners, since
 
 ## Left to do
 
-- Each tablet that a scan comes to saves a ceiling, unless it has one ahead. A ceiling for a whole node would have to be where every successor reads it.
 - An index build still lists a key range for each file of its table (`sql/src/run/shares.rs`), and a load at REPEATABLE READ plans all its range at once.

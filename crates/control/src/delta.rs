@@ -9,7 +9,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use lg_types::cluster::{ClusterMap, Era, NodeInfo, Placement, PlacementEdit, TabletInfo, Timeline};
 use lg_types::release::{Release, Version};
-use lg_types::{ClusterId, Epoch, Key, NodeId, TableId, TabletId};
+use lg_types::{ClusterId, Epoch, Key, NodeId, TableId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{History, LEAP};
@@ -39,6 +39,7 @@ pub enum Edit {
     Zone(NodeId, Option<String>),
     Placement(PlacementEdit),
     Timeline(Arc<Timeline>),
+    ScanCeiling(Timestamp),
 }
 
 /// What [`Edit::Map`] held before version 4.
@@ -70,6 +71,8 @@ struct MapOfVersion3 {
     placement: Placement,
     #[serde(skip)]
     timeline: Arc<Timeline>,
+    #[serde(skip)]
+    scan_ceiling: Timestamp,
 }
 
 /// Brings a whole map that was encoded in an earlier `version` up to date.
@@ -175,6 +178,7 @@ impl Edit {
             Edit::Zone(node, None) => drop(map.zones.remove(node)),
             Edit::Placement(edit) => map.placement.apply(edit),
             Edit::Timeline(timeline) => map.timeline = timeline.clone(),
+            Edit::ScanCeiling(ceiling) => map.scan_ceiling = *ceiling,
         }
     }
 }
@@ -203,6 +207,16 @@ mod tests {
         let read = |map: &ClusterMap| postcard::from_bytes::<(ClusterMap, u8)>(&encode(&(map, 7u8))).unwrap();
         let new = ClusterMap { active: Timeline::SINCE, ..old.clone() };
         assert_eq!((read(&old).1, read(&new).1, read(&new).0.timeline), (7, 7, new.timeline));
+    }
+
+    #[test]
+    fn a_map_keeps_its_scans_ceiling_from_its_version_on() {
+        let read = |active| {
+            let map = ClusterMap { active, scan_ceiling: Timestamp(9), ..ClusterMap::default() };
+            let (map, after) = postcard::from_bytes::<(ClusterMap, u8)>(&encode(&(map, 7u8))).unwrap();
+            (map.scan_ceiling, after)
+        };
+        assert_eq!([5, 6].map(read), [(Timestamp::MIN, 7), (Timestamp(9), 7)]);
     }
 
     #[test]

@@ -105,6 +105,10 @@ impl LocalCluster {
         self.change(|planner| planner.set_plan(node, plan));
     }
 
+    pub fn activate(&self, version: lg_types::release::Version) {
+        self.change(|planner| planner.activate(version));
+    }
+
     pub fn place(&self, edit: PlacementEdit) {
         self.change(|planner| planner.place(edit));
     }

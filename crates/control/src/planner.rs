@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use lg_types::cluster::{
     ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, PlacementEdit, TabletInfo, Timeline,
@@ -11,6 +12,9 @@ use lg_types::{BootId, Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId}
 
 use crate::delta::{Delta, Edit};
 use crate::placement::{MIN_NODES, Ring};
+
+/// Scans change the map no more often than this, and a takeover leaps no further than for a tablet's own ceiling.
+const SCAN_CEILING_LEAD: Duration = Duration::from_secs(1);
 
 const REMEMBERED_DROPS: usize = 4096;
 /// What an empty tablet weighs, so that counts even out too.
@@ -121,6 +125,11 @@ impl Planner {
                 }
             }
             Command::Archive(note) => self.change_timeline(|timeline| timeline.archive = note),
+            Command::CoverScan(at) => {
+                if self.map.active >= ClusterMap::SCAN_CEILING_SINCE && self.map.scan_ceiling < at {
+                    self.edit(Edit::ScanCeiling(at.plus(SCAN_CEILING_LEAD)));
+                }
+            }
             Command::Recut { old, cuts, new, .. } => drop(self.recut(&old, &cuts, new)),
         }
     }

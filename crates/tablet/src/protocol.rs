@@ -846,6 +846,8 @@ pub struct Survey {
     pub at: Timestamp,
     pub bounds: Vec<ColumnBounds>,
     pub most_files: usize,
+    /// The map that named this epoch has a [ceiling](lg_types::cluster::ClusterMap::scan_ceiling) at or above `at`.
+    pub is_covered: bool,
 }
 
 impl Survey {

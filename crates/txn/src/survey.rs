@@ -2,15 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ColumnBounds, Finding, ScanPart, Stretch};
 use lg_tablet::protocol::{PlanScan, Survey, SurveyAll};
-use lg_types::cluster::TabletInfo;
-use lg_types::{KeyRange, Result};
+use lg_types::cluster::{Command, TabletInfo};
+use lg_types::{KeyRange, Result, Timestamp};
+use tokio::time::timeout;
 
 use crate::route::{Retry, Route};
 use crate::{Gateway, Snapshot, Table};
+
+/// With more tablets than this for each node, their ceilings cost far more than a change of the map.
+const WIDE: usize = 4;
+/// Without a leader, tablets save their own ceilings after all.
+const COVER_WITHIN: Duration = Duration::from_millis(100);
 
 impl Gateway {
     pub async fn plan_scan(
@@ -35,13 +42,16 @@ impl Gateway {
         if self.host.active_version() < Survey::SINCE {
             return Ok(vec![Stretch::planned(range.clone(), self.plan_scan(table, range, snapshot).await?)]);
         }
+        self.cover_if_wide(table, range, snapshot.at()).await;
         let (map, mut by_owner) = (self.control.map(), BTreeMap::<_, Vec<_>>::new());
         for tablet in map.tablets_in(table.id, range) {
             by_owner.entry(tablet.owner.node).or_default().push(tablet);
         }
         let tablets = by_owner.values().map(Vec::len).sum::<usize>();
         let most_files = files.saturating_mul(2) / tablets.max(1);
-        let survey = Survey { range: range.clone(), at: snapshot.at(), bounds: bounds.to_vec(), most_files };
+        let (at, bounds) = (snapshot.at(), bounds.to_vec());
+        let survey =
+            Survey { range: range.clone(), at, bounds, most_files, is_covered: at <= map.scan_ceiling };
         let alone = |range: KeyRange| {
             let survey = &survey;
             async move {
@@ -66,6 +76,18 @@ impl Gateway {
         stretches.extend(try_join_all(unheard).await?.into_iter().flatten());
         stretches.sort_unstable_by(|a, b| a.range.start.cmp(&b.range.start));
         Ok(stretches)
+    }
+
+    /// Most tablets of a wide scan are cold, and each would save a ceiling on six stores. One in the map does for all.
+    async fn cover_if_wide(&self, table: Table, range: &KeyRange, at: Timestamp) {
+        let map = self.control.map();
+        if map.scan_ceiling < at && map.tablets_in(table.id, range).nth(WIDE * map.nodes.len()).is_some() {
+            let _ = timeout(
+                COVER_WITHIN + 4 * self.net.round_trip(),
+                self.control.propose(Command::CoverScan(at)),
+            )
+            .await;
+        }
     }
 
     /// Empty if their owner did not say. Whatever has gone wrong, asking each tablet finds it out or gets past it.

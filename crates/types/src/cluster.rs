@@ -59,6 +59,10 @@ pub struct ClusterMap {
     /// `encoding` writes it.
     #[serde(skip)]
     pub timeline: Arc<Timeline>,
+    /// Whoever takes a tablet over by this map or a later one passes this time. So up to it, a scan need not have each
+    /// tablet save a ceiling of its own. `encoding` writes it too.
+    #[serde(skip)]
+    pub scan_ceiling: Timestamp,
 }
 
 /// The versions of the map from one cold start to the next.
@@ -177,6 +181,8 @@ pub enum Command {
     /// Notes a long leap before any clock makes it. Like the next, it needs [`Timeline::SINCE`].
     Skip(std::ops::Range<Timestamp>),
     Archive(Option<ArchiveNote>),
+    /// Raises [`ClusterMap::scan_ceiling`] to this time at least. It needs [`ClusterMap::SCAN_CEILING_SINCE`].
+    CoverScan(Timestamp),
 }
 
 /// What control would like an owner to do with its tablets. The owner may decline.
@@ -394,6 +400,8 @@ impl Loss {
 }
 
 impl ClusterMap {
+    pub const SCAN_CEILING_SINCE: Version = 6;
+
     pub fn state(&self, node: NodeId) -> NodeState {
         self.nodes.get(&node).map_or(NodeState::Removed, |node| node.state)
     }

@@ -28,7 +28,8 @@ const LEFT_OPEN: [(&str, &str); 5] = [
 ];
 
 /// What follows from one of these takes a while.
-const WITH_SEQUELS: [(&str, &str); 3] = [
+const WITH_SEQUELS: [(&str, &str); 4] = [
+    ("scan", "SELECT * FROM events WHERE at BETWEEN 5 AND 9"),
     ("flush", "UPDATE events SET body = '' WHERE id = 7"),
     ("flush of indexes", "DELETE FROM jobs WHERE no = 70"),
     ("new table", "CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1)"),

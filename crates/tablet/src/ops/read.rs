@@ -120,12 +120,13 @@ impl Tablet {
         self.rows.stores_of_broken_snapshots(map)
     }
 
-    /// The rows to plan a scan of `spans` from.
-    fn begin_scan(&mut self, at: Timestamp, spans: &[Span]) -> Step<&mut Rows> {
+    /// The rows to plan a scan of `spans` from. See [`Survey::is_covered`].
+    fn begin_scan(&mut self, at: Timestamp, spans: &[Span], is_covered: bool) -> Step<&mut Rows> {
         self.check_inside(spans.iter())?;
         self.hear_time(at)?;
         // As `fix_snapshot`, but a scan comes to every cold tablet, and must not make each keep its ceiling ahead.
-        (self.await_ceiling(at).and_then(|()| self.await_writes_until(at, spans)))
+        let ceiling = if is_covered { Ok(()) } else { self.await_ceiling(at) };
+        (ceiling.and_then(|()| self.await_writes_until(at, spans)))
             .inspect_err(|_| self.snapshots.pin_for_scan(at, self.uptime.instant(), false))?;
         Ok(self.snapshots.rows_to_scan(at, &mut self.rows)?)
     }
@@ -220,7 +221,7 @@ impl Serve for PlanScan {
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<ScanPart>, After)> {
         check_count(self.ranges.len(), MAX_SPANS)?;
         let spans: Vec<_> = self.ranges.iter().cloned().map(Span::Range).collect();
-        let (mut parts, rows) = (Vec::new(), tablet.begin_scan(self.at, &spans)?);
+        let (mut parts, rows) = (Vec::new(), tablet.begin_scan(self.at, &spans, false)?);
         for range in &self.ranges {
             parts.extend(rows.plan_scan(range, self.at)?);
         }
@@ -233,7 +234,7 @@ impl Serve for Survey {
     type Answer = Stretch;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Stretch, After)> {
-        let rows = tablet.begin_scan(self.at, &[Span::Range(self.range.clone())])?;
+        let rows = tablet.begin_scan(self.at, &[Span::Range(self.range.clone())], self.is_covered)?;
         let stretch = rows.survey_scan(&self.range, self.at, &self.bounds, self.most_files)?;
         // A long scan has each tablet that it has planned log its snapshot. One that gives it nothing need not.
         if !stretch.is_empty() {

@@ -184,7 +184,11 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
 
 async fn open(node: &Node, slot: &Arc<Slot>) {
     let (info, started) = (&slot.info, Instant::now());
-    let (replayed, bytes) = read_log(node, slot).await;
+    let (mut replayed, bytes) = read_log(node, slot).await;
+    // A handover brings the last owner's very clock, which has passed all that it has let scans read.
+    if !replayed.is_handed_over {
+        replayed.ledger.ceiling = replayed.ledger.ceiling.max(node.control.map().scan_ceiling);
+    }
     while node.control.leap(replayed.ledger.ceiling).await.is_err() {
         sleep(REOPEN_DELAY).await;
     }

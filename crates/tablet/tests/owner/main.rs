@@ -22,6 +22,7 @@ mod permits;
 mod prepares;
 mod ranges;
 mod removal;
+mod scans;
 mod spreading;
 mod stamps;
 mod strays;

@@ -1,4 +1,4 @@
-//! A map's own active version says whether its timeline follows, so that both releases of an upgrade read it.
+//! A map's own active version says whether its timeline and its scans' ceiling follow, so that both releases of an upgrade read it.
 
 use std::fmt;
 
@@ -17,10 +17,15 @@ struct Read(#[serde(with = "ClusterMap")] ClusterMap);
 impl Serialize for ClusterMap {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let has_timeline = self.active >= Timeline::SINCE;
-        let mut parts = serializer.serialize_tuple(1 + usize::from(has_timeline))?;
+        let has_ceiling = self.active >= ClusterMap::SCAN_CEILING_SINCE;
+        let mut parts =
+            serializer.serialize_tuple(1 + usize::from(has_timeline) + usize::from(has_ceiling))?;
         parts.serialize_element(&Written(self))?;
         if has_timeline {
             parts.serialize_element(&self.timeline)?;
+        }
+        if has_ceiling {
+            parts.serialize_element(&self.scan_ceiling)?;
         }
         parts.end()
     }
@@ -28,7 +33,7 @@ impl Serialize for ClusterMap {
 
 impl<'de> Deserialize<'de> for ClusterMap {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ClusterMap, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -45,6 +50,9 @@ impl<'de> Visitor<'de> for Parts {
         let Read(mut map) = parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
         if map.active >= Timeline::SINCE {
             map.timeline = parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
+        }
+        if map.active >= ClusterMap::SCAN_CEILING_SINCE {
+            map.scan_ceiling = parts.next_element()?.ok_or_else(|| Error::invalid_length(2, &self))?;
         }
         Ok(map)
     }
