@@ -15,10 +15,37 @@ use crate::protocol::{Inspect, Inspected, Reports};
 pub struct InspectBriefly {
     pub inspect: Inspect,
     pub watched: BTreeSet<NodeId>,
+    /// Of the tablets that the asker takes to be this owner's.
+    pub expected: Digest,
 }
 
-/// Each tablet that has a report, with the others that share it.
-pub type Sharers = Vec<(TabletId, Vec<TabletId>)>;
+/// Stands for a set of tablets, whose ids are random.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digest(u64);
+
+/// Which tablet's report stands for which others.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sharers {
+    /// Sorted. Each with the one whose report it has.
+    listed: Vec<(TabletId, TabletId)>,
+    /// For all others, if the owner has just the expected tablets.
+    rest: Option<TabletId>,
+}
+
+impl Digest {
+    pub fn add(&mut self, tablet: TabletId) {
+        self.0 = self.0.wrapping_add(tablet.0);
+    }
+}
+
+impl Sharers {
+    /// `tablet` must be among the expected ones.
+    pub fn report<'a>(&self, shared: &'a Reports, tablet: TabletId) -> Option<&'a TabletReport> {
+        let listed =
+            self.listed.binary_search_by_key(&tablet, |(own, _)| *own).ok().map(|nth| self.listed[nth].1);
+        shared.get(&tablet).or_else(|| shared.get(&listed.or(self.rest)?))
+    }
+}
 
 impl InspectBriefly {
     pub const SINCE: Version = 6;
@@ -29,14 +56,15 @@ impl lg_mux::Call for InspectBriefly {
     type Reply = (Inspected, Sharers);
 }
 
-pub fn condense(all: &Reports, watched: &BTreeSet<NodeId>) -> (Reports, Sharers) {
-    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+pub fn condense(all: &Reports, watched: &BTreeSet<NodeId>, expected: Digest) -> (Reports, Sharers) {
+    let (mut kinds, mut digest) = (BTreeMap::<_, Vec<_>>::new(), Digest::default());
     for (&id, report) in all {
         let needed = |stores: &Vec<_>| Vec::from_iter(watched.iter().filter(|node| stores.contains(*node)));
         let kind = (&report.trouble, report.stores.as_ref().map(needed), report.loss.as_ref().map(|_| id));
         kinds.entry(kind).or_default().push(id);
+        digest.add(id);
     }
-    let merge = |ids: Vec<TabletId>| {
+    let merge = |ids: &Vec<TabletId>| {
         let each = || ids.iter().map(|id| &all[id]);
         let union = |of: fn(&TabletReport) -> &[NodeId]| {
             let mut nodes = BTreeSet::new();
@@ -53,9 +81,13 @@ pub fn condense(all: &Reports, watched: &BTreeSet<NodeId>) -> (Reports, Sharers)
             zone_crowding: each().map(|own| own.zone_crowding).max().unwrap_or(0),
             ..TabletReport::default()
         };
-        ((ids[0], report), (ids[0], ids[1..].to_vec()))
+        (ids[0], report)
     };
-    kinds.into_values().map(merge).unzip()
+    let rest = kinds.values().max_by_key(|ids| ids.len()).filter(|_| digest == expected).map(|ids| ids[0]);
+    let others = kinds.values().filter(|ids| Some(ids[0]) != rest);
+    let mut listed = Vec::from_iter(others.flat_map(|ids| ids[1..].iter().map(|&own| (own, ids[0]))));
+    listed.sort_unstable();
+    (kinds.values().map(merge).collect(), Sharers { listed, rest })
 }
 
 #[cfg(test)]
@@ -72,12 +104,14 @@ mod tests {
             ..TabletReport::default()
         };
         let all = Reports::from_iter((0..256).map(|number| (TabletId(number), report(number))));
-        let (shared, sharers) = condense(&all, &BTreeSet::from([NodeId(2)]));
-        assert_eq!(shared.len(), 6);
-        let mut seen = Vec::new();
-        for (first, others) in sharers {
-            for id in others.into_iter().chain([first]) {
-                let (own, told) = (&all[&id], &shared[&first]);
+        let mut digest = Digest::default();
+        all.keys().for_each(|&id| digest.add(id));
+        for expected in [digest, Digest::default()] {
+            let (shared, sharers) = condense(&all, &BTreeSet::from([NodeId(2)]), expected);
+            assert_eq!((shared.len(), sharers.listed.len() < 200), (6, expected == digest));
+            assert_eq!(sharers.report(&shared, TabletId(999)).is_some(), expected == digest);
+            for (&id, own) in &all {
+                let told = sharers.report(&shared, id).unwrap();
                 let needs = |report: &TabletReport, node| {
                     report.stores.as_ref().map(|all| all.contains(&NodeId(node)))
                 };
@@ -85,10 +119,7 @@ mod tests {
                 assert!(
                     (0..8).all(|node| needs(own, node) <= needs(told, node)) && own.crowding <= told.crowding
                 );
-                seen.push(id);
             }
         }
-        seen.sort_unstable();
-        assert!(seen.iter().eq(all.keys()));
     }
 }

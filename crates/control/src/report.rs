@@ -122,9 +122,9 @@ impl Reporter {
         net.serve(move |_, question: Inspect, responder| {
             tokio::spawn(in_full(question).map(|answer| answer.map(|answer| responder.reply(&answer))));
         });
-        net.serve(move |_, InspectBriefly { inspect: question, watched }, responder| {
+        net.serve(move |_, InspectBriefly { inspect: question, watched, expected }, responder| {
             let reply = move |answer: Inspected| {
-                let (shared, sharers) = condense(&answer.tablets, &watched);
+                let (shared, sharers) = condense(&answer.tablets, &watched, expected);
                 responder.reply(&(Inspected { tablets: Arc::new(shared), ..answer }, sharers));
             };
             tokio::spawn(inspect(question).map(|answer| answer.map(reply)));

@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
 use lg_mux::Lane;
+use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState, TabletInfo, TabletReport};
-use lg_types::{NodeId, TabletId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Leader;
-use crate::brief::InspectBriefly;
+use crate::brief::{Digest, InspectBriefly, Sharers};
 use crate::protocol::{Inspect, Inspected, Recency, Survey};
 
 pub const INSPECT_TIMEOUT: Duration = Duration::from_millis(950);
@@ -21,8 +21,7 @@ pub const INSPECT_TIMEOUT: Duration = Duration::from_millis(950);
 pub struct Census {
     pub map: Arc<ClusterMap>,
     pub answers: BTreeMap<NodeId, Inspected>,
-    /// For each owner, the tablets that [share](InspectBriefly) another's report, sorted, and that other.
-    sharers: BTreeMap<NodeId, Vec<(TabletId, TabletId)>>,
+    sharers: BTreeMap<NodeId, Sharers>,
 }
 
 impl Leader {
@@ -61,7 +60,8 @@ impl Leader {
         recency: Recency,
         watched: Option<&BTreeSet<NodeId>>,
     ) -> Census {
-        let owners: BTreeSet<_> = map.tablets().map(|tablet| tablet.owner.node).collect();
+        let mut owners = BTreeMap::<_, Digest>::new();
+        map.tablets().for_each(|tablet| owners.entry(tablet.owner.node).or_default().add(tablet.id));
         let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
         // A node that has no link yet must be dialled and greeted first.
         let patience = INSPECT_TIMEOUT + 4 * self.net.round_trip();
@@ -71,15 +71,19 @@ impl Leader {
             if !linked.contains(&node) && index % 4 == 3 {
                 sleep(Duration::from_millis(1)).await;
             }
-            let tablets = if owners.contains(&node) { recency } else { Recency::Any };
+            let tablets = if owners.contains_key(&node) { recency } else { Recency::Any };
             let inspect = Inspect { version: map.version, tablets };
+            let expected = owners.get(&node).copied().unwrap_or_default();
             let answer = match watched.filter(|_| map.active >= InspectBriefly::SINCE).cloned() {
-                Some(watched) => {
-                    self.net.call(node, Lane::Commit, &InspectBriefly { inspect, watched }).left_future()
-                }
-                None => {
-                    self.net.call(node, Lane::Commit, &inspect).map_ok(|all| (all, Vec::new())).right_future()
-                }
+                Some(watched) => self
+                    .net
+                    .call(node, Lane::Commit, &InspectBriefly { inspect, watched, expected })
+                    .left_future(),
+                None => self
+                    .net
+                    .call(node, Lane::Commit, &inspect)
+                    .map_ok(|all| (all, Sharers::default()))
+                    .right_future(),
             };
             let answer = answer.map_ok(move |(answer, sharers)| {
                 (Inspected { vitals: answer.vitals.before(started.elapsed()), ..answer }, sharers)
@@ -93,11 +97,6 @@ impl Leader {
         for (node, (answer, sharers)) in
             answers.filter(|(node, (answer, _))| map.nodes[node].boot == answer.boot)
         {
-            let each = sharers
-                .into_iter()
-                .flat_map(|(first, others)| others.into_iter().map(move |own| (own, first)));
-            let mut sharers = Vec::from_iter(each);
-            sharers.sort_unstable();
             census.sharers.insert(node, sharers);
             census.answers.insert(node, answer);
         }
@@ -116,10 +115,8 @@ impl Census {
     }
 
     pub fn report(&self, tablet: &TabletInfo) -> Option<&TabletReport> {
-        let sharers = self.sharers.get(&tablet.owner.node)?;
-        let id =
-            sharers.binary_search_by_key(&tablet.id, |(own, _)| *own).map_or(tablet.id, |nth| sharers[nth].1);
-        self.answers.get(&tablet.owner.node)?.tablets.get(&id)
+        let owner = &tablet.owner.node;
+        self.sharers.get(owner)?.report(&self.answers.get(owner)?.tablets, tablet.id)
     }
 
     /// Whether the node says that queries or jobs that run there have a use for it.
