@@ -41,6 +41,8 @@ A frozen snapshot is an edit too, so a checkpoint has one whole manifest. [Cold 
 
 ## Rows' times
 
+This part is designed, and not built. [What it still lacks](#what-rows-times-still-lack) was found by reading.
+
 A file gains three integer columns after the table's, in a band of their own: when the row was last *written*, when it was
 *inserted*, and when it was last written *against key shares*. A deletion has the first. Zero means the segment's own time,
 which a load's commit sets in `Summary`, so a load rewrites nothing and its columns take a few bytes a block.
@@ -51,6 +53,18 @@ stamp, which can only make a conflict seem to be where there is none, as today. 
 
 In the log, a batch already has the time of writing. A new form of batch adds two bits a row: inserted, and against key shares.
 A row in an old batch counts as both. A log's first checkpoint brings all three times.
+
+### What rows' times still lack
+
+- **A check's snapshot does not reach the owner.** `Read` and `Lock` answer with `Page::newest`, and the gateway compares. Without `Stamps` that bound is a whole file's, which is coarser than today.
+  An owner that made it exact whenever an old snapshot is pinned would slow every cold lookup beside a backup. So the gateway must ask again, with its snapshot, before it reports a conflict:
+  in `lock_checked`, `check_unchanged`, a `FETCH`'s check, `mark_rewritten`, `note_copy`, and wherever `has_leased_newer` decides.
+- **An update does not know its row's earlier times,** so compaction must take the latest of each over all versions, and a check must read every newer file, not only the one with the row.
+- **A manifest needs a floor:** the newest deletion that it has dropped, or write that has no time. Below that a check cannot tell. A `FETCH` compares with times that no snapshot pins, so it would meet that floor.
+- **`has_waste` must know the age of a file's deletions,** or a quiet tablet rewrites the ones that it must keep for ever.
+- **The marks are computed when a write becomes visible,** from the lock table, and a large one a slice at a time. The log needs them when it is admitted.
+- **`Tablet::rekeyed` is for the whole tablet,** so a smaller `KeyHistory` stays.
+- **Before `finalize` nothing may be stored,** so deleting the five memories takes an upgrading cluster back to the needless errors of 0.4.0. They could go one release later.
 
 ## Single columns
 

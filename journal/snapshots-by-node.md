@@ -14,13 +14,19 @@ At 20,000 tablets, one idle REPEATABLE READ block sent 0.9 MB a second on the le
 
 Nothing was timed, so the goal of 1 ms for a block among 20,000 tablets is argued only: what is left is one request for each node.
 
+## Health, and drains
+
+Each check of health brought the leader every tablet's report, with its list of stores, and a drain did that every second. Now tablets with the same trouble share one report (`control/src/brief.rs`),
+which is exact for the stores that the leader names, and a superset for the rest. The union alone would have miscounted the tablets of a silent store, so the leader then asks once more, naming it.
+In the test of size that took a check from 27 kB to 5.3, nearly all of it tablets' ids. So the commonest kind's are left out, if a digest shows that both sides mean the same tablets: 0.8 kB at either size.
+
 ## Options
 
 - **Owners push each message to their tablets.** With 200 gateways that is 80,000 visits a second. Tablets tick anyway, so they pull.
 - **Ask only the owners of a statement's tables.** We nearly built this, and it is wrong. A commit's time may come from a tablet of any table, and `NodeNow` waits for no prepare. So the round asks all owners.
   An unrelated slow node would then hold up the statement, which falls back to its own tablets after 100 ms.
 - **Guess the snapshot of a write with several reads.** It would end the last forms that ask every node. But a guess can fail after the statement has written or acted, and then needs a way back for each. Not built.
-- **Remember which tablets are empty.** A reader must ask them anyway, to be right. So they merge.
+- **Remember which tablets are empty.** A reader must ask them anyway, to be right. So they merge. Asking them by owner would save rounds, but most of the cost is in reading their deletions.
 
 ## Why snapshots failed with `72000` beside moves
 
