@@ -1,7 +1,7 @@
 # shared_disk_stall_ends_transactions
 
 **Found by** a search for the cause of one `40001` in `test_generated_paths`, with no fault injected. That run's logs were lost, so that this was its cause is inferred.
-The same statements lost no lease in 5,400 moves, in 1,100 splits, or in 5,900 blocks with rivals and pauses.
+The same statements lost no lease in 5,400 moves, in 1,100 splits, or in 5,900 blocks with rivals and pauses. In 40 minutes at loads of 40 to 400, a sleeping thread was never 250 ms late, while syncs took up to 0.6 s.
 
 **How it showed.** If all disks stalled for about 2.5 s, as when they share a device, each tablet that was saving was taken from its owner, and its transactions failed.
 
