@@ -10,7 +10,7 @@ use crate::tree::{Place, Slot, Tree};
 
 /// Claims by mode, so that a reader never looks at other readers.
 #[derive(Default)]
-pub struct Trees([Tree; Mode::Total as usize + 1]);
+pub struct Trees([Tree; Mode::DefinitionChange as usize + 1]);
 
 impl Trees {
     pub fn of(&mut self, mode: Mode) -> &mut Tree {

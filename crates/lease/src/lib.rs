@@ -68,6 +68,8 @@ pub struct ClaimView<'a> {
     pub mode: Mode,
     /// `None` while it waits.
     pub token: Option<Token>,
+    /// See [`Turn::reserves`].
+    pub is_reserved: bool,
 }
 
 /// One edge of the graph in which deadlocks are cycles.

@@ -39,6 +39,8 @@ pub enum Stop {
 pub enum Need {
     /// For this holder to get its turn, or to end.
     Holder(Holder),
+    /// The same, for either of two.
+    Holders([Holder; 2]),
     Rows(Box<Fetch>),
     /// For something about the whole tablet: its ceiling, room in its log, or its last open prepare.
     Change,
@@ -93,7 +95,7 @@ pub struct Progress {
     pub arrived: Option<Timestamp>,
     /// See [`Request::waited`](crate::protocol::Request::waited).
     pub first_sent: Option<Instant>,
-    /// When a read of the latest rows chose to become a snapshot.
+    /// When a read of the latest rows chose to become a snapshot, or a change of definition began to await its turn.
     pub cut: Option<Timestamp>,
     pub skipped: Vec<u32>,
     pub fences: Vec<Fence>,
@@ -393,14 +395,16 @@ impl Parked {
     }
 
     fn park(&mut self, id: JobId, mut job: Box<dyn Job>, need: Need) {
-        match need {
-            Need::Holder(holder) => {
-                let waiting = self.on_holder.entry(holder).or_default();
-                if waiting.last() != Some(&id) {
-                    waiting.push(id);
-                }
-                self.deadlines.extend(job.progress().deadline.map(|deadline| (deadline, id)));
+        let mut follow = |holder| {
+            let waiting = self.on_holder.entry(holder).or_default();
+            if waiting.last() != Some(&id) {
+                waiting.push(id);
             }
+            self.deadlines.extend(job.progress().deadline.map(|deadline| (deadline, id)));
+        };
+        match need {
+            Need::Holder(holder) => follow(holder),
+            Need::Holders(holders) => holders.into_iter().for_each(follow),
             Need::Rows(fetch) => self.fetches.push((id, *fetch)),
             Need::Change => self.on_change.push(id),
             Need::Turn => self.on_turn.push(id),

@@ -154,6 +154,8 @@ ops! {
     0x41d FreshRead => Page,
     0x41c Changed => ChangedKeys,
     0x435 AwaitTurn => (),
+    0x4e0 Drain => bool,
+    0x4e1 LockBriefly => Option<Locked>,
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
@@ -169,6 +171,24 @@ ops! {
     0x462 LockGaps => Gaps,
     0x470 KeepChanges => (),
     0x471 PlanChanges => ChangePlan,
+}
+
+/// Requests for several tablets of one node, in one message to the first. Each tablet does its own part, and the answer
+/// leaves once the last has. So none should wait for long.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Together<O>(pub Vec<(TabletId, Epoch, O)>);
+
+/// Set in the method of a [`Together`], beside that of its requests.
+pub const TOGETHER: u16 = 0x4000;
+pub const TOGETHER_SINCE: lg_types::release::Version = 6;
+
+/// An [`Op`] that owners also serve in a [`Together`].
+pub trait Groups: Op {}
+
+impl<O: Groups> Op for Together<O> {
+    const METHOD: u16 = TOGETHER | O::METHOD;
+    const IS_WRITE: bool = O::IS_WRITE;
+    type Output = Vec<Result<O::Output, Refusal>>;
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -285,6 +305,7 @@ pub struct Lock {
     /// It is one of several to different tablets, and takes its place in line as of the time when the first began.
     pub began: Option<Timestamp>,
     /// It goes ahead of whoever waits for all of this tablet, since that may be waiting for its sender in another.
+    /// A [`Mode::DefinitionShare`] always does, and with this also passes a [`Drain`].
     pub passes_table_locks: bool,
 }
 
@@ -340,11 +361,25 @@ pub struct Reserve {
 }
 
 /// Waits as `lock` would, which must say when it began. But it keeps at most a place, like that of a [`Reserve`].
+/// In [`Mode::DefinitionChange`] it waits only for the claims that it finds on arrival.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurn {
     pub lock: Lock,
     pub keeps_place: bool,
 }
+
+/// An [`AwaitTurn`] in [`Mode::DefinitionChange`], with a short wait. `false` if that was too short. It keeps its place either way.
+/// Until the sender's next request, no further transaction begins to write under an explicit lease here.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drain {
+    pub turn: AwaitTurn,
+    /// When the time is up, the transactions that began after its lock did lose their leases here.
+    pub ousts: bool,
+}
+
+/// The [`Lock`] that follows a [`Drain`], with a short wait. `None` if that was too short, and it has only its place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockBriefly(pub Lock);
 
 /// Tells a table's first tablet that this transaction's lock is `ACCESS EXCLUSIVE`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -550,7 +585,8 @@ pub struct Writes {
     /// They go beneath `rows`. Only a [`Prepare`] takes them, after [`LockGaps`]. Each comes with
     /// a time by which the tablet was [expecting](Expect) it.
     pub loads: Vec<(Loaded, Timestamp)>,
-    /// A new layout, under an exclusive lease on the whole tablet. A tablet takes no rows before its first.
+    /// A new layout, under a lease on the whole tablet that is exclusive or for a [`Mode::DefinitionChange`].
+    /// A tablet takes no rows before its first.
     pub layout: Option<Layout>,
     /// The transaction changed the key of some row in this table.
     pub rekeys: bool,

@@ -109,6 +109,8 @@ pub struct Tablet {
     pub has_seen_table_lock: bool,
     /// The transactions whose end is that of a table lock. It is not logged, so a new owner counts all that may be.
     pub table_lockers: Vec<Holder>,
+    /// The change of definition that has sent a [`Drain`](crate::protocol::Drain), and when that ends at the latest.
+    pub closed_by: Option<(Holder, Instant)>,
     /// The transactions that have leased the gaps for a load.
     pub loaders: Vec<Holder>,
     pub logged_rows: LoggedRows,
@@ -165,6 +167,7 @@ impl Tablet {
             table_unlocked: table_unlocked.min(host.clock.now()),
             has_seen_table_lock,
             table_lockers,
+            closed_by: None,
             loaders: prepared_loads.map(|open| open.txn).chain(from.loaders).map(Holder::Txn).collect(),
             logged_rows: LoggedRows::inherited(&from.rows),
             watchers: BTreeMap::new(),
@@ -268,6 +271,9 @@ impl Tablet {
         let now = self.uptime.instant();
         self.budget = SLICE;
         self.parked.wake_due(now);
+        if let Some((change, _)) = self.closed_by.filter(|&(_, until)| until <= now) {
+            self.reopen(change);
+        }
         self.locks.drain();
         self.wake_granted(false);
         for holder in self.locks.expired(self.uptime.now()) {
@@ -474,6 +480,7 @@ impl Tablet {
         if self.loaders.extract_if(.., |other| *other == holder).count() > 0 {
             self.note_if_key_load(holder);
         }
+        self.reopen(holder);
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);
         self.wake_granted(by_save);
@@ -486,6 +493,7 @@ impl Tablet {
     }
 
     pub fn stop_waiting(&mut self, txn: TxnId) {
+        self.reopen(Holder::Txn(txn));
         self.locks.stop_waiting(Holder::Txn(txn));
         self.parked.wake_for(Holder::Txn(txn), false);
         self.wake_granted(false);

@@ -246,7 +246,7 @@ impl<'a> Acquiring<'a> {
 
     /// It waits under a name of its own, so no search for deadlocks would see that a lock waits for its transaction.
     pub fn passes_table_locks(&self) -> bool {
-        self.session.holds_any_in(self.table.id)
+        self.session.may_be_awaited_in(self.table.id)
     }
 
     /// Nothing depends on an acquire whose answer was lost: at worst its lease expires.

@@ -29,18 +29,18 @@ impl Gateway {
         range: &KeyRange,
         [since, until]: [Timestamp; 2],
     ) -> Result<Option<Vec<Key>>> {
-        let (spans, mut rest, mut keys) = ([Span::Range(range.clone())], range.clone(), Vec::new());
-        let ask = |leg: &Leg<Span>| Changed { range: leg.covers.clone(), since, until };
-        loop {
-            let (leg, found) = match self.step(Route::reading(table), &spans, &rest, ask).await {
-                Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD => return Ok(None),
-                Ok(Some(answer)) => answer,
-                Ok(None) => break,
-                Err(error) => return Err(error),
-            };
-            keys.extend(found.keys);
-            let Some(next) = found.next.or(leg.covers.end) else { break };
-            rest.start = next;
+        let (mut rest, mut keys) = (vec![Span::Range(range.clone())], Vec::new());
+        let ask = |leg: &Leg<Span>| Changed { range: leg.spans()[0].to_range(), since, until };
+        while let Some(span) = rest.pop() {
+            let answers =
+                match self.each_by_owner(Route::reading(table), std::slice::from_ref(&span), ask).await {
+                    Err(lost) if lost.state == SqlState::SNAPSHOT_TOO_OLD => return Ok(None),
+                    answers => answers?,
+                };
+            for (leg, found) in answers {
+                keys.extend(found.keys);
+                rest.extend(found.next.and_then(|start| span.clip(&KeyRange { start, end: leg.covers.end })));
+            }
         }
         keys.sort();
         keys.dedup();

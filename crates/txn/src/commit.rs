@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, try_join_all};
-use lg_tablet::protocol::{Commit, Decide, Prepare, Roster, Vote};
+use lg_tablet::protocol::{Commit, Decide, Groups, Prepare, Roster, Vote};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Error, HashSet, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error, seldom};
 use smallvec::SmallVec;
@@ -31,9 +31,33 @@ struct Committing<'a> {
     tables: SmallVec<[(TableId, &'a Footprint, Vec<Span>); 1]>,
 }
 
+type Errand = (TableId, SmallVec<[Span; 1]>);
+
+/// Whether it has leased a whole table, and has next to nothing to send there.
+fn is_sent_by_owner(footprint: &Footprint) -> bool {
+    footprint.is_whole && footprint.loads.is_empty() && footprint.writes.keys().all(|key| key.is_empty())
+}
+
+impl Gateway {
+    async fn each_of<'a, O: Groups>(
+        &self,
+        footprint: &Footprint,
+        route: Route,
+        spans: &'a [Span],
+        make: impl Fn(&Leg<Span>) -> O,
+    ) -> Result<Vec<(Leg<'a, Span>, O::Output)>> {
+        match is_sent_by_owner(footprint) {
+            true => seldom(|| self.each_by_owner(route, spans, make)).await,
+            false => self.each(route, spans, make).await,
+        }
+    }
+}
+
 fn route(table: TableId, footprint: &Footprint) -> Route {
-    // Leases that are held keep the layout from changing, so it needs no check.
-    Route::saving(footprint.owed.as_ref().map_or(Table::system(table), |owed| owed.table))
+    // The transaction's own leases keep the layout from changing, so it needs no check. Explicit ones do not.
+    let is_checked = footprint.planned.is_some() && footprint.layout.is_none() && footprint.has_writes();
+    let planned = Table { id: table, version: footprint.bound_version().filter(|_| is_checked) };
+    Route::saving(footprint.owed.as_ref().map_or(planned, |owed| owed.table))
 }
 
 impl Transaction {
@@ -94,7 +118,7 @@ impl Committing<'_> {
     async fn confirm(self) -> Result<()> {
         let checks = self.tables.iter().map(|(table, footprint, extent)| {
             let route = Route { saves: false, ..route(*table, footprint) };
-            self.gateway.each(route, extent, |leg| self.commit_at(footprint, &leg.tablet))
+            self.gateway.each_of(footprint, route, extent, |leg| self.commit_at(footprint, &leg.tablet))
         });
         let confirmed = try_join_all(checks).await.map(|legs| {
             legs.iter().flatten().for_each(|(leg, _)| self.holder.leave(&leg.tablet));
@@ -175,6 +199,16 @@ impl Committing<'_> {
         Ok(tablets)
     }
 
+    /// The keys of each tablet that is asked alone, and of each table whose owners are asked once.
+    fn errands(&self, roster: &Roster) -> Vec<Errand> {
+        let go_together =
+            |a: &(TableId, _), b: &(TableId, _)| a.0 == b.0 && is_sent_by_owner(self.footprint(a.0));
+        let errand = |own: &[(TableId, KeyRange)]| {
+            (own[0].0, own.iter().map(|(_, keys)| Span::Range(keys.clone())).collect())
+        };
+        roster.all().chunk_by(go_together).map(errand).collect()
+    }
+
     async fn save_at_several(self, tablets: &[Arc<TabletInfo>], may_have_run: bool) -> Result<()> {
         let roster = Roster::new(tablets.iter().map(|tablet| (tablet.table, self.keys_in(tablet))).collect());
         // Tablets that have merged get a copy for each of the old ones, and any of those prepares all.
@@ -185,7 +219,8 @@ impl Committing<'_> {
                 |old: &&Arc<TabletInfo>| old.table == new.table && old.range.intersect(&new.range).is_some();
             !listed.contains(&new.id) && tablets.iter().filter(lies_in).count() > 1
         };
-        let prepares = roster.all().iter().map(|(table, range)| async {
+        let errands = self.errands(&roster);
+        let prepares = errands.iter().map(|(table, spans)| async {
             let footprint = self.footprint(*table);
             let prepare = |leg: &Leg<Span>| {
                 self.holder.visit(&leg.tablet);
@@ -193,9 +228,8 @@ impl Committing<'_> {
                 let Commit { once, txn, writes } = self.commit_at(footprint, &leg.tablet);
                 Prepare { once, txn, writes, participants: roster.for_tablet(&leg.tablet) }
             };
-            let spans = [Span::Range(range.clone())];
             let route = Route { may_have_run, ..route(*table, footprint) };
-            let votes = self.gateway.each(route, &spans, prepare).await?;
+            let votes = self.gateway.each_of(footprint, route, spans, prepare).await?;
             let times = votes.into_iter().map(|(_, Vote::Prepared(at) | Vote::Committed(at))| at);
             Ok(times.max().unwrap_or_default())
         });
@@ -226,7 +260,7 @@ impl Committing<'_> {
                 self.gateway.clone(),
                 self.identity,
                 self.holder,
-                roster,
+                errands,
                 commit,
             ));
             // Whoever meets a prepare waits for its decision. But after an abort, some tablets have none.
@@ -249,18 +283,20 @@ async fn decide(
     gateway: Arc<Gateway>,
     identity: Identity,
     holder: Holder,
-    roster: Roster,
+    errands: Vec<Errand>,
     commit: Option<Timestamp>,
 ) {
     let decision = Decide { id: identity.once.id, txn: holder.id, commit };
-    let tell = |(table, range): &(TableId, KeyRange)| {
-        let (route, spans) = (Route::saving(Table::system(*table)), [Span::Range(range.clone())]);
+    let tell = |(table, spans): Errand| {
         let (gateway, holder, decision) = (&gateway, &holder, &decision);
         async move {
-            for (leg, ()) in gateway.each(route, &spans, |_| decision.clone()).await.into_iter().flatten() {
-                holder.leave(&leg.tablet);
-            }
+            let (route, decision) = (Route::saving(Table::system(table)), |_: &Leg<Span>| decision.clone());
+            let told = match spans.len() {
+                1 => gateway.each(route, &spans, decision).await,
+                _ => seldom(|| gateway.each_by_owner(route, &spans, decision)).await,
+            };
+            told.into_iter().flatten().for_each(|(leg, ())| holder.leave(&leg.tablet));
         }
     };
-    let _ = timeout(PATIENCE, join_all(roster.all().iter().map(tell))).await;
+    let _ = timeout(PATIENCE, join_all(errands.into_iter().map(tell))).await;
 }

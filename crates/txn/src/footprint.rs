@@ -26,6 +26,10 @@ pub(crate) struct Footprint {
     pub range_rows: Vec<(Key, Option<Row>)>,
     /// The explicit leases that the transaction has acted under.
     pub explicit: FewMap<Token, Hold>,
+    /// The layout version that its writes under those were planned for. They do not keep that from changing.
+    pub planned: Option<u32>,
+    /// It has asked for a [`Mode::DefinitionShare`].
+    pub shares_definition: bool,
     pub writes: Unsaved,
     /// They lie beneath `writes`.
     pub loads: Vec<Staged>,
@@ -42,6 +46,8 @@ pub(crate) struct Footprint {
     pub refills_any: bool,
     /// It has [leased all of it](crate::Session::lock_whole). Its ranges leave out its explicit leases.
     pub is_whole: bool,
+    /// The layout version that every tablet has shown under that lease.
+    pub confirmed: Option<u32>,
     /// That was for `LOCK TABLE`.
     pub locks_table: bool,
     /// A key was not free when it [tried for it](crate::Session::may_try_for).
@@ -99,7 +105,7 @@ impl HeldKey {
 }
 
 fn modes() -> impl Iterator<Item = Mode> {
-    Mode::Total.rivals().iter().copied()
+    Mode::AGAINST_ALL.rivals().iter().copied()
 }
 
 impl Footprint {
@@ -246,6 +252,18 @@ impl Footprint {
         let in_range =
             || Some(&self.range_rows[self.range_rows.binary_search_by(|(own, _)| own.cmp(key)).ok()?].1);
         self.writes.get(key).or_else(|| by_itself().or_else(in_range).filter(|_| self.loads.is_empty()))
+    }
+
+    /// Call as it acts under an explicit lease, and so before it writes there.
+    pub fn note_plan(&mut self, table: Table) {
+        if self.layout.is_none() && (self.planned.is_none() || !self.has_writes()) {
+            self.planned = table.version.or(self.planned);
+        }
+    }
+
+    /// The layout version that it cannot leave, since it has leases or writes under that.
+    pub fn bound_version(&self) -> Option<u32> {
+        self.version.or(self.planned.filter(|_| self.has_writes()))
     }
 
     pub fn has_writes(&self) -> bool {

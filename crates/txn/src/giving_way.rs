@@ -51,9 +51,7 @@ impl Gateway {
                 (holding.is_in_the_way, holding.has_given_way) = (false, holding.gives_way.is_some());
                 Vec::from_iter(holding.tablets.values().filter(|_| holding.has_given_way).cloned())
             };
-            for tablet in gateway.holders.find(txn, give_up).into_iter().flatten() {
-                gateway.unlock(txn, tablet);
-            }
+            gateway.unlock(txn, gateway.holders.find(txn, give_up).unwrap_or_default());
         });
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, FutureExt, join_all};
 use lg_mux::Lane;
 use lg_tablet::IsDecided;
-use lg_tablet::protocol::{KeepAlive, Lock, Obstacle, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
+use lg_tablet::protocol::{KeepAlive, Lock, Obstacle, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
+use lg_types::{Error, HashMap, HashSet, KeyRange, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
@@ -23,7 +23,7 @@ use crate::gateway::TICK;
 use crate::giving_way::{GivesWay, gave_way};
 use crate::leases::Asker;
 use crate::local::{PerThread, Thread};
-use crate::route::Leg;
+use crate::route::{Leg, Telling};
 use crate::stale_entries::Entries;
 use crate::{Gateway, Table};
 
@@ -51,6 +51,8 @@ pub(crate) struct Holding {
     pub can_do_without: bool,
     /// The same, for all its waits.
     pub loses_deadlocks: bool,
+    /// It has had a [`Mode::DefinitionChange`], for which the holders of explicit leases may be waiting.
+    pub redefines: bool,
     renewed: Instant,
     has_failed: bool,
     /// Its client may have been told how it has ended.
@@ -123,6 +125,7 @@ impl Holder {
             waiting: None,
             can_do_without: false,
             loses_deadlocks: false,
+            redefines: false,
             renewed: Instant::now(),
             has_failed: false,
             is_decided: false,
@@ -198,13 +201,11 @@ impl Holder {
             return (!is_first).then_some(began);
         };
         let rest = leg.rest(range, false)?;
-        let (gateway, reserve) = (&self.gateway, Reserve { txn: self.id, range: rest.clone(), mode, began });
-        for tablet in gateway.control.map().tablets_in(leg.tablet.table, &rest) {
-            self.visit_without_waiting(tablet);
-            // A notification would wait for others' large writes, and could then arrive after the transaction's end.
-            let request = Request::to(tablet, gateway.host.clock.now(), reserve.clone());
-            gateway.net.call_then(tablet.owner.node, Lane::Commit, &request, drop);
-        }
+        let (map, reserve) =
+            (self.gateway.control.map(), Reserve { txn: self.id, range: rest.clone(), mode, began });
+        let later =
+            map.tablets_in(leg.tablet.table, &rest).inspect(|tablet| self.visit_without_waiting(tablet));
+        self.gateway.tell_each(later.map(|tablet| (tablet, reserve.clone())), Telling::Call);
         Some(began)
     }
 
@@ -241,7 +242,7 @@ impl Holder {
             others.iter().for_each(|tablet| drop(holding.tablets.remove(&tablet.id)));
             others
         });
-        others.into_iter().map(|tablet| self.gateway.unlock(self.id, tablet)).collect()
+        self.gateway.unlock(self.id, others)
     }
 
     /// Runs requests that may queue for leases.
@@ -256,14 +257,18 @@ impl Holder {
             let overdue = overdue_at.map(|at| (at, waker.clone()));
             self.with(|holding| {
                 holding.session = asker.session;
-                holding.waiting.replace(Waiting { asker: asker.clone(), overdue })
+                (holding.waiting.replace(Waiting { asker: asker.clone(), overdue }), holding.redefines)
             })
         };
+        let mut deadlock = None::<BoxFuture<Error>>;
         let mut queued = Queued { holder: self, answered: false, is_overdue: false };
         let answer = poll_fn(|context| {
             let was_new = std::mem::take(&mut is_new);
-            if was_new {
-                note(context.waker());
+            if was_new && let (_, true) = note(context.waker()) {
+                deadlock = Some(self.gateway.await_deadlock_with_holder(self.id, asker.clone()).boxed());
+            }
+            if let Some(Poll::Ready(error)) = deadlock.as_mut().map(|search| search.poll_unpin(context)) {
+                return Poll::Ready(Ok(Err(error)));
             }
             match (requests.as_mut().poll(context), overdue_at.filter(|_| !was_new)) {
                 (Poll::Pending, Some(at)) if at <= Instant::now() => Poll::Ready(Err(Overdue)),
@@ -292,15 +297,11 @@ impl Holder {
 
     /// Fails this transaction's queued requests.
     pub fn leave_queues(&self) {
-        for tablet in self.with(|holding| holding.tablets.clone()).values() {
-            // On the lane of the requests that it undoes, so that it cannot overtake them.
-            self.gateway.tell(
-                tablet.table,
-                &tablet.range,
-                Lane::Commit,
-                &Unlock { txn: self.id, keep_leases: true },
-            );
-        }
+        let (known, map) = (self.with(|holding| holding.tablets.clone()), self.gateway.control.map());
+        let tablets = known.values().flat_map(|tablet| map.tablets_in(tablet.table, &tablet.range));
+        let unlocks = tablets.map(|tablet| (tablet, Unlock { txn: self.id, keep_leases: true }));
+        // On the lane of the requests that it undoes, so that it cannot overtake them.
+        self.gateway.tell_each(unlocks, Telling::Notice(Lane::Commit));
     }
 
     /// A request for all of `spans`, and none of their rows.
@@ -342,8 +343,9 @@ impl Drop for Queued<'_> {
 impl Drop for Holder {
     fn drop(&mut self) {
         let holding = self.gateway.holders.0.of(self.thread).lock().remove(&self.id);
-        for tablet in holding.expect("registered until dropped").tablets.values() {
-            self.gateway.unlock(self.id, tablet.clone());
+        let tablets = holding.expect("registered until dropped").tablets;
+        if !tablets.is_empty() {
+            self.gateway.unlock(self.id, tablets.values().cloned().collect());
         }
     }
 }
@@ -365,13 +367,25 @@ impl Gateway {
     }
 
     /// Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
-    pub(crate) fn unlock(self: &Arc<Self>, txn: TxnId, tablet: Arc<TabletInfo>) -> JoinHandle<()> {
-        let gateway = self.clone();
-        self.runtime.spawn(async move {
-            let unlock = |_: &_| Unlock { txn, keep_leases: false };
-            let asked = gateway.ask_each(Table::system(tablet.table), &tablet.range, unlock);
-            let _ = timeout(TRANSACTION_TERM, asked).await;
-        })
+    pub(crate) fn unlock(
+        self: &Arc<Self>,
+        txn: TxnId,
+        mut tablets: Vec<Arc<TabletInfo>>,
+    ) -> Vec<JoinHandle<()>> {
+        tablets.sort_unstable_by(|a, b| (a.table, &a.range.start).cmp(&(b.table, &b.range.start)));
+        let unlock = |run: &[Arc<TabletInfo>]| {
+            let (gateway, table) = (self.clone(), Table::system(run[0].table));
+            let keys =
+                KeyRange { start: run[0].range.start.clone(), end: run[run.len() - 1].range.end.clone() };
+            self.runtime.spawn(async move {
+                let asked = gateway.ask_all(table, &keys, Unlock { txn, keep_leases: false });
+                let _ = timeout(TRANSACTION_TERM, asked).await;
+            })
+        };
+        tablets
+            .chunk_by(|a, b| a.table == b.table && a.range.end.as_ref() == Some(&b.range.start))
+            .map(unlock)
+            .collect()
     }
 
     /// The numbers of the sessions that are asking for a lease.
@@ -390,7 +404,7 @@ impl Gateway {
         all
     }
 
-    /// One message to each tablet renews all that this gateway holds there.
+    /// One message to each owner renews all that this gateway holds there.
     pub(crate) fn keep_holders_alive(&self) {
         let now = Instant::now();
         let mut due = BTreeMap::<TabletId, (Arc<TabletInfo>, Vec<TxnId>)>::new();
@@ -402,8 +416,10 @@ impl Gateway {
                 }
             }
         });
-        for (tablet, txns) in due.into_values() {
-            self.tell(tablet.table, &tablet.range, Lane::Lease, &KeepAlive { txns });
-        }
+        let map = self.control.map();
+        let renewals = due.values().flat_map(|(known, txns)| {
+            map.tablets_in(known.table, &known.range).map(|tablet| (tablet, KeepAlive { txns: txns.clone() }))
+        });
+        self.tell_each(renewals, Telling::Notice(Lane::Lease));
     }
 }

@@ -18,6 +18,7 @@ mod claim;
 mod commit;
 mod deadline;
 mod deadlock;
+mod definition;
 mod explicit;
 mod fence;
 mod few;

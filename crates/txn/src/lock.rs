@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use futures::future::try_join;
 use lg_tablet::protocol::{Lock, Locked as Grant, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
@@ -74,6 +75,8 @@ pub(crate) struct Progress {
     locked: Locked,
     /// Held, but their rows must still be read.
     unread: Vec<Span>,
+    /// Those of them that lie under explicit leases, and may be about to be written.
+    leased: Vec<Span>,
     newest: Timestamp,
     /// At REPEATABLE READ. A row that is newer is a conflict.
     snapshot: Option<Timestamp>,
@@ -141,17 +144,21 @@ impl Session {
             let unread = normalize(std::mem::take(&mut progress.unread));
             let mut scan = self.start_scan(table, unread, Reading::default())?;
             let (Locked { rows, rest, .. }, mut bytes) = (&mut progress.locked, 0);
-            while locking.fetch
-                && rest.is_none()
-                && let Some(page) = Box::pin(scan.next(usize::MAX)).await?
-            {
-                bytes += bytes_of(&page);
-                *rest = page
-                    .last()
-                    .filter(|_| locking.may_leave_rest && bytes > MOST_BYTES)
-                    .map(|(key, _)| key.next());
-                rows.extend(page);
-            }
+            let read = async {
+                while locking.fetch
+                    && rest.is_none()
+                    && let Some(page) = scan.next(usize::MAX).await?
+                {
+                    bytes += bytes_of(&page);
+                    *rest = page
+                        .last()
+                        .filter(|_| locking.may_leave_rest && bytes > MOST_BYTES)
+                        .map(|(key, _)| key.next());
+                    rows.extend(page);
+                }
+                Ok(())
+            };
+            Box::pin(try_join(self.share_definition(table, &progress.leased, locking.wait), read)).await?;
             rows.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
             progress.newest = progress.newest.max(scan.newest);
             self.txn.leased_requests += 1;
@@ -239,7 +246,11 @@ impl Session {
                     Some(row) if locking.fetch => {
                         progress.locked.rows.extend(row.clone().map(|row| (piece.start().clone(), row)));
                     }
-                    _ if held.is_some() || lease.is_some() => progress.unread.push(piece),
+                    _ if held.is_some() => progress.unread.push(piece),
+                    _ if lease.is_some() => {
+                        progress.leased.extend(locking.mode.covers(Mode::Exclusive).then(|| piece.clone()));
+                        progress.unread.push(piece)
+                    }
                     _ => wanted.push(piece),
                 }
             });

@@ -17,7 +17,7 @@ macro_rules! methods {
 
 /// These answer about leases, clocks, sequences, the catalog's version or the asker's own writes.
 const SHOW_NO_ROWS: &[u16] = methods!(
-    Vouch Unlock GiveBack GiveUp AwaitTurn Claimants AreReadersBarred Commit Prepare Decide
+    Vouch Unlock GiveBack GiveUp AwaitTurn Drain LockBriefly Claimants AreReadersBarred Commit Prepare Decide
     Acquire Use Renew RenewAll AreLive FindLeases Release ReleaseLocal LockNamed
     Now NodeNow Count CountOnce Watch
 );
@@ -34,7 +34,8 @@ pub fn note(time: Timestamp) {
 
 /// A page bears its own date. Any other answer may show all that its owner had at `clock`.
 pub(crate) fn note_answer<O: Op>(answer: &O::Output, clock: Timestamp) {
-    if !SHOW_NO_ROWS.contains(&O::METHOD) {
+    // Those that came together are noted one by one.
+    if !SHOW_NO_ROWS.contains(&O::METHOD) && O::METHOD & op::TOGETHER == 0 {
         note(page_of(answer).map_or(clock, |page| page.newest));
     }
 }

@@ -417,6 +417,7 @@ impl Session {
             self.txn.leased_requests += 1;
             self.txn.share_holds(table.id, under);
             let own = self.txn.footprint(table.id);
+            own.note_plan(table);
             for hold in under {
                 if !own.explicit.contains_key(&hold.token) {
                     own.explicit.insert(hold.token, hold.clone());

@@ -3,6 +3,7 @@
 //! A request is built afresh for each attempt, from the tablet that the map names at that moment, so a
 //! split needs no special case: the remaining keys simply take more steps.
 
+mod by_owner;
 mod outage;
 mod parting;
 
@@ -21,6 +22,7 @@ use lg_types::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::by_owner::Telling;
 use crate::{Gateway, news};
 
 /// How long a tablet may have no reachable owner before its requests fail.
@@ -393,7 +395,7 @@ impl Gateway {
     /// Tells the present owners of these keys something that needs no answer.
     pub(crate) fn tell<O: Op + Clone>(&self, table: TableId, range: &KeyRange, lane: Lane, op: &O) {
         for tablet in self.control.map().tablets_in(table, range) {
-            self.net.notify(tablet.owner.node, lane, &Request::to(tablet, self.host.clock.now(), op.clone()));
+            self.tell_one(tablet, op.clone(), Telling::Notice(lane));
         }
     }
 

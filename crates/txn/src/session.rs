@@ -6,7 +6,7 @@ pub(crate) mod others_writes;
 use std::sync::Arc;
 
 use lg_tablet::protocol::{Hold, Vouch, Wait};
-use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error, seldom};
+use lg_types::{Key, KeyRange, Result, TableId, Timestamp, Token, TxnId, error, seldom};
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
 
@@ -20,7 +20,6 @@ use crate::key_writes::Intent;
 use crate::leases::{Asker, Leases};
 use crate::load::Staged;
 use crate::read::concurrent_update;
-use crate::route::Route;
 use crate::{Frame, Gateway, Snapshot, Table, Unsaved, news};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
@@ -235,9 +234,13 @@ impl Session {
 
     /// Fails unless every tablet of `table` would serve a plan for its version.
     pub async fn confirm_layout(&mut self, table: Table) -> Result<()> {
-        let (route, txn) = (Route::reading(self.as_saved(table)?), self.txn.holder(&self.gateway).id);
-        let everything = [Span::Range(KeyRange::default())];
-        self.gateway.each(route, &everything, |_| Vouch { txn, holds: Vec::new() }).await.map(drop)
+        let (table, txn) = (self.as_saved(table)?, self.txn.holder(&self.gateway).id);
+        let whole = self.txn.tables.get_mut(&table.id).filter(|own| own.is_whole);
+        if table.version.is_none() || whole.as_ref().is_none_or(|own| own.confirmed != table.version) {
+            self.gateway.ask_all(table, &KeyRange::default(), Vouch { txn, holds: Vec::new() }).await?;
+            whole.into_iter().for_each(|own| own.confirmed = table.version);
+        }
+        Ok(())
     }
 
     /// This transaction's writes so far, for a query to lay over its scans.
@@ -249,7 +252,7 @@ impl Session {
     pub fn as_saved(&self, table: Table) -> Result<Table> {
         match (self.txn.tables.get(&table.id), table.version) {
             (Some(Footprint { layout: Some(_), .. }), Some(_)) => Ok(Table::new(table.id, Layout::UNSAVED)),
-            (Some(Footprint { version: Some(held), .. }), Some(planned)) if *held != planned => {
+            (Some(own), Some(planned)) if own.bound_version().is_some_and(|bound| bound != planned) => {
                 Err(error!(STALE_PLAN, "the table's definition changed"))
             }
             _ => Ok(table),

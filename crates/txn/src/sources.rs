@@ -80,7 +80,7 @@ impl Session {
                 match read {
                     // In PostgreSQL that read would have waited. So this wait is no cause for a deadlock.
                     Some(_) => turns.await_unless_deadlocked().await,
-                    None => turns.await_all(false).await,
+                    None => turns.await_one().await,
                 }
             };
             tokio::select! {

@@ -110,8 +110,6 @@ impl Gateway {
                 holding.tablets.values().filter(|tablet| entries.indexes.contains_key(&tablet.table));
             Some(Vec::from_iter(tablets.cloned()))
         };
-        for tablet in self.holders.find(txn, give_up).flatten().into_iter().flatten() {
-            self.unlock(txn, tablet);
-        }
+        self.unlock(txn, self.holders.find(txn, give_up).flatten().unwrap_or_default());
     }
 }

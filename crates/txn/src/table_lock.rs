@@ -22,7 +22,12 @@ impl Session {
     pub async fn lock_whole(&mut self, table: Table, mode: Mode, wait: Wait) -> Result<()> {
         let mode = if mode == Mode::Exclusive { Mode::Total } else { mode };
         let locking = Locking { wait, keeps_places: wait.queues(), ..Locking::without_rows(mode) };
+        let (is_first, saved) = (!self.has_touched(table.id), self.as_saved(table)?);
         self.lock(table, vec![Span::Range(KeyRange::default())], locking).await?;
+        let own = self.txn.footprint(table.id);
+        if !own.is_whole {
+            own.confirmed = saved.version.filter(|_| is_first && self.leases.count() == 0);
+        }
         self.txn.footprint(table.id).note(TableLockStep::Whole, self.gateway.host.clock.now());
         self.txn.shown.iter().for_each(|shown| shown.show_table_lock(table.id));
         Ok(())
@@ -81,7 +86,12 @@ impl Session {
     /// Whether a request must pass the locks that wait for all of `table`, since they may wait for this transaction.
     /// One that queues is left to the search for deadlocks, which can tell.
     pub(crate) fn passes_table_locks(&self, table: TableId, wait: Wait) -> bool {
-        !wait.queues() && self.holds_any_in(table)
+        !wait.queues() && self.may_be_awaited_in(table)
+    }
+
+    /// Whether a lock or a change of all of `table` would wait for the transaction.
+    pub(crate) fn may_be_awaited_in(&self, table: TableId) -> bool {
+        self.holds_any_in(table) || self.txn.tables.get(&table).is_some_and(|own| own.shares_definition)
     }
 
     /// Whether its leases keep out every lock that the running statement would wait for. A shared lease lets a

@@ -254,9 +254,19 @@ pub enum Mode {
     KeyChange,
     /// Both `Exclusive` and `KeyChange`, at once.
     Total,
+    /// Keeps the table's definition as it is, for a transaction that writes under an explicit lease.
+    DefinitionShare,
+    /// What a change of definition holds, if it alters no stored value. It keeps out every other transaction, but no
+    /// explicit lease. Its holder writes rows only under leases of their own.
+    DefinitionChange,
 }
 
 impl Mode {
+    /// Conflicts with every mode, so a search by it finds all claims.
+    pub const AGAINST_ALL: Mode = Mode::DefinitionChange;
+    /// The version from which the two modes for definitions are sent and logged.
+    pub const DEFINITIONS_SINCE: crate::release::Version = 6;
+
     pub fn conflicts_with(self, other: Mode) -> bool {
         self.rivals().contains(&other)
     }
@@ -265,11 +275,15 @@ impl Mode {
     pub fn rivals(self) -> &'static [Mode] {
         use Mode::*;
         match self {
-            Shared => &[Exclusive, Total],
-            Exclusive => &[Exclusive, Total, Shared],
-            KeyShare => &[Total, KeyChange],
-            KeyChange => &[Total, KeyShare],
-            Total => &[Exclusive, Total, Shared, KeyChange, KeyShare],
+            Shared => &[Exclusive, Total, DefinitionChange],
+            Exclusive => &[Exclusive, Total, Shared, DefinitionChange],
+            KeyShare => &[Total, KeyChange, DefinitionChange],
+            KeyChange => &[Total, KeyShare, DefinitionChange],
+            Total => &[Exclusive, Total, Shared, KeyChange, KeyShare, DefinitionChange],
+            DefinitionShare => &[DefinitionChange],
+            DefinitionChange => {
+                &[Exclusive, Total, Shared, KeyChange, KeyShare, DefinitionShare, DefinitionChange]
+            }
         }
     }
 
@@ -277,7 +291,10 @@ impl Mode {
     pub fn covers(self, other: Mode) -> bool {
         use Mode::*;
         self == other
-            || matches!((self, other), (Total, _) | (Exclusive, Shared | KeyShare) | (Shared, KeyShare))
+            || matches!(
+                (self, other),
+                (Total, _) | (Exclusive | DefinitionChange, Shared | KeyShare) | (Shared, KeyShare)
+            )
     }
 
     /// Whether nobody else can write the row meanwhile.
@@ -291,6 +308,8 @@ impl Mode {
             Mode::Exclusive | Mode::Total => "exclusive",
             Mode::KeyShare => "key share",
             Mode::KeyChange => "key change",
+            Mode::DefinitionShare => "definition share",
+            Mode::DefinitionChange => "definition change",
         }
     }
 }

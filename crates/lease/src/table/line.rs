@@ -88,7 +88,13 @@ impl LockTable {
     /// Sends the reservations that a new grant conflicts with back into the line, behind it.
     pub(super) fn displace_reservations(&mut self, granted: usize) {
         let Claim { holding, ref span, mode, .. } = self.claims[granted];
-        let yields = |&id: &usize| self.claims[id].is_reserved && self.claims[id].holding != holding;
+        let is_explicit = matches!(self.holdings[holding].holder, Holder::Lease(_));
+        let yields = |&id: &usize| {
+            let other = &self.claims[id];
+            other.is_reserved
+                && other.holding != holding
+                && !(is_explicit && other.mode == Mode::DefinitionChange)
+        };
         for id in self.held.conflicting(span, mode).filter(yields).collect::<Vec<_>>() {
             let claim = &mut self.claims[id];
             self.held.remove(&claim.span, claim.mode, (claim.place, id));
@@ -115,6 +121,13 @@ impl LockTable {
             // Those with an earlier place no longer need to wait for it.
             self.advance(self.line.following(id).collect());
         }
+    }
+
+    /// Turns a live holder's waiting claims into reservations.
+    pub fn stand_back(&mut self, holder: Holder) {
+        let holding = &mut self.holdings[self.live[&holder]];
+        holding.waiting.iter().for_each(|&id| self.claims[id].is_reserved = true);
+        (holding.has_reserved, self.line.has_reserved) = (true, true);
     }
 
     fn move_held(&mut self, id: usize, to: Place) {
@@ -174,9 +187,19 @@ impl LockTable {
         counts: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         let counts = |claim: usize| counts(self.claims[claim].holding);
+        if mode == Mode::DefinitionChange {
+            // Any of those ahead of it may be waiting for an explicit lease.
+            return self.held.lasting(span, mode, |claim| counts(claim) && self.stands_against(claim, mode));
+        }
         let waiter = self.line.claims.latest(span, mode, place.horizon(), counts);
         let stands = |claim: usize| !self.claims[claim].is_reserved || self.claims[claim].place < place;
         waiter.or_else(|| self.held.lasting(span, mode, |claim| counts(claim) && stands(claim)))
+    }
+
+    /// Whether a held claim that conflicts with `mode` counts against it.
+    pub(super) fn stands_against(&self, claim: usize, mode: Mode) -> bool {
+        mode != Mode::DefinitionChange
+            || !self.claims[claim].is_reserved && matches!(self.holding_of(claim).holder, Holder::Txn(_))
     }
 
     /// Waiters that want something the holder already has must wait for it anyway. Queueing behind them
@@ -204,7 +227,7 @@ impl LockTable {
             return None;
         }
         let (span, mut wider) = (Span::Range(range.clone()), range.clone());
-        for tree in self.line.claims.against(Mode::Total) {
+        for tree in self.line.claims.against(Mode::AGAINST_ALL) {
             if let Some((_, first)) = tree.overlapping(&span, before).next() {
                 wider.start = wider.start.min(self.claims[first].span.start().clone());
             }

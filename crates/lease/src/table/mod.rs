@@ -158,6 +158,13 @@ impl LockTable {
             if turn.queues && !turn.reserves {
                 self.take_up(claim);
             }
+            if mode == Mode::DefinitionChange && !turn.reserves {
+                // It may be following a reservation that has displaced its own.
+                self.advance(Loose::from_iter([(self.claims[claim].place, claim)]));
+                if self.claims[claim].waiting.is_none() {
+                    return self.lock(holder, span, mode, token, turn);
+                }
+            }
             return false;
         }
         let mut place = if turn.passes { Place::passing(token) } else { Place(turn.arrived.0.into()) };
@@ -246,7 +253,7 @@ impl LockTable {
         for span in spans {
             let is_own = |&claim: &usize| self.claims[claim].holding == holding;
             let own: SmallVec<[usize; 2]> =
-                self.held.conflicting(&span, Mode::Total).filter(is_own).collect();
+                self.held.conflicting(&span, Mode::AGAINST_ALL).filter(is_own).collect();
             own.into_iter().for_each(|claim| self.free(claim, &mut loose));
         }
         self.holdings[holding].held.retain(|claim| self.claims.contains(*claim));
@@ -417,7 +424,7 @@ impl LockTable {
 
     /// The granted claims that conflict with one on `span`.
     pub fn claims_against<'a>(&'a self, span: &'a Span, mode: Mode) -> impl Iterator<Item = ClaimView<'a>> {
-        self.held.conflicting(span, mode).map(|claim| self.view(&self.claims[claim]))
+        self.held_against(span, mode).map(|claim| self.view(&self.claims[claim]))
     }
 
     pub fn claims(&self) -> impl Iterator<Item = ClaimView<'_>> {
@@ -426,7 +433,8 @@ impl LockTable {
 
     fn view<'a>(&self, claim: &'a Claim) -> ClaimView<'a> {
         let Holding { holder, term, .. } = self.holdings[claim.holding];
-        ClaimView { holder, term, span: &claim.span, mode: claim.mode, token: claim.token }
+        let Claim { ref span, mode, token, is_reserved, .. } = *claim;
+        ClaimView { holder, term, span, mode, token, is_reserved }
     }
 
     pub fn held_by(&self, holder: Holder) -> usize {
@@ -485,7 +493,7 @@ impl LockTable {
         if own.len() <= 8 {
             return own.find(passes);
         }
-        self.held.conflicting(span, Mode::Total).zip(own).flat_map(<[usize; 2]>::from).find(passes)
+        self.held.conflicting(span, Mode::AGAINST_ALL).zip(own).flat_map(<[usize; 2]>::from).find(passes)
     }
 
     fn covering(&self, holding: usize, span: &Span, mode: Mode) -> Option<usize> {

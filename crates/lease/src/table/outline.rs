@@ -28,7 +28,7 @@ impl LockTable {
 
     /// A claim that conflicts with one on `span`, for each of at `most` so many holders.
     pub fn holders_against<'a>(&'a self, span: &'a Span, mode: Mode, most: usize) -> Vec<ClaimView<'a>> {
-        if self.is_searched_by_holder(span) {
+        if self.is_searched_by_holder(span) && mode != Mode::DefinitionChange {
             let is_rival = |claim: &Claim| mode.conflicts_with(claim.mode);
             let found = self.live.values().filter_map(|&holding| self.find_held(holding, span, is_rival));
             return found.take(most).map(|claim| self.view(&self.claims[claim])).collect();

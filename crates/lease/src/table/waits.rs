@@ -27,7 +27,7 @@ impl LockTable {
             claims.into_iter().map(|(_, id)| id).partition(|&id| self.claims[id].waiting.is_some());
         if all {
             let everything = Span::Range(KeyRange::default());
-            waiting = self.line.claims.conflicting(&everything, Mode::Total, Place::BACK).collect();
+            waiting = self.line.claims.conflicting(&everything, Mode::AGAINST_ALL, Place::BACK).collect();
         }
         let is_wanted = |&id: &usize| self.is_wanted(&self.claims[id]);
         self.running(self.held_near(waiting).into_iter().chain(granted.into_iter().filter(is_wanted)))
@@ -44,7 +44,7 @@ impl LockTable {
     pub fn obstacles(&self, txns: &[TxnId], only_direct: bool) -> Vec<Holder> {
         let waiting = txns.iter().flat_map(|&txn| self.waiting_claims(Holder::Txn(txn)));
         let held = waiting.flat_map(|id| match &self.claims[id] {
-            Claim { span, mode, .. } if only_direct => self.held.conflicting(span, *mode).collect(),
+            Claim { span, mode, .. } if only_direct => self.held_against(span, *mode).collect(),
             _ => self.in_the_way_of(id),
         });
         Vec::from_iter(held.map(|claim| self.holding_of(claim).holder).collect::<BTreeSet<_>>())
@@ -131,9 +131,13 @@ impl LockTable {
         let Claim { holding, ref span, mode, place, .. } = self.claims[id];
         let is_other = |other: usize| self.claims[other].holding != holding;
         match self.line.claims.latest(span, mode, place.horizon(), is_other) {
-            Some(_) => self.held_near(vec![id]),
-            None => self.held.conflicting(span, mode).filter(|&other| is_other(other)).collect(),
+            Some(_) if mode != Mode::DefinitionChange => self.held_near(vec![id]),
+            _ => self.held_against(span, mode).filter(|&other| is_other(other)).collect(),
         }
+    }
+
+    pub(super) fn held_against<'a>(&'a self, span: &'a Span, mode: Mode) -> impl Iterator<Item = usize> {
+        self.held.conflicting(span, mode).filter(move |&claim| self.stands_against(claim, mode))
     }
 
     /// The claims that are held on the keys of these waiters, or of any chain of overlapping waiters ahead of them.
@@ -153,7 +157,7 @@ impl LockTable {
         }
         let spans: Vec<_> =
             KeyRange::union(reached.into_values().collect()).into_iter().map(Span::Range).collect();
-        let held = spans.iter().flat_map(|span| self.held.conflicting(span, Mode::Total));
+        let held = spans.iter().flat_map(|span| self.held.conflicting(span, Mode::AGAINST_ALL));
         held.filter(|&id| self.may_hold_up(&self.claims[id])).collect()
     }
 

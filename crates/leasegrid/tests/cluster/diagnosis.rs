@@ -45,7 +45,7 @@ async fn an_index_build_is_still_a_waiter_while_it_lets_writers_pass() {
     let blocked = format!("SELECT query FROM pg_stat_activity WHERE {pid} = ANY (pg_blocking_pids(pid))");
     for (hold, release) in [
         ("BEGIN; INSERT INTO t VALUES (9)", "ROLLBACK"),
-        ("SELECT lease_acquire('t', 9, ttl => '5 min')", "SELECT lease_release()"),
+        ("SELECT lease_acquire('t', 9, ttl => '5 min'); BEGIN; INSERT INTO t VALUES (9)", "ROLLBACK"),
     ] {
         holder.batch_execute(hold).await.unwrap();
         let builder = cluster.connect(2).await;

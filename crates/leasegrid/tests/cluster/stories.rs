@@ -205,5 +205,6 @@ stories!(
     blocking,
     sizes,
     statements,
-    migrations
+    migrations,
+    migrations_beside_leases
 );

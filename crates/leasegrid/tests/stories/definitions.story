@@ -52,7 +52,7 @@ a> DELETE FROM t WHERE n = 0; ALTER TABLE t ADD CONSTRAINT key PRIMARY KEY (id)
 
 # A change waits for a row's holder. A writer that queued behind it is planned again, and keeps the new index.
 a> BEGIN; UPDATE t SET label = 'first' WHERE id = 1
-b> CREATE UNIQUE INDEX by_label ON t (label)
+b> BEGIN; SAVEPOINT stays_in_line; CREATE UNIQUE INDEX by_label ON t (label); COMMIT
 WAITS
 c> UPDATE t SET label = 'second' WHERE id = 2
 WAITS

@@ -9,6 +9,7 @@ use lg_value::{Expr, Kind, Type, Value};
 use super::Editor;
 use super::column::{check_storable, hide_column, reset_collation};
 use super::constraint::Declared;
+use super::reach::Reach;
 use super::table::set_options;
 use crate::run::Arguments;
 use crate::session::needs_lease;
@@ -55,7 +56,9 @@ impl Editor<'_> {
         }
         let mut ordered = Vec::from_iter(changes.iter().map(|change| (Pass::of(change, changes), change)));
         ordered.sort_by_key(|(pass, _)| *pass);
-        let (mut table, before) = (self.lease_table(name).await?, self.catalog.clone());
+        let table = self.catalog.table(name).ok().cloned();
+        let reach = table.map_or(Reach::Definition, |table| self.reach_of(&table, changes));
+        let (mut table, before) = (self.lease_table_for(name, reach).await?, self.catalog.clone());
         // Its tablets have the new version, even if every change turns out to be skipped.
         self.put_table(&table);
         self.session.txn.bar_readers(table.id).await?;
@@ -181,20 +184,26 @@ impl Editor<'_> {
             .try_for_each(|name| super::constraint::check_not_implied(table, name))?;
         self.define_column(table, definition)?;
         self.define_generated(table, definition)?;
-        let default = self.default_of(table, position)?;
-        let arguments = Arguments::new(Vec::new(), self.session.context());
-        let is_constant = default.is_stable() && table.columns[position].generated.is_none();
-        let constant = is_constant.then(|| default.eval(&arguments.over(&[]))).transpose()?;
-        if let Some(value) = constant.filter(|value| value.bytes() <= MAX_IMPLIED_BYTES) {
+        if let Some(value) = self.implied_value(table, position)? {
             let column = &mut table.columns[position];
             column.missing = value;
             if column.not_null && column.missing.is_null() || column.domain.is_some() {
                 self.validate_columns(table).await?;
             }
         } else {
+            let default = self.default_of(table, position)?;
             self.rewrite(&old, table, &[(position, default)]).await?;
         }
         Ok(())
+    }
+
+    /// The value of a new column in all earlier rows, unless each must be written with its own.
+    pub(super) fn implied_value(&mut self, table: &Table, position: usize) -> Result<Option<Value>> {
+        let default = self.default_of(table, position)?;
+        let arguments = Arguments::new(Vec::new(), self.session.context());
+        let is_constant = default.is_stable() && table.columns[position].generated.is_none();
+        let constant = is_constant.then(|| default.eval(&arguments.over(&[]))).transpose()?;
+        Ok(constant.filter(|value| value.bytes() <= MAX_IMPLIED_BYTES))
     }
 
     /// Checks every row against its columns' `NOT NULL` and domains.
@@ -358,7 +367,7 @@ impl Editor<'_> {
 }
 
 /// Whether every value of the type `old` is one of `new` too, and is stored and ordered alike.
-fn takes_all_of(new: &Type, old: &Type) -> bool {
+pub(super) fn takes_all_of(new: &Type, old: &Type) -> bool {
     match (new, old) {
         (Type::Text | Type::Varchar(None), Type::Text | Type::Varchar(_)) => true,
         (Type::Varchar(Some(new)), Type::Varchar(Some(old))) => new >= old,

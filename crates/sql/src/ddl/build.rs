@@ -152,11 +152,8 @@ impl Build {
     async fn advance_quickly(&mut self, most: usize) -> Result<bool> {
         let (gateway, storage) = (&self.gateway, self.storage());
         let next = snapshot_of(&mut gateway.session(""), storage.id).await?;
-        let (ranges, times) =
-            (gateway.by_tablet(storage.id, &KeyRange::default()), [self.snapshot.at(), next.at()]);
-        let lists = Vec::from_iter(ranges.iter().map(|range| gateway.written(storage, range, times)));
-        let lists: Option<Vec<_>> = futures::future::try_join_all(lists).await?.into_iter().collect();
-        match lists.map(|lists| lists.concat()).filter(|changed| changed.len() <= most) {
+        let changed = gateway.written(storage, &KeyRange::default(), [self.snapshot.at(), next.at()]).await?;
+        match changed.filter(|changed| changed.len() <= most) {
             Some(changed) => self.end_round(&changed, next).await.map(|()| true),
             None => Ok(false),
         }

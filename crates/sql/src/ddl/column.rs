@@ -38,7 +38,7 @@ pub(super) fn hide_column(table: &mut Table, position: usize) {
     *column = Column { hidden: true, ..Column::new(name, column.ty.clone()) };
 }
 
-fn serial(ty: &ast::TypeName) -> Option<Type> {
+pub(super) fn serial(ty: &ast::TypeName) -> Option<Type> {
     match ty.name.builtin().filter(|_| !ty.array && ty.modifiers.is_empty())? {
         "smallserial" | "serial2" => Some(Type::Int2),
         "serial" | "serial4" => Some(Type::Int4),

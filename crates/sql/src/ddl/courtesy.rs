@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use lg_syntax::ast::Define;
 use lg_txn::Wait;
-use lg_types::{Mode, Result, SqlState, TableId, error};
-use tokio::time::{Instant, sleep, timeout};
+use lg_types::{Error, Result, SqlState, TableId, error};
+use tokio::time::{Instant, timeout};
 
 use super::Editor;
 use super::build::snapshot_of;
 use crate::activity::AwaitedTable;
 
-/// How long it waits before it lets the writers behind it pass, and how long they then have.
+/// How long it waits before it lets the writers behind it pass.
 const TURN: Duration = Duration::from_millis(500);
+/// The same with `CONCURRENTLY`, beside which PostgreSQL's writers never wait.
+const SHORT_TURN: Duration = Duration::from_millis(125);
 /// A table may never be free for that long, so after this many turns it waits twice as long, and so on.
-const TURNS_TO_DOUBLE: u32 = 20;
+const TURNS_TO_DOUBLE: u32 = 3;
 /// An owner that takes longer is being replaced, which says nothing of the next request.
 const LONGEST_TRIAL: Duration = Duration::from_secs(3);
 
@@ -27,14 +29,6 @@ pub(super) struct Courtesy {
 }
 
 impl Editor<'_> {
-    /// Whether it has every lease on the table within `wait`.
-    pub(super) async fn try_whole(&mut self, id: TableId, wait: Wait) -> Result<bool> {
-        match self.session.txn.lock_whole(lg_txn::Table::system(id), Mode::Exclusive, wait).await {
-            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => Ok(false),
-            leased => leased.map(|()| true),
-        }
-    }
-
     pub(super) fn courtesy(&self) -> Courtesy {
         Courtesy {
             turns: 0,
@@ -48,34 +42,35 @@ impl Editor<'_> {
         self.lease_catalog().await?;
         let left = |deadline: Instant| Wait::For(deadline.saturating_duration_since(Instant::now()));
         let turn = if self.is_first {
-            TURN * (1 << (courtesy.turns / TURNS_TO_DOUBLE).min(10)) + self.time_to_lease(id).await
+            let first = if self.is_concurrent { SHORT_TURN } else { TURN };
+            first * (1 << (courtesy.turns / TURNS_TO_DOUBLE).min(10)) + self.time_to_lease(id).await
         } else {
             Duration::MAX
         };
         let since = self.session.node.host.clock.now();
         let awaited = courtesy.awaited.take().unwrap_or_else(|| Arc::new(AwaitedTable { id, since }));
         *self.session.activity.awaited.lock() = Arc::downgrade(&awaited);
-        match timeout(turn, self.try_whole(id, courtesy.deadline.map_or(Wait::Forever, left))).await {
-            Ok(leased) => leased?
-                .then_some(true)
-                .ok_or_else(|| error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")),
-            Err(_) => {
-                courtesy.turns += 1;
-                courtesy.awaited = Some(awaited);
-                self.give_way().await;
-                sleep(TURN).await;
-                Ok(false)
-            }
+        let (table, began) = (lg_txn::Table::system(id), self.session.node.host.clock.now());
+        let leasing = self.session.txn.lock_definition(table, courtesy.deadline.map_or(Wait::Forever, left));
+        match timeout(turn, leasing).await {
+            Ok(Err(taken)) if taken.state == SqlState::LOCK_NOT_AVAILABLE => return Err(timed_out()),
+            Ok(leased) => return leased.map(|()| true),
+            Err(_) => (courtesy.turns, courtesy.awaited) = (courtesy.turns + 1, Some(awaited)),
+        }
+        self.give_way().await;
+        // Another try would be in vain, and would hold writers up, while any of the same transactions is open.
+        let limit = courtesy.deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
+        match timeout(limit, self.session.node.gateway.outlast_rivals(id, began.plus(turn))).await {
+            Ok(outlasted) => outlasted.map(|()| false),
+            Err(_) => Err(timed_out()),
         }
     }
 
-    /// About how long the table's lease takes when nobody is in the way. A snapshot needs the same messages and
-    /// saves, but of all tablets at once.
+    /// About how long the table's lease takes when nobody is in the way. That is a few rounds like a snapshot's.
     async fn time_to_lease(&self, id: TableId) -> Duration {
         let (node, began) = (&self.session.node, Instant::now());
         let _ = timeout(LONGEST_TRIAL, snapshot_of(&mut node.gateway.session(""), id)).await;
-        let tablets = node.control.map().tables.get(&id).map_or(0, |tablets| tablets.len() as u32);
-        2 * (began.elapsed() + tablets * node.net.round_trip())
+        4 * (began.elapsed() + node.net.round_trip())
     }
 
     /// Ends its leases, which it can only if its transaction has nothing else to lose.
@@ -108,4 +103,8 @@ impl Editor<'_> {
         }
         Ok(())
     }
+}
+
+fn timed_out() -> Error {
+    error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
 }

@@ -2,7 +2,7 @@
 //!
 //! The first such statement leases the catalog's definitions, so these transactions run one at a time. Each
 //! statement edits a private [`Draft`], and the commit saves what differs. A change to a table also leases
-//! the whole table and raises its layout version, so that its tablets refuse older plans.
+//! the whole table (see `reach`) and raises its layout version, so that its tablets refuse older plans.
 //!
 //! `CREATE TABLE AS` and an index's build do their long work first, and take that lease only at the end.
 //! A superuser who takes rights away can do without it: see `rebase`.
@@ -28,6 +28,7 @@ mod foreign_key;
 mod generated;
 mod index;
 mod materialized;
+mod reach;
 mod rebase;
 mod rename;
 pub mod retention;
@@ -136,6 +137,8 @@ struct Editor<'a> {
     is_first: bool,
     /// The statement needs no lease on the catalog before its commit.
     is_private: bool,
+    /// It says `CONCURRENTLY`.
+    is_concurrent: bool,
     /// Indexes that were built ahead.
     built: Option<Build>,
     /// As [`Resolver::copied`].
@@ -181,6 +184,7 @@ impl Executor<'_> {
             self.session.transaction.level = Isolation::ReadCommitted;
         }
         let mut editor = self.begin_edit().await?;
+        editor.is_concurrent = concurrently;
         editor.is_private = editor.is_private_change(statement);
         if !editor.is_private && editor.is_powerless().await? {
             // It is refused, or finds nothing to do.
@@ -411,6 +415,7 @@ impl<'a> Editor<'a> {
             attempt,
             is_first: false,
             is_private: false,
+            is_concurrent: false,
             built: None,
             copied: String::new(),
         }

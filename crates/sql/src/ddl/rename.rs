@@ -5,6 +5,7 @@ use lg_syntax::ast::RelationKind;
 use lg_types::Result;
 
 use super::Editor;
+use super::reach::Reach;
 use crate::syntax::refuse;
 
 impl Editor<'_> {
@@ -38,7 +39,10 @@ impl Editor<'_> {
         for name in std::collections::BTreeSet::from_iter(
             concerned.filter_map(Entry::table).map(|own| own.name.clone()),
         ) {
-            let table = self.lease_table(&name).await?;
+            let is_renamed = self.catalog.oid(&name).is_some_and(|oid| objects.contains(&oid));
+            let table = self
+                .lease_table_for(&name, if is_renamed { Reach::Leases } else { Reach::Definition })
+                .await?;
             self.put_table(&table);
         }
         Ok(())

@@ -10,6 +10,7 @@ use lg_value::{Expr, Layout};
 use super::Editor;
 use super::ahead::Guard;
 use super::fill::Fill;
+use super::reach::Reach;
 use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values, index};
 use crate::session::needs_lease;
@@ -41,23 +42,27 @@ impl Editor<'_> {
         self.session.txn.lock_whole(lg_txn::Table::system(id), Mode::Exclusive, wait).await
     }
 
-    /// Waits for every lease on the table, and returns its definition to change.
+    /// Waits for the transactions that have leases in the table, and returns its definition to change.
     pub(super) async fn lease_table(&mut self, name: &FullName) -> Result<Table> {
-        let table = self.lease_rows(name).await?;
+        self.lease_table_for(name, Reach::Definition).await
+    }
+
+    pub(super) async fn lease_table_for(&mut self, name: &FullName, reach: Reach) -> Result<Table> {
+        let table = self.lease_rows(name, reach, true).await?;
         // A new layout would put a table back in use whose indexes still list the rows that it has lost.
         self.session.txn.confirm_layout(lg_txn::Table::new(table.id, table.version)).await?;
         Ok(self.raise_version(table))
     }
 
-    /// The same, for a change that keeps none of the table's index entries. So it may follow a loss.
+    /// For a change that keeps none of the table's rows or index entries. So it may follow a loss.
     pub(super) async fn lease_table_to_renew(&mut self, name: &FullName) -> Result<Table> {
-        let table = self.lease_rows(name).await?;
+        let table = self.lease_rows(name, Reach::Leases, false).await?;
         Ok(self.raise_version(table))
     }
 
-    /// The same, for `REINDEX`. If that puts a table back in use after a loss, its foreign keys may have orphans.
+    /// For `REINDEX`. If that puts a table back in use after a loss, its foreign keys may have orphans.
     pub(super) async fn lease_table_to_reopen(&mut self, name: &FullName) -> Result<Table> {
-        let table = self.lease_rows(name).await?;
+        let table = self.lease_rows(name, Reach::Definition, false).await?;
         if self.session.txn.confirm_layout(lg_txn::Table::new(table.id, table.version)).await.is_ok() {
             return Ok(self.raise_version(table));
         }
@@ -74,7 +79,8 @@ impl Editor<'_> {
         Ok(self.raise_version(table))
     }
 
-    async fn lease_rows(&mut self, name: &FullName) -> Result<Table> {
+    /// With `is_in_use`, the grants also confirm its layout, which saves a round while writers wait.
+    async fn lease_rows(&mut self, name: &FullName, reach: Reach, is_in_use: bool) -> Result<Table> {
         if self.catalog.has_relation(name) && self.catalog.table(name).is_err() {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
         }
@@ -82,7 +88,12 @@ impl Editor<'_> {
         self.session.follow_catalog(&self.session.catalog())?;
         self.session.txn.leases.check_not_missed(table.id, None)?;
         self.session.txn.refuse_any_attached(table.id).await?;
-        self.lease_whole(table.id).await?;
+        let storage = lg_txn::Table { id: table.id, version: is_in_use.then_some(table.version) };
+        let (wait, txn) = (self.session.patience(), &mut self.session.txn);
+        match reach {
+            Reach::Definition => txn.lock_definition(storage, wait).await?,
+            Reach::Leases => txn.lock_whole(storage, Mode::Exclusive, wait).await?,
+        }
         Ok(table)
     }
 
@@ -180,6 +191,8 @@ impl Editor<'_> {
 
     async fn replace_storage_to_fill(&mut self, old: &Table, table: &mut Table) -> Result<()> {
         self.session.transaction.deferred.check_none_for(old)?;
+        // Explicit leases end with their storage, whatever the statement was expected to reach.
+        self.lease_whole(old.id).await?;
         for position in 0..old.indexes.len() {
             self.retire_index(old, position).await?;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_rows::{Crew, Sorter, persist};
+use lg_rows::{Crew, Sorter, Stretch, persist};
 use lg_txn::{Gateway, Snapshot};
 use lg_types::{KeyRange, Result, TableId};
 use lg_value::Layout;
@@ -32,25 +32,28 @@ impl<'a> Shares<'a> {
         crew: &Crew,
     ) -> Result<Shares<'a>> {
         let table = lg_txn::Table::system(id);
-        let weigh = |range: KeyRange| async move {
-            let parts = persist(|| gateway.plan_scan(table, &range, snapshot)).await?;
-            Ok(Vec::from_iter(parts.into_iter().map(|part| (part.range, part.rows))))
-        };
-        let weighings = Vec::from_iter(gateway.by_tablet(id, range).into_iter().map(weigh));
-        let mut parts = crew.each(weighings).await?.concat();
-        parts.sort_by(|a, b| a.0.start.cmp(&b.0.start));
-        let rows: u64 = parts.iter().map(|(_, rows)| rows).sum();
-        let is_cut = |part: &KeyRange| {
+        let tablets = persist(|| gateway.survey(table, range, snapshot, &[], 0)).await?;
+        let rows = tablets.iter().map(|tablet| tablet.size.rows).sum::<u64>();
+        let most = (rows / LEAST_TASKS).clamp(ROWS_A_TASK[0], ROWS_A_TASK[1]);
+        let is_cut = &|part: &KeyRange| {
             !range.start.is_empty() && part.start == range.start
                 || range.end.is_some() && part.end == range.end
         };
-        let inner_rows = parts.iter().filter(|(part, _)| !is_cut(part)).map(|(_, rows)| rows).sum();
-        let most = (rows / LEAST_TASKS).clamp(ROWS_A_TASK[0], ROWS_A_TASK[1]);
-        parts.dedup_by(|next, kept| {
-            let fits = kept.1 + next.1 <= most;
-            kept.1 += if fits { next.1 } else { 0 };
-            fits
-        });
+        // Files are listed only for a tablet that must be divided, and dropped once it is.
+        let divide = |Stretch { range, size, .. }| async move {
+            if size.rows <= most && !is_cut(&range) {
+                return Ok((vec![(range, size.rows)], size.rows));
+            }
+            let parts = persist(|| gateway.plan_scan(table, &range, snapshot)).await?;
+            let parts = Vec::from_iter(parts.into_iter().map(|part| (part.range, part.rows)));
+            let inner_rows =
+                parts.iter().filter(|(part, _)| !is_cut(part)).map(|(_, rows)| rows).sum::<u64>();
+            Ok((gathered(parts, most), inner_rows))
+        };
+        let divided = crew.each(Vec::from_iter(tablets.into_iter().map(divide))).await?;
+        let inner_rows = divided.iter().map(|(_, inner)| inner).sum();
+        let parts = gathered(divided.into_iter().flat_map(|(parts, _)| parts).collect(), most);
+        let rows = parts.iter().map(|(_, rows)| rows).sum();
         let cuts = Vec::from_iter(parts.into_iter().skip(1).map(|(part, _)| part.start));
         Ok(Shares { gateway, table, ranges: range.cut(&cuts), rows, inner_rows })
     }
@@ -88,4 +91,16 @@ impl<'a> Shares<'a> {
         }
         Ok(count)
     }
+}
+
+/// Joins neighbours while they have at `most` so many rows. Only the starts of their ranges stay true.
+fn gathered(mut parts: Vec<(KeyRange, u64)>, most: u64) -> Vec<(KeyRange, u64)> {
+    parts.sort_by(|a, b| a.0.start.cmp(&b.0.start));
+    parts.dedup_by(|next, kept| {
+        let fits = kept.1 + next.1 <= most;
+        kept.1 += if fits { next.1 } else { 0 };
+        fits
+    });
+    parts.shrink_to_fit();
+    parts
 }

@@ -62,7 +62,8 @@ fn holders_before<'a>(line: &'a Line, waiter: &Waiter) -> impl Iterator<Item = &
 
 /// Whether a lease is like that of `LOCK TABLE`. A write of all rows is only exclusive.
 fn locks_table(outline: &Outline, span: &Span, mode: Mode) -> bool {
-    matches!(mode, Mode::Shared | Mode::Total) && span.to_range().covers(&outline.range)
+    matches!(mode, Mode::Shared | Mode::Total | Mode::DefinitionChange)
+        && span.to_range().covers(&outline.range)
 }
 
 /// What a tablet would add to its outline, if the session that awaits its `table` stood in line.
@@ -126,7 +127,7 @@ impl Locks {
             self.outlines.iter().filter_map(|(table, own)| Some((*table, own.bars_readers?.0))),
         );
         let lock_for = |table, outline, holder: &LeaseHolder, span: &Span, mode: Mode| {
-            let is_exclusive = mode.covers(Mode::Exclusive) || mode == Mode::KeyChange;
+            let is_exclusive = !matches!(mode, Mode::Shared | Mode::KeyShare);
             let whole = if is_exclusive { "ExclusiveLock" } else { "ShareLock" };
             if let Some(key) = AdvisoryKey::read(span.start()).filter(|_| table == TableId::CATALOG) {
                 return (Target::Advisory(key), whole);

@@ -112,17 +112,21 @@ impl Serve for Apply {
             return Ok((applied?, After::Saved));
         }
         let want = Want { txn, mode: Mode::Exclusive, wait: self.wait, fresh: at };
-        match &self.under {
-            Some(hold) => tablet.act_under(txn, hold)?,
-            None if tablet.take(want, &span, progress)? => {}
-            None => {
-                tablet.free(holder, false);
-                return Ok((
-                    self.answer(tablet, Applied { affected: false, returned: Vec::new() }),
-                    After::Saved,
-                ));
+        let is_taken = match &self.under {
+            Some(hold) => {
+                tablet.check_hold(hold)?;
+                tablet.share_definition(want, &span, progress)?
             }
+            None => tablet.take(want, &span, progress)?,
+        };
+        if !is_taken {
+            tablet.free(holder, false);
+            return Ok((
+                self.answer(tablet, Applied { affected: false, returned: Vec::new() }),
+                After::Saved,
+            ));
         }
+        self.under.iter().try_for_each(|hold| tablet.act_under(txn, hold))?;
         let fence = tablet.fence_of(holder, &self.key)?;
         tablet.await_room(progress)?;
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;

@@ -81,6 +81,10 @@ impl Tablet {
         if progress.cursor == 0 || last_slice {
             for hold in &writes.holds {
                 match hold.user {
+                    // It has lost its share, or never got one. Its other parts may be prepared, so it cannot wait.
+                    Some(_) if !writes.is_empty() && self.is_being_redefined(txn, &hold.span) => {
+                        return Err(contended().into());
+                    }
                     Some(_) => self.act_under(txn, hold)?,
                     None if hold.token < since => return Err(lost_txn_lease().into()),
                     None => {}
@@ -98,7 +102,9 @@ impl Tablet {
         }
         if !slice.is_empty() {
             let (earlier, adds) = (progress.fences.len(), slice.iter().any(|(_, row)| row.is_some()));
-            self.fence_rows(holder, slice, &mut progress.fences)?;
+            // A feed's marker is no row, so the layout's lease serves for it.
+            let is_marker = writes.layout.is_some() && slice[0].0.is_empty();
+            self.fence_rows(holder, &slice[usize::from(is_marker)..], &mut progress.fences)?;
             self.permit(
                 holder,
                 &progress.fences[earlier..],
@@ -111,7 +117,7 @@ impl Tablet {
         }
         if writes.layout.is_some() {
             let whole = Span::Range(self.range.clone());
-            self.locks.claim_on(holder, &whole, Mode::Exclusive).ok_or_else(not_exclusive)?;
+            self.sole_claim(holder, &whole).ok_or_else(not_exclusive)?;
         }
         if !writes.loads.is_empty() {
             if !prepared {

@@ -13,7 +13,7 @@ use crate::protocol::{
 use crate::tablet::Tablet;
 
 impl Tablet {
-    fn describe(&self, ClaimView { holder, term, span, mode, token }: ClaimView) -> Option<LeaseInfo> {
+    fn describe(&self, ClaimView { holder, term, span, mode, token, .. }: ClaimView) -> Option<LeaseInfo> {
         let holder = match holder {
             Holder::Txn(txn) => LeaseHolder::Txn(txn),
             Holder::Lease(token) => {
@@ -62,7 +62,12 @@ impl Serve for ListLeases {
             let refusal = error!(LIMIT_EXCEEDED, "a tablet has more than {} leases to list", self.limit);
             return Err(refusal.with_detail("leasegrid.waits and pg_locks have no such limit.").into());
         }
-        Ok((tablet.describe_all(tablet.locks.claims()), After::Settled))
+        // A share of the definition leases no key, and so shows only while it waits.
+        let leases = tablet
+            .locks
+            .claims()
+            .filter(|claim| claim.mode != Mode::DefinitionShare || claim.token.is_none());
+        Ok((tablet.describe_all(leases), After::Settled))
     }
 }
 

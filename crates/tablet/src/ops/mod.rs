@@ -5,6 +5,7 @@ mod changes;
 mod commit;
 mod convert;
 mod count;
+mod definition;
 mod explicit;
 mod inspect;
 mod load;
@@ -120,6 +121,7 @@ impl Tablet {
         if self.locks.held_by(Holder::Txn(want.txn)) > FEW_HELD && !guests::has_room_for_many_leases(0) {
             return Err(guests::too_many_leases().into());
         }
+        self.await_opening(want, progress)?;
         let now = self.uptime.instant();
         let queue = match want.wait {
             Wait::Forever => true,
@@ -128,8 +130,8 @@ impl Tablet {
         };
         let here = *progress.arrived.get_or_insert(want.fresh);
         let arrived = progress.first_sent.map_or(here, |sent| want.fresh.minus(now - sent).min(here));
-        // Whoever changes a key has its row already, so those in line are waiting for it.
-        let passes = want.mode == Mode::KeyChange
+        // Whoever changes a key has its row already, so those in line are waiting for it. For a share, see `definition`.
+        let passes = matches!(want.mode, Mode::KeyChange | Mode::DefinitionShare)
             || progress.passes_table_locks && self.locks.is_behind_all_of(span, want.mode, &self.range);
         let turn = Turn { arrived, queues: queue, reserves: false, passes };
         if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), turn) {

@@ -3,7 +3,7 @@
 use lg_lease::{Grant, Holder};
 use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
-use crate::job::{After, Progress, Serve, Step};
+use crate::job::{After, Need, Progress, Serve, Step, Stop};
 use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock, Wait};
 use crate::record::Entry;
 use crate::tablet::Tablet;
@@ -41,16 +41,20 @@ impl Tablet {
         self.log(Entry::TableUnlocked(at, is_seen));
     }
 
-    /// `false` if `holder` has no exclusive lease on `key`.
+    /// The token by which `holder` keeps all other transactions out of `span`.
+    pub(super) fn sole_claim(&self, holder: Holder, span: &Span) -> Option<Token> {
+        let claim = |mode| self.locks.claim_on(holder, span, mode);
+        claim(Mode::Exclusive).or_else(|| claim(Mode::DefinitionChange)).map(|(_, token)| token)
+    }
+
+    /// `false` if `holder` has no [such](Self::sole_claim) lease on `key`.
     pub(super) fn set_bar(&mut self, holder: Holder, key: &Key) -> bool {
         self.set_bar_with(holder, key, None)
     }
 
     fn set_bar_with(&mut self, holder: Holder, key: &Key, fresh: Option<Token>) -> bool {
         let mode = Mode::Exclusive;
-        let Some((_, token)) = self.locks.claim_on(holder, &Span::Key(key.clone()), mode) else {
-            return false;
-        };
+        let Some(token) = self.sole_claim(holder, &Span::Key(key.clone())) else { return false };
         if self.bar_at(key).is_none() {
             self.locks.restore(holder, Grant { span: bar(key), mode, token: fresh.unwrap_or(token) });
         }
@@ -63,17 +67,26 @@ impl Tablet {
     }
 }
 
-impl Serve for AwaitTurn {
-    type Answer = ();
-
-    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
+impl AwaitTurn {
+    pub(super) fn wait(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
         let (txn, began) = (self.lock.txn, Token(self.lock.began.unwrap_or_default().0));
         let is_granted = |span| tablet.locks.claim_on(Holder::Txn(txn), span, self.lock.mode).is_some();
         // A copy that comes after the grant must leave that alone.
         if self.lock.wait != Wait::Skip && self.lock.spans.iter().all(is_granted) {
             return Ok(((), After::Confirmed));
         }
-        let (_, after) = self.lock.step(tablet, progress)?;
+        let after = match self.lock.step(tablet, progress) {
+            // Shares pass it, and may overlap without end.
+            Err(Stop::Wait(Need::Holder(own))) if self.lock.mode == Mode::DefinitionChange => {
+                let since = *progress.cut.get_or_insert_with(|| tablet.host.clock.now());
+                if let Some(rival) = tablet.earlier_rival(txn, since) {
+                    return Err(Need::Holders([own, rival]).into());
+                }
+                tablet.locks.stand_back(Holder::Txn(txn));
+                After::Nothing
+            }
+            answer => answer?.1,
+        };
         self.lock.spans.iter().for_each(|span| tablet.locks.loosen(Holder::Txn(txn), span, began));
         if self.keeps_place {
             tablet.wake_granted(false);
@@ -81,6 +94,15 @@ impl Serve for AwaitTurn {
             tablet.stop_waiting(txn);
         }
         Ok(((), after))
+    }
+}
+
+impl Serve for AwaitTurn {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
+        tablet.reopen(Holder::Txn(self.lock.txn));
+        self.wait(tablet, progress)
     }
 
     fn txn(&self) -> Option<TxnId> {

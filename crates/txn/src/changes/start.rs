@@ -29,7 +29,7 @@ impl Gateway {
         is_new: bool,
     ) -> Result<()> {
         let keep = KeepChanges { retention, chosen: self.host.clock.now(), is_new };
-        self.ask_each(Table::system(table), &KeyRange::default(), |_| keep.clone()).await.map(drop)
+        self.ask_all(Table::system(table), &KeyRange::default(), keep).await.map(drop)
     }
 
     /// A time at or above every write to these tables that was acknowledged before the call.
