@@ -40,8 +40,9 @@ A fold of a large table only names those lists, and reads nothing.
 |--:|--:|--:|--:|--:|
 | 5,005 | 634 | 34 | 3.9 s | 6 MiB |
 | 202,966 | 1,659 | 44 | 5.9 s | 13 MiB |
+| 202,334 | 1,372 | 44 | 5.5 s | 8 MiB |
 
-Folding that week took three GETs a round, and wrote 57 MB.
+In the last run the command itself took 42 MiB. Folding a week took three GETs a round, and wrote 57 MB.
 
 Two commands that race for a round must meet at one name, also while `finalize` spreads. So the folder follows from the previous round's version, and not from the writer's.
 An older program sees no `hours/`, and would take the archive for shorter, and its tokens for lower. So each chain's first new round stays where that program looks, and is refused.
