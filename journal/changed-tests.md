@@ -221,3 +221,4 @@ A model that had not written them read these. It found that the first could have
 | `test_archive.py`, `damaged_round_keeps_follow_from_starting.py`, `long/killed_follower_holds_up_another.py` | They look for rounds in `hours/` too, and one test puts that folder out of reach as well | Rounds have moved | unchecked |
 | `test_archive.py`, `long/any_moment_comes_back.py` | They look for a backup's rows in its subfolders | Those files have moved | unchecked |
 | `test_a_bad_delete_is_undone..`, `long/any_moment_comes_back.py` | They take the folds away before they damage files of changes. The second flips a byte in a live storage's section, not byte 99 | A restore rightly reads neither rounds that a fold stands for, nor other storages' sections | unchecked |
+| `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | Unchecked |

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lg_client::{Answer, Client, Param};
 use lg_threads::busy;
-use lg_threads::crowd::Home;
+use lg_threads::crowd::Homes;
 use lg_types::Result;
 use tikv_jemallocator::Jemalloc;
 
@@ -99,7 +99,8 @@ impl Meter {
     }
 }
 
-async fn measure(home: Home) -> BTreeMap<&'static str, usize> {
+async fn measure(homes: Homes) -> BTreeMap<&'static str, usize> {
+    let home = homes.emptiest().clone();
     home.spawn(async { IS_COUNTED.set(true) }, Vec::new());
     in_process::with_cluster(home, async |client, _| least_counts(client).await).await
 }

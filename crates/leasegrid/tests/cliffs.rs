@@ -288,9 +288,9 @@ impl Scales {
 
 #[test]
 fn costs_grow_no_faster_than_their_jobs() {
-    let weigh = |home| {
+    let weigh = |homes: lg_threads::crowd::Homes| {
         IS_CORE.set(true);
-        in_process::with_cluster(home, async |client, gateway| {
+        in_process::with_cluster(homes.emptiest().clone(), async |client, gateway| {
             Scales { client, gateway, faults: Vec::new() }.check_all().await
         })
     };

@@ -11,7 +11,7 @@ use lg_catalog_store::{Spare, Store};
 use lg_mux::Net;
 use lg_query::Engine;
 use lg_shard::Disk;
-use lg_threads::crowd::Home;
+use lg_threads::crowd::Homes;
 use lg_txn::Gateway;
 use lg_types::cluster::Control;
 use lg_types::{Error, Host, Result, error};
@@ -59,7 +59,7 @@ pub struct Config {
     pub engine: Arc<Engine>,
     pub disk: Arc<dyn Disk>,
     pub listener: TcpListener,
-    pub home: Home,
+    pub homes: Homes,
     pub access: Access,
 }
 
@@ -106,7 +106,7 @@ pub struct Server {
 
 /// Serves SQL on the current runtime.
 pub fn start(config: Config) -> Server {
-    let Config { host, net, control, gateway, engine, disk, listener, home, access } = config;
+    let Config { host, net, control, gateway, engine, disk, listener, homes, access } = config;
     let store = Store::start(gateway.clone(), crate::resolve::upgrade);
     let (hints, sessions, logins, entry) = Default::default();
     let spare = Spare::start(gateway.clone(), control.clone(), net.clone(), disk);
@@ -141,7 +141,7 @@ pub fn start(config: Config) -> Server {
     tokio::spawn(crate::ddl::sweep_temporary_schemas(Arc::downgrade(&node)));
     node.engine.storage.serve::<crate::run::Rework>();
     lg_archive::serve(&node.engine.storage, node.gateway.clone());
-    Server { accepting: tokio::spawn(accept(node.clone(), listener, home)), node }
+    Server { accepting: tokio::spawn(accept(node.clone(), listener, homes)), node }
 }
 
 impl Server {
@@ -187,19 +187,20 @@ impl Server {
     }
 }
 
-async fn accept(node: Arc<Node>, listener: TcpListener, home: Home) {
-    let crowd = home.clone();
+async fn accept(node: Arc<Node>, listener: TcpListener, homes: Homes) {
+    let crowds = homes.clone();
     node.gateway.probe_through(move || {
-        let crowd = crowd.clone();
-        Box::pin(async move { crowd.wait_in_line().await })
+        let crowds = crowds.clone();
+        Box::pin(async move { crowds.wait_in_line().await })
     });
     for arrival in 0.. {
         let move_home = |(socket, address): (TcpStream, _)| {
+            let home = homes.emptiest();
             let _home = home.runtime.enter();
-            Ok((TcpStream::from_std(socket.into_std()?)?, address))
+            Ok((TcpStream::from_std(socket.into_std()?)?, address, home))
         };
         match listener.accept().await.and_then(move_home) {
-            Ok((socket, address)) => {
+            Ok((socket, address, home)) => {
                 let (venue, at, pool) = (Venue::default(), home.clone(), node.host.statement_runtime());
                 let (login, own) =
                     (receive(node.clone(), venue.clone(), socket, address, arrival), venue.clone());
@@ -208,7 +209,7 @@ async fn accept(node: Arc<Node>, listener: TcpListener, home: Home) {
                     own.start(&{ at }, pool, connection.serve(), &state);
                 };
                 venue.start(
-                    &home,
+                    home,
                     node.host.statement_runtime(),
                     async { login.await.map_or((), serve) },
                     &[],

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 /// Threads beyond this many share copies, which is only slower.
-const COPIES: usize = 8;
+const COPIES: usize = 16;
 
 /// A future may move to another thread, and the gateway's timer visits all copies, so each still has a lock.
 pub(crate) struct PerThread<T>([Apart<T>; COPIES]);

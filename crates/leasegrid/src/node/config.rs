@@ -53,7 +53,7 @@ pub struct NodeArgs {
     /// The failure domain above the machine. With three nodes or more in each of three zones or more, the cluster survives the loss of any one
     #[arg(long, env = "LEASEGRID_ZONE", value_name = "NAME")]
     zone: Option<String>,
-    /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 3, by cores]
+    /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 13, by cores]
     #[arg(long, env = "LEASEGRID_THREADS")]
     threads: Option<usize>,
     /// How many nodes share this machine's cores and memory. Each sizes itself to its share [default: 1]

@@ -22,7 +22,7 @@ use arc_swap::ArcSwap;
 use lg_control::Exit;
 use lg_mux::{Names, Net};
 use lg_shard::RealDisk;
-use lg_threads::crowd::Home;
+use lg_threads::crowd::Homes;
 use lg_types::Host;
 use lg_types::cluster::Control;
 use tokio::net::TcpListener;
@@ -56,7 +56,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
 
     let host = Host::real(config.id);
     lg_value::follow_version_of(host.clone());
-    let ended = lg_threads::busy::run(config.threads, |home| serve(config, host, home));
+    let ended = lg_threads::busy::run(config.threads, |homes| serve(config, host, homes));
     log::flush();
     ended?
 }
@@ -76,7 +76,7 @@ fn abort_on_panic() {
     }));
 }
 
-async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> {
+async fn serve(config: Config, host: Arc<Host>, homes: Homes) -> Result<ExitCode> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let hang_ups = signal(SignalKind::hangup())?;
     let secrets = Secrets::load(&config.secrets)?.check_for(config.id)?;
@@ -116,7 +116,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         engine: engine.clone(),
         disk,
         listener: sql_listener,
-        home,
+        homes,
         access: lg_sql::Access::new(secrets.sql.clone(), secrets.text.password.clone()),
     });
     let (secrets, sql_addr) = (Arc::new(ArcSwap::from_pointee(secrets)), addresses.sql_addr.clone());

@@ -8,7 +8,7 @@ use lg_client::Client;
 use lg_mux::MemoryNetwork;
 use lg_node::Node;
 use lg_shard::MemoryDisk;
-use lg_threads::crowd::Home;
+use lg_threads::crowd::{Home, Homes};
 use lg_types::{Host, NodeId};
 use tokio::net::TcpListener;
 
@@ -73,6 +73,9 @@ pub async fn serve_sql(Member { node, disk }: &Member, home: Home) -> (lg_sql::S
     let tls =
         lg_tls::certificate::server_config(&made.cert.pem(), &made.signing_key.serialize_pem()).unwrap();
     let access = lg_sql::Access::new(lg_sql::Tls::new(tls, &made.cert.pem()).unwrap(), "secret".into());
-    let (gateway, disk) = (node.gateway.clone(), disk.clone());
-    (lg_sql::start(lg_sql::Config { host, net, control, gateway, engine, disk, listener, home, access }), url)
+    let (gateway, disk, homes) = (node.gateway.clone(), disk.clone(), Homes::new(home, []));
+    (
+        lg_sql::start(lg_sql::Config { host, net, control, gateway, engine, disk, listener, homes, access }),
+        url,
+    )
 }

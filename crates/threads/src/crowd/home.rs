@@ -32,6 +32,26 @@ pub struct Home {
     pub runtime: Handle,
 }
 
+/// All of a node's. They share nothing, so they scale where more spares for one crowd do not (journal/express-lane.md).
+#[derive(Clone)]
+pub struct Homes(Arc<[Home]>);
+
+impl Homes {
+    pub fn new(first: Home, others: impl IntoIterator<Item = Home>) -> Homes {
+        Homes([first].into_iter().chain(others).collect())
+    }
+
+    /// The one with the fewest members.
+    pub fn emptiest(&self) -> &Home {
+        self.0.iter().min_by_key(|home| home.crowd.line.lock().members()).expect("there is a first")
+    }
+
+    /// Waits as long as a member that is woken now in the longest line.
+    pub async fn wait_in_line(&self) {
+        futures::future::join_all(self.0.iter().map(Home::wait_in_line)).await;
+    }
+}
+
 impl Home {
     /// `runtime` has one thread.
     pub fn start(runtime: Handle, spare_threads: usize) -> io::Result<Home> {

@@ -89,8 +89,8 @@ impl<T: ?Sized> Line<T> {
         announce(&self.woken, number);
     }
 
-    pub fn has_members(&self) -> bool {
-        !self.places.is_empty()
+    pub fn members(&self) -> usize {
+        self.places.len()
     }
 
     /// It rings whenever a member is woken.

@@ -20,7 +20,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-pub use self::home::Home;
+pub use self::home::{Home, Homes};
 use self::line::{Line, Member};
 use self::pace::Pace;
 pub use self::socket::Socket;
@@ -54,7 +54,7 @@ impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
     /// Runs all members to their ends.
     pub async fn run(&self) {
         let mut batch = Batch::default();
-        while self.line.lock().has_members() {
+        while self.line.lock().members() > 0 {
             self.pass(&mut batch, |_| self.pace.per_pass(), |_| {}).await;
         }
     }
