@@ -45,14 +45,16 @@ A role's limits are settings in its `ALTER ROLE .. SET` list, so backups carry t
 
 ## Figures
 
-Eight nodes on six cores of a machine at a load of about 90, with `--query-memory-mib 1024`, 2 million shipments and 10 million scans. One run, of the `quick` profile.
-The 32 large joins all ended with the same answer.
+Eight nodes on six cores of a machine at a load of 90 to 130, with `--query-memory-mib 1024`, 2 million shipments and 10 million scans. Two runs of the `quick` profile,
+in which the nodes got 2 or 3 of their cores. The 32 large joins all ended with the same answer. **The goal of 1 s is not shown,** and needs an idle machine.
 
 | Seconds | Alone | Behind 32 large joins |
 |---|--:|--:|
-| A large join | 9.1 | 52 to 141 |
-| Last week's shipments with their scans | 0.10 | 2.7 |
-| Revenue by segment | 0.29 | 2.7 |
-| Shipments never invoiced | 0.23 | 3.0 |
+| A large join | 9.1; 3.9 | 52 to 141; 34 to 170 |
+| Last week's shipments with their scans | 0.10; 0.07 | 2.7; 0.79 |
+| Revenue by segment | 0.29; 0.18 | 2.7; 1.2 |
+| Shipments never invoiced | 0.23; 0.28 | 3.0; 2.9 |
 
-The goal of 1 s is not shown. The nodes got about 3 of their 6 cores.
+If an idle machine misses it too, try the `reserve` threads for short queries: a turn cannot interrupt a long step, such as building a table.
+
+On three cores, one role ran four endless queries and another one. In 12 s they got 34,797 and 35,018 rows with equal shares, and 20,285 and 63,688 with shares of 100 and 300.

@@ -23,6 +23,16 @@ pub fn is_shown(catalog: &Catalog, role: &str, access: &Access, by: &[Privilege]
         || by.iter().any(|&privilege| catalog.allows_on_columns(role, access, privilege, []))
 }
 
+/// Of a relation that is shown.
+fn is_column_shown(catalog: &Catalog, role: &str, relation: &FullName, column: &str) -> bool {
+    let Some(access) = catalog.access(relation).filter(|own| !own.column_grants().is_empty()) else {
+        return true;
+    };
+    let position = catalog.column_position(relation, column).ok();
+    catalog.is_member(role, &access.owner)
+        || ON_COLUMNS.iter().any(|&own| catalog.allows_on_columns(role, access, own, position))
+}
+
 fn shown_constraints<'a>(
     catalog: &'a Catalog,
     role: &str,
@@ -84,11 +94,9 @@ pub static TABLES: &[Table] = &[
          scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4",
         |catalog, role| {
             each_attribute(tables_and_views(catalog, role, ON_COLUMNS), |relation, own| {
-                Some(named(
-                    catalog,
-                    &FullName::new(relation.schema, relation.name),
-                    column(catalog, relation, own),
-                ))
+                let name = FullName::new(relation.schema, relation.name);
+                is_column_shown(catalog, role, &name, own.name)
+                    .then(|| named(catalog, &name, column(catalog, relation, own)))
             })
         },
     ),
