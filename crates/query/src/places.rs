@@ -20,6 +20,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::site::{decode, encode};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// One that has no place yet leaves the holders this long to tell a new keeper of theirs.
+const HOLDERS_FIRST: Duration = Duration::from_millis(500);
 /// A client may close a connection and open the next at once, and the keeper hear of the two in either order.
 const LEAVING_TIME: Duration = Duration::from_millis(200);
 
@@ -119,6 +121,9 @@ impl Places {
             tokio::select! {
                 is_refused = is_refused => if is_refused { return },
                 true = is_moved => {}
+            }
+            if tell.is_some() && keeper(&self.control.map(), counted) != Some(node) {
+                sleep(HOLDERS_FIRST).await;
             }
         }
     }
