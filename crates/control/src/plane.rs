@@ -38,6 +38,8 @@ use crate::{leader, reach, witness};
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a request waits before it is also sent by another route.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// Fewer than a request has time for, when each is silent.
+const CHOSEN_ROUTES: usize = 3;
 /// How long a node that has handed everything over stays for its successors.
 const LAST_QUESTIONS: Duration = Duration::from_millis(250);
 /// Over shorter round trips, saving one is not worth a message to every voter.
@@ -313,7 +315,7 @@ impl Plane {
         let attempts = async {
             let (mut reigns, mut sent) = (self.feed.watch_reign(), FuturesUnordered::new());
             let (mut next_at, mut route) = (Instant::now(), self.usual_route());
-            let mut retry_after = RETRY_AFTER;
+            let (mut retry_after, mut tried) = (RETRY_AFTER, Vec::new());
             // Each new route costs a seed a handshake, and a thousand may be joining, so these keep to one.
             let is_newcomer = self.feed.version() == 0 && !self.voter.contacts().contains(&self.host.node);
             loop {
@@ -334,7 +336,8 @@ impl Plane {
                     },
                     _ = reigns.changed() => (next_at, route) = (Instant::now(), self.usual_route()),
                     () = async { if next_at > Instant::now() { sleep_until(next_at).await } } => {
-                        let via = route.take().unwrap_or_else(|| self.any_route());
+                        let via = route.take().unwrap_or_else(|| self.next_route(&tried));
+                        tried.push(via);
                         let reply = self.net.call(via, lane, &ask);
                         sent.push(async move { (via, reply.await) });
                         next_at = Instant::now() + if is_newcomer { 2 * HEDGE_AFTER } else { HEDGE_AFTER };
@@ -363,7 +366,7 @@ impl Plane {
         // Joiners go through the seeds, so that a cold start does not have a thousand nodes dial the leader.
         let reign = self.feed.reign().filter(|_| self.feed.version() > 0)?;
         let relay = self.route.lock().filter(|&(known, via)| known == reign && !self.is_down(via));
-        Some(relay.map_or(reign.leader, |(_, via)| via))
+        Some(relay.map_or(reign.leader, |(_, via)| via)).filter(|via| !self.is_down(*via))
     }
 
     /// A paused relay would hold a takeover's requests until they are hedged.
@@ -371,9 +374,14 @@ impl Plane {
         self.map().nodes.get(&node).is_some_and(|node| !node.state.is_live())
     }
 
-    fn any_route(&self) -> NodeId {
+    /// The first routes go round the nodes that the map shows as down. Later ones do not, since that map may be old.
+    fn next_route(&self, tried: &[NodeId]) -> NodeId {
         let mut contacts = self.voter.informants();
         contacts.extend(&self.map().voters);
+        let is_promising = |node: &NodeId| !self.is_down(*node) && !tried.contains(node);
+        if tried.len() < CHOSEN_ROUTES && contacts.iter().any(is_promising) {
+            contacts.retain(is_promising);
+        }
         contacts.get(self.host.random() as usize % contacts.len().max(1)).copied().unwrap_or(self.host.node)
     }
 }

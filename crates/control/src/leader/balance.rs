@@ -12,6 +12,7 @@ use lg_types::cluster::{ClusterMap, NodeState, Service, TabletInfo, TabletReport
 use lg_types::{Epoch, HashMap, NodeId, TabletId};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::eviction::Evictions;
 use super::shape::Shaper;
 use super::{Event, Leader};
 use crate::placement::Ring;
@@ -77,6 +78,7 @@ pub enum Action {
 pub struct Balancer {
     memory: HashMap<TabletId, Memory>,
     shaper: Shaper,
+    evictions: Evictions,
     /// Since when each node has had too many requests.
     busy_since: HashMap<NodeId, Instant>,
     /// The nodes as last seen, and since when they have been so.
@@ -93,6 +95,7 @@ struct Memory {
     /// Requests a second, and bytes.
     weight: [u64; 2],
     epoch: Option<(Epoch, Instant)>,
+    is_opening: bool,
     moved: Option<Instant>,
     /// Until its first report, the piece of a busy tablet would pass for a quiet one.
     is_weighed: bool,
@@ -131,7 +134,9 @@ impl Balancer {
         for tablet in map.tablets() {
             let (owner, memory) =
                 (tablet.owner.node, self.memory.get_mut(&tablet.id).expect("just remembered"));
-            if memory.is_stranded(map, tablet, &stalled, &self.late_disks, now) {
+            if memory.is_stranded(map, tablet, &stalled, &self.late_disks, now)
+                && memory.stalled_since.is_some_and(|since| self.evictions.allow(tablet, since, now))
+            {
                 (memory.evictions, memory.stalled_since) = (memory.evictions + 1, None);
                 moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Evict });
                 continue;
@@ -219,7 +224,10 @@ impl Balancer {
         }
         let update = |tablet: &Arc<TabletInfo>| {
             let mut memory = self.memory.get(&tablet.id).copied().unwrap_or_default();
-            memory.epoch.take_if(|(epoch, _)| *epoch != tablet.epoch);
+            memory.is_opening |= memory.epoch.take_if(|(epoch, _)| *epoch != tablet.epoch).is_some();
+            if std::mem::replace(&mut memory.is_opening, !tablet.is_open()) && tablet.is_open() {
+                self.evictions.has_opened(tablet, now);
+            }
             let (_, since) = *memory.epoch.get_or_insert((tablet.epoch, now));
             memory.weight[SIZE] = memory.weight[SIZE].max(EMPTY_BYTES);
             let report = report_of(tablet, accounts);
@@ -237,6 +245,7 @@ impl Balancer {
             (tablet.id, memory)
         };
         self.memory = map.tablets().map(update).collect();
+        self.evictions.forget_settled(|id| self.memory.get(&id).is_some_and(|own| own.is_opening), now);
     }
 }
 

@@ -10,6 +10,7 @@ mod court;
 mod departure;
 mod domains;
 mod era;
+mod eviction;
 mod health;
 #[cfg(test)]
 mod scale;

@@ -341,4 +341,4 @@ impl Line<'_> {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -44,7 +44,7 @@ fn report(tablet: &TabletInfo, highest: u64) -> TabletReport {
     }
 }
 
-fn cluster_with_a_table(nodes: u16) -> Planner {
+pub fn cluster_with_a_table(nodes: u16) -> Planner {
     let mut planner = Planner::new(ClusterMap::default(), 0);
     for id in 1..=nodes {
         let (machine, [peer_addr, sql_addr, http_addr]) = (id.to_string(), Default::default());
