@@ -28,12 +28,27 @@ All to all at 1 Gbit/s. The first two columns are the slowest pair's part of its
 - **The price is the last column.** A link that becomes ten times slower keeps a lasting queue, which passes for lateness until the slack has been halved a few times.
 - **A model that had not written it found a higher price.** Slack that is in flight when its link slows becomes a queue. With 30 ms of jitter and a tenth of the rate, renewals' p99 in the worst second went from 33 to 263 ms,
   and with 20 ms and a fiftieth from 143 to 861. A fifth of the rate held, at 162. Tenfold slower links then stayed at 35 to 58 ms, against 23 to 32. A steadier meter of the rate did not help.
-  Nothing broke with 199 senders, thin links, pauses, or jitter everywhere. We kept the slack, since late packets are common and that case costs no lease. It is a known issue.
+  Nothing broke with 199 senders, thin links, pauses, or jitter everywhere. We kept the slack at first, since late packets are common and that case costs no lease. [It is now capped](#the-promise-comes-first).
 - Taking the delay for part of the path would need no best rate. We argued against it: nodes behind one link would each take the others' queue for path, and raise it in turn.
 
 **In the lab it has only a rough check.** Twelve machines and 500,000 shipments ran on a host with a load average near 200, old and new side by side. With the jitter a join took 5.3 to 7.2 s before, and 2.8 to 2.9 after.
 `leasegrid lab run late-packets` holds the goal, which is 1.5 times the usual plus 0.2 s. It ran twice there, at 100 updates a second: a join went from 0.32 to 0.61 s on 8 machines,
 and from 0.89 to 0.64 on 24. Both held, but the starved host lengthens the usual join and so loosens the goal. An idle host has yet to show it.
+
+## The promise comes first
+
+No control can have both. A flow needs its rate times its delay in flight, hears of a slower link only after that delay, and shares one queue with renewals. On the model, with 20 ms of jitter:
+
+| Slack covers at most | Renewals' p99 when the link keeps a fiftieth, ms | The slowest pair's share, 24 machines |
+|---|--:|--:|
+| All the delay | 778 | 56% |
+| 11 ms | 576 | 36% |
+| 8 ms | 363 | 28% |
+| 5 ms | 222 | 19% |
+| **4.5 ms** | 161 | 17% |
+| 3.5 ms | 140 | 15% |
+
+So joins now [leave a late node out](queries-outlast-workers.md#a-late-node). A link that slows by far more than fifty times breaks the bound with any slack or none.
 
 ## What holds joins back beside updates
 

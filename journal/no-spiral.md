@@ -37,7 +37,7 @@ A queue of the node's own making is steady. At the floor, jitter is not: some pa
 
 The last row is the price: a thin link's own bursts pass for jitter. Measuring only at the floor itself left serving nodes at 0.6%, and at twice the floor does not. Short paths are left out, since serving nodes are often at the floor there, and their updates need the short queue.
 
-In the lab, on a host with a load average near 70, the load of 2 million shipments now ends within three minutes.
+In the lab, on a host with a load average near 70, the load of 2 million shipments now ends within three minutes. Sound owners still lost 12 tablets meanwhile.
 
 An owner's allowance for a full link also counted only the queue, and not the round trip, and so was a third of what a record took.
 

@@ -37,3 +37,11 @@ so **a late slowdown can still cost four times**.
 
 `tests/faults/long/join_leaves_a_slow_node.py`, once, on a host with a load average near 200: 99 s as usual and 115 s beside the slow node, which did 0.5 s of work in place of 12.7.
 Those times say little, and verdicts have since been withheld on a host as starved as that. An idle host has yet to show the goal of 1.5 times on a short query.
+
+## A late node
+
+On 200 machines, joins waited for half their time for a few whose hosts took their cores away. Those answered 10 to 25 ms late, and all their bulk with it, but their steps were drawn out only twice.
+Late packets have the same effect, the more so since [slack is capped](late-packets.md#the-promise-comes-first).
+
+The gateway's questions about steps are timed too, so no message was added. A short join would end before a new start paid, so the gateway remembers the verdict for its next joins.
+Setting such a node aside in the map would also move its tablets, but lateness comes and goes too quickly for that. We argued this, and did not try it.

@@ -29,6 +29,13 @@ const MAX_IDLE_MICROS: f64 = 10_000.0;
 /// A path whose delay varies by itself would drive the limit to its floor, so up to this much is borne.
 /// Nodes on one machine divide it, since each gets under its best rate whenever their link is full.
 const MAX_NOISE_MICROS: f64 = 8000.0;
+/// Jitter from a node's start hides its best rate. It shows at the floor, where some packets come in half the time that
+/// most do. This many times that delay is then borne, since full traffic meets more of it, and so much is kept each round.
+const JITTER_MARGIN: f64 = 1.75;
+const JITTER_KEPT: f64 = 0.9999;
+/// No more is borne than this, or than the round trip exceeds a short one. On those the floor carries enough.
+const MAX_JITTER_MICROS: f64 = 12_000.0;
+const SHORT_PATH_MICROS: f64 = 2000.0;
 /// The shares of several senders meet at their receiver, so each is a small part of the target. Smaller ones
 /// would fill links no better, and each costs three writes.
 const BURST_MICROS: f64 = TARGET_MICROS / 6.0;
@@ -59,6 +66,8 @@ pub(crate) struct Limit {
     is_starting: bool,
     /// The queue that was left when the limit could fall no further, and so is not of this node's making.
     foreign: f64,
+    /// What is added to the target for a long path's jitter.
+    jitter: f64,
     /// The highest rate of arrival lately, in bytes a microsecond.
     peak_rate: f64,
     /// The same, over an hour or so.
@@ -90,6 +99,7 @@ impl Default for Limit {
             bytes: 2.0 * PACKET_BYTES as f64,
             is_starting: true,
             foreign: 0.0,
+            jitter: 0.0,
             peak_rate: START / 8.0 / BURST_MICROS,
             best_rate: 0.0,
             meter: (0, 0),
@@ -120,10 +130,14 @@ impl Limit {
         (self.bytes() as f64) < FLOOR
     }
 
-    /// How long a MiB of bulk would spend in queues, at the pace of the last second.
+    /// How long a MiB of bulk would take to send, at the pace of the last second.
     pub fn micros_a_mib(&self, now: u64) -> u64 {
         let is_fresh = now - self.round.start < 1_000_000;
-        if is_fresh { self.queueing.saturating_mul(1 << 20) / self.bytes() } else { 0 }
+        if is_fresh {
+            self.queueing.max(self.flight_micros()).saturating_mul(1 << 20) / self.bytes()
+        } else {
+            0
+        }
     }
 
     /// How long bytes count as in flight, with the queues both ways.
@@ -187,6 +201,13 @@ impl Limit {
         // Bytes wait for a turn at each end, and each turn works before it writes.
         let cycle = round_trip + 2.0 * (self.idle + self.work);
 
+        let shortest = round.samples.iter().map(|sample| sample.0).min().unwrap_or_default() as f64;
+        self.jitter *= JITTER_KEPT;
+        if self.bytes <= 2.0 * FLOOR && shortest < queueing / 2.0 {
+            let most = (round_trip - SHORT_PATH_MICROS).clamp(0.0, MAX_JITTER_MICROS);
+            self.jitter = self.jitter.max(JITTER_MARGIN * queueing).min(most);
+        }
+
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
         let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
         // What leaves in one turn is a burst, so long turns make some queue at any rate.
@@ -194,6 +215,7 @@ impl Limit {
             + cycle * TARGET_OF_PATH
             + MAX_NOISE_MICROS / lg_threads::local_nodes() as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
+            + self.jitter
             + self.idle / 2.0
             + self.work / 6.0;
         let ideal = (cycle + target) / (cycle + queueing + 1.0);
@@ -208,8 +230,7 @@ impl Limit {
             self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
         self.is_starting &= before < START && queueing <= LONG_QUEUE_MICROS;
-        let shortest = round.samples.iter().map(|sample| sample.0).min().unwrap_or_default();
-        let least = self.least(before, round.was_full, shortest as f64);
+        let least = self.least(before, round.was_full, shortest);
         self.bytes = self.bytes.max(least).max(MIN_RATE * queueing.min(1e6));
     }
 

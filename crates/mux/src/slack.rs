@@ -16,6 +16,9 @@ const LONGEST_MICROS: u64 = 35_000;
 const HALVING_MICROS: u64 = 100_000;
 const DOUBLING_MICROS: u64 = 10_000_000;
 const MOST_HALVINGS: u32 = 10;
+/// Slack covers no more delay than this. All of it queues if the link suddenly slows, and at a fiftieth of the rate a
+/// renewal then waits for 160 ms (journal/late-packets.md).
+const MOST_MICROS: u64 = 4500;
 /// The delays are moving averages over about this many reports.
 const SAMPLES: u64 = 4;
 
@@ -50,7 +53,7 @@ impl Slack {
         }
         // The limit itself covers a short delay.
         let micros = if is_lasting && !is_too_long { self.delay() - USUAL_MICROS / 2 } else { 0 };
-        let needed = (rate * micros as f64) as u64 >> self.halvings;
+        let needed = (rate * micros.min(MOST_MICROS) as f64) as u64 >> self.halvings;
         // It grows no faster than TCP's own window, and only while in use. It shrinks only as its bytes arrive,
         // or they would fill the limit, and stop every other flow.
         let most = self.bytes.saturating_add(arrived).min(self.bytes.max(outstanding.saturating_mul(2)));
@@ -76,7 +79,7 @@ mod tests {
     #[test]
     fn only_a_lasting_delay_within_bounds_gets_slack() {
         let late = history(2, |_| 20_000);
-        assert!(late[249] == 0 && (874_000..=875_000).contains(&late[1999]));
+        assert!(late[249] == 0 && late[1999] == 50 * MOST_MICROS);
         for delay in [USUAL_MICROS, LONGEST_MICROS + 10, u64::MAX] {
             assert_eq!(history(2, |_| delay).into_iter().max(), Some(0));
         }
@@ -84,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_path_that_queues_the_slack_gets_less_and_is_seldom_tried_again() {
-        let delay = |bytes| 10_000 + bytes / 10;
+        let delay = |bytes| 10_000 + bytes / 5;
         let slow = history(60, delay);
         let too_long = slow[2000..].iter().filter(|&&bytes| delay(bytes) > LONGEST_MICROS).count();
         assert!(too_long < 1000, "{too_long} ms");
@@ -96,6 +99,6 @@ mod tests {
         let late = history(12, |_| {
             if (1000..1020).contains(&millis.replace(millis.get() + 1)) { 60_000 } else { 20_000 }
         });
-        assert_eq!([999, 2000, 11_999].map(|at| late[at] / 10_000), [87, 43, 87]);
+        assert_eq!([999, 2000, 11_999].map(|at| late[at] / 1000), [225, 112, 225]);
     }
 }

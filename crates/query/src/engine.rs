@@ -17,6 +17,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::deal::Pull;
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
+use crate::latecomers::Latecomers;
 use crate::memory::Pool;
 use crate::places::Places;
 use crate::result::{self, Chunk, QUEUED_CHUNKS, SPOOL_UNIT};
@@ -51,6 +52,7 @@ pub struct Engine {
     pub(crate) queue: Semaphore,
     pub(crate) receipt_bytes: usize,
     pub(crate) spill_disk: Arc<SpillDisk>,
+    pub(crate) latecomers: Latecomers,
     pub(crate) samples: Samples,
     pub(crate) scheduler: Arc<Scheduler>,
     pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
@@ -96,6 +98,7 @@ impl Engine {
             memory: Pool::new(config.memory_bytes),
             queue: Semaphore::new(run::MAX_QUEUED),
             receipt_bytes: config.memory_bytes / RECEIPTS_PART,
+            latecomers: Latecomers::default(),
             samples: Samples::new(),
             sites: Mutex::default(),
             is_stopping: false.into(),

@@ -21,6 +21,7 @@ mod exchange;
 mod explain;
 mod hash;
 mod held;
+mod latecomers;
 mod memory;
 mod operator;
 mod optimize;

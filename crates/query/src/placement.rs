@@ -46,9 +46,9 @@ pub fn roster(
     // Thousands of files, which are yet to be listed, lie on every node.
     let is_everywhere = !scans.iter().all(Located::is_planned);
     let holders = if is_everywhere {
-        map.nodes.values().filter(|node| node.state == NodeState::Up).count()
+        map.nodes.values().filter(|node| node.state == NodeState::Up && !avoided.contains(&node.id)).count()
     } else {
-        held.len()
+        held.keys().filter(|node| !avoided.contains(node)).count().max(1)
     };
     let workers = match setting {
         _ if !plan.nodes().iter().any(|node| Width::spreads(&node.op)) => 0,

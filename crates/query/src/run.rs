@@ -90,9 +90,12 @@ impl Run {
             let assigns = roster.nodes[1..].iter().copied().zip(assignments.map(assign)).collect();
             let admitted = unless_failed(&site, admit(statement, claim, assigns)).await;
             statement.progress.queued.store(false, Relaxed);
+            let mut late = engine.late_nodes();
+            late.retain(|node| !roster.nodes[1..].contains(node));
             for (node, mut sender, reports) in admitted? {
                 let pull = (!dealt.is_empty()).then(|| Order::Pull(dealt.clone()));
-                for order in pull.into_iter().chain([Order::Start]) {
+                let shun = (!late.is_empty()).then(|| Order::Shun(late.clone()));
+                for order in pull.into_iter().chain(shun).chain([Order::Start]) {
                     sender.send(site::encode(&order)).await.map_err(|cause| lost(node, cause))?;
                 }
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));

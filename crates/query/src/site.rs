@@ -97,6 +97,8 @@ pub enum Order {
     Reach(usize),
     /// Since version 6, before the start. The gateway has more parts of the scans in these slots.
     Pull(Vec<usize>),
+    /// The same. These nodes are late, so their files are better rebuilt than fetched.
+    Shun(Vec<NodeId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -379,6 +381,7 @@ pub async fn serve(engine: Arc<Engine>, enlist: Enlist, mut reports: Sender, mut
         let Some(budget) = budget else { return Ok(reports.send(encode(&Report::Full)).await?) };
         let site = &open.insert(Site::open(&engine, decode(&assign.assignment)?, budget, None)).0;
         reports.send(encode(&Report::Ready)).await?;
+        let mut shunned;
         let mut tells_if_wanted = claim != Claim::NOBODY;
         loop {
             let order = tokio::select! {
@@ -398,6 +401,10 @@ pub async fn serve(engine: Arc<Engine>, enlist: Enlist, mut reports: Sender, mut
             match decode(&order)? {
                 Order::Start => site.start()?,
                 Order::Pull(slots) => site.expect_deals(&slots),
+                Order::Shun(nodes) => {
+                    shunned = Arc::from(nodes);
+                    engine.storage.shun(&shunned);
+                }
                 Order::Reach(side) => site.reach(side),
                 Order::Count => reports.send(encode(&site.count())).await?,
             }

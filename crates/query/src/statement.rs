@@ -186,12 +186,16 @@ impl Statement {
             _ => {}
         });
         let located = try_join_all(scans.iter().map(|scan| self.locate(scan, scans.len()))).await?;
+        let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
         let mut avoided = self.avoided.lock().clone();
+        // Without a join, a node's pages are usually far more bytes than what it would send of them.
+        if has_join {
+            avoided.extend(self.engine.late_nodes());
+        }
         avoided.extend((venue == Venue::Away).then_some(self.engine.host.node));
         let roster = placement::roster(&self.engine, &root.plan, &located, self.request.workers, &avoided);
         let roster = if venue == Venue::Home { roster.at_home() } else { roster };
 
-        let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
         let sampled =
             has_join && located.iter().map(Located::rows).sum::<u64>() >= shrunk(MIN_SAMPLED_ROWS, 2);
         let mut facts =

@@ -13,6 +13,8 @@ use lg_types::release::Version;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::latecomers::Latecomers;
+use crate::plan::Op;
 use crate::site::{Site, SiteId};
 
 /// The gateway asks this often, and a long query's after this part of its time.
@@ -22,6 +24,9 @@ const ASK_AFTER_PART: u32 = 8;
 const STRETCH: f64 = 3.0;
 /// If most sites' steps are drawn out more than this, the cluster is overloaded, and a new start would add to that.
 const OVERLOADED: f64 = 4.0;
+/// A query that has run for less ends sooner with a late or set-aside node than by a new start.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+const ASKED_AGAIN: u32 = 4;
 /// Fewer sites have no majority to compare with.
 const LEAST_SITES: usize = 4;
 
@@ -58,53 +63,82 @@ pub async fn watch(site: Arc<Site>, avoided: usize) -> Vec<NodeId> {
     if sites.len() < LEAST_SITES.max(3 * avoided + 3) || engine.host.active_version() < ReadSteps::SINCE {
         return pending().await;
     }
-    // When all its nodes were last seen in good standing.
+    let has_join = site.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
+    // When none of its nodes was last seen to be ill.
     let mut sound_for = Duration::ZERO;
     loop {
         let pause = ASK_EVERY.max(started.elapsed() / ASK_AFTER_PART);
         sleep(pause).await;
-        let ask = |index: usize| {
-            let reply = engine.net.call(
-                site.roster.nodes[index],
-                Lane::Lease,
-                &ReadSteps(SiteId { index, ..site.id }),
-            );
-            async move { Some((index, timeout(pause, reply).await.ok()?.ok()?)) }
-        };
-        let answers = join_all(sites.clone().map(ask)).await.into_iter().flatten();
-        let steps = Vec::from_iter(answers.map(|(index, steps)| (site.roster.nodes[index], steps)));
-        let (elapsed, map) = (started.elapsed(), engine.control.map());
-        let mut found = far_behind(&steps, elapsed);
-        // Control also judges links, which no step waits for.
-        let nodes = site.roster.nodes[sites.clone()].iter();
-        let set_aside = Vec::from_iter(nodes.filter(|node| map.state(**node).is_set_aside()));
-        if set_aside.is_empty() {
-            sound_for = elapsed;
-        } else if found.is_empty() && elapsed >= 2 * sound_for {
-            found.extend(set_aside);
+        let answers = join_all(sites.clone().map(|index| ask(&site, index, pause))).await;
+        let (answers, elapsed) = (Vec::from_iter(answers.into_iter().flatten()), started.elapsed());
+        if answers.len() < LEAST_SITES {
+            continue;
         }
-        if !found.is_empty() {
-            return found;
+        note_latecomers(&site, &answers, pause).await;
+        if of_most(&answers, |own| own.steps.stretch()) >= OVERLOADED {
+            continue;
+        }
+        let starved = far_behind(&answers, elapsed);
+        if !starved.is_empty() {
+            return starved;
+        }
+        // Nothing says how much these hold it up, so it waits for them as long as it had run before.
+        let map = engine.control.map();
+        let do_others_wait = of_most(&answers, |own| own.steps.lasted) < elapsed / 2;
+        let may_leave = has_join && do_others_wait;
+        let late = if may_leave { engine.late_nodes() } else { Vec::new() };
+        let nodes = site.roster.nodes[sites.clone()].iter().copied();
+        let ill = Vec::from_iter(nodes.filter(|node| map.state(*node).is_set_aside() || late.contains(node)));
+        if ill.is_empty() {
+            sound_for = elapsed;
+        } else if elapsed >= LEAST_WAIT.max(2 * sound_for) {
+            return ill;
         }
     }
 }
 
-/// Compares each with the worst of the best three quarters, so a cluster that is slow all over names nobody.
-fn far_behind(all: &[(NodeId, Steps)], elapsed: Duration) -> Vec<NodeId> {
-    if all.len() < LEAST_SITES {
-        return Vec::new();
-    }
-    let of_most = |measure: fn(&Steps) -> f64| {
-        let mut values = Vec::from_iter(all.iter().map(|(_, steps)| measure(steps)));
-        values.sort_by(f64::total_cmp);
-        values[values.len() - 1 - values.len() / 4]
+struct Answer {
+    site: usize,
+    node: NodeId,
+    steps: Steps,
+    took: Duration,
+}
+
+async fn ask(gateway: &Site, index: usize, patience: Duration) -> Option<Answer> {
+    let (node, asked) = (gateway.roster.nodes[index], Instant::now());
+    let reply = gateway.engine.net.call(node, Lane::Lease, &ReadSteps(SiteId { index, ..gateway.id }));
+    let steps = timeout(patience, reply).await.ok()?.ok()?;
+    Some(Answer { site: index, node, steps, took: asked.elapsed() })
+}
+
+/// One late answer is chance, so its node is asked again.
+async fn note_latecomers(gateway: &Site, answers: &[Answer], patience: Duration) {
+    let limit = Latecomers::limit(of_most(answers, |own| own.took));
+    let judge = |first: &Answer| {
+        let (site, node, took) = (first.site, first.node, first.took);
+        async move {
+            let mut late = 0;
+            for _ in 0..if took > limit { ASKED_AGAIN } else { 0 } {
+                late += u32::from(ask(gateway, site, patience).await.is_some_and(|own| own.took > limit));
+            }
+            gateway.engine.latecomers.note(node, 2 * late >= ASKED_AGAIN, Instant::now());
+        }
     };
-    let (stretch, lasted) = (of_most(Steps::stretch).max(1.0), of_most(|steps| steps.lasted.as_secs_f64()));
-    let least_lasted = (2.0 * lasted).max(elapsed.as_secs_f64() / 2.0);
-    let is_behind = |own: &Steps| {
-        stretch < OVERLOADED && own.stretch() > STRETCH * stretch && own.lasted.as_secs_f64() > least_lasted
-    };
-    all.iter().filter(|(_, steps)| is_behind(steps)).map(|(node, _)| *node).collect()
+    join_all(Vec::from_iter(answers.iter().map(judge))).await;
+}
+
+/// The worst of the best three quarters, so that a cluster that is slow all over names nobody.
+fn of_most<T: Copy + PartialOrd>(all: &[Answer], measure: fn(&Answer) -> T) -> T {
+    let mut values = Vec::from_iter(all.iter().map(measure));
+    values.sort_by(|a, b| a.partial_cmp(b).expect("no measure is NaN"));
+    values[values.len() - 1 - values.len() / 4]
+}
+
+fn far_behind(all: &[Answer], elapsed: Duration) -> Vec<NodeId> {
+    let most_stretch = STRETCH * of_most(all, |own| own.steps.stretch()).max(1.0);
+    let longest = (2 * of_most(all, |own| own.steps.lasted)).max(elapsed / 2);
+    let is_behind = |own: &&Answer| own.steps.stretch() > most_stretch && own.steps.lasted > longest;
+    all.iter().filter(is_behind).map(|own| own.node).collect()
 }
 
 #[cfg(test)]
@@ -113,9 +147,14 @@ mod tests {
 
     /// Node 1's steps, and those of seven others, in milliseconds of a query's first second.
     fn is_named(own: [u64; 2], others: [u64; 2]) -> bool {
-        let steps = |node| {
+        let steps = |node: u16| {
             let [lasted, ran] = if node == 1 { own } else { others }.map(Duration::from_millis);
-            (NodeId(node), Steps { lasted, ran })
+            Answer {
+                site: node.into(),
+                node: NodeId(node),
+                steps: Steps { lasted, ran },
+                took: Duration::ZERO,
+            }
         };
         far_behind(&Vec::from_iter((1..=8).map(steps)), Duration::from_secs(1)) == [NodeId(1)]
     }
@@ -125,7 +164,6 @@ mod tests {
         assert!(is_named([950, 95], [110, 100]));
         assert!(!is_named([950, 940], [110, 100]), "it has a hot key");
         assert!(!is_named([950, 95], [900, 100]), "all are starved");
-        assert!(!is_named([950, 9], [400, 50]), "it is only the most starved");
         assert!(!is_named([950, 95], [900, 890]), "it has little to do");
         assert!(!is_named([200, 20], [20, 20]), "all wait for the client");
     }

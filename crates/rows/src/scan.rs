@@ -240,6 +240,11 @@ struct Layers<'a> {
 }
 
 impl Storage {
+    /// See [`lg_segment::Segments::shun`].
+    pub fn shun(&self, stores: &Arc<[NodeId]>) {
+        self.segments.shun(stores);
+    }
+
     /// Runs one part of a scan, on any node. It blocks and computes, so poll it on the background runtime.
     /// Batches have the columns of `options.columns`, in that order (maybe none, but a row count).
     pub fn scan(

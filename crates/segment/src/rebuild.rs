@@ -5,6 +5,7 @@ mod patience;
 use std::future::ready;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +61,15 @@ impl Access<'_> {
 }
 
 impl Segments {
+    /// While `stores` lives, this node's scans go round them, as they do round those that are set aside.
+    pub fn shun(&self, stores: &Arc<[NodeId]>) {
+        self.scan_patience.shun(stores);
+    }
+
+    fn goes_round(&self, store: NodeId, lane: Lane) -> bool {
+        self.state(store).is_set_aside() || lane == Lane::Exchange && self.scan_patience.shuns(store)
+    }
+
     /// The checked bytes of ascending extents, end to end.
     ///
     /// On a bulk lane this blocks and computes, so it must be polled off the core thread.
@@ -88,8 +98,9 @@ impl Segments {
         let rebuild = || Box::pin(rebuild());
         // A disk that has stalled is only late, since there may be no way round it.
         let (stalled, state) = (Notify::new(), self.state(segment.stores[position]));
+        let goes_round = self.goes_round(segment.stores[position], lane);
         let direct = async {
-            if state.is_set_aside() {
+            if goes_round {
                 sleep(HEAD_START).await;
             }
             loop {
@@ -112,7 +123,7 @@ impl Segments {
             let (mut direct, asked) = (pin!(direct), Instant::now());
             let late = async {
                 tokio::select! { biased;
-                    () = ready(()), if state.is_set_aside() => {}
+                    () = ready(()), if goes_round => {}
                     () = self.until_late(&segment.stores[position..=position], lane) => {}
                     () = stalled.notified() => {}
                 }
@@ -204,8 +215,8 @@ impl Segments {
         let ranges = Extent::ranges(extents);
         let mut others: Vec<usize> = (0..SHARDS).filter(|&other| other != position).collect();
         others.sort_by_key(|&other| {
-            let state = self.state(segment.stores[other]);
-            (!state.can_save(), state.is_set_aside())
+            let store = segment.stores[other];
+            (!self.state(store).can_save(), self.goes_round(store, lane))
         });
         let ranges = &ranges;
         let ask = |other, is_again| async move {

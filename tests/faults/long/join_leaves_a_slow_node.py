@@ -30,7 +30,7 @@ async def measure(c, client):
 async def main(c):
     client = await connect(c, 1)
     await client.q("CREATE TABLE t AS SELECT k, k % 2000 AS g FROM generate_series(1, 250000) k")
-    await client.q("SET leasegrid.workers = 8")
+    await client.q("SET leasegrid.workers = 56")  # They divide evenly among seven nodes too.
     expected, usual, even = await measure(c, client)
     fault = asyncio.create_task(stutter(c))
     got, slowed, uneven = await measure(c, client)

@@ -35,6 +35,8 @@ pub struct Flood {
     pub noise: u64,
     /// From then on too, the first machine delays what it sends by up to this much, in order.
     pub jitter: u64,
+    /// Every machine does that, and from the start, so none ever sees its link's rate.
+    pub all_jitter: bool,
     /// After `slowed_from`, this many machines' links have only this part of their rate.
     pub slowed: (usize, f64),
     pub slowed_from: u64,
@@ -79,8 +81,9 @@ struct Wires {
     bytes_a_micro: f64,
     one_way: u64,
     jitter: u64,
-    /// When the first machine's last packet leaves its delay line.
-    held_until: u64,
+    all_jitter: bool,
+    /// When each machine's last packet leaves its delay line.
+    held_until: Vec<u64>,
     slowed: (usize, f64),
     slowed_from: u64,
     rng: fastrand::Rng,
@@ -110,9 +113,9 @@ impl Wires {
         *free = free.max(now as f64) + size / rate;
         self.count += 1;
         let mut arrival = *free as u64 + if inwards { 0 } else { self.one_way };
-        if is_changed && !inwards && from == 0 && self.jitter > 0 {
-            self.held_until = self.held_until.max(arrival + self.rng.u64(..self.jitter));
-            arrival = self.held_until;
+        if (self.all_jitter || is_changed && from == 0) && !inwards && self.jitter > 0 {
+            arrival = self.held_until[from].max(arrival + self.rng.u64(..self.jitter));
+            self.held_until[from] = arrival;
         }
         self.packets.insert((arrival, self.count), (from, to, inwards, packet));
     }
@@ -163,6 +166,7 @@ impl Flood {
             work: 0,
             noise: 0,
             jitter: 0,
+            all_jitter: false,
             slowed: (0, 1.0),
             slowed_from: CHANGE,
             machines: 8,
@@ -199,7 +203,8 @@ impl Flood {
             bytes_a_micro,
             one_way: 0,
             jitter: self.jitter,
-            held_until: 0,
+            all_jitter: self.all_jitter,
+            held_until: vec![0; count],
             slowed: self.slowed,
             slowed_from: self.slowed_from,
             rng: fastrand::Rng::with_seed(2),

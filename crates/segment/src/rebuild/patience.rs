@@ -3,6 +3,7 @@
 //! A read is late either because its store is slow, or because the links are full, which a rebuild makes worse.
 //! Only a race tells which. So each race doubles the wait before the next, and one that the rebuild wins undoes that.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lg_types::{HashMap, NodeId};
@@ -12,7 +13,10 @@ const LEAST: Duration = Duration::from_millis(250);
 pub(super) const MOST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(crate) struct ScanPatience(Mutex<HashMap<NodeId, Duration>>);
+pub(crate) struct ScanPatience {
+    stores: Mutex<HashMap<NodeId, Duration>>,
+    shunned: Mutex<Vec<Weak<[NodeId]>>>,
+}
 
 impl ScanPatience {
     /// Whether a read that has `waited` so long should now be raced.
@@ -28,9 +32,19 @@ impl ScanPatience {
         self.change(store, |_| which_took);
     }
 
+    pub fn shun(&self, stores: &Arc<[NodeId]>) {
+        let mut shunned = self.shunned.lock();
+        shunned.retain(|stores| stores.strong_count() > 0);
+        shunned.push(Arc::downgrade(stores));
+    }
+
+    pub fn shuns(&self, store: NodeId) -> bool {
+        self.shunned.lock().iter().filter_map(Weak::upgrade).any(|stores| stores.contains(&store))
+    }
+
     /// Returns what it was before.
     fn change(&self, store: NodeId, change: impl FnOnce(Duration) -> Duration) -> Duration {
-        let mut stores = self.0.lock();
+        let mut stores = self.stores.lock();
         let patience = stores.entry(store).or_insert(LEAST);
         std::mem::replace(patience, change(*patience).clamp(LEAST, MOST))
     }
@@ -39,6 +53,15 @@ impl ScanPatience {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_store_is_shunned_while_its_list_lives() {
+        let (patience, stores) = (ScanPatience::default(), Arc::from([NodeId(1)]));
+        patience.shun(&stores);
+        assert!(patience.shuns(NodeId(1)) && !patience.shuns(NodeId(2)));
+        drop(stores);
+        assert!(!patience.shuns(NodeId(1)));
+    }
 
     #[test]
     fn few_late_reads_are_raced_unless_the_rebuilds_win() {
