@@ -45,3 +45,13 @@ Late packets have the same effect, the more so since [slack is capped](late-pack
 
 The gateway's questions about steps are timed too, so no message was added. A short join would end before a new start paid, so the gateway remembers the verdict for its next joins.
 Setting such a node aside in the map would also move its tablets, but lateness comes and goes too quickly for that. We argued this, and did not try it.
+
+A join of 600,000 rows on eight machines of the lab, one with 20 ms of jitter. The host's load average was 100 to 160, so these medians of one run each are rough.
+
+| | Usual, s | With the late node, s | Without it, s |
+|---|--:|--:|--:|
+| Other workers fetch its files | 0.43 | 0.90 | 1.11 |
+| **They rebuild them from four other stores** | 0.45 | 0.92 | 0.73 |
+
+**Leaving it out gained nothing by itself,** since its pages are as many bytes as its rows were. That noisy host took five to seven joins to name it.
+Verdicts were at first withheld on an overloaded host, like those on steps, and so never came. They cost no new start, and are now always made.
