@@ -52,3 +52,19 @@ This is `8e09a34f` at full size in the lab, with the plain build as the generato
 
 So the gain is what the earlier trial found for PGO. The training includes the main job, so other work may gain less.
 The script ended within 655 s, with two plain release builds running beside it. The program has 124 MB, against 142.
+
+## Optimizing the plain build too: not kept
+
+A plain release leaves small functions out of line, so we tried two settings for `[profile.release]` on `80caa733`. The builds took turns three times in the 1 Gbit/s lab on a 32-core EPYC, with 4 million shipments and 0.5.0 as the generator.
+
+| | 0.5.0 | Plain | Thin LTO | That, with one codegen unit |
+|---|--:|--:|--:|--:|
+| Saturated, thousands a second | 58.0; 58.7; 66.8 | 58.0; 61.0; 63.9 | 54.3; 64.3; 64.4 | 61.2; 67.7; 65.8 |
+| CPU for each, µs | 352; 351; 311 | 355; 342; 322 | 366; 324; 321 | 333; 306; 316 |
+| 40,000 a second, from 3 s after loading: p99, ms | 55; 222; 62 | 602; 221; 532 | 397; 113; 383 | 46; 39; 80 |
+| A join then, s | 1.84; 1.76; 1.36 | 2.50; 1.74; 2.11 | 2.09; 1.77; 1.57 | 1.71; 1.35; 1.36 |
+| The build, side by side, s | | 352 | 428 | 838 |
+
+Thin LTO alone gains nothing sure. One codegen unit saves 2 to 11% of the CPU, but more than doubles every release build, and the shipped program gains more from its profile already.
+
+The plain peak is level with 0.5.0's here, where an earlier run had it 6 to 11% lower. Its backlog after loading is longer, and we have no cause for that.
