@@ -214,6 +214,9 @@ A model that had not written them read these. It found that the first could have
 | `mux/src/slack.rs`, three tests | Two expect the capped slack. In the third a byte queues for twice as long | The cap would else keep that path under the delay that it tests | Unchecked |
 | `diagnosis.rs`, an index build is still a waiter | Its second holder has an open transaction beside its explicit lease | A build no longer waits for such a lease. It must now end while that is held | unchecked |
 | `definitions.story`, a writer behind an index | The build follows a savepoint, and so stays in line | As a first statement it leaves the line after its turn, which the story had to beat with two steps | unchecked |
+| `syntax/tests/text.rs`, `syntax/tests/oracle/statements.txt` | They demanded that `CREATE FUNCTION`, `CALL`, `DO`, `GRANT EXECUTE` and a grant on a column be refused | Those are compared with PostgreSQL's trees, and `BEGIN ATOMIC` is demanded to be refused | Unchecked |
+| `definitions.story`, two casts to a table's type | They demanded `0A000` | They demand PostgreSQL's answers | Unchecked |
+| `sessions.story`, `test_user_types.py`, `oracle/statements.txt` | They demanded that a composite type be refused | They demand it of a range type, of a composite type with a domain, and of one without fields | Unchecked |
 | `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | Unchecked |
 
 ## The archive's hours and folds

@@ -17,7 +17,7 @@ Functions, triggers and a lane for point statements are to come, and a reading o
 
 | Piece | Where | Job |
 |---|---|---|
-| `Host` | `driver/mod.rs` | Lends the session, the attempt and the `Watch`. `Connection` is the only one so far |
+| `Host` | `driver/mod.rs` | Lends the session, the attempt and the `Watch`. It is a `Connection`, or a frame's `Inner` |
 | `drive`, `Work` | `driver/mod.rs` | The loop of attempts, for a statement, a batch, the rows of a `COPY` or a script. Each level holds its own `Mark` |
 | `begin`, `end` | `driver/statement.rs` | `end` runs the duties and deferred checks, checks the answer, and commits a lone statement. A pipeline that is a whole transaction ends as one |
 | `Session::undo` | `session/transaction/mark.rs` | The one list. It names every field of `Transaction`, so a new one does not compile until it has a place |
@@ -62,15 +62,9 @@ The driver calls a slow part only if the same test has asked for it. So a chore 
 Still inside futures, and to be split when the lane is built: the reading of a reply in `Gateway::answer`, the commit of one tablet, `Session::apply`, and acquire and release.
 The warrant and the date of `txn/src/news.rs` go with the connection's task, so a lane must keep both for each connection and enter their scopes for each step. Outside a scope every answer counts as new, but no warrant is held.
 
-## What functions and triggers must add
+## What is still to come
 
-- A `Host` for a frame. The outer statement's `Watch` covers all that runs inside it, so the inner one needs a `Watch` that never trips.
-- An inner statement is never `alone`, as its transaction has run. It should skip `check_answer`, since its rows do not leave.
-- `AFTER` triggers join `Duties`, and deferred ones `Deferred`, which every undo now puts back. `may_run_at_owner` and `Point::of` must decline tables that have any.
-- `EXCEPTION` is a `Savepoint`. The leases' undo log still covers the outermost statement as a whole, and needs a mark for that.
-- A connection's cached plans do not record their role (`searches_as`), so `SECURITY DEFINER` must add it. A refresh's query is not cached.
-- A limit on depth.
-- GIN gives a row many entries, so `EntryChange` will hold lists.
+[Functions](routines.md) are built on this, and that entry lists what triggers must add. GIN gives a row many entries, so `EntryChange` will hold lists.
 
 ## Choices
 

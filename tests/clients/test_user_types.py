@@ -168,7 +168,7 @@ def test_what_is_missing_is_refused_by_name(both):
     for sql, name in [
         ("SELECT crypt('a', 'b')", "crypt of pgcrypto"),
         ("CREATE EXTENSION hstore", "hstore"),
-        ("CREATE TYPE ty_new AS (a int)", "composite"),
+        ("CREATE TYPE ty_new AS (a ty_size)", "composite"),
         ("SELECT NULL::ty_size[]", "array of a domain"),
         ("SELECT random()::ty_size", "volatile"),
         ("SELECT nextval('ty_t_id_seq')::ty_size", "volatile"),

@@ -49,6 +49,11 @@ impl Graft {
         let (mut initial, mut present) = (Catalog::initial(), present.clone());
         initial.put(initial.with_letters(initial.database(DATABASE)?, present.database(DATABASE)?.letters)?);
         saved.databases().try_for_each(|database| database.letters.check_active())?;
+        if saved.has_routines()
+            || saved.entries().filter_map(Entry::user_type).any(|own| own.fields().is_some())
+        {
+            lg_catalog::check_routines_are_active()?;
+        }
         let is_untouched =
             |own: &Entry| may_replace && initial.entry(own.oid()).is_some_and(|first| first.is_like(own));
         let removed = present.schema(DATABASE_OID, SCHEMA).map(|own| own.oid).filter(|&oid| {
@@ -59,7 +64,10 @@ impl Graft {
         removed.into_iter().for_each(|oid| present.remove(oid));
         let present = &present;
         let (own, mut shared) = match &restore.only {
-            None => saved.entries().cloned().partition(|entry| entry.place().0 == Space::Relations),
+            None => saved
+                .entries()
+                .cloned()
+                .partition(|entry| matches!(entry.place().0, Space::Relations | Space::Routines)),
             Some(only) => only.entries(saved, role)?,
         };
         shared.sort_by_key(|entry| (entry.database().is_none(), entry.schema().is_none()));
@@ -70,14 +78,18 @@ impl Graft {
         {
             let (space, within) = entry.place();
             let name = FullName::new(*numbers.get(&within).unwrap_or(&within), entry.name());
-            if let Some(other) =
-                find(present, space, &name).filter(|other| is_shared && other.kind() == entry.kind())
+            if let Some(other) = find(present, space, &name)
+                .or_else(|| same_routine(present, &name, entry))
+                .filter(|other| is_shared && other.kind() == entry.kind())
             {
                 numbers.extend(numbers_of(entry).zip(numbers_of(other)));
                 matched.push((entry, other));
                 continue;
             }
-            let comes_along = matches!(entry, Entry::Sequence(_) | Entry::UserType(_) | Entry::Extension(_));
+            let comes_along = matches!(
+                entry,
+                Entry::Sequence(_) | Entry::UserType(_) | Entry::Extension(_) | Entry::Routine(_)
+            );
             if is_shared && restore.only.is_some() && !comes_along {
                 return Err(error!(
                     UNDEFINED_OBJECT,
@@ -193,6 +205,13 @@ impl OneTable {
             next += 1;
         }
         // Rights may have been taken away since.
+        // A function that ran as its owner would now run as the one who restores.
+        if let Some(own) = all.iter().filter_map(Entry::routine).find(|own| own.traits.is_definer) {
+            return Err(Error::unsupported(format_args!(
+                "restoring one table that calls the SECURITY DEFINER function {}",
+                own.name
+            )));
+        }
         let mut all = Vec::from_iter(all.iter().map(|entry| entry.with_access(Access::owned_by(role))));
         let shared = all.split_off(own.len());
         Ok((all, shared))
@@ -237,13 +256,29 @@ fn find<'a>(catalog: &'a Catalog, space: Space, name: &FullName) -> Option<&'a E
             })?
             .oid
         }
+        Space::Routines => return None,
         Space::Schemas => catalog.schema(name.schema, name)?.oid,
         Space::Databases => catalog.database(name).ok()?.oid,
         Space::Roles => catalog.role(name)?.oid,
     })
 }
 
+/// The cluster's function that does all that `saved` does. An index may hold its results.
+fn same_routine<'a>(catalog: &'a Catalog, name: &FullName, saved: &Entry) -> Option<&'a Entry> {
+    let saved = saved.routine()?;
+    let is_same = |own: &&std::sync::Arc<lg_catalog::Routine>| {
+        (&own.parameters, &own.returns, &own.body, &own.traits)
+            == (&saved.parameters, &saved.returns, &saved.body, &saved.traits)
+    };
+    catalog.entry(catalog.overloads(name.schema, name).find(is_same)?.oid)
+}
+
 fn check_names_are_free(catalog: &Catalog, entry: &Entry) -> Result<()> {
+    if let Some(new) = entry.routine()
+        && catalog.overloads(new.name.schema, &new.name).any(|own| own.takes_the_same_as(new))
+    {
+        return Err(already_there(&new.name, "another function "));
+    }
     let (Space::Relations | Space::Types, schema) = entry.place() else { return Ok(()) };
     let mut names = [entry.name()]
         .into_iter()
@@ -267,6 +302,7 @@ fn check_means_the_same(saved: &UserType, present: &UserType) -> Result<()> {
             let value = |label, own: &UserType| Value::parse(label, &own.ty(), &Default::default()).ok();
             labels.names().all(|label| value(label, saved) == value(label, present))
         }
+        (Values::Composite(saved), Values::Composite(present)) => saved == present,
         (Values::Domain(saved), Values::Domain(present)) => {
             let [own, other] = [saved, present].map(|domain| {
                 let (value, checks) = (&domain.value, domain.checks.iter().map(|check| &check.condition));

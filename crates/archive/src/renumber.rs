@@ -33,6 +33,17 @@ impl Renumbering<'_> {
                 if let Values::Domain(domain) = &mut own.values {
                     self.column(&mut domain.value);
                     domain.checks.iter_mut().for_each(|check| self.check(check));
+                } else if let Values::Composite(fields) = &mut own.values {
+                    fields.iter_mut().for_each(|(_, ty)| self.ty(ty));
+                }
+            }
+            Entry::Routine(routine) => {
+                let routine = Arc::make_mut(routine);
+                self.oid(&mut routine.oid);
+                self.declared(&mut routine.returns);
+                for parameter in &mut routine.parameters {
+                    self.declared(&mut parameter.ty);
+                    parameter.default.iter_mut().for_each(|own| self.definition(own));
                 }
             }
             Entry::Role(role) => self.oid(&mut Arc::make_mut(role).oid),
@@ -54,6 +65,12 @@ impl Renumbering<'_> {
 
     fn oid(&mut self, oid: &mut Oid) {
         *oid = (self.number)(*oid);
+    }
+
+    fn declared(&mut self, ty: &mut lg_catalog::Declared) {
+        if let lg_catalog::Declared::Named { oid, .. } = ty {
+            self.oid(oid);
+        }
     }
 
     fn table(&mut self, table: &mut Table) {
@@ -112,9 +129,11 @@ impl Renumbering<'_> {
         for part in &mut definition.parts {
             match part {
                 Part::Text(_) | Part::Column(_) => {}
-                Part::Name(oid) | Part::Type(oid) | Part::Label(oid, _) | Part::Function(oid, _) => {
-                    self.oid(oid)
-                }
+                Part::Name(oid)
+                | Part::Type(oid)
+                | Part::Label(oid, _)
+                | Part::Function(oid, _)
+                | Part::Routine(oid) => self.oid(oid),
                 Part::Read(read) => {
                     read.key.iter_mut().chain([&mut read.relation]).for_each(|oid| self.oid(oid))
                 }

@@ -30,7 +30,10 @@ fn concern(statement: &str) -> Option<(Shared, Option<String>)> {
                 GrantOn::Objects(kind, names, _) => object(kind, names.first()?)?,
                 GrantOn::Future { schemas, .. } if schemas.is_empty() => Shared::FirstDatabase,
                 GrantOn::Future { schemas, .. } => object(ObjectKind::Schema, &schemas[0])?,
-                GrantOn::Relations(..) | GrantOn::All(..) => return None,
+                GrantOn::Relations(..)
+                | GrantOn::All(..)
+                | GrantOn::Routines(_)
+                | GrantOn::AllRoutines(..) => return None,
             };
             Some((shared, grantees.pop()))
         }

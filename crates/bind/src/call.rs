@@ -1,7 +1,7 @@
 //! Function calls.
 
 use lg_syntax::ast;
-use lg_types::{HashSet, Result, error};
+use lg_types::{HashSet, Result, SqlState, error};
 use lg_value::{Coercion, Expr, Kind, Type, missing};
 
 use crate::Argument;
@@ -62,7 +62,10 @@ impl Binder<'_> {
             }
             args.push(Argument { name: arg.name.clone(), value });
         }
-        let bound = self.call_with(&name, args)?;
+        let bound = match self.scope.has_routine(call) {
+            true => self.built_in_or_routine(call, args)?,
+            false => self.call_with(&name, args)?,
+        };
         let clauses = [
             (call.star, "*"),
             (call.distinct, "DISTINCT"),
@@ -75,6 +78,24 @@ impl Binder<'_> {
                 Err(error!(WRONG_OBJECT_TYPE, "{clause} specified, but {name} is not an aggregate function"))
             }
             None => Ok(bound),
+        }
+    }
+
+    /// What is built in comes first, so that nobody's function can take over another's calls or definitions.
+    fn built_in_or_routine(&mut self, call: &ast::Call, args: Vec<Argument>) -> Result<Expr> {
+        let Some(name) = call.name.builtin().filter(|_| !call.is_of_procedure) else {
+            return self.scope.routine(call, args);
+        };
+        let typer = self.scope.typer().clone();
+        match self.call_with(name, args.clone()) {
+            Err(first)
+                if matches!(first.state, SqlState::UNDEFINED_FUNCTION | SqlState::FEATURE_NOT_SUPPORTED) =>
+            {
+                *self.scope.typer() = typer;
+                let routine = self.scope.routine(call, args);
+                routine.map_err(|own| if own.state == SqlState::UNDEFINED_FUNCTION { first } else { own })
+            }
+            built_in => built_in,
         }
     }
 

@@ -68,8 +68,19 @@ pub trait Scope {
     fn function(&mut self, _name: &str, _args: &mut Vec<Argument>) -> Result<Option<Expr>> {
         Ok(None)
     }
+
+    /// Whether a user's function has the name that is called.
+    fn has_routine(&self, _call: &ast::Call) -> bool {
+        false
+    }
+
+    /// Is given such a call, unless a built-in function takes its arguments.
+    fn routine(&mut self, call: &ast::Call, _args: Vec<Argument>) -> Result<Expr> {
+        Err(lg_types::Error::unsupported(format_args!("calling {} here", call.name)))
+    }
 }
 
+#[derive(Clone)]
 pub struct Argument {
     /// From `name => value`.
     pub name: Option<String>,

@@ -36,6 +36,8 @@ pub enum Part {
     Label(Oid, Value),
     /// The name of one of this extension's functions.
     Function(Oid, String),
+    /// The name of a user's function.
+    Routine(Oid),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +84,10 @@ impl Definition {
             Part::Label(oid, value) => {
                 let ty = catalog.type_from_oid(*oid).unwrap_or(Type::Unknown);
                 quote_literal(&value.to_text(&ty, &Default::default()))
+            }
+            // With its schema, since no path may lead to another overload.
+            Part::Routine(oid) => {
+                catalog.entry(*oid).map(|own| catalog.qualified_sql(&own.full_name())).unwrap_or_default()
             }
             Part::Function(extension, name) => match catalog.entry(*extension).map(Entry::full_name) {
                 Some(own) if !catalog.is_visible(Space::Extensions, &own) => {
@@ -137,15 +143,15 @@ impl Definition {
         })
     }
 
-    pub fn types_and_extensions(&self) -> impl Iterator<Item = Oid> {
+    pub fn types_and_functions(&self) -> impl Iterator<Item = Oid> {
         self.parts.iter().filter_map(|part| match part {
-            Part::Type(oid) | Part::Label(oid, _) | Part::Function(oid, _) => Some(*oid),
+            Part::Type(oid) | Part::Label(oid, _) | Part::Function(oid, _) | Part::Routine(oid) => Some(*oid),
             _ => None,
         })
     }
 
     pub(crate) fn objects(&self) -> impl Iterator<Item = Oid> {
-        self.relations().chain(self.types_and_extensions())
+        self.relations().chain(self.types_and_functions())
     }
 
     /// Whether `catalog` has every object, column and key that it depends on.
@@ -159,7 +165,7 @@ impl Definition {
         };
         self.relations().all(|oid| catalog.relation_numbered(oid).is_some())
             && self.reads().all(has_parts)
-            && self.types_and_extensions().all(|oid| catalog.entry(oid).is_some())
+            && self.types_and_functions().all(|oid| catalog.entry(oid).is_some())
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the catalog stores as one row: a table with all its parts, a view, a sequence, a type, an extension, a schema,
+//! What the catalog stores as one row: a table with all its parts, a view, a sequence, a type, a routine, an extension, a schema,
 //! a database or a role.
 //!
 //! Fields and variants are stored under their names (docs/formats/catalog.md), so none may be renamed. A new field
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Catalog, Check, Collation, Column, Comments, Database, Definition, Extension, FullName, Oid,
-    Role, Schema, Table, UserType, is_default,
+    Role, Routine, Schema, Table, UserType, is_default,
 };
 
 /// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
@@ -28,6 +28,7 @@ pub enum Entry {
     Extension(Arc<Extension>),
     Schema(Arc<Schema>),
     Database(Arc<Database>),
+    Routine(Arc<Routine>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -111,6 +112,7 @@ macro_rules! of_any {
             Entry::Extension($own) => $then,
             Entry::Schema($own) => $then,
             Entry::Database($own) => $then,
+            Entry::Routine($own) => $then,
         }
     };
 }
@@ -132,6 +134,7 @@ macro_rules! kinds {
             pub fn kind(&self) -> &'static str {
                 match self {
                     Entry::Table(own) if own.materialized.is_some() => "materialized view",
+                    Entry::Routine(own) if own.is_procedure => "procedure",
                     $(Entry::$kind(_) => $noun,)*
                 }
             }
@@ -147,7 +150,8 @@ macro_rules! kinds {
 }
 kinds!(
     Table table "table", View view "view", Sequence sequence "sequence", Role role "role",
-    UserType user_type "type", Extension extension "extension", Schema schema "schema", Database database "database"
+    UserType user_type "type", Extension extension "extension", Schema schema "schema", Database database "database",
+    Routine routine "function"
 );
 
 impl PartialEq for Entry {
@@ -186,6 +190,7 @@ impl Entry {
             Entry::View(own) => Arc::make_mut(own).name = name,
             Entry::Sequence(own) => Arc::make_mut(own).name = name,
             Entry::UserType(own) => Arc::make_mut(own).name = name,
+            Entry::Routine(own) => Arc::make_mut(own).name = name,
             Entry::Extension(own) => Arc::make_mut(own).name = name,
             Entry::Schema(own) => Arc::make_mut(own).name = name.local,
             Entry::Database(own) => Arc::make_mut(own).name = name.local,
@@ -201,6 +206,7 @@ impl Entry {
             Entry::View(own) => Some(&own.access),
             Entry::Sequence(own) => Some(&own.access),
             Entry::UserType(own) => Some(&own.access),
+            Entry::Routine(own) => Some(&own.access),
             Entry::Extension(own) => Some(&own.access),
             Entry::Schema(own) => Some(&own.access),
             Entry::Database(own) => Some(&own.access),
@@ -215,6 +221,7 @@ impl Entry {
             Entry::View(own) => View { access, ..View::clone(own) }.into(),
             Entry::Sequence(own) => Sequence { access, ..Sequence::clone(own) }.into(),
             Entry::UserType(own) => UserType { access, ..UserType::clone(own) }.into(),
+            Entry::Routine(own) => Routine { access, ..Routine::clone(own) }.into(),
             Entry::Extension(own) => Extension { access, ..Extension::clone(own) }.into(),
             Entry::Schema(own) => Schema { access, ..Schema::clone(own) }.into(),
             Entry::Database(own) => Database { access, ..Database::clone(own) }.into(),
@@ -259,6 +266,8 @@ impl Entry {
             Entry::UserType(own) if let Some(domain) = own.domain() => {
                 needs_of(std::slice::from_ref(&domain.value), &domain.checks).collect()
             }
+            Entry::UserType(own) => own.enums().collect(),
+            Entry::Routine(routine) => routine.needs().collect(),
             Entry::Sequence(sequence) => sequence.owned_by.iter().map(|(table, _)| *table).collect(),
             _ => BTreeSet::new(),
         }

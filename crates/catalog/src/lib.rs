@@ -1,4 +1,4 @@
-//! What the cluster contains: databases, schemas, tables, indexes, views, sequences, types, extensions and roles.
+//! What the cluster contains: databases, schemas, tables, indexes, views, sequences, types, routines, extensions and roles.
 //!
 //! These are plain definitions, which `lg_catalog_store` keeps as rows of `TableId::CATALOG`. An object is its number.
 //! Its name only leads to that, through `names.rs`. A session's copy also knows where that session searches.
@@ -15,6 +15,7 @@ mod foreign_key;
 mod index;
 mod names;
 mod role;
+mod routine;
 mod schema;
 mod search;
 mod table;
@@ -38,6 +39,10 @@ pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
 pub use lg_value::{Collation, Letters};
 pub use names::{FullName, Relation, Space, no_such_relation};
 pub use role::{ADMIN, Access, Grants, PUBLIC, Privilege, READ_ALL, Role};
+pub use routine::{
+    Declared, Language, Parallel, Parameter, ParameterMode, Precedence, Routine, Traits, Variables,
+    Volatility, check_routines_are_active,
+};
 pub use schema::{Class, Database, DefaultPrivileges, Presets, Schema};
 pub use search::{SYSTEM_SCHEMAS, Search, TEMPORARY_SCHEMA, no_such_schema};
 pub use table::{Check, Column, Identity, Materialized, OnCommit, PrimaryKey, Table};

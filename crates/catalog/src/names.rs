@@ -8,8 +8,8 @@ use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, DATABASE, DATABASE_ALIAS, Database, Entry, Extension, Oid, Role, SCHEMA_OID, Schema, Sequence,
-    Table, UserType, View,
+    Catalog, DATABASE, DATABASE_ALIAS, Database, Entry, Extension, Oid, Role, Routine, SCHEMA_OID, Schema,
+    Sequence, Table, UserType, View,
 };
 
 /// A name with its schema. As text, it is the name alone.
@@ -55,6 +55,8 @@ impl fmt::Display for FullName {
 pub enum Space {
     Relations,
     Types,
+    /// A name may have several, which take different types.
+    Routines,
     Extensions,
     Schemas,
     Databases,
@@ -99,6 +101,7 @@ impl Entry {
             Entry::View(own) => (Space::Relations, own.name.schema),
             Entry::Sequence(own) => (Space::Relations, own.name.schema),
             Entry::UserType(own) => (Space::Types, own.name.schema),
+            Entry::Routine(own) => (Space::Routines, own.name.schema),
             Entry::Extension(own) => (Space::Extensions, own.name.schema),
             Entry::Schema(own) => (Space::Schemas, own.database),
             Entry::Database(_) => (Space::Databases, 0),
@@ -117,18 +120,23 @@ impl Entry {
     }
 }
 
+/// Overloads lie side by side, since no name has a NUL.
+fn key_of(entry: &Entry, name: &str) -> String {
+    entry.routine().map_or_else(|| name.into(), |own| format!("{name}\0{:08x}", own.oid))
+}
+
 impl Names {
     pub fn add(&mut self, entry: &Entry) {
         let names = self.0.entry(entry.place()).or_default();
-        names.extend(entry.names().map(|(oid, name)| (name.to_owned(), (oid, entry.clone()))));
+        names.extend(entry.names().map(|(oid, name)| (key_of(entry, name), (oid, entry.clone()))));
     }
 
     pub fn remove(&mut self, entry: &Entry) {
         let names = self.0.entry(entry.place()).or_default();
-        for (_, name) in entry.names() {
+        for name in entry.names().map(|(_, name)| key_of(entry, name)) {
             // When two swap their names, the one that is put first takes this before it is given up.
-            if names.get(name).is_some_and(|(_, holder)| holder.oid() == entry.oid()) {
-                names.remove(name);
+            if names.get(&name).is_some_and(|(_, holder)| holder.oid() == entry.oid()) {
+                names.remove(&name);
             }
         }
         if names.is_empty() {
@@ -205,6 +213,16 @@ impl Catalog {
         self.names.find(Space::Types, name.schema, name)?.entry.user_type()
     }
 
+    pub fn overloads(&self, schema: Oid, name: &str) -> impl Iterator<Item = &Arc<Routine>> + use<'_> {
+        let found = self.names.0.get(&(Space::Routines, schema));
+        let found = found.map(|set| set.range(format!("{name}\0")..format!("{name}\u{1}")));
+        found.into_iter().flatten().filter_map(|(_, (_, entry))| entry.routine())
+    }
+
+    pub fn routines(&self) -> impl Iterator<Item = &Arc<Routine>> {
+        self.listed(Space::Routines).filter_map(Entry::routine)
+    }
+
     /// In whichever schema of the session's database.
     pub fn extension(&self, name: &str) -> Option<&Arc<Extension>> {
         let mut schemas = self.contents(self.search.database());
@@ -229,7 +247,7 @@ impl Catalog {
 
     /// What lies in a schema, or the schemas of a database.
     pub fn contents(&self, within: Oid) -> impl Iterator<Item = &Entry> {
-        let spaces = [Space::Relations, Space::Types, Space::Extensions, Space::Schemas];
+        let spaces = [Space::Relations, Space::Types, Space::Routines, Space::Extensions, Space::Schemas];
         spaces.into_iter().filter_map(move |space| self.names.0.get(&(space, within))).flat_map(entries)
     }
 

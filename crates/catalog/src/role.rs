@@ -53,6 +53,8 @@ pub enum Privilege {
     Create,
     Temporary,
     Connect,
+    /// Of a function or a procedure.
+    Execute,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -248,7 +250,11 @@ impl Catalog {
             self.is_member(role, &access.owner)
                 || writes.iter().any(|&write| self.allows_on_columns(role, access, write, []))
         };
-        self.may_create(role) || self.tables().any(|table| may(&table.access))
+        let runs_as_another =
+            |own: &crate::Routine| own.traits.is_definer && self.check_execute(role, own).is_ok();
+        self.may_create(role)
+            || self.tables().any(|table| may(&table.access))
+            || self.routines().any(|own| runs_as_another(own))
     }
 
     /// Others than the owner need `UPDATE`, as for any lease.

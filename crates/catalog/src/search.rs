@@ -26,6 +26,8 @@ pub struct Search {
     pub path: Option<Arc<[String]>>,
     /// The session's temporary schema, which may not exist yet. It is searched first, unless `path` names it.
     pub temporary: Option<Oid>,
+    /// Those of the routine that the statement is in.
+    pub variables: Option<Arc<crate::Variables>>,
 }
 
 impl Search {

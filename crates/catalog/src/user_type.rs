@@ -1,8 +1,8 @@
-//! The types that users define: enums and domains (journal/user-types.md).
+//! The types that users define: enums, domains and composite types (journal/user-types.md).
 
 use std::sync::Arc;
 
-use lg_value::{Enum, Labels, Type};
+use lg_value::{Enum, Fields, Labels, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Catalog, Check, Column, Comments, Entry, FullName, Oid, Space, Table, is_default};
@@ -24,6 +24,8 @@ pub struct UserType {
 pub enum Values {
     Enum(Labels),
     Domain(Box<Domain>),
+    /// The names and types of its fields. No table stores such a value.
+    Composite(Vec<(String, Type)>),
 }
 
 /// Rules for another type's values. They apply where a value is stored or cast, and no [`Type`] shows them.
@@ -45,11 +47,21 @@ impl UserType {
                 labels: labels.clone(),
             })),
             Values::Domain(domain) => domain.value.ty.clone(),
+            Values::Composite(fields) => Type::Record(Fields::named(fields.iter().cloned())),
         }
     }
 
     pub fn domain(&self) -> Option<&Domain> {
         if let Values::Domain(domain) = &self.values { Some(domain) } else { None }
+    }
+
+    pub fn fields(&self) -> Option<&[(String, Type)]> {
+        if let Values::Composite(fields) = &self.values { Some(fields) } else { None }
+    }
+
+    /// Those that its fields have.
+    pub fn enums(&self) -> impl Iterator<Item = Oid> {
+        self.fields().into_iter().flatten().filter_map(|(_, ty)| Some(ty.enumeration()?.oid))
     }
 
     pub fn sql(&self, catalog: &Catalog) -> String {

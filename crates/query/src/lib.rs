@@ -52,7 +52,7 @@ use lg_rows::{ColumnBounds, ScanPart, Stretch};
 use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Context, Row, Type, Value};
 
-pub use bind::{Bound, Effort, Literals, Namespace, SYSTEM_COLUMNS, Yields, data_type};
+pub use bind::{Bound, Effort, Literals, Namespace, SYSTEM_COLUMNS, Yields, data_type, declared_type};
 pub use bind::{Found, NamedColumns, Notes, Within, take_notes};
 pub use engine::{Engine, Rows};
 pub use operator::by_rows;

@@ -30,10 +30,11 @@ pub static TABLES: &[Table] = &[
     ),
     empty("pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions text[]"),
     empty("pg_init_privs", "objoid oid, classoid oid, objsubid int4, privtype char, initprivs text[]"),
-    empty(
+    table(
         "pg_language",
         "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, \
          lanvalidator oid, lanacl text[]",
+        crate::routines::languages,
     ),
     empty("pg_largeobject_metadata", "oid oid, lomowner oid, lomacl text[]"),
     empty(

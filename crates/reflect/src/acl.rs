@@ -38,7 +38,8 @@ pub fn default_grants(kind: &str, owner: &str) -> Result<Vec<Value>> {
         "s" => (None, "rwU"),
         "n" => (None, "UC"),
         "d" => (Some("Tc"), "CTc"),
-        "T" => (Some("U"), "U"),
+        "T" | "l" => (Some("U"), "U"),
+        "f" => (Some("X"), "X"),
         _ => return Err(Error::unsupported(format_args!("acldefault of the kind '{kind}'"))),
     };
     let of_everyone = of_everyone.map(|letters| grant(PUBLIC, letters, owner));
@@ -75,6 +76,11 @@ pub fn of_column(catalog: &Catalog, relation: Oid, column: &str) -> Option<Vec<V
 pub fn of_database(access: &Access) -> Option<Vec<Value>> {
     (*access != lg_catalog::Database::new(0, String::new(), &access.owner).access)
         .then(|| items(access, OF_DATABASE, true))
+}
+
+pub fn of_routine(access: &Access) -> Option<Vec<Value>> {
+    (*access != lg_catalog::Routine::first_access(&access.owner))
+        .then(|| items(access, &[(Execute, "X")], true))
 }
 
 /// The rows of `pg_default_acl`.

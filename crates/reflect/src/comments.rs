@@ -20,6 +20,7 @@ fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
         let (oid, class, column) = match (*subject, entry) {
             (Subject::Whole, Entry::Role(role)) => (role.oid, PG_AUTHID_OID, 0),
             (Subject::Whole, Entry::UserType(own)) => (own.oid, PG_TYPE_OID, 0),
+            (Subject::Whole, Entry::Routine(own)) => (own.oid, PG_PROC_OID, 0),
             (Subject::Whole, Entry::Extension(own)) => (own.oid, PG_EXTENSION_OID, 0),
             (Subject::Whole, Entry::Schema(own)) => (own.oid, PG_NAMESPACE_OID, 0),
             (Subject::Whole, Entry::Database(own)) => (own.oid, PG_DATABASE_OID, 0),
@@ -61,6 +62,7 @@ pub fn statements<'a>(catalog: &'a Catalog, entry: &'a Entry) -> impl Iterator<I
     entry.comments().iter().filter_map(move |(subject, text)| {
         let on = match *subject {
             Subject::Whole if let Some(own) = entry.user_type() => format!("TYPE {}", own.sql(catalog)),
+            Subject::Whole if let Some(own) = entry.routine() => crate::routines::object(catalog, own),
             // It comes with the schema.
             Subject::Whole if entry.schema().is_some() => return None,
             Subject::Whole => format!("{} {name}", entry.kind().to_uppercase()),

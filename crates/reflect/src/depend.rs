@@ -42,6 +42,7 @@ fn needs(catalog: &Catalog, definition: &Definition) -> Vec<Address> {
         },
         Part::Type(oid) | Part::Label(oid, _) => vec![user_type(*oid)],
         Part::Function(extension, _) => vec![(PG_EXTENSION_OID, *extension, 0)],
+        Part::Routine(oid) => vec![(PG_PROC_OID, *oid, 0)],
         Part::Text(_) | Part::Column(_) => Vec::new(),
     };
     definition.parts.iter().flat_map(of_part).collect()
@@ -59,8 +60,25 @@ pub fn rows(catalog: &Catalog) -> Rows {
     for own in catalog.extensions() {
         add((PG_EXTENSION_OID, own.oid, 0), NORMAL, vec![(PG_NAMESPACE_OID, own.name.schema, 0)]);
     }
+    for own in catalog.routines() {
+        let address = |oid| match catalog.entry(oid) {
+            Some(Entry::UserType(_)) => user_type(oid),
+            Some(Entry::Routine(_)) => (PG_PROC_OID, oid, 0),
+            Some(Entry::Extension(_)) => (PG_EXTENSION_OID, oid, 0),
+            _ => relation(oid),
+        };
+        add(
+            (PG_PROC_OID, own.oid, 0),
+            NORMAL,
+            own.needs().map(address).chain([(PG_NAMESPACE_OID, own.name.schema, 0)]).collect(),
+        );
+    }
     for own in catalog.user_types() {
-        add(user_type(own.oid), NORMAL, vec![(PG_NAMESPACE_OID, own.name.schema, 0)]);
+        add(
+            user_type(own.oid),
+            NORMAL,
+            own.enums().map(user_type).chain([(PG_NAMESPACE_OID, own.name.schema, 0)]).collect(),
+        );
     }
     for (own, domain) in crate::user_types::domains(catalog) {
         let of_default = domain.value.default.iter().flat_map(|default| needs(catalog, default));

@@ -9,7 +9,7 @@ use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 use crate::acl::default_grants;
 use crate::objects::*;
 use crate::pg_catalog::{ARRAY_IN, ARRAY_IN_SIGNATURE};
-use crate::{INFORMATION_SCHEMA, Sizes, comments, privileges, sizes, usage, user_types};
+use crate::{INFORMATION_SCHEMA, Sizes, comments, privileges, routines, sizes, usage, user_types};
 
 /// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
 pub const FIRST_ID: usize = 1000;
@@ -99,7 +99,25 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
             c.catalog.type_numbered(c.oid()).or_else(|| c.catalog.type_numbered(c.oid().wrapping_sub(1)));
         Ok(own.is_none_or(|own| c.catalog.is_visible(Space::Types, &own.name)).into())
     }),
-    ("pg_function_is_visible pg_collation_is_visible", "oid", Type::Bool, |_| Ok(true.into())),
+    ("pg_collation_is_visible", "oid", Type::Bool, |_| Ok(true.into())),
+    ("pg_function_is_visible", "oid", Type::Bool, |c| {
+        Ok(c.routine().is_none_or(|own| own.is_visible(c.catalog)).into())
+    }),
+    ("pg_get_functiondef", "oid", Type::Text, |c| {
+        Ok(c.routine().map(|own| routines::definition(c.catalog, own)).into())
+    }),
+    ("pg_get_function_arguments", "oid", Type::Text, |c| {
+        Ok(c.routine().map(|own| routines::arguments(c.catalog, own, Some(crate::defaults::respelt))).into())
+    }),
+    ("pg_get_function_identity_arguments", "oid", Type::Text, |c| {
+        Ok(c.routine().map(|own| routines::arguments(c.catalog, own, None)).into())
+    }),
+    ("pg_get_function_result", "oid", Type::Text, |c| {
+        Ok(c.routine().and_then(|own| routines::result(c.catalog, own)).into())
+    }),
+    ("has_function_privilege", "text text | text", Type::Bool, privileges::on_function),
+    ("to_regproc", "text", Type::Reference, |c| Ok(c.routine_by_name("regproc")?.into())),
+    ("to_regprocedure", "text", Type::Reference, |c| Ok(c.routine_by_name("regprocedure")?.into())),
     ("current_schemas", "bool", Type::Unknown, |c| {
         let temporary = c.catalog.schema_named(lg_catalog::TEMPORARY_SCHEMA).map(|own| &*own.name);
         let implicit = temporary.into_iter().chain([crate::PG_CATALOG]).filter(|_| c.args[0] == true.into());
@@ -142,7 +160,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     // No object has a partition or any of these definitions.
     ("pg_partition_ancestors", "oid", Type::Oid, nothing),
     (
-        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_triggerdef pg_get_function_result pg_get_function_arguments",
+        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_triggerdef pg_get_function_sqlbody",
         "oid | bool",
         Type::Text,
         nothing,
@@ -228,6 +246,21 @@ impl Call<'_> {
         Some(self.catalog.entry_with(self.oid())?.table()?)
     }
 
+    fn routine(&self) -> Option<&lg_catalog::Routine> {
+        Some(self.catalog.routine_numbered(self.oid())?)
+    }
+
+    /// No catalog lists what is built in.
+    fn routine_by_name(&self, kind: &str) -> Result<Option<Value>> {
+        let name = split_name(self.text(0).split('(').next().unwrap_or_default()).1;
+        match self.by_name(kind) {
+            None if lg_value::missing::is_function(&name) => {
+                Err(Error::unsupported(format_args!("the {kind} \"{}\"", self.text(0))))
+            }
+            found => Ok(found),
+        }
+    }
+
     pub fn text(&self, index: usize) -> &str {
         self.args[index].as_str().unwrap_or("")
     }
@@ -287,6 +320,9 @@ impl Call<'_> {
                 }
             }
             "regclass" => self.relation_named(self.text(0))?,
+            "regproc" | "regprocedure" if let Some(own) = routines::named_in(self.catalog, self.text(0)) => {
+                own.oid
+            }
             "regprocedure" => (self.text(0).replace(' ', "") == ARRAY_IN_SIGNATURE).then_some(ARRAY_IN.0)?,
             _ => {
                 let written = lg_syntax::qualified_name(self.text(0)).ok()?;
@@ -308,6 +344,10 @@ impl Call<'_> {
         let numbered = |own: (Oid, &str)| (own.0 == oid).then(|| quote_identifier(own.1));
         let shown = match kind {
             "regtype" => user_types::type_name(self.catalog, oid, -1)?,
+            "regproc" | "regprocedure" if let Some(own) = self.catalog.routine_numbered(oid) => match kind {
+                "regproc" => own.name_sql(self.catalog),
+                _ => own.signature(self.catalog),
+            },
             "regprocedure" => (oid == ARRAY_IN.0).then_some(ARRAY_IN_SIGNATURE)?.into(),
             "regclass" => match self.catalog.name_of(oid) {
                 Some(name) if self.is_hidden(oid) => self.catalog.qualified_sql(&name),
@@ -349,9 +389,9 @@ fn cast(call: &Call) -> Result<Value> {
             .by_number(kind, oid)
             .unwrap_or_else(|| Value::reference(oid, if oid == 0 { "-" } else { text }))),
         Err(_) if kind == "regclass" => call.by_name(kind).ok_or_else(|| no_such_relation(text)),
-        Err(_) if kind.starts_with("regproc") => {
-            call.by_name(kind).ok_or_else(|| Error::unsupported(format_args!("the {kind} \"{text}\"")))
-        }
+        Err(_) if kind.starts_with("regproc") => call
+            .routine_by_name(kind)?
+            .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist")),
         Err(_) => call
             .by_name(kind)
             .ok_or_else(|| error!(UNDEFINED_OBJECT, "{} \"{text}\" does not exist", &kind[3..])),

@@ -16,6 +16,7 @@ mod opclass;
 mod pg_catalog;
 mod privileges;
 mod rights;
+mod routines;
 mod schemas;
 mod script;
 mod sizes;

@@ -34,12 +34,13 @@ pub const PG_CONSTRAINT_OID: Oid = 2606;
 pub const PG_NAMESPACE_OID: Oid = 2615;
 pub const PG_REWRITE_OID: Oid = 2618;
 pub const PG_TYPE_OID: Oid = 1247;
+pub const PG_PROC_OID: Oid = 1255;
 pub const PG_EXTENSION_OID: Oid = 3079;
 const KNOWN_TABLES: [(Oid, &str); 11] = [
     (PG_CLASS_OID, "pg_class"),
     (PG_TYPE_OID, "pg_type"),
     (PG_EXTENSION_OID, "pg_extension"),
-    (1255, "pg_proc"),
+    (PG_PROC_OID, "pg_proc"),
     (PG_DATABASE_OID, "pg_database"),
     (2601, "pg_am"),
     (3456, "pg_collation"),
@@ -96,6 +97,7 @@ pub enum Kind<'a> {
     View(&'a View),
     Sequence,
     System(&'a [(String, Type)]),
+    Composite(&'a [(String, Type)]),
 }
 
 pub struct Constraint<'a> {
@@ -298,7 +300,7 @@ impl<'a> Relation<'a> {
                     .for_each(|(own, at)| own.collation = view.collations.get(&at).copied());
                 all
             }
-            Kind::System(columns) => computed(columns),
+            Kind::System(columns) | Kind::Composite(columns) => computed(columns),
             Kind::Index(index) => index.attributes(),
             Kind::Sequence => Vec::new(),
         }

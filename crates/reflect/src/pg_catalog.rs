@@ -347,10 +347,15 @@ pub static TABLES: &[Table] = &[
         "oid oid, ev_class oid, rulename name=_RETURN, ev_type char=1, ev_enabled char=O, is_instead bool=t",
         |catalog| rules(catalog).map(|(rule, view, _)| row![rule, view.oid()]).collect(),
     ),
-    empty(
+    // Clients read `proargtypes` as an `oidvector`'s text.
+    table(
         "pg_proc",
         "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, proretset bool, \
-         provolatile char, pronargs int2, prorettype oid, proargtypes oid[], prosrc text, proacl text[]",
+         provolatile char, pronargs int2, prorettype oid, proargtypes text, prosrc text, proacl text[], proisstrict bool, \
+         prosecdef bool, proparallel char, procost float4, prorows float4, proconfig text[], pronargdefaults int2, \
+         provariadic oid, proallargtypes oid[], proargmodes char[], proargnames text[], proleakproof bool=f, \
+         prosupport text=-, probin text, protrftypes oid[], prosqlbody text",
+        crate::routines::rows,
     ),
     empty(
         "pg_trigger",
@@ -473,7 +478,9 @@ fn first_role(catalog: &Catalog) -> &lg_catalog::Role {
 }
 
 fn all_relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
-    relations(catalog).chain(system_tables(&first_role(catalog).name))
+    relations(catalog)
+        .chain(user_types::composite_relations(catalog))
+        .chain(system_tables(&first_role(catalog).name))
 }
 
 fn has_index(table: &lg_catalog::Table) -> bool {
@@ -541,6 +548,7 @@ fn classes(catalog: &Catalog) -> Rows {
             Kind::View(_) => ("v", 0, 0, false),
             Kind::Sequence => ("S", 0, 0, false),
             Kind::System(_) => ("r", HEAP, 0, false),
+            Kind::Composite(_) => ("c", 0, 0, false),
         };
         let letters = if matches!(relation.kind, Kind::Sequence) { acl::OF_SEQUENCE } else { acl::OF_TABLE };
         let options = match relation.kind {

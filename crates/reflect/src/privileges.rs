@@ -90,6 +90,17 @@ pub fn on_schema(call: &Call) -> Result<Value> {
     })
 }
 
+pub fn on_function(call: &Call) -> Result<Value> {
+    let given = call.text(call.args.len() - 2);
+    let routine = match given.parse() {
+        Ok(oid) if let Some(own) = call.catalog.routine_numbered(oid) => own,
+        Ok(_) => return Ok(Value::Null),
+        Err(_) => crate::routines::named_in(call.catalog, given)
+            .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{given}\" does not exist"))?,
+    };
+    has_any(call, 1, |role, word| Some(call.catalog.allows(role, &routine.access, called(&[Execute], word)?)))
+}
+
 pub fn on_database(call: &Call) -> Result<Value> {
     let given = call.text(call.args.len() - 2);
     let numbered = call.catalog.databases().find(|own| given.parse() == Ok(own.oid));

@@ -57,6 +57,10 @@ fn rights_of(catalog: &Catalog, entry: &Entry) -> Vec<String> {
         Entry::UserType(own) => {
             vec![owner(&format!("TYPE {}", catalog.relation_sql(&own.name)), &own.access)]
         }
+        Entry::Routine(own) => {
+            let object = crate::routines::object(catalog, own);
+            owner_and_grants(&object, &object, &own.access)
+        }
         Entry::Extension(_) => Vec::new(),
         Entry::Schema(own) => {
             let object = format!("SCHEMA {}", quoted(&own.name));
@@ -90,6 +94,6 @@ fn owner(object: &str, access: &Access) -> String {
 }
 
 /// `ALTER` and `GRANT` may name one object differently.
-fn owner_and_grants(altered: &str, granted: &str, access: &Access) -> Vec<String> {
+pub fn owner_and_grants(altered: &str, granted: &str, access: &Access) -> Vec<String> {
     [owner(altered, access)].into_iter().chain(grants(granted, access)).collect()
 }

@@ -60,12 +60,17 @@ pub fn presets(catalog: &Catalog) -> Rows {
 
 /// `object` is a role or a database, with that word.
 pub fn preset_statements(object: &str, presets: &Presets) -> impl Iterator<Item = String> {
+    preset_clauses(presets, "=").map(move |clause| format!("ALTER {object} {clause}"))
+}
+
+/// `SET name`, the `word`, and the value.
+pub fn preset_clauses(presets: &Presets, word: &str) -> impl Iterator<Item = String> {
     presets.iter().map(move |(name, value)| {
         let items = lg_syntax::name_list(value).filter(|items| name == "search_path" && !items.is_empty());
         let items = Vec::from_iter(
             items.unwrap_or_else(|| vec![value.clone()]).iter().map(|item| quote_literal(item)),
         );
-        format!("ALTER {object} SET {} = {}", quoted(name), items.join(", "))
+        format!("SET {} {word} {}", quoted(name), items.join(", "))
     })
 }
 

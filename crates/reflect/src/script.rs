@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{
-    Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, PUBLIC, Privilege, Role,
-    SCHEMA, Sequence, Table, name_list, type_sql,
+    Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, Oid, PUBLIC, Privilege,
+    Role, SCHEMA, Sequence, Table, name_list, type_sql,
 };
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
@@ -67,12 +67,11 @@ impl Script {
         for sequence in catalog.sequences() {
             script.sequence(catalog, sequence, identities.contains(&sequence.oid));
         }
-        catalog
-            .tables()
-            .filter(|table| table.materialized.is_none())
-            .for_each(|table| script.table(catalog, table));
         let (views, mut done) = (|| crate::objects::rules(catalog), BTreeSet::new());
-        views().for_each(|(_, view, _)| script.view(catalog, view, &mut done));
+        let tables = catalog.tables().filter(|table| table.materialized.is_none());
+        tables.for_each(|table| script.with_needs(catalog, table.oid, &mut done));
+        catalog.routines().for_each(|routine| script.with_needs(catalog, routine.oid, &mut done));
+        views().for_each(|(_, view, _)| script.with_needs(catalog, view.oid(), &mut done));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
         script.before_rows.extend(plain.map(|index| index.definition(catalog)));
         script.before_rows.extend(views().filter_map(|(_, view, query)| view_again(catalog, view, query)));
@@ -93,6 +92,7 @@ impl Script {
         let drop = |(kind, name): &(String, String)| match (kind.as_str(), quoted(name)) {
             ("DATABASE", name) => format!("DROP DATABASE IF EXISTS {name} WITH (FORCE)"),
             ("SCHEMA", name) => format!("DROP SCHEMA IF EXISTS {name} CASCADE"),
+            ("ROUTINE", _) => format!("DROP ROUTINE IF EXISTS {name} CASCADE"),
             (kind, name) => format!("DROP {kind} IF EXISTS {SCHEMA}.{name} CASCADE"),
         };
         self.relations.iter().rev().map(drop).collect()
@@ -205,22 +205,35 @@ impl Script {
         self.tables.push(TableColumns { is_qualified: name.contains('.'), name, columns, generated });
     }
 
-    /// Once, and after the views that it reads.
-    fn view(&mut self, catalog: &Catalog, view: &Entry, done: &mut BTreeSet<lg_catalog::Oid>) {
-        let Some((query, access)) = view.query().zip(view.access()).filter(|_| done.insert(view.oid()))
-        else {
-            return;
+    /// Makes a table, a view or a routine once, and after those of them that it needs.
+    fn with_needs(&mut self, catalog: &Catalog, oid: Oid, done: &mut BTreeSet<Oid>) {
+        let Some(entry) = catalog.entry(oid).filter(|_| done.insert(oid)) else { return };
+        let needed = match (entry, entry.query()) {
+            // A materialized view cannot be made again, so all that it names must come first.
+            (Entry::Table(_), Some(query)) => {
+                Vec::from_iter(query.relations().chain(query.types_and_functions()))
+            }
+            (_, Some(query)) => {
+                query.reads().map(|read| read.relation).chain(query.types_and_functions()).collect()
+            }
+            (Entry::Table(table), None) => table
+                .columns
+                .iter()
+                .flat_map(|own| &own.generated)
+                .flat_map(Definition::types_and_functions)
+                .collect(),
+            (Entry::Routine(routine), _) => routine.needs().collect(),
+            _ => return,
         };
-        // A materialized view cannot be made again, so all that it names must come first.
-        let needed = if view.table().is_some() {
-            Vec::from_iter(query.relations())
-        } else {
-            query.reads().map(|read| read.relation).collect()
-        };
-        needed
-            .into_iter()
-            .filter_map(|oid| catalog.entry(oid))
-            .for_each(|inner| self.view(catalog, inner, done));
+        needed.into_iter().for_each(|inner| self.with_needs(catalog, inner, done));
+        match (entry, entry.query().zip(entry.access())) {
+            (_, Some((query, access))) => self.view(catalog, entry, query, access),
+            (Entry::Table(table), _) => self.table(catalog, table),
+            _ => entry.routine().into_iter().for_each(|routine| self.routine(catalog, routine)),
+        }
+    }
+
+    fn view(&mut self, catalog: &Catalog, view: &Entry, query: &Definition, access: &Access) {
         let mut body = view_body(catalog, view, query);
         match view.table() {
             Some(table) if table.materialized.as_ref().is_some_and(|own| own.is_populated) => {

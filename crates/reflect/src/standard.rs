@@ -179,6 +179,13 @@ pub static TABLES: &[Table] = &[
             shown_constraints(catalog, role, TO_WRITE).filter_map(describe).collect()
         },
     ),
+    table(
+        "routines",
+        "specific_catalog name, specific_schema name, specific_name name, routine_catalog name, routine_schema name, \
+         routine_name name, routine_type varchar, data_type varchar, routine_definition varchar, external_language varchar, \
+         security_type varchar",
+        crate::routines::standard_rows,
+    ),
 ];
 
 const COLUMN_USAGE: &str = "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, \

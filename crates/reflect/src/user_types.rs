@@ -1,16 +1,25 @@
-//! Enums, domains and extensions, as the catalogs list them and as a backup makes them again.
+//! Users' types and extensions, as the catalogs list them and as a backup makes them again.
 
 use lg_catalog::{Available, Catalog, Check, Column, Domain, Entry, Oid, UserType, Values};
 use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 
 use crate::defaults::respelt;
-use crate::objects::{role_oid, type_with_modifier};
+use crate::objects::{Kind, Relation, role_oid, type_with_modifier};
 use crate::pg_catalog::{ARRAY_IN, collation};
 use crate::script::{collate, column_type};
 use crate::{Rows, Script, row};
 
 /// A label has no number of its own, so it takes one far above all others.
 const FIRST_LABEL: Oid = 0x7000_0000;
+/// So does the relation that lists a composite type's fields.
+const FIRST_COMPOSITE: Oid = 0x5000_0000;
+
+pub fn composite_relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
+    catalog.user_types().filter_map(|own| {
+        let (oid, kind) = (FIRST_COMPOSITE.wrapping_add(own.oid), Kind::Composite(own.fields()?));
+        Some(Relation { oid, schema: own.name.schema, name: &own.name, owner: &own.access.owner, kind })
+    })
+}
 
 pub fn domains(catalog: &Catalog) -> impl Iterator<Item = (&UserType, &Domain)> {
     catalog.user_types().filter_map(|own| Some((&**own, own.domain()?)))
@@ -18,9 +27,10 @@ pub fn domains(catalog: &Catalog) -> impl Iterator<Item = (&UserType, &Domain)> 
 
 /// As `format_type` spells any type.
 pub fn type_name(catalog: &Catalog, oid: Oid, modifier: i32) -> Option<String> {
-    Some(match (catalog.type_numbered(oid), catalog.type_from_oid(oid)?) {
+    let Some(ty) = catalog.type_from_oid(oid) else { return crate::routines::type_name(catalog, oid) };
+    Some(match (catalog.type_numbered(oid), ty) {
         (Some(own), _) => own.sql(catalog),
-        (_, array) if array.enumeration().is_some() => catalog.type_sql(&array),
+        (_, Type::Array(_)) if let Some(own) = catalog.type_numbered(oid - 1) => own.sql(catalog) + "[]",
         (_, ty) => type_with_modifier(&ty, modifier),
     })
 }
@@ -36,20 +46,27 @@ pub fn types(catalog: &Catalog) -> Rows {
     for own in catalog.user_types() {
         let (ty, owner) = (own.ty(), role_oid(catalog, &own.access.owner));
         let Some(Domain { value, .. }) = own.domain() else {
-            let (array, input) = (ty.array().oid(), Value::reference(ARRAY_IN.0, ARRAY_IN.1));
-            rows.push(row![
-                own.oid,
-                &*own.name,
-                4,
-                "e",
-                "E",
-                0,
-                array,
-                Value::reference(0, "enum_in"),
-                0,
-                owner,
-                own.name.schema
-            ]);
+            let (array, input) = (own.oid + 1, Value::reference(ARRAY_IN.0, ARRAY_IN.1));
+            let (size, kind, category, reads, relation) = match own.fields() {
+                Some(_) => (-1, "c", "C", "record_in", FIRST_COMPOSITE.wrapping_add(own.oid)),
+                None => (4, "e", "E", "enum_in", 0),
+            };
+            let parts = [
+                row![
+                    own.oid,
+                    &*own.name,
+                    size,
+                    kind,
+                    category,
+                    0,
+                    array,
+                    Value::reference(0, reads),
+                    0,
+                    owner
+                ],
+                row![own.name.schema, false, 0, -1, 0, Value::Null, Value::Null, true, ",", relation],
+            ];
+            rows.push(parts.concat());
             rows.push(row![
                 array,
                 format!("_{}", own.name),
@@ -146,13 +163,13 @@ pub fn available_extensions(catalog: &Catalog) -> Rows {
 }
 
 impl Script {
-    /// In the order in which they were made, but each after its base, which a restore may have numbered anew.
+    /// In the order in which they were made, but each after those that it is built on, which a restore may have numbered anew.
     pub(crate) fn types(&mut self, catalog: &Catalog) {
         let base = |oid: &_| catalog.entry(*oid)?.user_type()?.domain()?.value.user_types().last();
         let mut types = Vec::from_iter(catalog.entries().filter_map(Entry::user_type));
         types.sort_by_cached_key(|own| {
             let chain = std::iter::successors(Some(own.oid), base);
-            (chain.clone().max(), chain.count())
+            (own.fields().is_some(), chain.clone().max(), chain.count())
         });
         for own in types {
             let name = own.sql(catalog);
@@ -161,6 +178,16 @@ impl Script {
                 Values::Enum(labels) => {
                     let labels = Vec::from_iter(labels.names().map(quote_literal));
                     format!("CREATE TYPE {name} AS ENUM ({})", labels.join(", "))
+                }
+                Values::Composite(fields) => {
+                    let spell = |(name, ty): &(String, Type)| {
+                        format!(
+                            "{} {}",
+                            quoted(name),
+                            column_type(catalog, &Column::new(name.clone(), ty.clone()))
+                        )
+                    };
+                    format!("CREATE TYPE {name} AS ({})", Vec::from_iter(fields.iter().map(spell)).join(", "))
                 }
                 Values::Domain(domain) => {
                     let (base, collation) = (column_type(catalog, &domain.value), collate(&domain.value));

@@ -111,6 +111,11 @@ impl Venue {
         }
     }
 
+    /// The same on whichever thread it is.
+    pub async fn give_way(&self) {
+        if self.0.heavy.load(Relaxed) { self.pause().await } else { tokio::task::yield_now().await }
+    }
+
     pub async fn light(&self) {
         self.switch(false).await;
     }

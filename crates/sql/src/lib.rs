@@ -19,6 +19,7 @@ mod heavy;
 mod last_run;
 mod program;
 mod resolve;
+mod routine;
 mod run;
 mod server;
 mod session;

@@ -72,6 +72,7 @@ pub struct Node {
     pub engine: Arc<Engine>,
     pub store: Arc<Store<Plans>>,
     pub hints: Hints,
+    pub bodies: crate::routine::Bodies,
     pub token_limit: Arc<crate::store::TokenLimit>,
     pub spare: Arc<Spare>,
     pub sessions: Sessions,
@@ -108,7 +109,7 @@ pub struct Server {
 pub fn start(config: Config) -> Server {
     let Config { host, net, control, gateway, engine, disk, listener, homes, access } = config;
     let store = Store::start(gateway.clone(), crate::resolve::upgrade);
-    let (hints, sessions, logins, entry) = Default::default();
+    let (hints, bodies, sessions, logins, entry) = Default::default();
     let spare = Spare::start(gateway.clone(), control.clone(), net.clone(), disk);
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
@@ -123,6 +124,7 @@ pub fn start(config: Config) -> Server {
         engine,
         store,
         hints,
+        bodies,
         spare,
         sessions,
         usage: Arc::default(),

@@ -145,8 +145,14 @@ pub enum Reliance {
 pub enum Purpose {
     Send,
     Explain(ast::Explain),
-    Declare { name: String, binary: bool, hold: bool },
+    Declare {
+        name: String,
+        binary: bool,
+        hold: bool,
+    },
     Copy(Vec<CopyOption>),
+    /// Its one value has a procedure's outputs, which are sent as a row.
+    Call,
 }
 
 /// A statement with its parameters.
@@ -509,6 +515,8 @@ impl Session {
             check(relation, *privilege)?;
             catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
         }
+        let mut routines = bound.routines.iter().filter_map(|&oid| catalog.routine_numbered(oid));
+        routines.try_for_each(|routine| catalog.check_execute(&self.role, routine))?;
         bound.relations.iter().try_for_each(|relation| check(relation, Privilege::Select))
     }
 
@@ -571,6 +579,7 @@ impl Session {
     ) -> Result<Arc<Statement>> {
         let (mut data, purpose): (Box<Data>, _) = match command {
             Command::Data(data) => (data, Purpose::Send),
+            Command::Call(data) => (data, Purpose::Call),
             Command::Explain { how, data } => (data, Purpose::Explain(how)),
             Command::Declare { name, binary, hold, data } => {
                 let locks = matches!(&*data, Data::Query(query) if !query.locks.is_empty());
@@ -616,6 +625,12 @@ impl Session {
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
         let columns = match purpose {
             Purpose::Send => own.clone(),
+            Purpose::Call => match bound.columns.as_deref() {
+                Some([(_, Type::Record(outputs))]) => {
+                    Some(Arc::new(Vec::from_iter(outputs.names().zip(outputs.to_vec())).into()))
+                }
+                _ => None,
+            },
             Purpose::Explain(how) => Some(plan_heading(how.json)),
             _ if own.is_none() => {
                 return Err(error!(
@@ -626,9 +641,11 @@ impl Session {
             _ => None,
         };
         let (unreadable, meanings) = (self.unreadable_indexes(), Meanings::of(&bound, catalog));
+        let names_routines = !bound.routines.is_empty();
         let program = Program::new(bound, &unreadable)?;
         let reliance = match &program.point {
             _ if reads_views || system.shows_catalog() => Reliance::OnLatest,
+            _ if names_routines => Reliance::OnAll,
             Some(Point::Compute(_)) if system.names_definition() => Reliance::OnTables,
             Some(Point::Compute(_) | Point::Lease(..)) => Reliance::None,
             Some(Point::Read { .. } | Point::Change { .. }) => Reliance::OnTables,

@@ -13,7 +13,8 @@ use tokio::time::Sleep;
 use crate::activity::Activity;
 
 pub struct Watch<'a> {
-    pub socket: &'a mut Socket,
+    /// An inner statement leaves it to the outer one.
+    pub socket: Option<&'a mut Socket>,
     pub activity: &'a Activity,
     pub deadline: &'a mut Deadline,
 }
@@ -65,7 +66,7 @@ impl Watch<'_> {
 
     fn poll_tripped(&mut self, context: &mut Context) -> Poll<Error> {
         match self.poll_cancelled(context) {
-            Poll::Pending => self.socket.poll_closed(context),
+            Poll::Pending if let Some(socket) = &mut self.socket => socket.poll_closed(context),
             cancelled => cancelled,
         }
     }

@@ -81,7 +81,7 @@ fn what_we_lack_is_refused_by_name() {
         ("CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)", "MATCH PARTIAL"),
         ("CREATE INDEX ON t (a) INCLUDE (b DESC)", "an expression, an operator class or an order in INCLUDE"),
         ("ALTER TABLE t ALTER a SET STATISTICS 5", "ALTER COLUMN SET STATISTICS"),
-        ("CREATE OR REPLACE FUNCTION f() BEGIN ATOMIC SELECT 1; END", "CREATE OR REPLACE FUNCTION"),
+        ("CREATE OR REPLACE FUNCTION f() BEGIN ATOMIC SELECT 1; END", "BEGIN ATOMIC"),
         ("GRANT SELECT ON t TO a WITH GRANT OPTION", "WITH GRANT OPTION or WITH ADMIN OPTION"),
     ] {
         assert_eq!(parse(text).unwrap_err(), lg_types::Error::unsupported(feature));

@@ -55,4 +55,4 @@ pub use text::utf8;
 pub use time::{Context, DateOrder, IntervalStyle, Tzdata, Zone};
 pub use types::Type;
 pub use value::{Interval, Value, ValueRef};
-pub use version::follow_version_of;
+pub use version::{follow_version_of, is_active};

@@ -15,6 +15,10 @@ impl Fields {
         Fields(Arc::new(fields.into_iter().map(|(name, ty)| (ty, name)).unzip()))
     }
 
+    pub(crate) fn are_named(&self) -> bool {
+        !self.0.1.is_empty()
+    }
+
     /// The same names, with other types.
     pub fn retyped(&self, types: Vec<Type>) -> Fields {
         Fields(Arc::new((types, self.0.1.clone())))

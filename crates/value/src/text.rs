@@ -135,6 +135,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
                 .map(|n| lg_memory::check().and_then(|()| parse(n, &Type::Int2, context)))
                 .collect::<Result<_>>()?,
         ),
+        Type::Record(fields) if fields.are_named() => parse_record(text, fields, context)?,
         Type::OldRecord(_) | Type::Record(_) | Type::Reference => {
             return Err(Error::unsupported(format!("input of the type {ty}")));
         }
@@ -332,6 +333,30 @@ fn write_array(items: &[Value], element: &Type, context: &Context, out: &mut Vec
         }
     }
     out.push(b'}');
+}
+
+fn parse_record(text: &str, types: &[Type], context: &Context) -> Result<Value> {
+    let malformed = || error!(INVALID_TEXT, "malformed record literal: \"{text}\"");
+    let mut rest = text.trim_ascii_start().strip_prefix('(').ok_or_else(malformed)?.chars().peekable();
+    let mut fields = Vec::new();
+    for (index, ty) in types.iter().enumerate() {
+        let (mut field, mut is_quoted) = (None::<String>, false);
+        while let Some(next) = rest.next_if(|&next| is_quoted || !matches!(next, ',' | ')')) {
+            let field = field.get_or_insert_default();
+            match next {
+                '\\' => field.push(rest.next().ok_or_else(malformed)?),
+                '"' if is_quoted && rest.next_if_eq(&'"').is_some() => field.push('"'),
+                '"' => is_quoted = !is_quoted,
+                _ => field.push(next),
+            }
+        }
+        let end = rest.next().ok_or_else(malformed)?;
+        fields.push(field.map_or(Ok(Value::Null), |field| Value::parse(&field, ty, context))?);
+        if (end == ')') != (index + 1 == types.len()) {
+            return Err(malformed());
+        }
+    }
+    if rest.all(|next| next.is_ascii_whitespace()) { Ok(Value::Array(fields)) } else { Err(malformed()) }
 }
 
 fn write_record(fields: &[Value], types: &[Type], context: &Context, out: &mut Vec<u8>) {

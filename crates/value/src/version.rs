@@ -12,6 +12,6 @@ pub fn follow_version_of(host: Arc<Host>) {
     NODE.get_or_init(|| host);
 }
 
-pub(crate) fn is_active(version: Version) -> bool {
+pub fn is_active(version: Version) -> bool {
     NODE.get().is_none_or(|host| host.active_version() >= version)
 }

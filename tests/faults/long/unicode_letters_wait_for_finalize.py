@@ -15,6 +15,8 @@ TOO_EARLY = [
     "ALTER DATABASE during LC_CTYPE 'C.UTF-8'",
     "CREATE TABLE early (name text COLLATE pg_c_utf8)",
     "SELECT lower(name COLLATE pg_c_utf8) FROM t",
+    "CREATE FUNCTION early() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+    "CREATE TYPE early AS (a int)",
 ]
 
 

@@ -10,6 +10,8 @@ const TABLES: &str = "
     CREATE TABLE events (id int PRIMARY KEY, at int, body text);
     CREATE TABLE queue (id int PRIMARY KEY, body text);
     CREATE TABLE notes (id uuid PRIMARY KEY, job uuid);
+    CREATE FUNCTION job_of(int) RETURNS uuid STABLE LANGUAGE sql AS 'SELECT id FROM jobs WHERE no = $1';
+    CREATE FUNCTION empty(k uuid) RETURNS int LANGUAGE sql AS 'UPDATE jobs SET body = id WHERE id = k RETURNING no';
     INSERT INTO jobs SELECT md5(g::text)::uuid, g, md5('r' || g), g, g / 3, 'ready', md5('b' || g) FROM generate_series(0, #) g;
     INSERT INTO steps SELECT md5('s' || g)::uuid, md5(g::text)::uuid FROM generate_series(0, #) g;
     INSERT INTO events SELECT g, g, md5('a' || g) || md5('b' || g) FROM generate_series(0, #) g;
@@ -69,7 +71,7 @@ const USES: [(&str, &str); 24] = [
 ];
 
 /// These run in a block that is rolled back. `NEXT` claims one row.
-const IN_BLOCKS: [(&str, &str); 25] = [
+const IN_BLOCKS: [(&str, &str); 27] = [
     ("insert", "INSERT INTO jobs VALUES (md5('new')::uuid, -1, 'new', -1, -1, 'ready', '')"),
     ("insert child", "INSERT INTO steps VALUES (gen_random_uuid(), (SELECT id FROM jobs WHERE ref = REF))"),
     ("insert unless", "INSERT INTO jobs (id, ref) SELECT md5('new')::uuid, 'new' WHERE NOT EXISTS (SELECT FROM jobs WHERE ref = 'new')"),
@@ -106,6 +108,8 @@ const IN_BLOCKS: [(&str, &str); 25] = [
     ("cursor over keys", "DECLARE c CURSOR FOR SELECT * FROM events WHERE id BETWEEN 5 AND 9; FETCH 2 FROM c"),
     ("cursor over an index", "DECLARE c CURSOR FOR SELECT * FROM jobs WHERE grp = 2; FETCH 2 FROM c"),
     ("advisory lock", "SELECT pg_advisory_xact_lock(7)"),
+    ("key from a function", "SELECT * FROM jobs WHERE id = job_of(7)"),
+    ("function that writes", "SELECT empty(id) FROM jobs WHERE grp = 2"),
 ];
 
 /// Each leaves the database as it was. A `;` starts another message.

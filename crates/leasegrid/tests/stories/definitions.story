@@ -107,11 +107,11 @@ a> CREATE OR REPLACE VIEW fare AS SELECT low AS plain, (low * 1.5)::numeric(10,3
 ERROR 42P16
 a> CREATE OR REPLACE VIEW fare AS SELECT low AS plain, worked FROM (SELECT low, high * 1.25 AS worked FROM fares) inside
 
-# A table's or a view's name is a type only in PostgreSQL.
+# A table's or a view's name is a type, but not for a column.
 a> SELECT NULL::fares
-ERROR 0A000
+NULL
 a> SELECT '{}'::public.fare[]
-ERROR 0A000
+{}
 a> CREATE TABLE trips (paid fares)
 ERROR 0A000
 a> ALTER TABLE fares ALTER high TYPE fare

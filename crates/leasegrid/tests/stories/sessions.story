@@ -105,7 +105,7 @@ ERROR 42P02
 # What is missing is refused by name.
 a> LISTEN news
 ERROR 0A000
-a> CREATE TYPE pair AS (a int, b int)
+a> CREATE TYPE span AS RANGE (subtype = int)
 ERROR 0A000
 a> CREATE TABLE scratch (id int) PARTITION BY hash (id)
 ERROR 0A000

@@ -112,6 +112,13 @@ impl Binder<'_> {
 
     /// As [`lg_bind::Scope::constrain`].
     pub(super) fn within_domain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
+        if matches!(value.ty.element().unwrap_or(&value.ty), Type::Record(_)) {
+            // Its fields may be a table's columns, and no literal of it is rewritten when their types change.
+            let is_stored = self.within.is_some() || self.notes.is_some() || self.is_in_definition();
+            refuse([(is_stored, "a cast to a composite type in a definition")])?;
+            self.system.note_definition();
+        }
+        let value = super::types::as_one_value(value);
         let Some(own) = to.name.user_type(self.catalog) else { return Ok(value) };
         self.system.note_definition();
         if to.name.bare().is_none() && self.within.is_none() && !self.is_in_definition() {

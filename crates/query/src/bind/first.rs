@@ -62,7 +62,7 @@ impl Binder<'_> {
         self.unless_failed(failure, result).ok()
     }
 
-    fn parameter(&mut self, shared: usize, yields: Yields, ty: Type) -> Expr {
+    pub(super) fn parameter(&mut self, shared: usize, yields: Yields, ty: Type) -> Expr {
         self.firsts.push((shared, yields));
         Expr::new(Kind::Param(FIRST_PARAM + self.firsts.len() - 1), ty, Vec::new())
     }

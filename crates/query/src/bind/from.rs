@@ -457,7 +457,13 @@ impl Binder<'_> {
         ordinality: bool,
         alias: &Option<ast::Alias>,
     ) -> Result<Item> {
-        let name = call.name.name.as_str();
+        let (name, mut columns) = (call.name.name.as_str(), columns);
+        let is_routine = self.names_routine(call);
+        if is_routine && !columns.is_empty() {
+            let field = |(name, ty): &(String, _)| Ok((name.clone(), super::data_type(ty, self.catalog)?));
+            let fields = std::mem::take(&mut columns).iter().map(field).collect::<Result<Vec<_>>>()?;
+            self.routines.listed = Some(Type::Record(lg_value::Fields::named(fields)));
+        }
         let calls = match call.name.builtin() {
             _ if !columns.is_empty() => vec![super::json_record::objects_of(call)?],
             Some(OPTIONS) if let [ast::Argument { name: None, value }] = &call.args[..] => {
@@ -493,7 +499,14 @@ impl Binder<'_> {
                 "a function in FROM that returns records",
             ),
         ])?;
-        let mut headings = vec![heading; exprs.len()];
+        if self.routines.listed.take().is_some() {
+            return Err(error!(
+                SYNTAX_ERROR,
+                "a column definition list is only allowed for functions returning \"record\""
+            ));
+        }
+        let mut headings =
+            vec![self.routines.heading.take().filter(|_| is_routine).unwrap_or(heading); exprs.len()];
         let is_scalar = columns.is_empty() && !matches!(exprs[0].ty, Type::Record(_));
         if let (Some(OPTIONS), [option]) = (call.name.builtin(), &exprs[..]) {
             exprs = self.name_and_value(option)?;

@@ -111,7 +111,9 @@ impl Binder<'_> {
             return Ok(Vec::new());
         }
         let late = columns.extract_if(.., |(column, _)| !compared.contains(&column.id)).collect();
-        if columns.iter().any(acts) {
+        let is_routine = |id| id == expr::ROUTINE || id == expr::STABLE_ROUTINE;
+        let own_effect = |id| if is_routine(id) { Effect::None } else { self.system.effect(id) };
+        if columns.iter().any(|(_, expr)| Effect::of(expr, &own_effect) != Effect::None) {
             return Err(misplaced_call());
         } else if columns.is_empty() {
             *node = node.take_input(0);

@@ -22,6 +22,7 @@ mod named;
 mod notes;
 mod query;
 mod recursion;
+mod routine;
 mod row;
 mod select;
 mod sets;
@@ -44,6 +45,7 @@ use lg_value::{Expr, Type};
 pub use constants::drop_from_dead_branches;
 pub use first::Yields;
 pub use literals::Literals;
+pub use routine::declared_type;
 pub use statement::{Bound, Effort, Namespace};
 pub use types::data_type;
 
@@ -96,6 +98,7 @@ struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<query::Cte>,
     row_names: whole_row::RowNames,
+    routines: routine::Routines,
     /// The type and the fields of each whole row so far.
     whole_rows: Vec<(Type, Vec<Field>)>,
     param_domains: Vec<(usize, Oid)>,
@@ -226,6 +229,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             ctes: Vec::new(),
             row_names: Default::default(),
+            routines: Default::default(),
             whole_rows: Vec::new(),
             param_domains: Vec::new(),
             returned_params: Vec::new(),
@@ -326,6 +330,43 @@ impl<'a> Binder<'a> {
         self.origins.extend(self.origins.get(&from).map(|&origin| (to, origin)));
     }
 
+    fn column_in_scope(&mut self, written: &ast::Name) -> Result<Expr> {
+        let ast::Name { qualifier, name, .. } = written;
+        let missing = || match SYSTEM_COLUMNS.contains(&name.as_str()) {
+            true => Error::unsupported(format_args!("the system column {name}")),
+            false
+                if let Some(error) =
+                    self.system_tables.iter().find_map(|table| lg_value::missing::column(table, name)) =>
+            {
+                error
+            }
+            false if qualifier.is_empty() => error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+            false => error!(UNDEFINED_COLUMN, "column {written} does not exist"),
+        };
+        if let [.., schema, table] = &qualifier[..]
+            && !self
+                .catalog
+                .place(&qualifier[..qualifier.len() - 1], table)
+                .is_ok_and(|own| self.catalog.has_relation(&own))
+            && self.system.table(Some(schema), table).is_none()
+        {
+            return Err(error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{schema}.{table}\""));
+        }
+        if let Some(table) = qualifier.last() {
+            let field = find_field(self.table_fields(table)?, name)?;
+            if field.is_none() && name == "*" {
+                return self.whole_row_of(table);
+            }
+            return field.map(|field| self.as_seen_here(field)).ok_or_else(missing);
+        }
+        for level in self.levels.iter().rev() {
+            if let Some(field) = find_unqualified(&level.fields, name)? {
+                return Ok(self.as_seen_here(field));
+            }
+        }
+        if self.table_fields(name).is_ok() { self.whole_row_of(name) } else { Err(missing()) }
+    }
+
     /// The fields of the nearest table called `table`.
     fn table_fields(&self, table: &str) -> Result<Vec<&Field>> {
         let of_table = |field: &&Field| field.table.as_deref() == Some(table);
@@ -369,40 +410,15 @@ impl Scope for Binder<'_> {
     }
 
     fn column(&mut self, written: &ast::Name) -> Result<Expr> {
-        let ast::Name { qualifier, name, .. } = written;
-        let missing = || match SYSTEM_COLUMNS.contains(&name.as_str()) {
-            true => Error::unsupported(format_args!("the system column {name}")),
-            false
-                if let Some(error) =
-                    self.system_tables.iter().find_map(|table| lg_value::missing::column(table, name)) =>
-            {
-                error
-            }
-            false if qualifier.is_empty() => error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
-            false => error!(UNDEFINED_COLUMN, "column {written} does not exist"),
-        };
-        if let [.., schema, table] = &qualifier[..]
-            && !self
-                .catalog
-                .place(&qualifier[..qualifier.len() - 1], table)
-                .is_ok_and(|own| self.catalog.has_relation(&own))
-            && self.system.table(Some(schema), table).is_none()
-        {
-            return Err(error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{schema}.{table}\""));
-        }
-        if let Some(table) = qualifier.last() {
-            let field = find_field(self.table_fields(table)?, name)?;
-            if field.is_none() && name == "*" {
-                return self.whole_row_of(table);
-            }
-            return field.map(|field| self.as_seen_here(field)).ok_or_else(missing);
-        }
-        for level in self.levels.iter().rev() {
-            if let Some(field) = find_unqualified(&level.fields, name)? {
-                return Ok(self.as_seen_here(field));
-            }
-        }
-        if self.table_fields(name).is_ok() { self.whole_row_of(name) } else { Err(missing()) }
+        self.column_or_variable(written)
+    }
+
+    fn has_routine(&self, call: &ast::Call) -> bool {
+        self.names_routine(call)
+    }
+
+    fn routine(&mut self, call: &ast::Call, args: Vec<Argument>) -> Result<Expr> {
+        self.call_routine(call, args)
     }
 
     fn field(&mut self, record: Expr, name: &str) -> Result<Expr> {

@@ -26,6 +26,8 @@ pub struct Notes {
     pub names: BTreeSet<String>,
     /// As [`Typer::literals`].
     pub literals: Vec<(usize, Type)>,
+    /// The users' functions that it calls, each by the place of its name.
+    pub routines: Vec<(usize, lg_catalog::Oid)>,
     /// As [`Typer::has_narrowed`].
     pub has_narrowed: bool,
     /// For each output, whether a table or a cast gave it its type.
@@ -59,7 +61,16 @@ pub fn take_notes(
     let declared = root.columns.iter().map(|column| declared.contains(&column.id)).collect();
     let columns = headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty)).collect();
     let (literals, has_narrowed) = (binder.typer.literals.unwrap_or_default(), binder.typer.has_narrowed);
-    Ok((columns, Notes { literals, has_narrowed, declared, ..binder.notes.unwrap_or_default() }))
+    Ok((
+        columns,
+        Notes {
+            literals,
+            has_narrowed,
+            declared,
+            routines: binder.routines.written(),
+            ..binder.notes.unwrap_or_default()
+        },
+    ))
 }
 
 impl Notes {

@@ -31,6 +31,18 @@ impl Namespace<'_> {
         }
     }
 
+    /// The users' functions that such an expression calls, each by the place of its name.
+    pub fn routines_in(
+        self,
+        table: Option<&Table>,
+        written: &ast::Expr,
+        clause: &'static str,
+    ) -> Result<Vec<(usize, Oid)>> {
+        let mut binder = Binder::with_typer(self, Typer::noting_literals());
+        binder.over_row(table, clause, |binder| lg_bind::bind(binder, written))?;
+        Ok(binder.routines.written())
+    }
+
     /// The value that a column gets if a row gives it none.
     pub fn default(self, table: &Table, position: usize) -> Result<Expr> {
         Binder::new(self).default(table, position)
@@ -107,7 +119,7 @@ impl Binder<'_> {
         result
     }
 
-    fn over_row<T>(
+    pub(super) fn over_row<T>(
         &mut self,
         table: Option<&Table>,
         clause: &'static str,

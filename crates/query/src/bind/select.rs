@@ -153,6 +153,7 @@ impl Binder<'_> {
     /// Whether it is a call that acts and says whether it could, such as `pg_try_advisory_lock`.
     fn is_attempt(&self, condition: &Expr) -> bool {
         matches!(condition.kind, Kind::External(id) if self.system.effect(id) == Effect::Acts)
+            && !expr::calls_routine(condition)
             && condition.args.iter().all(|arg| self.system.effect_of(arg) == Effect::None)
     }
 
@@ -239,6 +240,7 @@ impl Binder<'_> {
                             .filter(|field| field.reach == Reach::Plain)
                             .cloned()
                             .collect(),
+                        Some(row) if let Some(fields) = self.fields_of_variable(row) => fields?,
                         Some(table) => {
                             let fields = self.table_fields(&table.name)?.into_iter();
                             fields.filter(|field| field.reach != Reach::Named).cloned().collect()

@@ -36,6 +36,8 @@ pub struct Bound {
     pub relations: Vec<FullName>,
     /// The schemas that it names before types.
     pub type_schemas: Vec<lg_catalog::Oid>,
+    /// The functions and procedures that it calls, also those that are inlined.
+    pub routines: Vec<lg_catalog::Oid>,
     /// What else its role must be allowed.
     pub privileges: Vec<(FullName, Privilege)>,
     pub named: super::NamedColumns,
@@ -121,6 +123,10 @@ impl Binder<'_> {
         if let Some(error) = self.failing_constant(&root)?.filter(|_| !self.spares_constants) {
             self.system.note_failing_constant(error);
         }
+        let routines = Vec::from_iter(self.routines.called.iter().map(|own| own.1));
+        if !routines.is_empty() {
+            self.place_routines(&mut root.plan);
+        }
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
         let Binder {
             mut typer,
@@ -161,6 +167,7 @@ impl Binder<'_> {
             names,
             relations,
             type_schemas,
+            routines,
             privileges,
             named,
             doubtful,

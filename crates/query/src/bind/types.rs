@@ -8,18 +8,21 @@ use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Expr, Kind, Type};
 
 use super::Bound;
-use crate::plan::expr::ONLY_ROW;
+use crate::plan::expr::{ONLY_ROW, only_if};
 use crate::plan::{Aggregate, Column, Held, Id, Ids, Op, Plan, Reduce, Rooted, Source};
 
-/// As [`lg_bind::data_type`], also for users' types. In PostgreSQL each table and view also names a type, which is refused here.
+/// As [`lg_bind::data_type`], also for users' types. Each table and view also names a type.
 pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     if written.name.bare().is_some_and(lg_value::missing::is_type) {
         check_not_before_system(catalog, Space::Types, &written.name.name)?;
     }
-    stored_type(written, catalog)
+    match row_named(&written.name, catalog).and_then(|oid| catalog.row_type(oid)) {
+        Some(row) if written.modifiers.is_empty() => Ok(if written.array { row.array() } else { row }),
+        _ => stored_type(written, catalog),
+    }
 }
 
-/// The same for a definition's text, which no path can change.
+/// The same for a definition's text, which no path can change. A table's type is refused.
 pub(super) fn stored_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     if let Some(own) = written.name.user_type(catalog) {
         if !written.modifiers.is_empty() {
@@ -34,6 +37,17 @@ pub(super) fn stored_type(written: &ast::TypeName, catalog: &Catalog) -> Result<
         }
         _ => cause,
     })
+}
+
+/// The table or view whose row type this names.
+pub(super) fn row_named(name: &ast::Name, catalog: &Catalog) -> Option<lg_catalog::Oid> {
+    let is_type = name.builtin().is_some_and(lg_value::missing::is_type) || name.user_type(catalog).is_some();
+    catalog.oid(&name.relation(catalog).ok()?).filter(|&oid| !is_type && catalog.row_type(oid).is_some())
+}
+
+/// A `ROW(..)` that has been given a type keeps its fields' names, and is no longer compared as a list.
+pub(super) fn as_one_value(value: Expr) -> Expr {
+    if value.is_row() { only_if(Expr::constant(true, Type::Bool), value) } else { value }
 }
 
 /// For a bare name that `pg_catalog` has. Stored definitions have such names too, so no path can give them another meaning.

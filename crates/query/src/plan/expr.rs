@@ -9,6 +9,20 @@ use super::{Column, Id, Ids};
 /// value, or an error if there were several rows.
 pub const ONLY_ROW: usize = usize::MAX;
 
+/// A call of a user's function, which only the session can make. Before its arguments come the function's number, and
+/// a NULL of its result's type. It gives a set as an array.
+pub const ROUTINE: usize = ONLY_ROW - 3;
+/// The same for one that is not volatile.
+pub const STABLE_ROUTINE: usize = ONLY_ROW - 4;
+
+pub fn any_call(expr: &Expr, ids: &[usize]) -> bool {
+    expr.any(&mut |part| matches!(part.kind, Kind::External(id) if ids.contains(&id)))
+}
+
+pub fn calls_routine(expr: &Expr) -> bool {
+    any_call(expr, &[ROUTINE, STABLE_ROUTINE])
+}
+
 /// Computes [`ONLY_ROW`].
 pub fn only_row(args: &[Value]) -> Result<Value> {
     match args {
@@ -144,11 +158,19 @@ pub fn size(expr: &Expr) -> usize {
     1 + as_constant(expr).map_or(0, |value| value.bytes() >> 10) + expr.args.iter().map(size).sum::<usize>()
 }
 
+pub const MAX_SIZE: usize = 10_000;
+const MAX_DEPTH: usize = 300;
+
+pub fn is_of_safe_size(expr: &Expr) -> bool {
+    fn depth(expr: &Expr) -> usize {
+        1 + expr.args.iter().map(depth).max().unwrap_or(0)
+    }
+    size(expr) <= MAX_SIZE && depth(expr) <= MAX_DEPTH
+}
+
 /// Whether [`inline`] leaves `expr` of a safe size and depth. Through a chain of operators, each inlining
 /// would multiply the one and add to the other.
 pub fn can_inline(expr: &Expr, definitions: &[(Column, Expr)]) -> bool {
-    const MAX_SIZE: usize = 10_000;
-    const MAX_DEPTH: usize = 300;
     fn measure(expr: &Expr, definitions: &[(Column, Expr)]) -> (usize, usize) {
         match as_column(expr).and_then(|id| definitions.iter().find(|(column, _)| column.id == id)) {
             Some((_, definition)) => measure(definition, &[]),

@@ -75,6 +75,8 @@ pub enum Call {
     Terminate,
     ResetStatements,
     Advisory(advisory::Advisory),
+    /// A user's function or procedure.
+    Routine,
     // From here on they only tell facts.
     Setting,
     Role,
@@ -136,6 +138,10 @@ pub fn may_be_repeated(expr: &Expr) -> bool {
     !expr.any(&mut |part| matches!(part.kind, Kind::External(id) if !signature::call_numbered(id).is_none_or(is_harmless)))
 }
 
+pub fn is_routine(expr: &Expr) -> bool {
+    matches!(expr.kind, Kind::External(id) if signature::call_numbered(id) == Some(Call::Routine))
+}
+
 /// Whether `expr` calls `set_config`.
 pub fn configures(expr: &Expr) -> bool {
     expr.any(&mut |part| matches!(part.kind, Kind::External(id) if effect_of_call(id) == Effect::Configures))
@@ -153,6 +159,8 @@ pub struct Request {
     args: Vec<Value>,
     /// The types of the arguments that are keys.
     key_types: [Type; 2],
+    /// Those of all, for a routine.
+    types: Vec<Type>,
     /// Its first argument is a literal or a parameter. As a sequence's name, it keeps the meaning that it first had.
     has_fixed_name: bool,
     context: Context,
@@ -165,7 +173,8 @@ impl Request {
         let has_fixed_name = exprs.first().is_some_and(|name| {
             matches!(name.kind, Kind::Const(_) | Kind::Param(_)) && name.ty != signature::LATE_NAME
         });
-        Request { call, args, key_types, has_fixed_name, context: *inputs.context }
+        let types = exprs.iter().filter(|_| call == Call::Routine).map(|own| own.ty.clone()).collect();
+        Request { call, args, types, key_types, has_fixed_name, context: *inputs.context }
     }
 }
 
@@ -174,6 +183,7 @@ impl Executor<'_> {
     pub async fn call(&mut self, request: Request, rows_left: usize) -> Result<Value> {
         match request.call {
             Call::RowId => Ok(Value::Int(self.session.node.host.clock.now().0 as i64)),
+            Call::Routine => self.call_routine(request.types, request.args).await,
             Call::NoteDraws => Ok(self.session.sequences.note_draws()),
             Call::RecallDraws => Ok(self.session.sequences.recall_draws(&request.args)),
             Call::NextValue if let Some(value) = self.session.sequences.next_reserved(&request.args) => {

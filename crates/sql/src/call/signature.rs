@@ -2,6 +2,7 @@
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
+use lg_query::plan::expr::{ROUTINE, STABLE_ROUTINE};
 use lg_syntax::ast;
 use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
@@ -159,7 +160,8 @@ static FUNCTIONS: &[Signature] = &[
 ];
 
 pub(super) fn call_numbered(id: usize) -> Option<Call> {
-    FUNCTIONS.get(id).map(|function| function.call)
+    let of_user = || matches!(id, ROUTINE | STABLE_ROUTINE).then_some(Call::Routine);
+    FUNCTIONS.get(id).map(|function| function.call).or_else(of_user)
 }
 
 /// The type of a sequence's name that was given as text. Unlike a bare literal, it is looked up anew at each call.

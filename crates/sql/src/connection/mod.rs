@@ -80,7 +80,7 @@ enum Client {
 macro_rules! watch {
     ($connection:ident) => {
         Watch {
-            socket: &mut $connection.socket,
+            socket: Some(&mut $connection.socket),
             activity: &$connection.activity,
             deadline: &mut $connection.deadline,
         }

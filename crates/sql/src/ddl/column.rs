@@ -100,6 +100,9 @@ impl Editor<'_> {
             Some("regtype") if self.session.is_restoring()? => shaped(Type::Regtype),
             Some(lg_bind::AS_BEFORE) if self.session.is_restoring()? => shaped(Type::Char(None)),
             _ => match lg_query::data_type(written, &self.catalog)? {
+                ty if matches!(ty.element().unwrap_or(&ty), Type::Record(_)) => {
+                    return Err(lg_types::Error::unsupported("a column or a field of a composite type"));
+                }
                 // Such a column of 0.1.0 or 0.2.0 drops trailing spaces, and its checks may count on that.
                 ty if ty.holds(&Type::Char(None)) && !self.session.settings.restoring_older => ty.unlimited(),
                 ty => ty,

@@ -19,6 +19,7 @@ impl Editor<'_> {
     fn subject(&self, on: &Commented) -> Result<(Entry, Subject)> {
         let (entry, subject) = match on {
             Commented::Object(kind, name) => return Ok((self.own_object(*kind, name)?, Subject::Whole)),
+            Commented::Routine(name) => return Ok((Entry::Routine(self.own_routine(name)?), Subject::Whole)),
             Commented::Role(name) => {
                 let role = self.role(name)?;
                 self.check_superuser("comment on a role")?;

@@ -34,8 +34,10 @@ impl Editor<'_> {
             dropped.push(column);
         }
         loop {
-            let is_broken =
-                |entry: &&Entry| entry.query().is_some_and(|query| !query.is_whole(&self.catalog));
+            let is_broken = |entry: &&Entry| {
+                entry.query().is_some_and(|query| !query.is_whole(&self.catalog))
+                    || entry.routine().is_some_and(|own| !own.is_whole(&self.catalog))
+            };
             let broken =
                 Vec::from_iter(self.catalog.affected_since(before).into_iter().filter(is_broken).cloned());
             if broken.is_empty() {
@@ -104,12 +106,23 @@ impl Editor<'_> {
             .all(|own| own.is_whole(&self.catalog) && !table.columns.iter().enumerate().any(is_lost))
     }
 
-    /// Drops the domains, and domains' checks, that have lost what they need. Returns their descriptions.
+    /// Drops the functions, types and domains' checks that have lost what they need. Returns their descriptions.
     fn drop_from_domains(&mut self, before: &Catalog) -> Vec<String> {
         let mut dropped = Vec::new();
         loop {
-            let (count, affected) = (dropped.len(), self.catalog.affected_since(before));
-            for own in Vec::from_iter(affected.into_iter().filter_map(Entry::user_type).cloned()) {
+            let (count, affected) =
+                (dropped.len(), Vec::from_iter(self.catalog.affected_since(before).into_iter().cloned()));
+            for own in affected.iter().filter_map(Entry::routine) {
+                if !own.is_whole(&self.catalog) {
+                    self.catalog.remove(own.oid);
+                    dropped.push(format!("{} {}", own.noun(), own.signature(before)));
+                }
+            }
+            for own in affected.iter().filter_map(Entry::user_type) {
+                if own.enums().any(|oid| self.catalog.entry(oid).is_none()) {
+                    self.catalog.remove(own.oid);
+                    dropped.push(format!("type {}", own.name));
+                }
                 let Some(mut domain) = own.domain().cloned() else { continue };
                 let broken = Vec::from_iter(
                     domain.checks.extract_if(.., |own| !own.condition.is_whole(&self.catalog)),
@@ -121,7 +134,7 @@ impl Editor<'_> {
                     dropped.push(format!("type {}", own.name));
                 } else if !broken.is_empty() {
                     self.catalog
-                        .put(UserType { values: Values::Domain(domain.into()), ..UserType::clone(&own) });
+                        .put(UserType { values: Values::Domain(domain.into()), ..UserType::clone(own) });
                     dropped.extend(broken.iter().map(|check| format!("constraint {}", check.name)));
                 }
             }

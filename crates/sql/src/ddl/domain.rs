@@ -52,7 +52,7 @@ impl Editor<'_> {
         let (condition, columns) = self.resolver()?.check(written, &domain.as_table())?;
         // Such checks could come to need each other.
         let casts =
-            condition.types_and_extensions().any(|oid| self.catalog.domains(Some(oid)).next().is_some());
+            condition.types_and_functions().any(|oid| self.catalog.domains(Some(oid)).next().is_some());
         refuse([(casts, "a cast to a domain in a domain's check")])?;
         domain.checks.push(Check { oid: self.new_oid(), name, condition, columns, is_not_valid: false });
         // PostgreSQL tests them in this order.

@@ -56,7 +56,7 @@ impl Editor<'_> {
 
     fn check_new_owner(&self, entry: &Entry, owner: &str) -> Result<()> {
         match entry.place() {
-            (Space::Relations | Space::Types, schema) => {
+            (Space::Relations | Space::Types | Space::Routines, schema) => {
                 self.catalog.check_schema(owner, schema, Privilege::Create)
             }
             // It may only be following its database.

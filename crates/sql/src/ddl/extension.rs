@@ -10,7 +10,8 @@ use crate::syntax::refuse;
 impl Editor<'_> {
     pub(super) fn create_extension(&mut self, create: &CreateExtension) -> Result<()> {
         let CreateExtension { name, if_not_exists, schema, version } = create;
-        if self.catalog.extension(name).is_some() {
+        // Every database has the language.
+        if name == "plpgsql" || self.catalog.extension(name).is_some() {
             return self
                 .missing(error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists"), *if_not_exists);
         }

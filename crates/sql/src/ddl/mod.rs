@@ -33,6 +33,7 @@ mod rebase;
 mod rename;
 pub mod retention;
 mod role;
+mod routine;
 mod schema;
 mod sequence;
 mod storage;
@@ -570,6 +571,15 @@ impl<'a> Editor<'a> {
                 .refresh(&view.relation(&self.catalog)?, *skips_data)
                 .await
                 .map(|()| "REFRESH MATERIALIZED VIEW")?,
+            Define::CreateRoutine(create) => self.create_routine(create)?,
+            Define::AlterRoutine { name, change } => self.alter_routine(name, change)?,
+            Define::DropRoutines { kind, names, if_exists, cascade } => {
+                self.drop_routines(names, *if_exists, *cascade).await?;
+                ["DROP FUNCTION", "DROP PROCEDURE", "DROP ROUTINE"][*kind as usize]
+            }
+            Define::CreateComposite { name, fields } => {
+                self.create_composite(name, fields).map(|()| "CREATE TYPE")?
+            }
             Define::CreateEnum { name, labels } => self.create_enum(name, labels).map(|()| "CREATE TYPE")?,
             Define::CreateDomain(create) => self.create_domain(create).map(|()| "CREATE DOMAIN")?,
             Define::CreateExtension(create) => self.create_extension(create).map(|()| "CREATE EXTENSION")?,

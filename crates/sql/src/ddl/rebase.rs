@@ -76,6 +76,9 @@ fn lacks_place(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
                 let name = FullName::new(within, name);
                 catalog.has_relation(&name) || catalog.user_type(&name).is_some()
             }
+            Space::Routines => catalog
+                .overloads(within, name)
+                .any(|own| new.routine().is_some_and(|new| own.takes_the_same_as(new))),
             Space::Extensions => catalog.entries().any(|own| own.place().0 == space && own.name() == name),
             Space::Schemas => catalog.schema(within, name).is_some(),
             Space::Databases => catalog.database(name).is_ok(),

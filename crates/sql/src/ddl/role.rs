@@ -219,7 +219,7 @@ impl Editor<'_> {
         Ok(contents.filter(fits).map(Entry::full_name).collect())
     }
 
-    fn schemas_named(&self, names: &[String]) -> Result<Vec<Oid>> {
+    pub(super) fn schemas_named(&self, names: &[String]) -> Result<Vec<Oid>> {
         names.iter().map(|name| Ok(self.catalog.schema_named(name)?.oid)).collect()
     }
 
@@ -260,6 +260,12 @@ impl Editor<'_> {
         Ok(())
     }
 
+    fn let_execute(&mut self, routines: Vec<Arc<lg_catalog::Routine>>, grantee: &str, is_held: bool) {
+        for routine in routines {
+            self.change_access_of(routine.oid, |access| access.set(grantee, &[Privilege::Execute], is_held));
+        }
+    }
+
     pub(super) fn grant(&mut self, Grant { revoke, on, columns, grantees }: &Grant) -> Result<()> {
         if !columns.is_empty() {
             self.session.node.check_finalized(6, "a privilege on a column")?;
@@ -283,6 +289,15 @@ impl Editor<'_> {
                         let oid = self.own_object(*kind, &Name::new(name))?.oid();
                         self.change_access_of(oid, |access| access.set(grantee, privileges, !revoke));
                     }
+                    continue;
+                }
+                GrantOn::Routines(names) => {
+                    let routines = names.iter().map(|name| self.own_routine(name)).collect::<Result<_>>()?;
+                    self.let_execute(routines, grantee, !revoke);
+                    continue;
+                }
+                GrantOn::AllRoutines(kind, schemas) => {
+                    self.let_execute(self.own_routines_in(*kind, schemas)?, grantee, !revoke);
                     continue;
                 }
                 GrantOn::Future { owners, schemas, class, privileges } => {

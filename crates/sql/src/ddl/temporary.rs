@@ -39,7 +39,12 @@ impl Editor<'_> {
             Define::CreateTable(ast::CreateTable { name, .. })
             | Define::CreateView(ast::CreateView { name, .. })
             | Define::CreateSequence { name, .. }
+            | Define::CreateComposite { name, .. }
             | Define::CreateEnum { name, .. } => self.catalog.search.makes_temporary(&name.qualifier),
+            Define::CreateRoutine(create) => self.catalog.search.makes_temporary(&create.name.qualifier),
+            Define::DropRoutines { names, .. } => {
+                self.are_temporary(names.iter().filter_map(|name| Some(self.routine(name).ok()?.name.schema)))
+            }
             Define::CreateDomain(domain) => self.catalog.search.makes_temporary(&domain.name.qualifier),
             Define::AlterSequence { name, .. }
             | Define::SetOwner { name, .. }

@@ -1,9 +1,9 @@
-//! What enums and domains share: their names, their owners, and how a change reaches their users.
+//! What users' types share: their names, their owners, and how a change reaches their users.
 
 use std::collections::BTreeMap;
 
-use lg_catalog::{DATABASE, DATABASE_ALIAS, Entry, FullName, Oid, UserType, Values, View};
-use lg_syntax::ast::{Name, ObjectKind, TypeChange};
+use lg_catalog::{DATABASE, DATABASE_ALIAS, Entry, FullName, Oid, Table, UserType, Values, View};
+use lg_syntax::ast::{Name, ObjectKind, TypeChange, TypeName};
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::missing;
 
@@ -23,6 +23,23 @@ impl Editor<'_> {
             comments: Default::default(),
         });
         Ok(())
+    }
+
+    pub(super) fn create_composite(&mut self, name: &Name, fields: &[(String, TypeName)]) -> Result<()> {
+        lg_catalog::check_routines_are_active()?;
+        let mut table = Table::new(0, self.new_name(name)?);
+        for (field, ty) in fields {
+            crate::syntax::refuse([
+                (self.domain_named(ty).is_some(), "a domain in a composite type"),
+                (
+                    self.time_precision(ty).is_some_and(|digits| digits < 6),
+                    "a time's precision in a composite type",
+                ),
+            ])?;
+            self.plain_column(&mut table, field.clone(), self.column_type(ty)?)?;
+        }
+        let fields = table.columns.into_iter().map(|own| (own.name, own.ty));
+        self.create_type(name, Values::Composite(fields.collect()))
     }
 
     /// In PostgreSQL each table and view is a type too.
@@ -177,6 +194,11 @@ impl Editor<'_> {
                     let (columns, version) = (columns.collect(), old.version.wrapping_add(1));
                     self.catalog.put(View { columns, version, ..View::clone(&old) });
                 }
+                Entry::UserType(ref old) if let Some(fields) = old.fields() => {
+                    let fields = fields.iter().map(|(name, ty)| (name.clone(), self.catalog.refreshed(ty)));
+                    let values = Values::Composite(fields.collect());
+                    self.catalog.put(UserType { values, ..UserType::clone(old) });
+                }
                 Entry::UserType(old) if let Some(mut domain) = old.domain().cloned() => {
                     domain.value.ty = self.catalog.refreshed(&domain.value.ty);
                     self.catalog
@@ -187,7 +209,7 @@ impl Editor<'_> {
         }
         for table in tables.iter().filter(|_| checks_rows) {
             // Only the new rule is tested. A NULL in a copy that 0.5.0 made may break an older one.
-            let table = lg_catalog::Table { checks: Vec::new(), ..table.clone() };
+            let table = Table { checks: Vec::new(), ..table.clone() };
             let older = crate::system::Vocabulary::beside(&self.before).constraints(&table)?;
             self.validate_except(&table, &older).await?;
         }

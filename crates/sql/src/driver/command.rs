@@ -141,6 +141,7 @@ impl Executor<'_> {
                 return self.discard_temporary().await;
             }
             Command::Define(define) => return self.define(define).await,
+            Command::Do(body) => self.run_block(body).await.map(|()| "DO")?,
             Command::Admin(admin) => self.administer(admin).await?,
             _ => return Err(Error::internal("this command belongs to the connection")),
         };

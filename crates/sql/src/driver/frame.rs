@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use lg_catalog::{Oid, Role};
 
-use super::{Attempt, Executor};
+use super::{Attempt, Executor, Host};
+use crate::activity::Activity;
+use crate::routine::Nesting;
 use crate::session::Session;
 use crate::settings::Isolation;
+use crate::watch::{Deadline, Watch};
 
 /// An inner statement. It has an attempt of its own and sees all writes so far, and it may have its own role and level.
 /// Dropping it, as a cancel does too, gives the session back to the outer statement. So frames form a stack.
@@ -22,7 +25,24 @@ struct Suspended<'a> {
     role: (Arc<str>, Oid),
     chosen_role: Option<Arc<str>>,
     level: Isolation,
+    nesting: Nesting,
     txn: lg_txn::Frame,
+}
+
+/// Has one statement run in a frame. The outer statement's [`Watch`] has its socket and its deadline.
+pub struct Inner<'a> {
+    pub frame: Frame<'a>,
+    activity: Arc<Activity>,
+    deadline: Deadline,
+}
+
+impl Host for Inner<'_> {
+    fn parts(&mut self) -> (Executor<'_>, Watch<'_>) {
+        (
+            self.frame.executor(),
+            Watch { socket: None, activity: &self.activity, deadline: &mut self.deadline },
+        )
+    }
 }
 
 impl Executor<'_> {
@@ -34,13 +54,14 @@ impl Executor<'_> {
             role: (session.role.clone(), session.role_oid),
             chosen_role: session.settings.role.clone(),
             level: session.transaction.level,
+            nesting: session.transaction.nesting.clone(),
             txn: std::mem::take(&mut session.txn.frame),
         };
         Frame { session, attempt, outer }
     }
 }
 
-impl Frame<'_> {
+impl<'a> Frame<'a> {
     /// The frame reads the latest rows, and leases none for that, whatever the transaction's level.
     pub fn at_latest(self) -> Self {
         self.session.read_at(Isolation::ReadCommitted);
@@ -56,6 +77,10 @@ impl Frame<'_> {
     pub fn run_as(self, role: &Role) -> Self {
         (self.session.role, self.session.role_oid) = (role.name.as_str().into(), role.oid);
         self
+    }
+
+    pub fn into_host(self) -> Inner<'a> {
+        Inner { activity: self.session.activity.clone(), deadline: Deadline::default(), frame: self }
     }
 
     pub fn executor(&mut self) -> Executor<'_> {
@@ -76,5 +101,6 @@ impl Drop for Frame<'_> {
         }
         session.txn.frame = std::mem::take(&mut outer.txn);
         session.read_at(outer.level);
+        session.transaction.nesting = std::mem::take(&mut outer.nesting);
     }
 }

@@ -25,6 +25,7 @@ use lg_value::Context;
 pub use batch::Batch;
 pub use copy::Copying;
 pub use express::{Step, express};
+pub use frame::Frame;
 pub use restart::{Restart, Unit};
 pub use statement::execute;
 
@@ -54,6 +55,8 @@ pub struct Attempt {
     pub wrote: bool,
     /// It did something that a rollback does not undo.
     pub acted: bool,
+    /// It keeps the writes of the functions that it calls apart from its own reads and writes.
+    pub lets_routines_write: bool,
     /// It is a `DISCARD ALL`. Pools hand a connection on even if that fails, so a failure ends the connection.
     pub resets_session: bool,
     /// It only computes a select list, once.

@@ -59,6 +59,9 @@ impl Executor<'_> {
             Purpose::Explain(how) => {
                 watch.over(Box::pin(self.explain(&planning.program, how, arguments))).await?
             }
+            _ if planning.program.calls_routines => {
+                watch.over(Box::pin(self.run_with_routines(planning, arguments))).await?
+            }
             _ if self.may_run_at_owner(planning, arguments)? => {
                 self.run_at_owner(&planning.program, arguments, watch.tripped()).await?
             }

@@ -15,7 +15,7 @@ pub async fn execute(host: &mut impl Host, bound: &mut Bound<'_>, last: bool) ->
     let (mut executor, mut watch) = host.parts();
     executor.begin(bound.statement.command(), last)?;
     match bound.statement.command() {
-        None | Some(Command::Lock { .. } | Command::Define(_) | Command::Admin(_)) => {
+        None | Some(Command::Lock { .. } | Command::Define(_) | Command::Admin(_) | Command::Do(_)) => {
             executor.session.node.store.mark_in_use();
             drive(host, bound).await
         }
@@ -154,17 +154,19 @@ impl Executor<'_> {
 
     /// Whether its client gets rows or a count before a commit has confirmed the leases.
     fn shows_uncommitted(&self, output: &Output) -> bool {
-        !matches!(output.count, Count::None) && !self.commits_before(output)
+        !matches!(output.count, Count::None)
+            && !self.commits_before(output)
+            && self.session.transaction.nesting.depth == 0
     }
 
-    fn must_keep_serial(&self, plan: &Planning) -> bool {
+    pub fn must_keep_serial(&self, plan: &Planning) -> bool {
         self.session.transaction.level == Isolation::Serializable
             && plan.reliance != Reliance::None
             && (!self.attempt.alone || plan.writes().is_some() && plan.meanings.is_some())
     }
 
     /// Keeps what the transaction's later statements and its commit must know of this one.
-    fn note_outcome(&mut self, plan: Option<&Planning>) {
+    pub fn note_outcome(&mut self, plan: Option<&Planning>) {
         if let Some(Planning { program, catalog, meanings, .. }) = plan.filter(|_| !self.attempt.alone) {
             meanings.iter().for_each(|meanings| self.session.note_views(meanings));
             self.session.txn.note_sources(&program.sources);

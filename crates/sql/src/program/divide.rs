@@ -28,8 +28,13 @@ fn needs_session(plan: &Plan) -> bool {
     plan.ops().into_iter().any(is_sessions)
 }
 
+/// Apart from what users' functions may do.
 pub fn changes_anything(bound: &Bound) -> bool {
-    bound.shared.iter().chain([&bound.root]).any(|rooted| needs_session(&rooted.plan))
+    let acts = |own: &Expr| {
+        own.any(&mut |part| matches!(part.kind, Kind::External(id) if !call::is_routine(part) && call::effect_of_call(id) != Effect::None))
+    };
+    let changes = |op: &Op| matches!(op, Op::Lock(_) | Op::Write(_)) || op.exprs().into_iter().any(acts);
+    bound.shared.iter().chain([&bound.root]).flat_map(|rooted| rooted.plan.ops()).any(changes)
 }
 
 pub(super) fn is_link(op: &Op) -> bool {

@@ -57,6 +57,8 @@ pub struct Program {
     pub write_command: Option<&'static str>,
     /// It may take long even over a few small rows, so it must leave its session's thread.
     pub may_be_slow: bool,
+    /// It calls a user's function that was not inlined.
+    pub calls_routines: bool,
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
     /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
@@ -267,6 +269,7 @@ impl Program {
             Expr::are_slow(bodies().flat_map(|body| [body.exprs(), body.source().finding_exprs()].concat()));
         let may_owe_leases = bodies().any(|body| body.writing().is_some())
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
+        let calls_routines = bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_routine);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
         let releasing = stages.is_empty().then(|| Releasing::of(&body)).flatten().map(Box::new);
         Program {
@@ -280,6 +283,7 @@ impl Program {
             added_params,
             write_command,
             may_be_slow,
+            calls_routines,
             may_owe_leases,
             shown: Vec::new(),
             sources: Vec::new(),

@@ -110,7 +110,13 @@ impl Finder<'_> {
             Op::Sort { .. } => {}
             Op::Filter(conditions) => self.test(conditions),
             Op::Compute(columns) => {
-                self.set(columns.iter().filter(|(_, own)| self.may_differ(own)).cloned().collect())
+                let differing = columns.iter().filter(|(_, own)| self.may_differ(own)).cloned();
+                // A recheck cannot wait for a function. Its answer stands while its arguments do.
+                let (calls, plain): (Vec<_>, _) = differing.partition(|(_, own)| expr::calls_routine(own));
+                if !calls.is_empty() {
+                    self.found.push(Again::Keep(with_read(&[], calls.iter().map(|(_, own)| own))));
+                }
+                self.set(plain)
             }
             Op::Join(join) if join.kind == JoinKind::Inner => self.test(&join.on),
             Op::Join(join) => {

@@ -1,6 +1,6 @@
-//! Names of users' types, labels and extensions' functions, which a definition follows and depends on.
+//! Names of users' types, labels and functions, and of extensions' functions, which a definition follows and depends on.
 
-use lg_catalog::Part;
+use lg_catalog::{Oid, Part};
 use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::{Context, Enum, Type, Value};
@@ -8,6 +8,23 @@ use lg_value::{Context, Enum, Type, Value};
 use super::{Edits, Resolver, text};
 
 impl Resolver<'_> {
+    /// Each that is `called` comes with the place of its name.
+    pub(super) fn fix_routines(
+        self,
+        tree: &impl ast::Walk,
+        called: &[(usize, Oid)],
+        edits: &mut Edits,
+    ) -> Result<()> {
+        let mut schemas = Vec::new();
+        ast::each_call(tree, |call| {
+            if let Some(&(_, oid)) = called.iter().find(|own| own.0 == call.name.span.start) {
+                edits.replace(call.name.span, [Part::Routine(oid)]);
+                schemas.extend(self.catalog.entry(oid).map(|own| own.place().1));
+            }
+        });
+        if self.is_stored() { Ok(()) } else { super::usage::check(self.catalog, schemas) }
+    }
+
     pub(super) fn fix_defined_names(self, tree: &impl ast::Walk, edits: &mut Edits) {
         ast::each_expr(tree, |expr| match expr {
             ast::Expr::Cast(_, to) if let Some(own) = to.name.user_type(self.catalog) => {

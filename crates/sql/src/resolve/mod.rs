@@ -118,6 +118,13 @@ impl Resolver<'_> {
         finish(&mut typer, bound)?;
         let (mut edits, mut columns) = (Edits::default(), Vec::new());
         self.check_usage(written, &tree)?;
+        if self.catalog.has_routines() {
+            self.fix_routines(
+                &tree,
+                &Vocabulary::beside(self.catalog).routines_in(table, &tree, clause)?,
+                &mut edits,
+            )?;
+        }
         // A column's type may change, and a literal must not follow it.
         self.fix_constants(&tree, &typer.literals.unwrap_or_default(), true, &mut edits)?;
         ast::each_expr(&tree, |expr| {

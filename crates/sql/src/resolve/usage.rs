@@ -74,7 +74,7 @@ fn check_each(
     check(catalog, schemas)
 }
 
-fn check(catalog: &Catalog, schemas: impl IntoIterator<Item = Oid>) -> Result<()> {
+pub(super) fn check(catalog: &Catalog, schemas: impl IntoIterator<Item = Oid>) -> Result<()> {
     let Some(role) = &catalog.search.role else { return Ok(()) };
     schemas.into_iter().try_for_each(|schema| catalog.check_schema(role, schema, Privilege::Usage))
 }

@@ -48,6 +48,7 @@ impl Resolver<'_> {
         let gives_rows = headings.iter().any(|(_, ty)| matches!(ty.element().unwrap_or(ty), Type::Record(_)));
         (holes.edits, holes.fixes_rows) = (Edits::default(), holes.definition.sealed || gives_rows);
         self.check_usage(written, &tree)?;
+        self.fix_routines(&tree, &notes.routines, &mut holes.edits)?;
         self.fix_constants(&tree, &notes.literals, false, &mut holes.edits)?;
         ast::Walk::walk(&tree, &mut holes);
         let mut definition = Definition { parts: holes.edits.apply(written), ..holes.definition };

@@ -1,5 +1,6 @@
 //! Runs `INSERT`, with or without `ON CONFLICT`.
 
+use lg_query::plan::expr::{ROUTINE, any_call};
 use lg_query::plan::{OnConflict, RowLock};
 use lg_txn::{Isolation, Locking};
 use lg_types::{HashMap, HashSet, Key, KeyRange, Result, Timestamp};
@@ -56,9 +57,12 @@ impl Executor<'_> {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         self.hear_before_row_ids(&insert.writing.stored).await?;
         let arguments = &execution.arguments;
-        // `currval` must see its own row's value, and so no later row may have drawn one. So it is with settings.
-        let goes_by_rows =
-            insert.exprs().into_iter().any(|expr| call::reads_sequence(expr) || call::configures(expr));
+        // `currval` must see its own row's value, and so no later row may have drawn one. So it is with settings,
+        // and a volatile function sees the rows before its own.
+        let goes_by_rows = insert
+            .exprs()
+            .into_iter()
+            .any(|expr| call::reads_sequence(expr) || call::configures(expr) || any_call(expr, &[ROUTINE]));
         let rewrites_source = insert.may_rewrite_locked_rows();
         let at_once = if goes_by_rows || rewrites_source { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {

@@ -139,7 +139,7 @@ impl Held {
         Ok(())
     }
 
-    fn keep(&mut self, batch: Vec<Values>, rows: &mut Vec<Values>) -> Result<()> {
+    pub fn keep(&mut self, batch: Vec<Values>, rows: &mut Vec<Values>) -> Result<()> {
         batch.iter().try_for_each(|row| self.add_values(row))?;
         if rows.is_empty() {
             *rows = batch

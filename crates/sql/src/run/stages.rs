@@ -77,10 +77,10 @@ impl Executor<'_> {
         self.session.txn.frame.impatient_in =
             locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
         let unwritten = self.must_keep_way_back(program).then(|| self.session.txn.savepoint());
-        let mut result = if program.stages.is_empty() && program.shown.is_empty() {
+        let mut result = if program.stages.is_empty() && program.shown.is_empty() && !program.calls_routines {
             self.run_body(&program.body, &execution).await
         } else {
-            self.session.txn.hide_writes(program.writes_ahead > 0);
+            self.session.txn.hide_writes(program.writes_ahead > 0 || program.calls_routines);
             let output = Box::pin(self.run_stages(program, &mut execution)).await;
             self.session.txn.hide_writes(false);
             output.map_err(|error| self.conflict_if_reached(error))
@@ -123,8 +123,7 @@ impl Executor<'_> {
         };
         !self.attempt.alone
             && !self.attempt.wrote
-            && program.writes_rows()
-            && (program.writes_ahead > 0 || minds_updates())
+&& !program.calls_routines && program.writes_rows() && (program.writes_ahead > 0 || minds_updates())
             // It would read the same snapshot again.
             && transaction.isolation() != Isolation::RepeatableRead
             && transaction.fills.is_empty()
@@ -218,7 +217,9 @@ impl Executor<'_> {
         // The subqueries of `RETURNING` may then look their rows up. The write itself was free to become a load.
         unwritten.into_iter().for_each(|earlier| self.session.txn.hide_writes_since(earlier));
         let mut output = self.run_body(&program.body, execution).await?;
-        if written.is_some() || program.writes_ahead > 0 {
+        // A routine takes the rows that it wants at once, and a client may never.
+        let is_taken = self.session.transaction.nesting.depth > 0 && execution.arguments.wanted.is_some();
+        if written.is_some() || program.writes_ahead > 0 || program.calls_routines && !is_taken {
             self.drain(&mut output).await?;
         }
         // The body was a write's `RETURNING`.

@@ -223,6 +223,19 @@ impl Executor<'_> {
         arguments: &Arguments,
     ) -> Result<()> {
         let (Changes { in_place, moves }, table) = (changes, writing.stored.storage());
+        if self.attempt.lets_routines_write {
+            let freed = moves.iter().filter(|own| own.index.is_none()).flat_map(|own| &own.freed);
+            if in_place
+                .iter()
+                .map(|own| &own.0)
+                .chain(freed)
+                .any(|key| self.session.txn.has_hidden_write(table.id, key))
+            {
+                let message =
+                    "a row to be changed was already modified by a function that this statement called";
+                return Err(Error::new(SqlState(*b"27000"), message));
+            }
+        }
         in_place.into_iter().try_for_each(|(key, row)| self.buffer(table, key, Some(row)))?;
         if !moves.is_empty() {
             Box::pin(self.make_moves(writing, moves, arguments)).await?;

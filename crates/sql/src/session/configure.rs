@@ -40,6 +40,17 @@ impl Session {
         })
     }
 
+    /// Ends a routine's `SET` clauses.
+    pub fn put_back<'a>(
+        &mut self,
+        mut names: impl Iterator<Item = &'a String>,
+        before: &Settings,
+    ) -> Result<()> {
+        names.try_for_each(|name| {
+            self.change_settings(true, |settings| settings.reset(&name.to_ascii_lowercase(), before))
+        })
+    }
+
     fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
         let (_, lasting) =
             self.transaction.settings.get_or_insert_with(|| (self.settings.clone(), self.settings.clone()));

@@ -27,7 +27,7 @@ pub use leased::needs_lease;
 pub use meanings::{Meanings, may_meet_later_rows};
 pub use portal::{Portal, Portals, Promise, State};
 pub use rights::BRIEF_CHECK;
-pub use transaction::{Block, Mark, Transaction, micros_since_1970};
+pub use transaction::{Block, Mark, Savepoint, Transaction, micros_since_1970};
 
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};
@@ -173,10 +173,12 @@ impl Session {
             database: self.searched_database(),
             path: self.settings.search_path.clone(),
             temporary: self.temporary,
+            variables: self.transaction.nesting.variables.clone(),
         }
     }
 
-    pub fn searches_as(&self, Search { role, database, path, temporary }: &Search) -> bool {
+    /// For a search that has the running statement's variables.
+    pub fn searches_as(&self, Search { role, variables: _, database, path, temporary }: &Search) -> bool {
         role.as_ref() == Some(&self.role)
             && *database == self.searched_database()
             && *path == self.settings.search_path

@@ -13,7 +13,7 @@ impl Session {
     }
 
     pub(super) fn check_may_set_role(&self, role: Option<&str>) -> Result<()> {
-        if self.role != *self.chosen_role() {
+        if self.role != *self.chosen_role() || self.transaction.nesting.is_in_definer {
             return Err(error!(
                 INSUFFICIENT_PRIVILEGE,
                 "cannot set parameter \"role\" while acting for another role"

@@ -9,8 +9,7 @@ use lg_catalog::{Catalog, DATABASE, DATABASE_ALIAS, Privilege, Role};
 use lg_types::{Error, Result, TableId, error, seldom};
 use lg_wire::Status;
 
-pub use self::mark::Mark;
-use self::mark::Savepoint;
+pub use self::mark::{Mark, Savepoint};
 use super::overtaken::FirstReads;
 use super::{Meanings, Session};
 use crate::call;
@@ -77,6 +76,9 @@ pub struct Transaction {
     pub survey: Option<Arc<crate::system::Survey>>,
     savepoints: Vec<Savepoint>,
     pub(super) alarm: Option<super::limits::Alarm>,
+    pub nesting: crate::routine::Nesting,
+    /// How many steps its routines have taken.
+    pub routine_steps: usize,
     /// The time of its snapshot, once others may import that.
     pub(super) exported: Option<Arc<lg_types::Timestamp>>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
@@ -124,7 +126,7 @@ impl Transaction {
 
     /// It is SERIALIZABLE and can go on after an error. So an error may tell only of rows that it has read, with their leases.
     pub fn relies_on_errors(&self) -> bool {
-        self.has_savepoints() && self.isolation() == lg_txn::Isolation::Serializable
+        (self.has_savepoints() || self.nesting.catches) && self.isolation() == lg_txn::Isolation::Serializable
     }
 
     pub(super) fn has_savepoints(&self) -> bool {
@@ -327,9 +329,8 @@ impl Session {
             }
             TransactionControl::RollbackTo(name) => {
                 self.venue.heavy_if_rows(self.transaction.rows_written).await;
-                self.rollback_to(name)?;
-                Box::pin(self.give_up_later_leases()).await;
-                return Box::pin(self.txn.settle_advisory_locks()).await.map(|()| Output::done("ROLLBACK"));
+                let time = self.rollback_to(name)?;
+                return Box::pin(self.give_up_since(time)).await.map(|()| Output::done("ROLLBACK"));
             }
             TransactionControl::Commit { chain } if self.transaction.block != Block::Failed => {
                 ("COMMIT", *chain)
@@ -375,21 +376,30 @@ impl Session {
         position.ok_or_else(|| error!(INVALID_SAVEPOINT, "savepoint \"{name}\" does not exist"))
     }
 
-    fn rollback_to(&mut self, name: &str) -> Result<()> {
+    /// Returns the time of the savepoint.
+    fn rollback_to(&mut self, name: &str) -> Result<lg_types::Timestamp> {
         let position = self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?;
         let savepoint = self.transaction.savepoints.drain(position..).next().expect("just found");
         self.undo_since(&savepoint);
-        self.transaction.savepoints.push(savepoint);
-        Ok(())
+        Ok(self.transaction.savepoints.push_mut(savepoint).time)
     }
 
-    /// Those since its last savepoint. A change of definition relies on the catalog's even once it is undone.
-    async fn give_up_later_leases(&mut self) {
-        let Some(last) = self.transaction.savepoints.last() else { return };
+    /// As `ROLLBACK TO`, for a routine's block that has handlers.
+    pub async fn undo_block(&mut self, start: &Savepoint) -> Result<()> {
+        self.venue.heavy_if_rows(self.transaction.rows_written).await;
+        let block = self.transaction.block;
+        self.undo_since(start);
+        self.transaction.block = block;
+        self.give_up_since(start.time).await
+    }
+
+    /// The leases of what was undone. A change of definition relies on the catalog's even then.
+    async fn give_up_since(&mut self, time: lg_types::Timestamp) -> Result<()> {
         match self.transaction.draft {
-            Some(_) => self.txn.give_up_undone_rows(last.time).await,
-            None => self.txn.give_up_undone(last.time).await,
+            Some(_) => self.txn.give_up_undone_rows(time).await,
+            None => self.txn.give_up_undone(time).await,
         }
+        self.txn.settle_advisory_locks().await
     }
 
     /// Whether [`Executor::prepare_commit`](crate::driver::Executor::prepare_commit) has anything to do.

@@ -78,6 +78,10 @@ pub enum Command {
     },
     Define(Box<Define>),
     Admin(Admin),
+    /// A block of PL/pgSQL.
+    Do(String),
+    /// A query whose one output is a call of the procedure.
+    Call(Box<Data>),
     /// Cannot change any result, so it only answers with this tag.
     Hint {
         tag: &'static str,

@@ -102,8 +102,23 @@ pub enum Define {
         name: Name,
         labels: Vec<String>,
     },
+    CreateComposite {
+        name: Name,
+        fields: Vec<(String, TypeName)>,
+    },
     CreateDomain(CreateDomain),
     CreateExtension(CreateExtension),
+    CreateRoutine(super::CreateRoutine),
+    AlterRoutine {
+        name: super::RoutineName,
+        change: super::RoutineChange,
+    },
+    DropRoutines {
+        kind: super::RoutineKind,
+        names: Vec<super::RoutineName>,
+        if_exists: bool,
+        cascade: bool,
+    },
     AlterType {
         kind: ObjectKind,
         name: Name,
@@ -131,6 +146,7 @@ pub enum Commented {
     Constraint(Name, String),
     Role(String),
     Object(ObjectKind, Name),
+    Routine(super::RoutineName),
 }
 
 impl Define {

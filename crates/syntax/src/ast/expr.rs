@@ -120,6 +120,8 @@ pub struct Call {
     pub within_group: bool,
     pub filter: Option<Expr>,
     pub over: Option<Over>,
+    /// It is what `CALL` calls.
+    pub is_of_procedure: bool,
 }
 
 impl Call {
@@ -133,6 +135,7 @@ impl Call {
             within_group: false,
             filter: None,
             over: None,
+            is_of_procedure: false,
         }
     }
 }

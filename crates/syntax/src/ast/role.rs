@@ -2,7 +2,7 @@
 
 use lg_catalog::{Class, Privilege};
 
-use super::{Name, ObjectKind};
+use super::{Name, ObjectKind, RoutineKind, RoutineName};
 
 #[derive(Debug, PartialEq)]
 pub enum Admin {
@@ -48,6 +48,9 @@ pub enum GrantOn {
     All(Class, Vec<String>, Vec<Privilege>),
     /// Schemas or databases.
     Objects(ObjectKind, Vec<String>, Vec<Privilege>),
+    Routines(Vec<RoutineName>),
+    /// Those that are in these schemas now.
+    AllRoutines(RoutineKind, Vec<String>),
     /// `ALTER DEFAULT PRIVILEGES`. With no owners it is for the session's role, and with no schemas for the database.
     Future {
         owners: Vec<String>,

@@ -188,6 +188,27 @@ pub fn each_expr(node: &impl Walk, visit: impl FnMut(&Expr)) {
     node.walk(&mut OnExpr(visit));
 }
 
+/// Visits calls, also those in `FROM`.
+pub fn each_call(node: &impl Walk, visit: impl FnMut(&Call)) {
+    struct OnCall<F>(F);
+
+    impl<F: FnMut(&Call)> Visitor for OnCall<F> {
+        fn expr(&mut self, expr: &Expr) {
+            if let Expr::Call(call) = expr {
+                self.0(call);
+            }
+        }
+
+        fn item(&mut self, item: &FromItem) {
+            if let Source::Function { call, .. } = &item.source {
+                self.0(call);
+            }
+        }
+    }
+
+    node.walk(&mut OnCall(visit));
+}
+
 pub fn any_expr(node: &impl Walk, mut test: impl FnMut(&Expr) -> bool) -> bool {
     let mut found = false;
     each_expr(node, |expr| found = found || test(expr));

@@ -7,9 +7,7 @@ use crate::ast::{Command, Define, RelationKind};
 
 /// PostgreSQL's other statements.
 const VERBS: &[&str] = &[
-    "call",
     "cluster",
-    "do",
     "import foreign schema",
     "listen",
     "load",
@@ -31,8 +29,8 @@ const VERBS: &[&str] = &[
 pub(super) const OBJECTS: &[&str] = &[
     "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
     "default conversion", "event trigger",
-    "foreign data wrapper", "foreign table", "function", "group", "language", "large object", "operator", "owned", "policy", "procedural language", "procedure", "publication",
-    "recursive view", "routine", "rule", "server", "statistics", "subscription", "system",
+    "foreign data wrapper", "foreign table", "group", "language", "large object", "operator", "owned", "policy", "procedural language", "publication",
+    "recursive view", "rule", "server", "statistics", "subscription", "system",
     "tablespace", "text search", "transform", "trigger", "trusted", "user mapping for",
     "user mapping if",
 ];
@@ -87,6 +85,8 @@ impl Parser<'_> {
             "set" => Self::set,
             "reset" => |parser| parser.setting_or_all().map(Command::Reset),
             "show" => |parser| parser.setting_or_all().map(Command::Show),
+            "do" => Self::anonymous_block,
+            "call" => Self::call_of_procedure,
             "explain" => Self::explain,
             "prepare" => Self::prepare,
             "execute" => |parser| parser.execute(None),
@@ -127,6 +127,7 @@ impl Parser<'_> {
             return self.role_statement(verb, noun == "user").map(Command::Admin);
         }
         let define = match verb {
+            _ if let Some(kind) = self.routine_kind() => self.routine_statement(verb, kind)?,
             "create" | "alter" | "drop" if let Some(kind) = self.object_kind() => {
                 self.object_statement(verb, kind)?
             }

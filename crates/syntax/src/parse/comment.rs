@@ -25,6 +25,7 @@ impl Parser<'_> {
                 Commented::Constraint(self.dotted(Self::name)?, constraint)
             }
             Some(_) => Commented::Role(self.name()?),
+            None if let Some(kind) = self.routine_kind() => Commented::Routine(self.routine_name(kind)?),
             None if let Some(kind) = self.object_kind() => Commented::Object(kind, self.object_name(kind)?),
             None => Commented::Relation(self.relation_kind()?, self.dotted(Self::name)?),
         };

@@ -14,6 +14,7 @@ mod merge;
 mod operand;
 mod query;
 mod role;
+mod routine;
 mod schema;
 mod sequence;
 mod session;

@@ -5,7 +5,7 @@ use lg_catalog::Privilege::{self, *};
 use lg_types::{Result, error};
 
 use super::{Parser, unsupported};
-use crate::ast::{Admin, Grant, GrantOn, ObjectKind, RoleOption};
+use crate::ast::{Admin, Grant, GrantOn, ObjectKind, RoleOption, RoutineKind};
 
 pub(super) const OWN_ROLE: [&str; 3] = ["current_role", "current_user", "session_user"];
 
@@ -19,8 +19,7 @@ const OTHER_OPTIONS: &[&str] = &[
 
 #[rustfmt::skip]
 const OTHER_OBJECTS: &[&str] = &[
-    "all functions", "all procedures", "all routines", "domain", "foreign data wrapper", "foreign server",
-    "function", "language", "large object", "parameter", "procedure", "routine", "tablespace", "type",
+    "domain", "foreign data wrapper", "foreign server", "language", "large object", "parameter", "tablespace", "type",
 ];
 
 const OF_RELATIONS: &[Privilege] = &[Select, Insert, Update, Delete, Truncate, Usage];
@@ -205,6 +204,23 @@ impl Parser<'_> {
         if matches!(self.peek(), "select" | "references" | "create") { self.label() } else { self.name() }
     }
 
+    fn granted_routines(&mut self) -> Result<Option<GrantOn>> {
+        if let Some(kind) = self.routine_kind() {
+            return Ok(Some(GrantOn::Routines(self.list(|parser| parser.routine_name(kind))?)));
+        }
+        let kind = match self.eat_any(&[
+            "all functions in schema",
+            "all procedures in schema",
+            "all routines in schema",
+        ]) {
+            Some("all functions in schema") => RoutineKind::Function,
+            Some("all procedures in schema") => RoutineKind::Procedure,
+            Some(_) => RoutineKind::Routine,
+            None => return Ok(None),
+        };
+        Ok(Some(GrantOn::AllRoutines(kind, self.list(Self::name)?)))
+    }
+
     fn granted_on(&mut self, names: &Named) -> Result<GrantOn> {
         let relations = |parser: &mut Self, class| {
             Ok(GrantOn::Relations(
@@ -217,6 +233,9 @@ impl Parser<'_> {
             return relations(self, Class::Tables);
         }
         self.refuse_any("a privilege on", OTHER_OBJECTS)?;
+        if let Some(routines) = self.granted_routines()? {
+            return privileges(names, &[Execute]).map(|_| routines);
+        }
         let kinds =
             ["table", "sequence", "database", "schema", "all tables in schema", "all sequences in schema"];
         let kind = match self.eat_any(&kinds) {

@@ -1,10 +1,11 @@
-//! `CREATE`, `ALTER` and `DROP` of an enum, a domain or an extension.
+//! `CREATE`, `ALTER` and `DROP` of a type, a domain or an extension.
 
 use lg_types::Result;
 
 use super::{Parser, unsupported};
 use crate::ast::{
-    Constraint, CreateDomain, CreateExtension, Define, DomainChange, EnumChange, Name, ObjectKind, TypeChange,
+    Constraint, CreateDomain, CreateExtension, Define, DomainChange, EnumChange, Name, ObjectKind,
+    TypeChange, TypeName,
 };
 
 impl Parser<'_> {
@@ -46,7 +47,14 @@ impl Parser<'_> {
                 Define::AlterType { kind, name: self.dotted(Self::name)?, change: self.type_change(kind)? }
             }
             (_, ObjectKind::Type) => {
-                Define::CreateEnum { name: self.dotted(Self::name)?, labels: self.labels()? }
+                let name = self.dotted(Self::name)?;
+                self.refuse("as ( )", "a composite type without fields")?;
+                match self.sees("as (") && self.eat("as") {
+                    true => {
+                        Define::CreateComposite { name, fields: self.bracketed_list(Self::composite_field)? }
+                    }
+                    false => Define::CreateEnum { name, labels: self.labels()? },
+                }
             }
             (_, ObjectKind::Domain) => {
                 let (name, mut constraints) = (self.dotted(Self::name)?, Vec::new());
@@ -60,8 +68,12 @@ impl Parser<'_> {
         })
     }
 
+    fn composite_field(&mut self) -> Result<(String, TypeName)> {
+        let field = (self.name()?, self.type_name()?);
+        self.refuse("collate", "COLLATE in a composite type").map(|()| field)
+    }
+
     fn labels(&mut self) -> Result<Vec<String>> {
-        self.refuse("as (", "a composite type")?;
         self.refuse("as range", "a range type")?;
         if self.at_end() || self.sees("(") || self.sees(";") {
             return unsupported("a new base type");

@@ -65,6 +65,9 @@ fn hint(tag: &'static str) -> Command {
 }
 
 pub fn command(node: &mut Node) -> Read<Command> {
+    if let Some(own) = crate::routine::command(node)? {
+        return Ok(own);
+    }
     Ok(match node.kind().as_str() {
         "SelectStmt" | "InsertStmt" | "UpdateStmt" | "DeleteStmt" | "MergeStmt" => Command::Data(data(node)?),
         "TransactionStmt" => Command::Transaction(transaction(node)?),
@@ -251,7 +254,7 @@ fn admin(node: &mut Node) -> Read<Admin> {
             let [owners, schemas] = ["roles", "schemas"].map(|name| {
                 options.iter().filter(|own| own.0 == name).flat_map(|own| own.1.clone()).collect()
             });
-            let Admin::Grant(Grant { revoke, on: GrantOn::All(class, _, privileges), grantees }) =
+            let Admin::Grant(Grant { revoke, on: GrantOn::All(class, _, privileges), columns, grantees }) =
                 node.one("action", admin)?
             else {
                 return node.unknown();
@@ -259,6 +262,7 @@ fn admin(node: &mut Node) -> Read<Admin> {
             Admin::Grant(Grant {
                 revoke,
                 on: GrantOn::Future { owners, schemas, class, privileges },
+                columns,
                 grantees,
             })
         }
@@ -268,24 +272,36 @@ fn admin(node: &mut Node) -> Read<Admin> {
         _ => {
             node.skip(&["behavior"]);
             let grantees = node.all(if node.has("grantees") { "grantees" } else { "grantee_roles" }, role)?;
-            Admin::Grant(Grant { revoke: !node.flag("is_grant"), on: granted(node)?, grantees })
+            let mut columns = Vec::new();
+            let on = granted(node, &mut columns)?;
+            Admin::Grant(Grant { revoke: !node.flag("is_grant"), on, columns, grantees })
         }
     })
 }
 
-fn granted(node: &mut Node) -> Read<GrantOn> {
+fn granted(node: &mut Node, columns: &mut Vec<(String, Vec<Privilege>)>) -> Read<GrantOn> {
     use Privilege::*;
     let named = |node: &mut Node| Ok(node.text("priv_name"));
     if node.has("granted_roles") {
         return node.all("granted_roles", named).map(GrantOn::Roles);
     }
-    let names = node.all("privileges", named)?;
-    let has = |name: &str| names.is_empty() || names.iter().any(|own| own == name);
-    let among = |all: &[Privilege]| {
-        Vec::from_iter(all.iter().copied().filter(|own| has(&format!("{own:?}").to_lowercase())))
-    };
+    let names = node.all("privileges", |node| Ok((named(node)?, node.texts("cols")?)))?;
+    let is = |own: &Privilege, name: &str| name.is_empty() || format!("{own:?}").to_lowercase() == name;
+    for (name, listed) in &names {
+        let held = Vec::from_iter([Select, Insert, Update].into_iter().filter(|own| is(own, name)));
+        columns.extend(listed.iter().map(|column| (column.clone(), held.clone())));
+    }
+    let has =
+        |own: &Privilege| names.is_empty() || names.iter().any(|(name, on)| on.is_empty() && is(own, name));
+    let among = |all: &[Privilege]| Vec::from_iter(all.iter().copied().filter(has));
     let (of_relations, of_schemas) =
         (among(&[Select, Insert, Update, Delete, Truncate, Usage]), among(&[Usage, Create]));
+    if let Some(kind) = crate::routine::kind(node, "objtype") {
+        return Ok(match node.text("targtype") == "ACL_TARGET_OBJECT" {
+            true => GrantOn::Routines(node.all("objects", |own| crate::routine::routine_name(own, kind))?),
+            false => GrantOn::AllRoutines(kind, node.texts("objects")?),
+        });
+    }
     Ok(match (node.text("targtype") == "ACL_TARGET_OBJECT", node.text("objtype").as_str()) {
         (true, kind @ ("OBJECT_TABLE" | "OBJECT_SEQUENCE")) => {
             let class = if kind == "OBJECT_TABLE" { Class::Tables } else { Class::Sequences };

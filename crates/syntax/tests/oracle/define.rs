@@ -38,6 +38,12 @@ pub fn print_written(define: &mut Define) {
             shape.keys.iter_mut().for_each(|key| print_indexed(&mut key.value));
             shape.predicate.iter_mut().for_each(print);
         }
+        Define::CreateRoutine(routine) => {
+            routine.parameters.iter_mut().flat_map(|own| &mut own.default).for_each(print);
+            if let Some(RoutineOption::Value(text)) = routine.options.last_mut() {
+                print(text);
+            }
+        }
         Define::CreateDomain(domain) => {
             in_column(&mut domain.value);
             domain.constraints.iter_mut().for_each(in_constraint);

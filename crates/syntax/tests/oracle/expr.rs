@@ -207,7 +207,7 @@ fn subquery(node: &mut Node) -> Read<Expr> {
     })
 }
 
-fn function(node: &mut Node) -> Read<Call> {
+pub fn function(node: &mut Node) -> Read<Call> {
     node.skip(&["funcformat"]);
     let argument = |node: &mut Node| match node.is("argnumber", -1) {
         true => Ok(Argument { name: node.optional_text("name"), value: node.one("arg", expr)? }),
@@ -216,6 +216,7 @@ fn function(node: &mut Node) -> Read<Call> {
     Ok(Call {
         name: name(node.texts("funcname")?),
         args: node.all("args", argument)?,
+        is_of_procedure: false,
         star: node.flag("agg_star"),
         distinct: node.flag("agg_distinct"),
         order: node.all("agg_order", sort_by)?,

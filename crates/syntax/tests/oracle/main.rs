@@ -9,6 +9,7 @@ mod expr;
 mod generate;
 mod postgres;
 mod query;
+mod routine;
 mod user_type;
 
 use std::collections::BTreeMap;

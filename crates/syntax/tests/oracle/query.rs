@@ -6,6 +6,11 @@ use crate::define::unordered;
 use crate::expr::{expr, items, name, sort_by, type_name, window};
 use crate::postgres::{Node, Read};
 
+pub fn defined_column(column: &mut Node) -> Read<(String, TypeName)> {
+    column.skip(&["is_local"]);
+    Ok((column.text("colname"), column.one("typeName", type_name)?))
+}
+
 pub fn relation(node: &mut Node) -> Read<Name> {
     node.skip(&["inh"]);
     let mut own = name(
@@ -232,10 +237,7 @@ fn from_item(node: &mut Node) -> Read<FromItem> {
             let Expr::Call(call) = node.nodes("functions")[0].nodes("items").remove(0).read(expr)? else {
                 return node.unknown();
             };
-            let columns = node.all("coldeflist", |column| {
-                column.skip(&["is_local"]);
-                Ok((column.text("colname"), column.one("typeName", type_name)?))
-            })?;
+            let columns = node.all("coldeflist", defined_column)?;
             Source::Function { call, ordinality: node.flag("ordinality"), columns }
         }
         "JoinExpr" => Source::Join(Box::new(join(node)?)),

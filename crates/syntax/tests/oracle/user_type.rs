@@ -6,6 +6,7 @@ use crate::command::{option, preset, role, values};
 use crate::define::{cascade, column_named, constraint, written};
 use crate::expr::{name, type_name};
 use crate::postgres::{Node, Read};
+use crate::query::{defined_column, relation};
 
 fn kind(node: &mut Node, field: &str) -> Option<ObjectKind> {
     let all = [
@@ -28,6 +29,10 @@ pub fn define(node: &mut Node) -> Read<Option<Define>> {
         "CreateEnumStmt" => {
             Define::CreateEnum { name: name(node.texts("typeName")?), labels: node.texts("vals")? }
         }
+        "CompositeTypeStmt" => Define::CreateComposite {
+            name: node.one("typevar", relation)?,
+            fields: node.all("coldeflist", defined_column)?,
+        },
         "CreateDomainStmt" => {
             let mut constraints = Vec::new();
             let value = column_named("value".into(), node, &mut constraints)?;

@@ -317,9 +317,18 @@ fn format(call: &Call) -> Result<Value> {
     let Some(template) = call.args[0].as_str() else { return Ok(Value::Null) };
     let (mut chars, mut unused, mut out) = (template.chars(), 1..call.args.len(), String::new());
     while let Some(c) = chars.next() {
+        let mut specifier = (c == '%').then(|| chars.next());
+        if let Some(Some('1'..='9')) = specifier
+            && let Some((position, rest)) =
+                template[template.len() - chars.as_str().len() - 1..].split_once('$')
+            && let Ok(position) = position.parse::<u16>()
+        {
+            (chars, unused.start) = (rest.chars(), position.into());
+            specifier = Some(chars.next().filter(|&own| own != '%'));
+        }
         let mut next =
             || unused.next().ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "too few arguments for format()"));
-        match (c == '%').then(|| chars.next()) {
+        match specifier {
             None | Some(Some('%')) => out.push(c),
             Some(Some('s')) => out.push_str(&call.shown(next()?)),
             Some(Some('L')) => out.push_str(&nullable(call, next()?)),
@@ -330,7 +339,7 @@ fn format(call: &Call) -> Result<Value> {
                 index => out.push_str(&quote_identifier(&call.shown(index))),
             },
             Some(Some('0'..='9' | '-' | '*')) => {
-                return Err(Error::unsupported("a position or width in format()"));
+                return Err(Error::unsupported("a width in format()"));
             }
             Some(_) => return failure(b"22023", "unrecognized format() type specifier"),
         }

@@ -62,6 +62,10 @@ pub fn is_type(name: &str) -> bool {
     has("type", name.strip_prefix('_').unwrap_or(name))
 }
 
+pub fn is_function(name: &str) -> bool {
+    has("call", name)
+}
+
 pub fn data_type(name: &str) -> Error {
     match is_type(name) {
         true => Error::unsupported(format_args!("the type {name}")),

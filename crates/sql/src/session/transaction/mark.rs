@@ -28,7 +28,7 @@ pub struct Mark {
 }
 
 /// A mark, and what only the statements that follow it can change.
-pub(super) struct Savepoint {
+pub struct Savepoint {
     pub name: String,
     pub time: lg_types::Timestamp,
     pub mark: Mark,
@@ -66,7 +66,7 @@ impl Session {
         }
     }
 
-    pub(super) fn new_savepoint(&mut self, name: &str) -> Savepoint {
+    pub fn new_savepoint(&mut self, name: &str) -> Savepoint {
         let (time, mark, transaction) = (self.node.host.clock.now(), self.mark(true), &self.transaction);
         Savepoint {
             name: name.into(),
@@ -127,6 +127,9 @@ impl Session {
             only_reads: _,
             fills: _,
             survey: _,
+            // A frame puts the one back, and the other only says when to leave the thread.
+            nesting: _,
+            routine_steps: _,
             // Too early a time only keeps more changes.
             first_feed_storage: _,
             alarm: _,

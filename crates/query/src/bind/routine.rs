@@ -1,0 +1,204 @@
+//! Calls of users' functions and procedures, and the variables that their own statements read.
+
+mod inline;
+mod overload;
+mod place;
+
+use lg_bind::Argument;
+use lg_catalog::{Catalog, Declared, Oid, Precedence, Routine, Volatility};
+use lg_syntax::ast;
+use lg_types::{Error, Result, SqlState, error};
+use lg_value::{Coercion, Expr, Fields, Kind, Type};
+
+use self::overload::{Given, Match};
+use super::{Binder, Clause, Field, Reach, refuse};
+use crate::plan::expr::{self, ROUTINE, STABLE_ROUTINE};
+
+#[derive(Default)]
+pub struct Routines {
+    /// Each that is called, with the place of its name in the statement's text, if it is there.
+    pub called: Vec<(Option<usize>, Oid)>,
+    /// The columns that `FROM` lists for the function that is being bound.
+    pub listed: Option<Type>,
+    /// What the last function calls its one output.
+    pub heading: Option<String>,
+    /// Those whose bodies are being put in their calls' places, and how many have been.
+    inlining: Vec<Oid>,
+    inlined: usize,
+}
+
+impl Routines {
+    pub fn written(&self) -> Vec<(usize, Oid)> {
+        self.called.iter().filter_map(|&(place, oid)| Some((place?, oid))).collect()
+    }
+}
+
+/// As a parameter or a result has it: without a length or a scale.
+pub fn declared_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Declared> {
+    let (name, is_array) = (written.name.builtin().filter(|_| !written.array), written.array);
+    if let Some((pseudo, ..)) = Declared::PSEUDO.iter().find(|own| Some(own.1) == name) {
+        return Ok(pseudo.clone());
+    } else if name == Some("void") {
+        return Ok(Declared::VOID);
+    } else if let Some(oid) = super::types::row_named(&written.name, catalog) {
+        return Ok(Declared::Named { oid, is_array });
+    }
+    let ty = super::data_type(written, catalog)?;
+    Ok(match written.name.user_type(catalog) {
+        Some(own) => Declared::Named { oid: own.oid, is_array },
+        None => Declared::BuiltIn(ty.unlimited()),
+    })
+}
+
+impl Binder<'_> {
+    pub(super) fn names_routine(&self, call: &ast::Call) -> bool {
+        call.is_of_procedure
+            || self.catalog.routines_named(&call.name.qualifier, &call.name.name).next().is_some()
+    }
+
+    /// As [`lg_bind::Scope::routine`].
+    pub(super) fn call_routine(&mut self, call: &ast::Call, args: Vec<Argument>) -> Result<Expr> {
+        let found = overload::choose(self.catalog, call, &args)?;
+        let (routine, is_stored) = (found.routine, self.within.is_some() || self.is_in_definition());
+        let is_written = self.within.is_none() && self.typer.literals.is_some();
+        self.routines.called.push((is_written.then_some(call.name.span.start), routine.oid));
+        self.type_schemas.extend((!is_stored && call.name.bare().is_none()).then_some(routine.name.schema));
+        self.typer.has_passing_constant |= routine.traits.volatility != Volatility::Immutable;
+        let (args, ty) = (self.routine_arguments(&found, args)?, self.result_type(&found)?);
+        if let Some(value) = self.inline(routine, &args, &ty) {
+            self.routines.heading = heading_of(routine);
+            return Ok(value);
+        }
+        let (is_volatile, clause) = (routine.traits.volatility == Volatility::Volatile, self.level().clause);
+        refuse([
+            (
+                routine.returns_set && (ty.element().is_some() || ty == Type::Void),
+                "a set of arrays or of void",
+            ),
+            (
+                routine.returns_set && !matches!(clause, Clause::Select | Clause::From),
+                &format!("a set-returning function in {}", clause.name()),
+            ),
+            // It would run before the row is written.
+            (
+                is_volatile && clause == Clause::Scalar("RETURNING"),
+                "a volatile function of a user's in RETURNING",
+            ),
+        ])?;
+        let first = [Expr::constant(routine.oid, Type::Oid), expr::null(ty.clone())];
+        let kind = Kind::External(if is_volatile { ROUTINE } else { STABLE_ROUTINE });
+        let ty = if routine.returns_set { ty.array() } else { ty };
+        let mut value = Expr::new(kind, ty, first.into_iter().chain(args).collect());
+        if routine.returns_set || clause == Clause::From {
+            value = self.once(value);
+        }
+        self.routines.heading = heading_of(routine);
+        if !routine.returns_set {
+            return Ok(value);
+        }
+        let items = self.set_function("unnest", &[Argument { name: None, value }])?;
+        items.ok_or_else(|| Error::internal("unnest returns no set"))
+    }
+
+    /// One for each parameter that is given, with its type.
+    fn routine_arguments(&mut self, found: &Match, args: Vec<Argument>) -> Result<Vec<Expr>> {
+        let mut all = Vec::new();
+        for (parameter, given) in found.routine.given().zip(&found.given) {
+            let value = match (given, &parameter.default) {
+                (Given::At(place), _) => args[*place].value.clone(),
+                (Given::Rest(first), _) => {
+                    let ty = found.type_of(&parameter.ty, self.catalog)?;
+                    let element = ty.element().unwrap_or(&ty);
+                    let items = args[*first..]
+                        .iter()
+                        .map(|own| self.typer.coerce(own.value.clone(), element, Coercion::Implicit));
+                    Expr::new(Kind::List, ty.clone(), items.collect::<Result<_>>()?)
+                }
+                (Given::Default, default) => {
+                    let written = lg_syntax::expression(&String::from_iter(
+                        default.iter().map(|own| own.sql(self.catalog)),
+                    ))?;
+                    self.without_notes(|own| {
+                        own.over_row(None, "DEFAULT expressions", |own| lg_bind::bind(own, &written))
+                    })?
+                }
+            };
+            all.push(match parameter.ty {
+                Declared::Record => self.typer.settle(value)?,
+                _ => self.typer.coerce(
+                    value,
+                    &found.type_of(&parameter.ty, self.catalog)?,
+                    Coercion::Assignment,
+                )?,
+            });
+        }
+        Ok(all)
+    }
+
+    /// That of one row, if it returns a set.
+    fn result_type(&mut self, found: &Match) -> Result<Type> {
+        let routine = found.routine;
+        match routine.returns {
+            Declared::Trigger => {
+                Err(error!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers"))
+            }
+            Declared::Record if routine.outputs().next().is_none() => {
+                self.routines.listed.take().ok_or_else(|| {
+                    Error::unsupported("a function that returns record, without a column definition list,")
+                })
+            }
+            Declared::Record => {
+                let field = |(own, number): (&lg_catalog::Parameter, usize)| {
+                    let name = own.name.clone().unwrap_or_else(|| format!("column{number}"));
+                    Ok((name, found.type_of(&own.ty, self.catalog)?))
+                };
+                Ok(Type::Record(Fields::named(
+                    routine.outputs().zip(1..).map(field).collect::<Result<Vec<_>>>()?,
+                )))
+            }
+            ref other => found.type_of(other, self.catalog),
+        }
+    }
+
+    /// A stored definition sees no variables.
+    fn variable(&mut self, qualifier: &[String], name: &str) -> Option<(Expr, Precedence)> {
+        let variables = self
+            .catalog
+            .search
+            .variables
+            .as_ref()
+            .filter(|_| self.within.is_none() && !self.is_in_definition())?;
+        let is_named = |parts: &Vec<String>| {
+            parts.split_last().is_some_and(|(last, rest)| last == name && rest == qualifier)
+        };
+        let value = self.typer.param(variables.names.iter().position(is_named)?).ok()?;
+        (value.ty != Type::Void).then_some((value, variables.precedence))
+    }
+
+    /// As [`lg_bind::Scope::column`].
+    pub(super) fn column_or_variable(&mut self, written: &ast::Name) -> Result<Expr> {
+        match (self.column_in_scope(written), self.variable(&written.qualifier, &written.name)) {
+            (column, None) => column,
+            (_, Some((variable, Precedence::Variable))) => Ok(variable),
+            (Ok(_), Some((_, Precedence::Neither))) => {
+                Err(error!(AMBIGUOUS_COLUMN, "column reference \"{written}\" is ambiguous")
+                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (Err(error), Some((variable, _))) if error.state != SqlState::AMBIGUOUS_COLUMN => Ok(variable),
+            (column, _) => column,
+        }
+    }
+
+    /// What `row.*` stands for, if that names a variable and no table.
+    pub(super) fn fields_of_variable(&mut self, row: &ast::Name) -> Option<Result<Vec<Field>>> {
+        let (value, _) = self.variable(std::slice::from_ref(&row.name), "*")?;
+        let (Type::Record(fields), Err(_)) = (&value.ty, self.table_fields(&row.name)) else { return None };
+        let field =
+            |name: String| Ok(Field::new(None, name.clone(), value.clone().field(&name)?, Reach::Plain));
+        Some(fields.names().map(field).collect())
+    }
+}
+
+fn heading_of(routine: &Routine) -> Option<String> {
+    routine.outputs().next().filter(|_| routine.outputs().count() == 1)?.name.clone()
+}

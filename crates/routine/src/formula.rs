@@ -1,0 +1,72 @@
+//! A body that only computes a value from its arguments.
+
+use lg_syntax::ast::{self, Command, Data, Expr};
+
+use crate::builder::parts_of;
+use crate::code::{Code, Source, Sql, Step};
+
+/// Branches that join again are copied, so their number could double with each `IF`.
+const MAX_PARTS: usize = 64;
+
+/// Its expressions read the routine's parameters as `$1` and so on.
+pub enum Formula {
+    Value(Expr),
+    If(Expr, Box<[Formula; 2]>),
+}
+
+impl Formula {
+    /// Whether it names a user's type.
+    pub fn names_type(&self) -> bool {
+        let is_cast = |part: &Expr| matches!(part, Expr::Cast(_, to) if !to.name.builtin().is_some_and(lg_value::missing::is_type));
+        match self {
+            Formula::Value(value) => ast::any_expr(value, is_cast),
+            Formula::If(condition, branches) => {
+                ast::any_expr(condition, is_cast) || branches.iter().any(|own| own.names_type())
+            }
+        }
+    }
+}
+
+impl Code {
+    pub fn formula(&self) -> Option<Formula> {
+        self.formula_from(0, &mut (0..MAX_PARTS))
+    }
+
+    fn formula_from(&self, step: usize, room: &mut std::ops::Range<usize>) -> Option<Formula> {
+        room.next()?;
+        match &self.steps[step] {
+            Step::Return(Some(value)) | Step::ReturnRows(value) => self.expression(value).map(Formula::Value),
+            Step::Jump { to, .. } => self.formula_from(self.labels[*to], room),
+            Step::Unless { condition, to } => {
+                let branches =
+                    [self.formula_from(step + 1, room)?, self.formula_from(self.labels[*to], room)?];
+                Some(Formula::If(self.expression(condition)?, branches.into()))
+            }
+            _ => None,
+        }
+    }
+
+    fn expression(&self, sql: &Sql) -> Option<Expr> {
+        let Command::Data(data) = lg_syntax::parse(&sql.text).ok()? else { return None };
+        let Data::Query(query @ ast::Query { body: ast::Body::Select(select), .. }) = &*data else {
+            return None;
+        };
+        let [ast::Output::Expr { expr, .. }] = &select.outputs[..] else { return None };
+        let bare = ast::Select { outputs: select.outputs.clone(), ..Default::default() };
+        if *query != bare.into() || sql.sources.iter().flatten().any(|own| own.slot >= self.parameters) {
+            return None;
+        }
+        let (mut expr, names) = (expr.clone(), sql.variables.as_ref().map_or(&[][..], |own| &own.names));
+        ast::rewrite(&mut expr, |part| {
+            if let Expr::Column(name) = part
+                && let Some(place) = names.iter().position(|own| *own == parts_of(name))
+                && let Some(Source { slot, field }) = &sql.sources[place]
+            {
+                *part = field
+                    .iter()
+                    .fold(Expr::Param(slot + 1), |row, name| Expr::Field(row.into(), name.clone()));
+            }
+        });
+        Some(expr)
+    }
+}

@@ -1,0 +1,94 @@
+//! What the interpreter needs of a session.
+
+use std::sync::Arc;
+
+use lg_catalog::Variables;
+use lg_types::{Error, Result};
+use lg_value::{Context, Type, Value};
+
+use crate::VariableType;
+
+#[async_trait::async_trait]
+pub trait Machine: Send {
+    async fn run(&mut self, request: Request<'_>) -> Result<Answer>;
+
+    fn shape(&self, ty: &VariableType) -> Result<Shape>;
+
+    fn context(&self) -> Context;
+
+    fn tell(&mut self, level: Level, message: Error);
+
+    /// Comes before each step, so that a loop leaves time for others, and for a cancel.
+    async fn step(&mut self) -> Result<()>;
+
+    /// Notes a state that [`Machine::undo_block`] can go back to. Such blocks nest.
+    fn begin_block(&mut self);
+
+    fn end_block(&mut self);
+
+    /// Ends the block, and takes back what it did. Fails if its error may stem from a lost lease.
+    async fn undo_block(&mut self) -> Result<()>;
+}
+
+/// One statement, with a type and a value for each of its parameters.
+pub struct Request<'a> {
+    pub text: &'a str,
+    /// Among the statements that are written in the body.
+    pub number: Option<usize>,
+    pub variables: Option<&'a Arc<Variables>>,
+    pub types: Vec<Type>,
+    pub values: Vec<Value>,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wanted {
+    All,
+    /// A query may stop after so many rows.
+    First(usize),
+    /// It runs to its end, and keeps no row.
+    Count,
+}
+
+type Columns = dyn AsRef<[(String, Type)]> + Send + Sync;
+
+#[derive(Default)]
+pub struct Answer {
+    /// `None` if it returns no rows.
+    pub columns: Option<Arc<Columns>>,
+    pub rows: Vec<Vec<Value>>,
+    /// How many rows it read or wrote, unless it is a command.
+    pub count: Option<u64>,
+    pub is_write: bool,
+    /// For a `CALL`: the parameter that was given for each output, if one was.
+    pub outputs: Option<Vec<Option<usize>>>,
+}
+
+/// The values that a variable or a result can have.
+#[derive(Clone, Default)]
+pub struct Shape {
+    /// `None` takes the type of each value.
+    pub ty: Option<Type>,
+    /// A type to cast each value to as well, which has rules that `ty` does not show, as a domain has.
+    pub rules: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Level {
+    /// `DEBUG` and `LOG`.
+    Debug,
+    Notice,
+    Warning,
+}
+
+impl Answer {
+    pub(crate) fn columns(&self) -> &[(String, Type)] {
+        self.columns.as_deref().map_or(&[], AsRef::as_ref)
+    }
+}
+
+impl From<Type> for Shape {
+    fn from(ty: Type) -> Shape {
+        Shape { ty: Some(ty), rules: None }
+    }
+}

@@ -1,0 +1,279 @@
+//! Runs a body's statements, each as a cached program in a frame of its own.
+
+use std::sync::Arc;
+
+use lg_catalog::{Catalog, Declared};
+use lg_query::Effect;
+use lg_routine::{Answer, Level, Machine, Request, Shape, VariableType, Wanted};
+use lg_syntax::ast;
+use lg_types::{Error, HashMap, Result, SqlState, error};
+use lg_value::{Context, Kind as ExprKind, Type};
+use lg_wire::Severity;
+
+use crate::call;
+use crate::driver::{self, Executor, Frame};
+use crate::heading::Heading;
+use crate::program::Point;
+use crate::run::{ALL, Arguments, Count, Held, Output, count_calls};
+use crate::session::Savepoint;
+use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
+use crate::syntax::{Command, refuse};
+
+/// After so many steps others have a turn, and after so many more the statement leaves the thread that serves them.
+const STEPS_IN_TURN: usize = 32;
+const LIGHT_STEPS: usize = 512;
+
+pub struct Runner<'a> {
+    pub frame: Frame<'a>,
+    blocks: Vec<Savepoint>,
+    /// A routine around this one has handlers.
+    is_guarded: bool,
+    /// By their numbers. The node has no plans for a transaction that has changed definitions.
+    statements: HashMap<usize, Arc<Statement>>,
+}
+
+impl AsRef<[(String, Type)]> for Heading {
+    fn as_ref(&self) -> &[(String, Type)] {
+        &self.columns
+    }
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(frame: Frame<'a>) -> Runner<'a> {
+        let is_guarded = frame.session.transaction.nesting.catches;
+        Runner { frame, blocks: Vec::new(), is_guarded, statements: HashMap::default() }
+    }
+
+    /// A body can put what it has read into an error of any class, so that must not follow the loss of a lease.
+    pub async fn vouched<T>(&mut self, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| lg_routine::may_be_caught(error.state)) {
+            self.frame.session.check_answer().await?;
+        }
+        result
+    }
+
+    async fn statement(&mut self, request: &Request<'_>) -> Result<Arc<Statement>> {
+        let session = &mut *self.frame.session;
+        session.transaction.nesting.variables = request.variables.cloned();
+        if let Some(known) = request.number.and_then(|number| self.statements.get(&number))
+            && known.params == request.types
+            && let Kind::Planned(planning) = &known.kind
+            && session.may_run(planning)
+        {
+            return Ok(known.clone());
+        }
+        let statement = session.prepare(request.text, &request.types).await?;
+        if statement.params.len() > request.types.len() {
+            return Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${}", statement.params.len()));
+        }
+        statement.check_constants()?;
+        check_allowed(&statement.kind, session.transaction.nesting.only_reads)?;
+        self.statements.extend(request.number.map(|number| (number, statement.clone())));
+        Ok(statement)
+    }
+
+    async fn attempt(&mut self, request: &Request<'_>) -> Result<Answer> {
+        let statement = self.statement(request).await?;
+        let mut arguments = Arguments::new(request.values.clone(), self.frame.session.context());
+        if let Kind::Planned(planning @ Planning { program, purpose: Purpose::Send, .. }) = &statement.kind {
+            if let Some(Point::Compute(outputs)) = &program.point
+                && only_computes(planning)
+                && count_calls(outputs) == 0
+                && !arguments.are_heavy()
+            {
+                let (executor, inputs) = (self.frame.executor(), arguments.over(&[]));
+                let row =
+                    outputs.iter().map(|output| executor.compute(output, inputs)).collect::<Result<_>>()?;
+                let columns = Some(planning.columns.clone() as _);
+                return Ok(Answer { columns, rows: vec![row], count: Some(1), ..Answer::default() });
+            } else if let Wanted::First(rows) = request.wanted
+                && program.body.source().has_effects()
+                && program.bodies().all(|body| body.writing().is_none())
+            {
+                arguments.wanted = Some(rows);
+            }
+        }
+        let (mut executor, mut bound) =
+            (self.frame.executor(), Bound { statement, arguments, simple: None, untold: None });
+        // A command may change what only the transaction's new start undoes.
+        executor.attempt.wrote |= bound.statement.command().is_some();
+        let mut inner = executor.nest().into_host();
+        let output = driver::execute(&mut inner, &mut bound, false).await?;
+        inner.frame.executor().answer(&bound.statement, output, request.wanted).await
+    }
+
+    fn note_blocks(&mut self) {
+        self.frame.session.transaction.nesting.catches = self.is_guarded || !self.blocks.is_empty();
+    }
+}
+
+/// It reads nothing that can have changed since it was planned, and takes no time.
+fn only_computes(planning: &Planning) -> bool {
+    planning.reliance != crate::statement::Reliance::OnLatest
+        && planning.surveys.is_none()
+        && !planning.program.may_be_slow
+}
+
+fn check_allowed(kind: &Kind, only_reads: Option<&str>) -> Result<()> {
+    let (writes, leases) = match kind {
+        Kind::Planned(Planning { program, purpose, .. }) => (
+            program.write_command.or(matches!(purpose, Purpose::Call).then_some("CALL")),
+            program.bodies().flat_map(|body| body.exprs()).any(|own| call::effect(own) == Effect::Leases),
+        ),
+        Kind::Utility(Command::Show(_)) => (None, false),
+        Kind::Utility(_) => (Some("a command"), false),
+    };
+    refuse([
+        (kind.needs_connection(), "COPY, a cursor or a prepared statement in a function"),
+        (matches!(kind, Kind::Utility(Command::Transaction(_))), "transaction control in a function"),
+        // The caller would go on to read at a snapshot from before the grant.
+        (leases, "a call on an explicit lease in a function"),
+    ])?;
+    match writes.zip(only_reads) {
+        Some((what, place)) => Err(error!(FEATURE_NOT_SUPPORTED, "{what} is not allowed {place}")),
+        None => Ok(()),
+    }
+}
+
+impl Executor<'_> {
+    async fn answer(&mut self, statement: &Statement, mut output: Output, wanted: Wanted) -> Result<Answer> {
+        let most = if let Wanted::First(rows) = wanted { rows } else { ALL };
+        let (mut rows, mut count, mut held) = (Vec::new(), 0, Held::default());
+        let mut batch = Some(Vec::from(output.rows));
+        while let Some(mut next) = batch.take() {
+            next.truncate(most - count);
+            count += next.len();
+            if wanted != Wanted::Count {
+                held.keep(next, &mut rows)?;
+            }
+            if let Some(stream) = output.more.as_mut().filter(|_| count < most) {
+                batch = self.next_rows(stream, if most == ALL { ALL } else { most - count }).await?;
+            }
+        }
+        let (count, is_write) = match output.count {
+            Count::Affected(rows) => (Some(rows), true),
+            Count::Returned => (Some(count as u64), false),
+            Count::None => (None, false),
+        };
+        let columns = statement.columns.clone().map(|own| own as _);
+        Ok(Answer { columns, rows, count, is_write, outputs: outputs_of(statement, &self.session.catalog()) })
+    }
+}
+
+/// As [`Answer::outputs`].
+fn outputs_of(statement: &Statement, catalog: &Catalog) -> Option<Vec<Option<usize>>> {
+    let Kind::Planned(Planning { program, purpose: Purpose::Call, .. }) = &statement.kind else {
+        return None;
+    };
+    let call = program.body.exprs().into_iter().rfind(|own| call::is_routine(own))?;
+    let routine =
+        catalog.routine_numbered(lg_query::plan::expr::as_constant(&call.args[0])?.as_int()? as u32)?;
+    let given = routine.parameters.iter().zip(&call.args[2..]).filter(|(own, _)| own.mode.is_output());
+    let number =
+        |arg: &lg_value::Expr| match (if let ExprKind::Cast(_) = arg.kind { &arg.args[0] } else { arg }).kind
+        {
+            ExprKind::Param(number) if number < statement.params.len() => Some(number),
+            _ => None,
+        };
+    Some(given.map(|(_, arg)| number(arg)).collect())
+}
+
+#[async_trait::async_trait]
+impl Machine for Runner<'_> {
+    async fn run(&mut self, request: Request<'_>) -> Result<Answer> {
+        loop {
+            match self.attempt(&request).await {
+                // Nothing has run yet, and nobody was promised the old columns.
+                Err(error) if error.state == SqlState::RESULT_CHANGED => self.statements.clear(),
+                answer => return answer.map_err(|error| Error { position: None, ..error }),
+            }
+            self.step().await?;
+        }
+    }
+
+    fn shape(&self, ty: &VariableType) -> Result<Shape> {
+        let catalog = &self.frame.session.searched_catalog();
+        match ty {
+            VariableType::Named(written) => match lg_query::declared_type(written, catalog)? {
+                Declared::BuiltIn(_) => {
+                    let ty = lg_query::data_type(written, catalog)?;
+                    let rules = lg_bind::time_precision(written).filter(|_| !written.array);
+                    Ok(Shape { rules: rules.map(|digits| format!("{}({digits})", ty.name())), ty: Some(ty) })
+                }
+                named => Ok(super::shape(&named, named.ty(catalog), catalog)),
+            },
+            VariableType::OfColumn(name) => {
+                let (declared, ty) = column_type(name, catalog)?;
+                Ok(super::shape(&declared, Some(ty), catalog))
+            }
+            VariableType::OfRow(name) => row_type(name, catalog).map(Shape::from),
+        }
+    }
+
+    fn context(&self) -> Context {
+        self.frame.session.present_context()
+    }
+
+    fn tell(&mut self, level: Level, message: Error) {
+        let session = &mut *self.frame.session;
+        match level {
+            Level::Warning => session.warn(message),
+            Level::Notice if !session.settings.hide_notices => {
+                session.notices.push((Severity::Notice, message))
+            }
+            _ => {}
+        }
+    }
+
+    async fn step(&mut self) -> Result<()> {
+        let session = &mut *self.frame.session;
+        session.transaction.routine_steps += 1;
+        let steps = session.transaction.routine_steps;
+        if steps.is_multiple_of(STEPS_IN_TURN) {
+            lg_memory::reserve(0)?;
+            session.venue.heavy_if(steps >= LIGHT_STEPS).await;
+            session.venue.give_way().await;
+        }
+        Ok(())
+    }
+
+    fn begin_block(&mut self) {
+        self.blocks.push(self.frame.session.new_savepoint(""));
+        self.note_blocks();
+    }
+
+    fn end_block(&mut self) {
+        self.blocks.pop();
+        self.note_blocks();
+    }
+
+    async fn undo_block(&mut self) -> Result<()> {
+        let block = self.blocks.pop().ok_or_else(|| Error::internal("no block has begun"))?;
+        self.note_blocks();
+        self.frame.session.check_answer().await?;
+        self.frame.session.undo_block(&block).await
+    }
+}
+
+fn row_type(name: &ast::Name, catalog: &Catalog) -> Result<Type> {
+    let of_relation = || catalog.row_type(catalog.oid(&name.relation(catalog).ok()?)?);
+    let found = of_relation()
+        .or_else(|| Some(name.user_type(catalog)?.ty()).filter(|ty| matches!(ty, Type::Record(_))));
+    found.ok_or_else(|| lg_catalog::no_such_relation(&name.name))
+}
+
+/// `table.column%TYPE`, as it would be declared, and with its length or scale.
+pub fn column_type(name: &ast::Name, catalog: &Catalog) -> Result<(Declared, Type)> {
+    let Some((table, qualifier)) = name.qualifier.split_last() else {
+        return Err(error!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist"));
+    };
+    let table = ast::Name { qualifier: qualifier.into(), ..ast::Name::new(table) };
+    let ty = lg_query::plan::expr::null(row_type(&table, catalog)?).field(&name.name)?.ty;
+    let stored = catalog.table(&table.relation(catalog)?).ok();
+    let domain = stored.and_then(|own| own.columns[own.position(&name.name).ok()?].domain);
+    let declared = match domain.or(ty.enumeration().map(|own| own.oid)) {
+        Some(oid) => Declared::Named { oid, is_array: domain.is_none() && ty.element().is_some() },
+        None => Declared::BuiltIn(ty.unlimited()),
+    };
+    Ok((declared, ty))
+}

@@ -1,0 +1,153 @@
+//! Runs functions, procedures and `DO` blocks in their caller's session and transaction (journal/routines.md).
+
+mod machine;
+mod outer;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use lg_catalog::{Catalog, Declared, Oid, Routine, Variables, Volatility};
+use lg_routine::{Code, Shape};
+use lg_types::{Result, error};
+use lg_value::{Type, Value};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use self::machine::Runner;
+pub use self::machine::column_type;
+use crate::driver::{Executor, Frame};
+use crate::heavy::LIGHT_TEXT_BYTES;
+
+/// Each level takes stack for a whole statement.
+const MAX_DEPTH: usize = 200;
+const CACHE_BYTES: u64 = 16 << 20;
+const CODE_BYTES_PER_CHARACTER: usize = 16;
+
+/// What the routines around the running statement mean for it. A [`Frame`] puts it back.
+#[derive(Clone, Default)]
+pub struct Nesting {
+    pub depth: usize,
+    pub variables: Option<Arc<Variables>>,
+    /// One of them may go on after an error.
+    pub catches: bool,
+    /// Why it may not write, if it may not.
+    only_reads: Option<&'static str>,
+    /// One of them runs as its owner.
+    pub is_in_definer: bool,
+}
+
+/// A node's compiled bodies. Each goes by the address of its definition, which it keeps alive.
+pub struct Bodies(Cache<usize, Body, ByLength>);
+
+type Body = (Arc<Routine>, Arc<Code>);
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<usize, Body> for ByLength {
+    fn weight(&self, _: &usize, (routine, _): &Body) -> u64 {
+        ((100 + routine.body.len()) * CODE_BYTES_PER_CHARACTER) as u64
+    }
+}
+
+impl Default for Bodies {
+    fn default() -> Bodies {
+        Bodies(Cache::with_weighter(64, CACHE_BYTES, ByLength))
+    }
+}
+
+/// For values that a call has given the type `ty`.
+fn shape(declared: &Declared, ty: Option<Type>, catalog: &Catalog) -> Shape {
+    let domain =
+        declared.named().and_then(|oid| catalog.type_numbered(oid)).filter(|own| own.domain().is_some());
+    Shape { ty, rules: domain.map(|own| catalog.qualified_sql(&own.name)) }
+}
+
+impl Executor<'_> {
+    /// The arguments are those of [`ROUTINE`](lg_query::plan::expr::ROUTINE). The box ends a recursion of futures.
+    pub fn call_routine(&mut self, types: Vec<Type>, values: Vec<Value>) -> BoxFuture<'_, Result<Value>> {
+        Box::pin(async move {
+            let catalog = self.session.catalog();
+            let routine = catalog.routine_numbered(values[0].as_int().unwrap_or(0) as Oid);
+            let routine = routine
+                .ok_or_else(|| error!(STALE_PLAN, "a function was dropped while the statement ran"))?;
+            if routine.traits.is_strict && values[2..].iter().any(Value::is_null) {
+                return Ok(Value::Null);
+            }
+            let (code, returns) =
+                (self.code_of(routine).await?, shape(&routine.returns, Some(types[1].clone()), &catalog));
+            let mut given = types.iter().cloned().zip(values).skip(2);
+            let mut outputs = match &types[1] {
+                Type::Record(fields) if routine.returns == Declared::Record => fields.iter(),
+                only => std::slice::from_ref(only).iter(),
+            };
+            let arguments = routine.parameters.iter().map(|own| {
+                let output = own.mode.is_output().then(|| outputs.next().cloned()).flatten();
+                let (ty, value) = routine.is_given(own).then(|| given.next()).flatten().unzip();
+                (shape(&own.ty, ty.or(output), &catalog), value.filter(|_| own.mode.is_input()))
+            });
+            let (arguments, may_write) = (arguments.collect(), self.attempt.lets_routines_write);
+            let mut frame = self.enter().await?;
+            if routine.traits.is_definer {
+                let owner = catalog
+                    .role(&routine.access.owner)
+                    .ok_or_else(|| lg_types::Error::internal("a function has no owner"))?;
+                frame = frame.run_as(owner);
+            }
+            let nesting = &mut frame.session.transaction.nesting;
+            nesting.is_in_definer |= routine.traits.is_definer;
+            nesting.only_reads = match routine.traits.volatility {
+                Volatility::Volatile if may_write => None,
+                Volatility::Volatile => Some("in a function that is called from this place"),
+                _ => Some("in a non-volatile function"),
+            };
+            let before = frame.session.settings.clone();
+            for (name, value) in &routine.traits.settings {
+                frame.session.set(name, Some(value), true)?;
+            }
+            let mut runner = Runner::new(frame);
+            let result = lg_routine::run(&mut runner, &code, arguments, &returns, routine.returns_set).await;
+            // After an error, whatever undoes its writes puts the settings back too.
+            let value = runner.vouched(result).await?;
+            runner.frame.session.put_back(routine.traits.settings.keys(), &before).map(|()| value)
+        })
+    }
+
+    /// `DO`
+    pub fn run_block<'a>(&'a mut self, body: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            self.session.venue.heavy_if(body.len() > LIGHT_TEXT_BYTES).await;
+            let code = lg_routine::compile_block(body)?;
+            self.session.count_as_first().await?;
+            self.session.begin_work();
+            let mut runner = Runner::new(self.enter().await?);
+            let result = lg_routine::run(&mut runner, &code, Vec::new(), &Shape::default(), false).await;
+            runner.vouched(result).await.map(drop)
+        })
+    }
+
+    async fn code_of(&mut self, routine: &Arc<Routine>) -> Result<Arc<Code>> {
+        let (Bodies(bodies), key) = (&self.session.node.bodies, Arc::as_ptr(routine).addr());
+        if let Some((_, code)) = bodies.get(&key) {
+            return Ok(code);
+        }
+        self.session.venue.heavy_if(routine.body.len() > LIGHT_TEXT_BYTES).await;
+        let code = Arc::new(lg_routine::compile(routine)?);
+        bodies.insert(key, (routine.clone(), code.clone()));
+        Ok(code)
+    }
+
+    async fn enter(&mut self) -> Result<Frame<'_>> {
+        if self.session.transaction.nesting.depth == MAX_DEPTH {
+            return Err(error!(STATEMENT_TOO_COMPLEX, "functions are nested more than {MAX_DEPTH} deep"));
+        }
+        // Undoing a block would forget the leases that the caller's writes still owe.
+        let patience = self.session.patience();
+        self.session.txn.take_owed(patience).await?;
+        // A row that was fetched ahead would not show the routine's own writes.
+        self.session.granted = Default::default();
+        let frame = self.nest();
+        frame.session.transaction.nesting.depth += 1;
+        Ok(frame)
+    }
+}
