@@ -30,8 +30,10 @@ impl Reads<'_> {
     /// A nested or shared plan is simplified only when it runs. Until then, only a filter on the scan itself narrows that.
     pub fn add_unsimplified(&mut self, plan: &Plan) {
         match (&plan.op, &plan.inputs[..]) {
-            (Op::Scan(scan), _) => self.add(scan, scan.ranges.clone()),
-            (Op::Filter(_), [Plan { op: Op::Scan(_), .. }]) => self.add_filtered(plan.clone()),
+            (Op::Scan(scan), _) if scan.filter.is_empty() => self.add(scan, scan.ranges.clone()),
+            (Op::Scan(_), _) | (Op::Filter(_), [Plan { op: Op::Scan(_), .. }]) => {
+                self.add_filtered(plan.clone())
+            }
             (op, inputs) => op.nested().into_iter().chain(inputs).for_each(|own| self.add_unsimplified(own)),
         }
     }
