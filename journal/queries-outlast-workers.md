@@ -35,8 +35,15 @@ a node whose idle-class threads alone are starved. Rows or waits cannot tell a s
 The totals run from the query's start. A node that is slow throughout is left at the first look, after 0.3 s. One that turns slow late is left only after about three times the work so far,
 so **a late slowdown can still cost four times**.
 
-`tests/faults/long/join_leaves_a_slow_node.py`, once, on a host with a load average near 200: 99 s as usual and 115 s beside the slow node, which did 0.5 s of work in place of 12.7.
-Those times say little, and verdicts have since been withheld on a host as starved as that. An idle host has yet to show the goal of 1.5 times on a short query.
+`tests/faults/long/join_leaves_a_slow_node.py`, one run each, on a host with a load average near 140. Trust the processor time more than the seconds.
+
+| The verdict | Seconds, as usual and beside the slow node | Processor seconds of all nodes | The slow node's |
+|---|--:|--:|--:|
+| Is never made on an overloaded host | 17; 64 | 48; 50 | 6.3; 5.3 |
+| Waits 3 s there, and needs steps that lasted twice as long as the others' | 16; 25 | 45; 76 | 5.2; 1.0 |
+| **Waits 3 s there, and needs a node about as busy as the others** | 19; 13 | 43; 50 | 4.9; 0.3 |
+
+The second came late, since others that compute do not wait for a slow node until they have finished. An idle host has yet to show the goal of 1.5 times on a short query.
 
 ## A late node
 
@@ -54,4 +61,4 @@ A join of 600,000 rows on eight machines of the lab, one with 20 ms of jitter. T
 | **They rebuild them from four other stores** | 0.45 | 0.92 | 0.73 |
 
 **Leaving it out gained nothing by itself,** since its pages are as many bytes as its rows were. That noisy host took five to seven joins to name it.
-Verdicts were at first withheld on an overloaded host, like those on steps, and so never came. They cost no new start, and are now always made.
+Verdicts were at first withheld on an overloaded host, and so never came. They cost no new start, and are now always made.

@@ -20,10 +20,12 @@ use crate::site::{Site, SiteId};
 /// The gateway asks this often, and a long query's after this part of its time.
 const ASK_EVERY: Duration = Duration::from_millis(300);
 const ASK_AFTER_PART: u32 = 8;
-/// A straggler's steps are drawn out this many times as much as most others', and have taken twice as long in all.
+/// A straggler's steps are drawn out this many times as much as most others', and it has been about as busy.
 const STRETCH: f64 = 3.0;
-/// If most sites' steps are drawn out more than this, the cluster is overloaded, and a new start would add to that.
+/// If most sites' steps are drawn out more than this, the cluster is overloaded. Chance then sets nodes apart, so a
+/// verdict waits until their totals cover this long.
 const OVERLOADED: f64 = 4.0;
+const EVENED_OUT: Duration = Duration::from_secs(3);
 /// A query that has run for less ends sooner with a late or set-aside node than by a new start.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 const ASKED_AGAIN: u32 = 4;
@@ -75,7 +77,7 @@ pub async fn watch(site: Arc<Site>, avoided: usize) -> Vec<NodeId> {
             continue;
         }
         note_latecomers(&site, &answers, pause).await;
-        if of_most(&answers, |own| own.steps.stretch()) >= OVERLOADED {
+        if of_most(&answers, |own| own.steps.stretch()) >= OVERLOADED && elapsed < EVENED_OUT {
             continue;
         }
         let starved = far_behind(&answers, elapsed);
@@ -136,8 +138,8 @@ fn of_most<T: Copy + PartialOrd>(all: &[Answer], measure: fn(&Answer) -> T) -> T
 
 fn far_behind(all: &[Answer], elapsed: Duration) -> Vec<NodeId> {
     let most_stretch = STRETCH * of_most(all, |own| own.steps.stretch()).max(1.0);
-    let longest = (2 * of_most(all, |own| own.steps.lasted)).max(elapsed / 2);
-    let is_behind = |own: &&Answer| own.steps.stretch() > most_stretch && own.steps.lasted > longest;
+    let least_busy = (of_most(all, |own| own.steps.lasted) * 3 / 4).max(elapsed / 2);
+    let is_behind = |own: &&Answer| own.steps.stretch() > most_stretch && own.steps.lasted > least_busy;
     all.iter().filter(is_behind).map(|own| own.node).collect()
 }
 
@@ -160,11 +162,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_starved_node_that_the_others_wait_for_is_named() {
+    fn only_a_node_that_is_starved_and_busy_is_named() {
         assert!(is_named([950, 95], [110, 100]));
         assert!(!is_named([950, 940], [110, 100]), "it has a hot key");
         assert!(!is_named([950, 95], [900, 100]), "all are starved");
-        assert!(!is_named([950, 95], [900, 890]), "it has little to do");
+        assert!(is_named([950, 95], [900, 890]));
+        assert!(!is_named([950, 95], [4000, 3900]), "it has little to do");
         assert!(!is_named([200, 20], [20, 20]), "all wait for the client");
     }
 }
