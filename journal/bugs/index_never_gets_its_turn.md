@@ -6,7 +6,7 @@
 
 **Cause.** The build gave the table's lease half a second, its own messages included, and took a timeout for contention.
 
-**Fix.** Each turn also allows for those: twice what a snapshot of the table has just taken, and two round trips for each tablet.
+**Fix.** Each turn also allows for those: four times what a snapshot of the table and a round trip take.
 
 **Cost.** One snapshot for each turn. Where it is slow, writers wait longer behind the build.
 

@@ -8,6 +8,6 @@
 - **Not enough:** the node then grew by 6 MiB, but the lock took 49 s on a busy machine, and 71 s with no writer. It awaited its turn in one tablet after another, and an idle one first saves a ceiling.
   It now tries all at once, and awaits only those that are busy.
 - **Cost:** a lock that must wait holds its other tablets for one round. On links slower than 250 ms, a deadlock is found that much later.
-- **Test:** `tests/faults/open/table_lock_of_many_tablets_hangs_its_node.py`.
-- **Still open:** in two runs of twelve the lock had not ended after 15 s, where it usually takes 0.5. Its node grew by only 26 MiB, and none was taken for dead.
-  The cause is unknown. `Turns::take_all` may have gone round its loop while writers passed it.
+- **Still not enough:** in two runs of twelve the lock had not ended after 15 s. Busy tablets were still awaited in turn, and there can be one for each writer.
+  They now are awaited 32 at a time, and each round is one message an owner. In 13 runs at load averages of 80 to 230 the lock then took 0.1 to 2.1 s. No stalled run was traced, so that cause is inferred.
+- **Test:** `tests/faults/long/table_lock_of_many_tablets_hangs_its_node.py`.

@@ -17,6 +17,10 @@ impl Trees {
         &mut self.0[mode as usize]
     }
 
+    pub fn only(&self, mode: Mode) -> &Tree {
+        &self.0[mode as usize]
+    }
+
     /// Those that have a claim in a mode which conflicts with `mode`.
     pub fn against(&self, mode: Mode) -> impl Iterator<Item = &Tree> {
         mode.rivals().iter().map(|&rival| &self.0[rival as usize]).filter(|tree| !tree.is_empty())

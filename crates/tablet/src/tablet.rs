@@ -111,6 +111,8 @@ pub struct Tablet {
     pub table_lockers: Vec<Holder>,
     /// The change of definition that has sent a [`Drain`](crate::protocol::Drain), and when that ends at the latest.
     pub closed_by: Option<(Holder, Instant)>,
+    /// The change of definition that this owner last granted. After a move, its end starts no new terms.
+    pub redefiner: Option<Holder>,
     /// The transactions that have leased the gaps for a load.
     pub loaders: Vec<Holder>,
     pub logged_rows: LoggedRows,
@@ -168,6 +170,7 @@ impl Tablet {
             has_seen_table_lock,
             table_lockers,
             closed_by: None,
+            redefiner: None,
             loaders: prepared_loads.map(|open| open.txn).chain(from.loaders).map(Holder::Txn).collect(),
             logged_rows: LoggedRows::inherited(&from.rows),
             watchers: BTreeMap::new(),
@@ -480,6 +483,9 @@ impl Tablet {
         if self.loaders.extract_if(.., |other| *other == holder).count() > 0 {
             self.note_if_key_load(holder);
         }
+        if self.redefiner.take_if(|change| *change == holder).is_some() {
+            self.renew_held_up_leases();
+        }
         self.reopen(holder);
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);
@@ -516,6 +522,7 @@ impl Tablet {
     pub fn expire(&mut self, holder: Holder) {
         match holder {
             _ if !self.serving => return,
+            Holder::Lease(token) if self.is_held_up_by_change(token) => return self.start_term(token),
             Holder::Lease(token) => {
                 let lease = &self.ledger.leases[&token];
                 *self.expired.entry((lease.user.0.issuer(), Some(lease.role.clone()))).or_default() += 1;

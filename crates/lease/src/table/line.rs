@@ -163,6 +163,11 @@ impl LockTable {
         self.line.claims.conflicting(&span, Mode::Exclusive, Place::BACK).nth(LONG_LINE - 1).is_some()
     }
 
+    /// The spans of those who wait in just this `mode` for any key of `span`.
+    pub fn awaited<'a>(&'a self, span: &'a Span, mode: Mode) -> impl Iterator<Item = &'a Span> {
+        self.line.claims.only(mode).overlapping(span, Place::BACK).map(|(_, id)| &self.claims[id].span)
+    }
+
     /// The holders whose turn has come since the last call, in order.
     pub fn take_granted(&mut self) -> Vec<Holder> {
         std::mem::take(&mut self.granted)

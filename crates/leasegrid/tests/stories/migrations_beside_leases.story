@@ -70,6 +70,15 @@ b> UPDATE parcels SET label = 'after' WHERE id = 1; COMMIT
 f> SELECT id FROM parcels WHERE label = 'after'
 1
 
+# Like any reader, it cannot undo what a migration has done to the rows that it read.
+b> BEGIN; SELECT n FROM parcels WHERE id = 1
+111
+b> SELECT n FROM parcels WHERE id = 8
+8
+a> BEGIN; ALTER TABLE parcels SET (fillfactor = 90); UPDATE parcels SET n = 80 WHERE id = 8; COMMIT
+b> UPDATE parcels SET n = 8 WHERE id = 8; COMMIT
+ERROR 40001
+
 # A holder's writes wait for a change that is under way.
 a> BEGIN; ALTER TABLE parcels ADD weight int CHECK (n < 500)
 b> UPDATE parcels SET label = 'one' WHERE id = 1 RETURNING *

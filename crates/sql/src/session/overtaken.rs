@@ -27,6 +27,8 @@ pub struct FirstReads {
     catalog: Option<Arc<Catalog>>,
     /// Each shows all that was written up to its time. The earliest comes first.
     tables: SmallVec<[(TableId, Timestamp); 4]>,
+    /// The same for those in which it has only explicit leases. Those keep out all but a change of definition.
+    leased: SmallVec<[(TableId, Timestamp); 1]>,
     has_skipped_rows: bool,
 }
 
@@ -60,23 +62,26 @@ fn searched_tables(program: &Program) -> Vec<TableId> {
 impl Session {
     /// `program` has run, but not before `since`.
     pub fn note_reads(&mut self, program: &Program, since: Timestamp) {
-        let tables: SmallVec<[_; 4]> = match self.transaction.isolation() {
+        let isolation = self.transaction.isolation();
+        let tables: SmallVec<[_; 4]> = match isolation {
             // A lease there has waited for any such lock, and keeps out the next.
-            Isolation::ReadCommitted => program
-                .sources
-                .iter()
-                .map(|own| own.id)
-                .filter(|&id| !self.txn.relies_on_any_in(id))
-                .collect(),
+            Isolation::ReadCommitted => {
+                program.sources.iter().map(|own| own.id).filter(|&id| !self.txn.holds_any_in(id)).collect()
+            }
             Isolation::RepeatableRead => searched_tables(program).into(),
             Isolation::Serializable => return,
         };
         for table in tables {
-            if self.transaction.first_reads.tables.iter().all(|(read, _)| *read != table) {
-                if self.transaction.first_reads.catalog.is_none() {
-                    self.transaction.first_reads.catalog = Some(self.catalog());
-                }
-                self.transaction.first_reads.tables.push((table, self.txn.date_of_read(since)));
+            let FirstReads { catalog, tables, leased, .. } = &self.transaction.first_reads;
+            if tables.iter().chain(leased).any(|(read, _)| *read == table) {
+                continue;
+            } else if catalog.is_none() {
+                self.transaction.first_reads.catalog = Some(self.catalog());
+            }
+            let (reads, read) = (&mut self.transaction.first_reads, (table, self.txn.date_of_read(since)));
+            match isolation == Isolation::ReadCommitted && self.txn.relies_on_any_in(table) {
+                true => reads.leased.push(read),
+                false => reads.tables.push(read),
             }
         }
     }
@@ -129,7 +134,7 @@ impl Session {
         let now = self.catalog();
         let version = |catalog: &Catalog, storage| catalog.table_in(storage).map(|table| table.version);
         self.txn.written_tables().any(|(storage, unlocked)| {
-            unlocked > tables[0].1
+            tables.first().is_some_and(|&(_, since)| unlocked > since)
                 || !Arc::ptr_eq(then, &now) && version(then, storage) != version(&now, storage)
         })
     }
@@ -139,13 +144,22 @@ impl Session {
         if !self.may_be_overtaken() {
             return Ok(());
         }
-        let (FirstReads { catalog, tables, .. }, mut apart) =
-            (&self.transaction.first_reads, self.node.gateway.session(&self.role));
+        let (FirstReads { catalog, tables, leased, .. }, now) =
+            (&self.transaction.first_reads, self.catalog());
+        let is_changed = |&&(storage, _): &&_| {
+            let then = catalog.as_ref().and_then(|then| then.table_in(storage));
+            then.zip(now.table_in(storage)).is_some_and(|(was, is)| was.version != is.version)
+        };
+        let tables = Vec::from_iter(tables.iter().chain(leased.iter().filter(is_changed)).copied());
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let mut apart = self.node.gateway.session(&self.role);
         let keys = tables.iter().map(|&(table, _)| vec![Span::Key(mark(table).0)]).collect();
         let mut scans = apart.scans(store::TABLE, keys, Reading::default()).await?;
         let marks = apart.next_pages(store::TABLE, &mut scans, 1).await?;
         // A name that one commit frees and another takes leaves no mark.
-        let (now, then) = (self.catalog(), catalog.as_ref().filter(|_| self.transaction.draft.is_none()));
+        let then = catalog.as_ref().filter(|_| self.transaction.draft.is_none());
         let has_other_names = |table| {
             then.is_some_and(|then| {
                 then.table_in(table).and(now.table_in(table)).is_some() && !keeps_its_names(table, then, &now)

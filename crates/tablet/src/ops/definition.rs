@@ -47,6 +47,20 @@ impl Tablet {
         }
     }
 
+    /// Whether a write under this lease waits for a change. Its connection cannot renew meanwhile, so the owner does.
+    pub fn is_held_up_by_change(&self, token: Token) -> bool {
+        let is_awaited = |span| self.locks.awaited(span, Mode::DefinitionShare).next().is_some();
+        self.ledger.leases.get(&token).is_some_and(|lease| is_awaited(&lease.span))
+    }
+
+    /// Gives those leases a whole term, in which their holders can go back to renewing.
+    pub fn renew_held_up_leases(&mut self) {
+        let whole = Span::Range(self.range.clone());
+        for span in Vec::from_iter(self.locks.awaited(&whole, Mode::DefinitionShare).cloned()) {
+            self.leases_in(&span).into_iter().for_each(|token| self.start_term(token));
+        }
+    }
+
     /// Ends the [`Drain`] of `holder`, if it has one.
     pub fn reopen(&mut self, holder: Holder) {
         if self.closed_by.take_if(|(change, _)| *change == holder).is_some() {
@@ -120,6 +134,7 @@ impl Serve for LockBriefly {
             return Ok((None, After::Nothing));
         };
         tablet.reopen(Holder::Txn(self.0.txn));
+        tablet.redefiner = Some(Holder::Txn(self.0.txn));
         Ok((Some(locked), after))
     }
 

@@ -86,7 +86,7 @@ impl Tablet {
     }
 
     /// The live explicit leases on any key of `span`.
-    fn leases_in(&mut self, span: &Span) -> Vec<Token> {
+    pub(super) fn leases_in(&mut self, span: &Span) -> Vec<Token> {
         let token = |holder| if let Holder::Lease(token) = holder { Some(token) } else { None };
         let mut tokens: Vec<_> = self.locks.holding_any(span).filter_map(token).collect();
         tokens.sort_unstable();

@@ -5,6 +5,7 @@ mod changes;
 mod cluster;
 mod counters;
 mod crowds;
+mod definitions;
 mod detours;
 mod full_disks;
 mod inheritance;

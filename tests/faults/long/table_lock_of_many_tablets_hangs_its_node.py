@@ -1,5 +1,5 @@
 """While writers queue behind it, LOCK TABLE of about 1,500 tablets must end, and its node must stay small and up.
-In about one run of six it has not ended after 15 s. 40 TB have 20,000 tablets. The control has the usual split size."""
+40 TB have 20,000 tablets. The control has the usual split size."""
 
 import asyncio
 import contextlib
