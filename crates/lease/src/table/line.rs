@@ -201,6 +201,15 @@ impl LockTable {
         waiter.or_else(|| self.held.lasting(span, mode, |claim| counts(claim) && stands(claim)))
     }
 
+    /// A change of definition ignores others' places, but its own place does not. It would displace them again and again.
+    fn place_ahead_of_change(&self, id: usize) -> Option<usize> {
+        let own =
+            Some(&self.claims[id]).filter(|own| own.is_reserved && own.mode == Mode::DefinitionChange)?;
+        let is_ahead =
+            |other: &Claim| other.is_reserved && other.holding != own.holding && other.place < own.place;
+        self.held.lasting(&own.span, own.mode, |other| is_ahead(&self.claims[other]))
+    }
+
     /// Whether a held claim that conflicts with `mode` counts against it.
     pub(super) fn stands_against(&self, claim: usize, mode: Mode) -> bool {
         mode != Mode::DefinitionChange
@@ -278,7 +287,8 @@ impl LockTable {
         for (place, id) in loose {
             let Claim { holding, mode, waiting, .. } = self.claims[id];
             let waiting = waiting.expect("a follower waits");
-            if let Some(follows) = self.in_the_way(&self.claims[id].span, mode, place, |it| it != holding) {
+            let blocker = self.in_the_way(&self.claims[id].span, mode, place, |it| it != holding);
+            if let Some(follows) = blocker.or_else(|| self.place_ahead_of_change(id)) {
                 self.line.followers.remove(&(waiting.follows, (place, id)));
                 self.line.followers.insert((follows, (place, id)));
                 self.claims[id].waiting = Some(Waiting { follows, ..waiting });
