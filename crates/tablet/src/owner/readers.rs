@@ -13,12 +13,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Node;
 use super::slot::Slot;
+use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::SNAPSHOT_TERM;
 use crate::readers::{Reader, Readers, WhoReads};
 use crate::tablet::Tablet;
 
-/// For a gateway that neither answers nor is declared down, and for a decision. Until then it holds up a move, but no request.
+/// For a gateway that neither answers nor is declared down. Until then it holds up a move, but no request.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The same for a decision. Participants make that of an abandoned commit only once they have waited for its gateway.
+const DECISION_PATIENCE: Duration = GATEWAY_PATIENCE.saturating_mul(2);
 const DECISION_POLL: Duration = Duration::from_millis(2);
 /// Before [`Readers::SINCE`], a gateway pins a snapshot at its next tick, within 250 ms. The rest is for the way here.
 const PIN_DELAY: Duration = Duration::from_millis(350);
@@ -100,7 +103,7 @@ pub async fn keep_for_move(slot: &Arc<Slot>) {
     let is_undecided = |tablet: &mut Tablet| {
         tablet.snapshots.endangered(&tablet.rows, false).count() > tablet.snapshots_to_freeze(false).count()
     };
-    let until = Instant::now() + PATIENCE;
+    let until = Instant::now() + DECISION_PATIENCE;
     while slot.on(is_undecided).await && Instant::now() < until {
         sleep(DECISION_POLL).await;
     }
