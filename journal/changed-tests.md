@@ -223,7 +223,10 @@ A model that had not written them read these. It found that the first could have
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `test_archive.py`, `damaged_round_keeps_follow_from_starting.py`, `long/killed_follower_holds_up_another.py` | They look for rounds in `hours/` too, and one test puts that folder out of reach as well | Rounds have moved | unchecked |
-| `test_archive.py`, `long/any_moment_comes_back.py` | They look for a backup's rows in its subfolders | Those files have moved | unchecked |
-| `test_a_bad_delete_is_undone..`, `long/any_moment_comes_back.py` | They take the folds away before they damage files of changes. The second flips a byte in a live storage's section, not byte 99 | A restore rightly reads neither rounds that a fold stands for, nor other storages' sections | unchecked |
+| `test_archive.py`, `damaged_round_keeps_follow_from_starting.py`, `long/killed_follower_holds_up_another.py` | They look for rounds in `hours/` too, and one test puts that folder out of reach as well | Rounds have moved | As strict: the same counts, limits and errors are demanded |
+| `test_archive.py`, `long/any_moment_comes_back.py` | They look for a backup's rows in its subfolders | Those files have moved | As strict |
+| `test_a_bad_delete_is_undone..`, `long/any_moment_comes_back.py` | They take the folds away before they damage files of changes. The second flips a byte in a live storage's section, not byte 99 | A restore rightly reads neither rounds that a fold stands for, nor other storages' sections | As strict, but for the flaw in replaced storage: byte 99 of a shared file need not be that storage's. It now flips a byte of its section |
+| `verify_starts_over.py` | Its fault meets each request for the file, and it passes over threads that end while it reads their names | A request that was sent again after a second of silence escaped the fault | unchecked |
+| `long/archive_goes_on_through_an_upgrade.py` | The old program must refuse the archive after a prune too. The clock leaps by a minute before it leaps to the next hour | That program then listed no changes, and called the archive sound. A run within one minute rightly got no hour's fold | unchecked |
+| `test_folds_stand_for_their_rounds..` | It kills the follower only once the last fold's temporary name has gone | That name could be taken for a fold that pruning had left | unchecked |
 | `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | Unchecked |

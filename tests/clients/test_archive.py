@@ -424,6 +424,8 @@ def test_folds_stand_for_their_rounds_and_may_be_damaged(archive, own_cluster):
                 clock(db, (clock(db) // period + 1) * period)
                 await_archived(archive, db)
             until(lambda: any(int(own.stem[17:], 16) > moments[2][0] for own in archive.place.glob("folds/*.json")))
+            # A follower that is killed just then leaves the name under which it wrote the file.
+            until(lambda: not list(archive.place.glob("folds/*#*")))
         for moment in moments:
             restores(*moment)
         archive("verify")

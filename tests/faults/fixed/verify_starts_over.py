@@ -2,6 +2,7 @@
 share a check, of which one dies, and must find the one damaged file."""
 
 import asyncio
+import contextlib
 import glob
 import json
 import os
@@ -33,16 +34,21 @@ def verify(at_late_file, *flags):
     read = set()
 
     def watch(request, key):
-        is_new = key not in read
         read.add(key)
-        return is_new and key == files[2500] and at_late_file(request)
+        # Each time, since a request that is answered slowly is sent again.
+        return key == files[2500] and at_late_file(request)
 
     bucket.fault = watch
     return *cli("archive", "verify", PLACE, *flags, timeout=200), len(read & set(files))
 
 
 def has_read(node):
-    return any(open(name).read() == "archives\n" for name in glob.glob(f"/proc/{c.procs[node].pid}/task/*/comm"))
+    for name in glob.glob(f"/proc/{c.procs[node].pid}/task/*/comm"):
+        # Other threads come and go.
+        with contextlib.suppress(OSError), open(name) as thread:
+            if thread.read() == "archives\n":
+                return True
+    return False
 
 
 bucket = Bucket()

@@ -147,6 +147,10 @@ def values(place, pattern):
     return [json.loads(own.read_text())["value"] for own in sorted(place.glob(pattern), key=os.path.basename)]
 
 
+def middle(section):
+    return section["margins"][0] + section["stored"]["bytes"] // 2
+
+
 def flipped(sound, at=99):
     return sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]
 
@@ -163,7 +167,7 @@ async def check_flaws(c, place):
     # A restore reads no changes of storage that `TRUNCATE` has replaced by then.
     live = [str(id) for ids in rounds[-1]["storage"].values() for id in ids]
     sections = [section for own in rounds for id in live for section in own["files"].get(id, [])]
-    changes = {place / own["stored"]["path"]: own["margins"][0] + own["stored"]["bytes"] // 2 for own in sections}
+    changes = {place / own["stored"]["path"]: middle(own) for own in sections}
     restore = "restore", place, "--to-clock", rounds[-1]["until"]["at"], "--url", c.url(1)
     for files in place.glob("data/*1/**/*.rows"), changes:
         *_, other, file = sorted(files, key=os.path.getsize)
@@ -185,10 +189,10 @@ async def check_flaw_in_replaced_storage(c, place, moments):
         rounds = [own for own in all_rounds if backup < own["until"]["at"] <= int(at)]
         for own in rounds:
             for id in set(own["files"]) - {str(id) for ids in rounds[-1]["storage"].values() for id in ids}:
-                files |= {place / file["stored"]["path"]: (at, digests) for file in own["files"][id]}
+                files |= {place / part["stored"]["path"]: (at, digests, middle(part)) for part in own["files"][id]}
     assert files, "no storage was replaced"
-    at, digests = files[file := max(files, key=os.path.getsize)]
-    file.write_bytes(flipped(sound := file.read_bytes()))
+    at, digests, byte = files[file := max(files, key=os.path.getsize)]
+    file.write_bytes(flipped(sound := file.read_bytes(), byte))
     code, said = await archive("verify", place)
     assert code == 1 and file.name in said, said
     code, said = await archive("restore", place, "--to-clock", at, "--url", c.url(1))
