@@ -9,12 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lg_rows::load::Errand;
 use lg_rows::{Position, RowNumber, Sorted, Storage, Target, Task, Unsorted, persist};
 use lg_txn::Gateway;
-use lg_types::release::formats;
 use lg_types::{KeyRange, NodeId, Result, TableId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{CHANGES, Name, in_hour, stem};
-use crate::sealed::seal_as;
+use crate::sealed::seal_at;
 use crate::sections::{Changes, FILE_BYTES, Packer, Section, WholeFile, plain_bytes_of};
 use crate::workers::Workers;
 use crate::{Cluster, Job, Round, Way};
@@ -122,7 +121,7 @@ impl CopyChanges {
     /// Returns the round that counts after `last`, which is another if a second command, or an earlier try, was first.
     pub async fn publish(&self, last: &Round, round: Round) -> Result<Round> {
         let (archive, folder, name) = (&self.0.archive, last.next_folder(), Name::round(round.after.at));
-        let sealed = seal_as(formats::ARCHIVE_ROUND.at(round.version), &round)?;
+        let sealed = seal_at(round.version, &round)?;
         match archive.create(&name.path(&folder), sealed).await? {
             true => Ok(round),
             false => archive.round(&round.archive, &folder, name).await,

@@ -13,7 +13,7 @@ use lg_value::Row;
 use crate::archive::unless_damaged;
 use crate::layout::{Name, Period, stem};
 use crate::rounds::ROUNDS_AT_ONCE;
-use crate::sealed::seal_as;
+use crate::sealed::seal_at;
 use crate::sections::{Change, Changes, FILE_BYTES, FILES_AT_ONCE, Packer, Section, plain_bytes_in};
 use crate::{Round, Rounds};
 
@@ -103,7 +103,7 @@ impl Rounds<'_> {
             ..*first
         };
         let name = Name { after: fold.after.at, until: Some(fold.until.at) };
-        self.archive.create(&name.path(&folder), seal_as(Round::SECTIONS_SINCE, &fold)?).await?;
+        self.archive.create(&name.path(&folder), seal_at(Round::SECTIONS_SINCE, &fold)?).await?;
         self.forget(&folder);
         Ok(())
     }

@@ -37,7 +37,7 @@ pub use layout::{CHANGES, FOLDS, Period, ROUNDS, hour_folder, start_of};
 pub use listing::Rounds;
 pub use location::Location;
 pub use rounds::{Mark, Round, Span};
-pub use sealed::{seal, unseal};
+pub use sealed::{seal, seal_at, unseal};
 pub use sections::Section;
 pub use stop::note_missed_stop;
 pub use workers::{Cluster, Job, Way, serve};

@@ -21,7 +21,13 @@ pub fn seal(value: &impl Serialize) -> Result<Bytes> {
     seal_as(FORMAT, value)
 }
 
-pub(crate) fn seal_as(format: Version, value: &impl Serialize) -> Result<Bytes> {
+/// For a round, a fold or a backup of that `version`. A release that cannot find the rounds after a backup must refuse
+/// the backup too, or it would take the archive for shorter once the first rounds are pruned.
+pub fn seal_at(version: Version, value: &impl Serialize) -> Result<Bytes> {
+    seal_as(formats::ARCHIVE_ROUND.at(version), value)
+}
+
+fn seal_as(format: Version, value: &impl Serialize) -> Result<Bytes> {
     let value = serde_json::to_value(value).map_err(Error::internal)?;
     Ok(format!("{}\n", json!({ "format": format, "crc": checksum(value.clone()), "value": value })).into())
 }

@@ -51,6 +51,10 @@ def check_all(node):
         sql("DROP TABLE u")
 
 
+def old_says(verb, *flags):
+    return subprocess.run([OLD, "archive", verb, archive, *flags], capture_output=True, text=True).stderr
+
+
 def upgrade(some):
     for node in some:
         c.kill(node)
@@ -76,6 +80,8 @@ with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         assert subprocess.run([OLD, "archive", "verify", archive]).returncode == 0
         upgrade([2, 3])
         assert (said := cli("finalize", "--dir", c.dir(1)))[0] == 0, said
+        # An hour gets a fold only if it has rounds in two minutes.
+        sql(f"SELECT leasegrid_clock(leasegrid_clock(0) + {HOUR // 60})")
         change()
         sql(f"SELECT leasegrid_clock({(int(moments[-1][0]) // HOUR + 1) * HOUR})")
         change()
@@ -84,5 +90,11 @@ with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     check_all(1)
     listed, verified = cli("archive", "list", archive), cli("archive", "verify", archive)
     assert "any moment from backup 1" in listed[1] and verified[0] == 0, (listed, verified)
-    old = subprocess.run([OLD, "archive", "list", archive], capture_output=True, text=True).stderr
-    sys.exit(verdict("the old program names the format", old, "has format 6" in old))
+    old = [old_says("list")]
+    # Pruning takes the only round that lies where the old program looks.
+    assert cli("archive", "backup", archive, "--url", c.url(1))[0] == 0
+    old.append(old_says("prune", "--keep=1"))
+    assert cli("archive", "prune", archive, "--keep=1")[0] == 0
+    old += [old_says("list"), old_says("verify"), old_says("prune", "--keep=1")]
+    assert (verified := cli("archive", "verify", archive))[0] == 0, verified
+    sys.exit(verdict("the old program names the format", old, all("has format 6" in said for said in old)))

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use lg_archive::{Archive, Backup, LABEL, Label, Location, folder, seal};
+use lg_archive::{Archive, Backup, LABEL, Label, Location, folder, seal, seal_at};
 use lg_client::Url;
 
 use super::manifest::{Backups, Manifest, path_of};
@@ -75,7 +75,7 @@ pub(super) async fn backup_through(
     };
     // Were that allowed, the files that this one relies on might have been pruned.
     ensure!(
-        archive.create(&path_of(number), seal(&manifest)?).await?,
+        archive.create(&path_of(number), seal_at(manifest.contents.version, &manifest)?).await?,
         "another command has completed backup {number} meanwhile: run this one again for a later one"
     );
     Ok(manifest)
