@@ -35,7 +35,9 @@ A gateway that owned no tablet ran under callgrind, with 40 connections and 100 
 | Of one for data | 4,900 | 3,700 |
 | Time outside the kernel over time in it, as two gateways of one cluster on a busy machine | 1.07 | 0.97 |
 
-The build just before the lane was not counted. It was slower than 0.5.0 in the main job. These changes were not counted apart, since a build took nine minutes.
+Then 0.5.0 and `73450cf1` took turns in [the main job](../docs/performance.md#against-050), saturated on an idle Zen 3 machine. Sessions and their spares took 182, 178 and 176 µs an update in 0.5.0,
+and 168, 167 and 182 with the lane. The host was busy in that last run. That build has other changes too, and the one just before the lane was neither counted nor timed.
+Earlier builds of this version had peaked 6 to 11% below 0.5.0 (`f9003223`: 53,900; 58,900; 52,300 against 57,700; 60,400; 62,500). No cause was found. These changes were not counted apart, since a build took nine minutes.
 
 **So the prototype's gain is missed by far.** We expected the driver's nested futures to be most of the difference. They were about 14,000 instructions, of which the lane saves 4,000. These are 0.5.0's, grouped roughly by hand:
 
@@ -67,5 +69,15 @@ The compact state is the one large gain left here. With [a profile and LTO](pace
 
 ## Several homes
 
-One thread of sessions and its spare served about 8,600 updates a second, however large their machine. Now a node has such a pair for every four cores, up to six. Each has its own crowd, runtime and copies of plans.
+One thread of sessions and its spare served 12,000 to 13,000 updates a second, however large their machine. Now a node has such a pair for every four cores, up to six. Each has its own crowd, runtime and copies of plans.
 A connection stays where it was put, at the home with the fewest. Admission's probe waits in every line, so the longest counts. Under eight cores nothing changes.
+
+These are from the same runs, with all connections at one node. The main job's own nodes have four cores each, so it gains nothing from this.
+
+| Threads for sessions | Updates a second | p99, ms |
+|---|--:|--:|
+| One and its spare, in 0.5.0 | 13,300; 11,800; 13,100 | 110; 120; 111 |
+| One and seven spares, in 0.5.0 | 23,000; 23,500; 23,900 | 65; 60; 59 |
+| **Four pairs,** with the lane | 34,200; 35,100; 34,700 | 48; 46; 48 |
+
+Six pairs were not timed. That limit is argued from the prototype, whose core thread fed 44,000 to 49,000 a second. A large node as an owner was not measured.
