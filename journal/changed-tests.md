@@ -219,7 +219,7 @@ A model that had not written them read these. It found that the first could have
 | `syntax/tests/text.rs`, `syntax/tests/oracle/statements.txt` | They demanded that `CREATE FUNCTION`, `CALL`, `DO`, `GRANT EXECUTE` and a grant on a column be refused | Those are compared with PostgreSQL's trees, and `BEGIN ATOMIC` is demanded to be refused | Unchecked |
 | `definitions.story`, two casts to a table's type | They demanded `0A000` | They demand PostgreSQL's answers | Unchecked |
 | `sessions.story`, `test_user_types.py`, `oracle/statements.txt` | They demanded that a composite type be refused | They demand it of a range type, of a composite type with a domain, and of one without fields | Unchecked |
-| `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | Unchecked |
+| `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | As strict. The setting has dice of its own, and no answer depends on it |
 
 ## The archive's hours and folds
 
@@ -231,4 +231,4 @@ A model that had not written them read these. It found that the first could have
 | `verify_starts_over.py` | Its fault meets each request for the file, and it passes over threads that end while it reads their names | A request that was sent again after a second of silence escaped the fault | unchecked |
 | `long/archive_goes_on_through_an_upgrade.py` | The old program must refuse the archive after a prune too. The clock leaps by a minute before it leaps to the next hour | That program then listed no changes, and called the archive sound. A run within one minute rightly got no hour's fold | unchecked |
 | `test_folds_stand_for_their_rounds..` | It kills the follower only once the last fold's temporary name has gone | That name could be taken for a fold that pruning had left | unchecked |
-| `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | Unchecked |
+| `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | As strict. With their two threads the list has one home, as before |

@@ -55,3 +55,15 @@ def test_an_error_names_its_constraint(url, postgres_url, autocommit):
             return found
 
     assert observe(url) == observe(postgres_url)
+
+
+def test_a_failed_block_prepares_nothing_even_with_a_cached_plan(url, postgres_url):
+    def observe(url):
+        with psycopg.connect(url) as db:
+            db.pgconn.prepare(b"cached", b"SELECT 1")
+            with pytest.raises(psycopg.errors.DivisionByZero):
+                db.execute("SELECT 1 / 0")
+            results = [db.pgconn.prepare(text, text) for text in (b"SELECT 1", b"SELECT 2", b"ROLLBACK")]
+            return [result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) for result in results]
+
+    assert observe(url) == observe(postgres_url) == [b"25P02", b"25P02", None]

@@ -471,6 +471,8 @@ impl Connection {
         let declared =
             oids.iter().map(|&oid| declared_type(oid, &self.session)).collect::<Result<Vec<_>>>()?;
         let statement = watch!(self).over(self.session.prepare(text, &declared)).await?;
+        // A cached plan has not met this check.
+        self.session.check_not_failed(statement.command())?;
         self.check_definitions(&statement).await?;
         self.session.keep_statement(name, statement)?;
         self.session.note_declared_types(name, oids);
