@@ -216,9 +216,10 @@ A model that had not written them read these. It found that the first could have
 | `query/src/eval/tests.rs`, the kernels | Nothing | It has two more types and 14 more expressions, and runs in New York's zone | Stricter. No earlier sample depended on the zone |
 | `diagnosis.rs`, an index build is still a waiter | Its second holder has an open transaction beside its explicit lease | A build no longer waits for such a lease. It must now end while that is held | unchecked |
 | `definitions.story`, a writer behind an index | The build follows a savepoint, and so stays in line | As a first statement it leaves the line after its turn, which the story had to beat with two steps | unchecked |
-| `syntax/tests/text.rs`, `syntax/tests/oracle/statements.txt` | They demanded that `CREATE FUNCTION`, `CALL`, `DO`, `GRANT EXECUTE` and a grant on a column be refused | Those are compared with PostgreSQL's trees, and `BEGIN ATOMIC` is demanded to be refused | Unchecked |
-| `definitions.story`, two casts to a table's type | They demanded `0A000` | They demand PostgreSQL's answers | Unchecked |
-| `sessions.story`, `test_user_types.py`, `oracle/statements.txt` | They demanded that a composite type be refused | They demand it of a range type, of a composite type with a domain, and of one without fields | Unchecked |
+| `syntax/tests/text.rs`, `syntax/tests/oracle/statements.txt` | They demanded that `CREATE FUNCTION`, `CALL`, `DO`, `GRANT EXECUTE` and a grant on a column be refused | Those are compared with PostgreSQL's trees, and `BEGIN ATOMIC` is demanded to be refused | As strict: each form that left the refused list is now generated and compared |
+| `definitions.story`, two casts to a table's type | They demanded `0A000` | They demand PostgreSQL's answers | As strict: exact answers, and the column's refusal stays |
+| `sessions.story`, `test_user_types.py`, `oracle/statements.txt` | They demanded that a composite type be refused | They demand it of a range type, of a composite type with a domain, and of one without fields | As strict: each still demands a refusal by name |
+| `test_routines.py`, a lost lease; `routine_scripts.txt`, an endless loop | The lease lasts an hour, not 3 s. The timeout is `SET LOCAL` beside its loop | On a starved machine the lease could end before its first write, and the timeout could end the `RESET`. Both demand the same answers | Unchecked |
 | `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | As strict. The setting has dice of its own, and no answer depends on it |
 
 ## The archive's hours and folds

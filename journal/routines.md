@@ -18,6 +18,7 @@ Most of the applications that we surveyed stop at their first `DO` block or func
 
 - Variables are parameters. Their names and types are part of the `Search`, and so of a plan's key, as is the role.
 - The caller is never `alone`, its writes are hidden from its own reads, and it is drained before it returns. So no stream is open while another statement of the client runs.
+- A function that is not volatile sees only what was written before its caller began. A write never passes over a row that a function has changed, as it does over one of its own `WITH`.
 - A block with handlers is a savepoint. Before a handler runs, and before an error that a body could have worded leaves it, the leases are checked as for an answer.
 - Errors that the driver retries, or that tell of a lost lease, pass every handler. Otherwise a body could commit on what it had read under a lease that is gone.
 - A statement checks rights each time it runs, as `Session::role`. `SECURITY DEFINER` is `Frame::run_as`.
@@ -30,7 +31,7 @@ Most of the applications that we surveyed stop at their first `DO` block or func
 | Where does a body run? | At the gateway | At a row's owner, which has no session, and whose thread a loop would hold up |
 | A tree or steps? | Steps, so that one loop yields and counts, with no recursion of futures | Walking the tree |
 | Lease calls in a body? | Refused. The caller would go on reading at a snapshot from before the grant | Starting the caller again |
-| A `STABLE` function's snapshot | One for each statement | The caller's, which a lookup does not have |
+| A `STABLE` function's snapshot | One for each statement | The caller's, which a lookup does not have. The price is [a known issue](../docs/known-issues.md): beside transfers, 52 of 1,329 sums over two statements were off |
 | A composite type | A name for a record's fields, which no table stores | A type of its own in rows, segments and the protocol |
 
 Nothing was timed.

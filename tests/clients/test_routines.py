@@ -102,7 +102,7 @@ def test_no_handler_swallows_a_lost_lease_or_a_refusal(cluster):
     guarded = "DO $$ BEGIN {}; EXCEPTION WHEN OTHERS OR SQLSTATE '55L01' THEN INSERT INTO t VALUES (9); END $$"
     with new_database(cluster.urls[0]) as url, connect(url) as db, connect(url) as other:
         db.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")
-        db.execute("SELECT lease_acquire('t', 1)")
+        db.execute("SELECT lease_acquire('t', 1, ttl => '1h')")
         db.execute(guarded.format("UPDATE t SET n = 1 WHERE id = 1"))
         other.execute("SELECT lease_revoke('t', 1)")
         assert answer(db, guarded.format("UPDATE t SET n = 2 WHERE id = 1")) == b"55L01"

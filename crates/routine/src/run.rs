@@ -279,6 +279,8 @@ impl<'a> Call<'a> {
     async fn run_statement(&mut self, query: &Query, into: Option<&Destination>) -> Result<()> {
         let written = if let Query::Written(sql) = query { Some(sql) } else { None };
         let wanted = match into {
+            // `EXECUTE` runs a query to its end, so the calls of its later rows are made too.
+            Some(_) if written.is_none() => Wanted::All,
             Some(into) => Wanted::First(1 + usize::from(into.is_strict)),
             None if written.is_some() => Wanted::First(1),
             None => Wanted::Count,

@@ -15,6 +15,7 @@ pub struct WritesSoFar {
 }
 
 /// What a transaction had buffered for all its tables at some time.
+#[derive(Clone)]
 pub struct AllWrites(Box<HashMap<TableId, Unsaved>>);
 
 impl Session {
@@ -30,8 +31,13 @@ impl Session {
     /// As if it had begun to hide writes at `earlier`. A load cannot be hidden, so with any it does nothing.
     pub fn hide_writes_since(&mut self, earlier: AllWrites) {
         if !self.has_loads() {
-            self.frame.visible = Some(earlier.0);
+            self.show_only(earlier);
         }
+    }
+
+    /// Hides the writes that were buffered after `earlier`.
+    pub fn show_only(&mut self, earlier: AllWrites) {
+        self.frame.visible = Some(earlier.0);
     }
 
     pub fn hides_writes(&self) -> bool {

@@ -57,6 +57,10 @@ pub struct Attempt {
     pub acted: bool,
     /// It keeps the writes of the functions that it calls apart from its own reads and writes.
     pub lets_routines_write: bool,
+    /// What its transaction had written when it began, while it may call functions.
+    pub earlier_writes: Option<lg_txn::AllWrites>,
+    /// The table in which it is finding rows to update or delete.
+    pub modifies: Option<lg_types::TableId>,
     /// It is a `DISCARD ALL`. Pools hand a connection on even if that fails, so a failure ends the connection.
     pub resets_session: bool,
     /// It only computes a select list, once.

@@ -34,6 +34,8 @@ pub struct Nesting {
     only_reads: Option<&'static str>,
     /// One of them runs as its owner.
     pub is_in_definer: bool,
+    /// All that it may see of its transaction's writes: a function that is not volatile misses its caller's.
+    pub shown_writes: Option<lg_txn::AllWrites>,
 }
 
 /// A node's compiled bodies. Each goes by the address of its definition, which it keeps alive.
@@ -87,6 +89,7 @@ impl Executor<'_> {
                 (shape(&own.ty, ty.or(output), &catalog), value.filter(|_| own.mode.is_input()))
             });
             let (arguments, may_write) = (arguments.collect(), self.attempt.lets_routines_write);
+            let earlier_writes = self.attempt.earlier_writes.as_ref().filter(|_| self.attempt.wrote).cloned();
             let mut frame = self.enter().await?;
             if routine.traits.is_definer {
                 let owner = catalog
@@ -96,6 +99,10 @@ impl Executor<'_> {
             }
             let nesting = &mut frame.session.transaction.nesting;
             nesting.is_in_definer |= routine.traits.is_definer;
+            nesting.shown_writes = match routine.traits.volatility {
+                Volatility::Volatile => None,
+                _ => nesting.shown_writes.take().or(earlier_writes),
+            };
             nesting.only_reads = match routine.traits.volatility {
                 Volatility::Volatile if may_write => None,
                 Volatility::Volatile => Some("in a function that is called from this place"),

@@ -13,7 +13,9 @@ impl Executor<'_> {
     pub async fn run_with_routines(&mut self, planning: &Planning, arguments: &Arguments) -> Result<Output> {
         let is_alone = std::mem::take(&mut self.attempt.alone);
         self.attempt.lets_routines_write = self.session.transaction.nesting.only_reads.is_none();
+        self.attempt.earlier_writes = Some(self.session.txn.all_writes());
         let output = self.run_as_one_of_several(planning, arguments).await;
+        self.attempt.earlier_writes = None;
         (self.attempt.alone, self.attempt.lets_routines_write) = (is_alone, false);
         match (output?, &planning.purpose) {
             (Output { rows, .. }, Purpose::Call) => {

@@ -50,6 +50,8 @@ impl Executor<'_> {
         let whole_range = lookup.filter.is_none() && lock.if_taken != IfTaken::Skip && !has_snapshot;
         match lookup.access.reach() {
             _ if lookup.access.index.is_some() => false,
+            // A grant would not tell a row that a function has changed from one that it has inserted.
+            _ if self.attempt.lets_routines_write && self.attempt.wrote => false,
             // Its grant waits for no update, so may lack one that the snapshot has.
             _ if has_snapshot && !lock.mode.keeps_row() => false,
             // Rows that their leases do not keep agree only at a snapshot.
@@ -239,6 +241,9 @@ impl Executor<'_> {
         let (mut kept, mut shared) = (Vec::with_capacity(rows.len()), Vec::new());
         for ((mut row, mut found), key) in rows.into_iter().zip(keys) {
             if self.session.txn.has_hidden_write(stored.table.id, &key) {
+                if self.attempt.lets_routines_write && self.attempt.modifies == Some(table) {
+                    return Err(super::write::changed_by_routine());
+                }
                 continue;
             }
             let latest = find(&leased, &key).map(|row| stored.layout.decode(row)).transpose()?;

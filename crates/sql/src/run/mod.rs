@@ -175,6 +175,7 @@ impl Executor<'_> {
             Some(point)
                 if !(arguments.wanted == Some(0)
                     || self.session.settings.skips_fast_paths
+                    || self.session.transaction.nesting.shown_writes.is_some()
                     || may_search_again
                     || arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {

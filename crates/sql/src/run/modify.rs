@@ -54,6 +54,7 @@ impl Executor<'_> {
         let (mut batches, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
         let (mut written, mut edits) = (Written::default(), Vec::new());
         let (may_repeat, mut loads, mut writes) = (may_repeat_rows(&source.source), None, 0);
+        self.attempt.modifies = Some(writing.stored.table.id);
         let mut progress = self.start(source, execution, ALL).await?;
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
@@ -126,6 +127,7 @@ impl Executor<'_> {
                 break;
             }
         }
+        self.attempt.modifies = None;
         if let Some(loads) = loads {
             self.session.txn.escalate(writing.stored.table.id, false);
             Box::pin(self.finish_loads(loads)).await?;

@@ -77,7 +77,14 @@ impl Executor<'_> {
         self.session.txn.frame.impatient_in =
             locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
         let unwritten = self.must_keep_way_back(program).then(|| self.session.txn.savepoint());
-        let mut result = if program.stages.is_empty() && program.shown.is_empty() && !program.calls_routines {
+        let shown_writes = self.session.transaction.nesting.shown_writes.clone();
+        let is_plain = program.stages.is_empty() && program.shown.is_empty() && !program.calls_routines;
+        let mut result = if let Some(writes) = shown_writes {
+            // The rest stay hidden from its later rows too, until its frame ends.
+            self.session.txn.show_only(writes);
+            let output = Box::pin(self.run_stages(program, &mut execution)).await;
+            output.map_err(|error| self.conflict_if_reached(error))
+        } else if is_plain {
             self.run_body(&program.body, &execution).await
         } else {
             self.session.txn.hide_writes(program.writes_ahead > 0 || program.calls_routines);
@@ -123,7 +130,9 @@ impl Executor<'_> {
         };
         !self.attempt.alone
             && !self.attempt.wrote
-&& !program.calls_routines && program.writes_rows() && (program.writes_ahead > 0 || minds_updates())
+            && !program.calls_routines
+            && program.writes_rows()
+            && (program.writes_ahead > 0 || minds_updates())
             // It would read the same snapshot again.
             && transaction.isolation() != Isolation::RepeatableRead
             && transaction.fills.is_empty()

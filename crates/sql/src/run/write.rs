@@ -140,6 +140,11 @@ impl Writing {
     }
 }
 
+pub(super) fn changed_by_routine() -> Error {
+    let message = "a row to be changed was already modified by a function that this statement called";
+    Error::new(SqlState(*b"27000"), message)
+}
+
 impl Executor<'_> {
     /// Tests a new row against the table's constraints.
     pub fn check(&self, writing: &Writing, row: &[Value], arguments: &Arguments) -> Result<()> {
@@ -231,9 +236,7 @@ impl Executor<'_> {
                 .chain(freed)
                 .any(|key| self.session.txn.has_hidden_write(table.id, key))
             {
-                let message =
-                    "a row to be changed was already modified by a function that this statement called";
-                return Err(Error::new(SqlState(*b"27000"), message));
+                return Err(changed_by_routine());
             }
         }
         in_place.into_iter().try_for_each(|(key, row)| self.buffer(table, key, Some(row)))?;
