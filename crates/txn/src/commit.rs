@@ -55,7 +55,7 @@ impl Gateway {
 
 fn route(table: TableId, footprint: &Footprint) -> Route {
     // The transaction's own leases keep the layout from changing, so it needs no check. Explicit ones do not.
-    let is_checked = footprint.planned.is_some() && footprint.layout.is_none() && footprint.has_writes();
+    let is_checked = footprint.relied_on_plan().is_some() && footprint.layout.is_none();
     let planned = Table { id: table, version: footprint.bound_version().filter(|_| is_checked) };
     Route::saving(footprint.owed.as_ref().map_or(planned, |owed| owed.table))
 }
@@ -71,7 +71,7 @@ impl Transaction {
         let committing =
             Committing { gateway, identity: Identity::new(gateway), holder, is_under_term, tables };
         if !self.tables.values().any(Footprint::has_writes) {
-            return seldom(|| committing.confirm()).await;
+            return seldom(|| committing.confirm()).await.map_err(|error| self.for_client(error));
         }
         let (mut saving, mut waits) = (pin!(committing.save()), 1);
         let saved = loop {
@@ -82,14 +82,14 @@ impl Transaction {
                 Err(_) => break Err(unknown("its shard stores did not answer")),
             }
         };
-        match saved {
-            Err(error)
-                if error.state == SqlState::STALE_PLAN
-                    && self.tables.values().all(|own| own.owed.is_none()) =>
-            {
-                Err(error!(SERIALIZATION_FAILURE, "{}", error.message))
-            }
-            saved => saved.inspect(|()| gateway.host.meters.commits.add(1)),
+        saved.map_err(|error| self.for_client(error)).inspect(|()| gateway.host.meters.commits.add(1))
+    }
+
+    /// Only a transaction that owes its leases can be planned again once its commit has failed.
+    fn for_client(&self, error: Error) -> Error {
+        match error.state == SqlState::STALE_PLAN && self.tables.values().all(|own| own.owed.is_none()) {
+            true => error!(SERIALIZATION_FAILURE, "{}", error.message),
+            false => error,
         }
     }
 

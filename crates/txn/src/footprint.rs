@@ -28,6 +28,8 @@ pub(crate) struct Footprint {
     pub explicit: FewMap<Token, Hold>,
     /// The layout version that its writes under those were planned for. They do not keep that from changing.
     pub planned: Option<u32>,
+    /// It has read under those at SERIALIZABLE, which binds it to that version as a write does.
+    pub has_read_serially: bool,
     /// It has asked for a [`Mode::DefinitionShare`].
     pub shares_definition: bool,
     pub writes: Unsaved,
@@ -256,14 +258,19 @@ impl Footprint {
 
     /// Call as it acts under an explicit lease, and so before it writes there.
     pub fn note_plan(&mut self, table: Table) {
-        if self.layout.is_none() && (self.planned.is_none() || !self.has_writes()) {
+        if self.layout.is_none() && self.relied_on_plan().is_none() {
             self.planned = table.version.or(self.planned);
         }
     }
 
-    /// The layout version that it cannot leave, since it has leases or writes under that.
+    /// The version that it has planned for under explicit leases, if its commit depends on that.
+    pub fn relied_on_plan(&self) -> Option<u32> {
+        self.planned.filter(|_| self.has_writes() || self.has_read_serially)
+    }
+
+    /// The layout version that it cannot leave, since it has leases under that, or relies on its plan.
     pub fn bound_version(&self) -> Option<u32> {
-        self.version.or(self.planned.filter(|_| self.has_writes()))
+        self.version.or(self.relied_on_plan())
     }
 
     pub fn has_writes(&self) -> bool {

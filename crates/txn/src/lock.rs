@@ -162,7 +162,10 @@ impl Session {
             rows.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
             progress.newest = progress.newest.max(scan.newest);
             self.txn.leased_requests += 1;
-            self.acted_under(table, &scan.under);
+            match locking.fetch {
+                true => self.read_under(table, &scan.under),
+                false => self.acted_under(table, &scan.under),
+            }
             let footprint = self.txn.footprint(table.id);
             footprint.newest = footprint.newest.max(scan.newest);
         }

@@ -111,7 +111,7 @@ impl Session {
         } else {
             scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
         }
-        self.acted_under(table, &scan.under);
+        self.read_under(table, &scan.under);
         Ok(scan)
     }
 
@@ -173,7 +173,7 @@ impl Session {
             _ => try_join_all(scans.iter_mut().map(|scan| scan.next(max_rows))).await?,
         };
         drop(place);
-        scans.iter().for_each(|scan| self.acted_under(table, &scan.under));
+        scans.iter().for_each(|scan| self.read_under(table, &scan.under));
         Ok(pages.into_iter().map(Option::unwrap_or_default).collect())
     }
 
@@ -317,7 +317,7 @@ impl Session {
     ) -> Result<()> {
         let mut scan = self.start_scan(table, normalize(spans), Reading::default())?;
         while scan.next(usize::MAX).await?.is_some() {}
-        self.acted_under(table, &scan.under);
+        self.read_under(table, &scan.under);
         if scan.newest > snapshot.at() { Err(concurrent_update()) } else { Ok(()) }
     }
 
@@ -408,6 +408,15 @@ impl Session {
             glances: false,
             is_unleased: false,
         })
+    }
+
+    /// [`Session::acted_under`], once owners have shown rows by the layout of `table`. An explicit lease does not keep that
+    /// from changing, so at SERIALIZABLE the commit checks it.
+    pub(crate) fn read_under(&mut self, table: Table, under: &[Hold]) {
+        self.acted_under(table, under);
+        if !under.is_empty() && self.isolation_for(table) == Isolation::Serializable {
+            self.txn.footprint(table.id).has_read_serially = true;
+        }
     }
 
     /// From here on, the transaction commits only if the explicit leases that it read `under` are live,

@@ -9,7 +9,7 @@ t
 # Changes that alter no stored value wait neither for those leases nor for whoever waits for them.
 c> UPDATE parcels SET n = n + 100 WHERE id = 1
 WAITS
-e> SELECT lease_acquire('parcels', 6, wait => '10 min') > 0
+e> SELECT lease_acquire('parcels', 6, ttl => '10 min', wait => '10 min') > 0
 WAITS
 a> ALTER TABLE parcels ADD hub int NOT NULL DEFAULT 0, ADD note text
 a> CREATE UNIQUE INDEX CONCURRENTLY by_n ON parcels (n)
@@ -69,6 +69,25 @@ a> CREATE INDEX ON parcels (label)
 b> UPDATE parcels SET label = 'after' WHERE id = 1; COMMIT
 f> SELECT id FROM parcels WHERE label = 'after'
 1
+
+# At SERIALIZABLE it cannot see both sides of a change: in that table, in another, or before a write.
+a> ALTER TABLE parcels ADD zone int DEFAULT 1
+b> BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT zone FROM parcels WHERE id = 1
+1
+a> BEGIN; ALTER TABLE parcels DROP zone; ALTER TABLE parcels ADD zone int DEFAULT 2; COMMIT
+b> SELECT zone FROM parcels WHERE id = 1
+ERROR 40001
+b> ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT zone FROM parcels WHERE id = 1
+2
+a> BEGIN; ALTER TABLE parcels DROP zone; ALTER TABLE parcels ADD zone int DEFAULT 3; INSERT INTO hubs VALUES (3); COMMIT
+b> SELECT id FROM hubs WHERE id = 3; COMMIT
+ERROR 40001
+b> ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT zone FROM parcels WHERE id = 1
+3
+a> ALTER TABLE parcels DROP zone
+b> INSERT INTO hubs VALUES (4); COMMIT
+ERROR 40001
+b> ROLLBACK
 
 # Like any reader, it cannot undo what a migration has done to the rows that it read.
 b> BEGIN; SELECT n FROM parcels WHERE id = 1
