@@ -203,24 +203,26 @@ A model that had not written them read these. It found that the first could have
 
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
-| `test_example.py`, the direct client | It compared the node that a client had used with the tablet's owner a moment later, on a cluster where other tests' tables come and go. No document promises that a tablet stays | It has a cluster of its own, with the same checks | Unchecked |
-| `lib/hung_disk.py`, `lib/lib.py`, `conftest.py` | Nothing | All disks of a cluster can hang. A failure shows the nodes' last warnings | Unchecked |
+| `test_example.py`, the direct client | It compared the node that a client had used with the tablet's owner a moment later, on a cluster where other tests' tables come and go. No document promises that a tablet stays | It has a cluster of its own, with the same checks | As strict |
+| `lib/hung_disk.py`, `lib/lib.py`, `conftest.py` | Nothing | All disks of a cluster can hang. A failure shows the nodes' last warnings | As strict. No check changed |
 | `cluster/queries.rs`, `a_lost_worker_is_retried_…` | It demanded `58000` from an endless series that loses a worker after its first row. That query now goes on, for ever | The series has a `random()` column, so it cannot go on, and the same error is demanded. `exports_outlast_their_workers` checks those that can. As strict |
-| Both `conftest.py`, `cluster/common.rs`, `scripts/check` | Most clusters had [one share of the cores](full-check.md#certainty-before-speed) between them | Each has a session of its own. The same stages run, in four lanes | Unchecked |
-| `tokens_fall_when_all_forget_a_leap.py` | It demanded that three lost disks of eight lose a log. Where spares have stood in, they do not, and `accept-loss` rightly says that nothing is lost | Such a try must still give a higher token, and another follows until one loses the log | Unchecked |
-| `accept_loss_rolls_back_unnamed_load.py` | A try had no verdict if nothing at all was given up. But under load, 3 of 12 runs kept the commit's log and lost another table's. The commit then rightly failed with `40001` | A try has no verdict if the commit's own table was not given up, it failed with `40001`, and now also neither table has its rows | Unchecked |
-| `cluster/console.rs` | Nothing | Two tests also demand the notices of a silent node, and of a login or logout that waits | Unchecked |
+| Both `conftest.py`, `cluster/common.rs`, `scripts/check` | Most clusters had [one share of the cores](full-check.md#certainty-before-speed) between them | Each has a session of its own. The same stages run, in four lanes | As strict: all eight stages are still named |
+| `tokens_fall_when_all_forget_a_leap.py` | It demanded that three lost disks of eight lose a log. Where spares have stood in, they do not, and `accept-loss` rightly says that nothing is lost | Such a try must still give a higher token, and another follows until one loses the log | As strict: only a try that loses the log can pass, and any can fail |
+| `accept_loss_rolls_back_unnamed_load.py` | A try had no verdict if nothing at all was given up. But under load, 3 of 12 runs kept the commit's log and lost another table's. The commit then rightly failed with `40001` | A try has no verdict if the commit's own table was not given up, it failed with `40001`, and now also neither table has its rows | As strict: a client that was told `40001` has lost nothing, and such a try cannot pass |
+| `cluster/console.rs` | Nothing | Two tests also demand the notices of a silent node, and of a login or logout that waits | Stricter |
 | `mux/src/pacing/tests.rs`, `late_packets_…_about_half_its_share` | Is expected to fail, with its bounds as they were. A copy demands a tenth | It cannot hold together with `a_late_link_that_turns_far_slower_keeps_the_renewals_bound`, which now passes | **Weaker, on purpose,** and a known issue. Checked: the old bounds stand, and only they may fail. The copy keeps the bounds on use and delay in all five cases |
 | `mux/src/slack.rs`, three tests | Two expect the capped slack. In the third a byte queues for twice as long | The cap would else keep that path under the delay that it tests | As strict. With the old divisor the delay would end at 32.5 ms, under the 35 that it looks for |
 | `generated/definitions/forms.py` | Nothing | Two more forms grant and revoke columns | Stricter. A seed now tells another story, under the same checks |
 | `query/src/eval/tests.rs`, the kernels | Nothing | It has two more types and 14 more expressions, and runs in New York's zone | Stricter. No earlier sample depended on the zone |
-| `diagnosis.rs`, an index build is still a waiter | Its second holder has an open transaction beside its explicit lease | A build no longer waits for such a lease. It must now end while that is held | unchecked |
-| `definitions.story`, a writer behind an index | The build follows a savepoint, and so stays in line | As a first statement it leaves the line after its turn, which the story had to beat with two steps | unchecked |
+| `diagnosis.rs`, an index build is still a waiter | Its second holder has an open transaction beside its explicit lease | A build no longer waits for such a lease. It must now end while that is held | As strict for what is now promised. Before `finalize` a build still waits for such a lease, and no test looks for it among the waiters then |
+| `definitions.story`, a writer behind an index | The build follows a savepoint, and so stays in line | As a first statement it leaves the line after its turn, which the story had to beat with two steps | As strict: the same waits and rows are demanded |
 | `syntax/tests/text.rs`, `syntax/tests/oracle/statements.txt` | They demanded that `CREATE FUNCTION`, `CALL`, `DO`, `GRANT EXECUTE` and a grant on a column be refused | Those are compared with PostgreSQL's trees, and `BEGIN ATOMIC` is demanded to be refused | As strict: each form that left the refused list is now generated and compared |
 | `definitions.story`, two casts to a table's type | They demanded `0A000` | They demand PostgreSQL's answers | As strict: exact answers, and the column's refusal stays |
 | `sessions.story`, `test_user_types.py`, `oracle/statements.txt` | They demanded that a composite type be refused | They demand it of a range type, of a composite type with a domain, and of one without fields | As strict: each still demands a refusal by name |
-| `test_routines.py`, a lost lease; `routine_scripts.txt`, an endless loop | The lease lasts an hour, not 3 s. The timeout is `SET LOCAL` beside its loop | On a starved machine the lease could end before its first write, and the timeout could end the `RESET`. Both demand the same answers | Unchecked |
+| `test_routines.py`, a lost lease; `routine_scripts.txt`, an endless loop | The lease lasts an hour, not 3 s. The timeout is `SET LOCAL` beside its loop | On a starved machine the lease could end before its first write, and the timeout could end the `RESET`. Both demand the same answers | As strict: the revocation still ends the lease, and only the timeout can end the loop |
 | `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | As strict. The setting has dice of its own, and no answer depends on it |
+| `size/exceptions.txt` | Subqueries in `RETURNING` scanned their table, a scan asked each tablet, and health fetched a report on each | 14 forms may no longer grow with the tablets. `update returning` in a block may grow with the nodes under all eight conditions, not one | Stricter for tablets, but **weaker for nodes in seven forms.** They ask every node for the time, as `absent key` did. That is a known issue, and the test fails once they stop growing |
+| `migrations_beside_leases.story` | One lease had the default term of 3 s, which a starved machine could outlast | It has ten minutes, like the others | Unchecked |
 
 ## The archive's hours and folds
 

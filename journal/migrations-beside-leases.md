@@ -26,6 +26,8 @@ A lease no longer keeps the layout still, so a write under one could be saved wi
   It costs one more request for each statement that first locks a leased row. A one-row statement takes its share at the owner, and only beside a change.
 - **A share passes a change that is waiting.** A connection cannot renew while it waits, and the change may be waiting for an idle transaction. Behind a granted change, the owner renews the lease of the write.
 
+At first only a write bound a transaction to its layout. A SERIALIZABLE block could then read a leased row's column, have it dropped and added again, read the new value, and commit. Now its reads bind it too.
+
 The change also ignores waiters and places ahead of it, since any of them may be waiting for a long lease.
 
 Whether a statement needs the holders is settled before it leases anything (`sql/src/ddl/reach.rs`). Finding out halfway would have it wait for holders whose writes wait for it. A later statement of a block can still do that,
