@@ -85,3 +85,7 @@ With segments of 100 KiB and `split-kib` 32, 400 million old rows should have ma
 - Two hundred `INSERT .. SELECT`s then read the same million rows, mostly from three owners, and had sorted a quarter of them after a minute. We gave the machines back.
 
 A node with over twice its due of bytes now hands over 32 tablets at once, as one with twice its requests already did. That has not run on these machines.
+
+## After the changes to joins
+
+Every node now scans its own files, and a join leaves late nodes out. On many machines the first could also lose, as each join then meets every starved machine. Do they gain together? That needs more nodes than a join has workers, so we took 100.
