@@ -89,3 +89,19 @@ A node with over twice its due of bytes now hands over 32 tablets at once, as on
 ## After the changes to joins
 
 Every node now scans its own files, and a join leaves late nodes out. On many machines the first could also lose, as each join then meets every starved machine. Do they gain together? That needs more nodes than a join has workers, so we took 100.
+
+The builds took turns on the same machines, with 10 million shipments and 25,000 updates a second for 20 s. The new one is `039fa3d2` with overflow checks and without probes, so we have no phases for it.
+
+| Two runs each | Before | After | The floor |
+|---|--:|--:|--:|
+| A join alone, s | 0.80; 1.13 | 0.58; 0.66 | |
+| A join beside the updates, s | 2.6; **42** | 1.6; 3.9 | |
+| Updates' p50, ms | 38; 35 | 50; 37 | 70 |
+| Updates' p99, ms | 214; 193 | **255; 255** | 354 |
+| Renewals' p99, ms | 125; **733** | 126; **635** | |
+
+Joins were quicker in both pairs, and updates' p99 was a fifth to a third longer. The runs differ by more than the builds do, so two are too few to be sure of either. No answer was wrong, and no healthy lease was lost.
+
+- **Renewals still miss their 200 ms** in one run of two. We did not trace that here.
+- **Joining in place gains nothing here,** since it needs a worker on each node. With the setting on, the join sent 771 to 775 MB, against 743 to 744 with it off, and took 0.80 and 0.89 s.
+- Thirty-two joins at once, and the history, were not run again.
