@@ -210,6 +210,7 @@ impl Channel {
     /// The parts of request `id`, unless an earlier request is unanswered and so may have left a gap.
     pub fn answered(&mut self, id: u64, now: Instant, patience: &mut Patience) -> Option<Vec<Part>> {
         let flight = self.flights.pop_front_if(|flight| flight.id == id)?;
+        lg_types::probe::note(usize::from(self.kind != Kind::Append), now - flight.sent_at);
         patience.observe(now - flight.sent_at);
         self.condition = Condition::Prompt;
         self.is_crowded &= flight.presses;

@@ -50,6 +50,7 @@ impl Run {
         let Staged { root, names, roster, located, memory } = staged;
         let (engine, plan) = (&statement.engine, Arc::new(root.plan));
         let (run, context) = (engine.host.clock.now(), statement.request.context);
+        lg_types::probe::event(format_args!("launch {run:?} 0 {}", roster.workers));
         let mut assignments =
             placement::share_out(located, &roster, &plan).into_iter().enumerate().map(|(index, scans)| {
                 Assignment {

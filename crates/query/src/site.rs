@@ -177,6 +177,7 @@ impl Drop for OpenSite {
     fn drop(&mut self) {
         self.0.engine.sites.lock().remove(&self.0.id);
         self.0.ended.cancel();
+        lg_types::probe::event(format_args!("end {:?} {} 0", self.0.id.run, self.0.id.index));
         // The gateway's tasks outlive each of their statement's runs.
         if self.0.statement.is_none() {
             self.0.tasks.cancel();
@@ -243,6 +244,7 @@ impl Site {
     pub fn start(self: &Arc<Self>) -> Result<()> {
         let workers: Vec<_> =
             self.roster.workers_at(self.id.index).map(|index| Worker { site: self.clone(), index }).collect();
+        lg_types::probe::event(format_args!("start {:?} {} {}", self.id.run, self.id.index, self.scans.iter().flat_map(|scan| &scan.parts).map(|part| part.bytes).sum::<u64>()));
         let is_here = |node: &Plan| node.spread == (self.id.index > 0);
         let (nodes, mut opened) = (self.plan.nodes(), HashMap::<usize, Arc<Outbox>>::default());
         let joins = nodes.iter().filter(|node| matches!(node.op, Op::Join(_)));

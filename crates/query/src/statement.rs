@@ -111,6 +111,7 @@ impl Statement {
         let (mut started, mut attempts, mut losses) = (Instant::now(), 0, 0);
         loop {
             let mut has_run = false;
+            lg_types::probe::event(format_args!("begin - 0 {attempts}"));
             let attempt = async {
                 let unguarded = self.unguarded(&self.part.root, &root.plan, doubts).await?;
                 let (root, names) = unguarded.unwrap_or_else(|| (root.clone(), self.names()));

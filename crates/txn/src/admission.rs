@@ -92,7 +92,10 @@ impl Session {
     pub(crate) async fn admit_as_new(&self, table: Table, first: Option<&Key>) -> Result<Option<Place>> {
         let is_new = table.version.is_some() && self.leases.count() == 0;
         let Some(key) = first.filter(|_| is_new) else { return Ok(None) };
-        self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await.map(Some)
+        let t0 = std::time::Instant::now();
+        let place = self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await;
+        lg_types::probe::note(5, t0.elapsed());
+        place.map(Some)
     }
 
     /// For a request that may `wait` only so long, since a line stands still while its owner is away.

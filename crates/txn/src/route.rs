@@ -294,12 +294,15 @@ impl Gateway {
             (_, Some(_)) => return Either::Left(ready(Ok(None))),
         };
         retry.first_sent.get_or_insert_with(Instant::now);
+        let (which, t0) =
+            (if lane == Lane::Lease { 8 } else if retry.route.saves { 6 } else { 7 }, std::time::Instant::now());
         let request = Request { layout: table.version, waited, ..Request::to(tablet, now, op) };
         self.host.meters.owner_requests.add(1);
         let reply = match lane {
             Lane::Lease => Either::Left(Box::pin(self.call_renewal(tablet, request))),
             _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
         };
+        let reply = futures::FutureExt::inspect(reply, move |_| lg_types::probe::note(which, t0.elapsed()));
         Either::Right(self.answer::<O>(tablet, reply, retry))
     }
 

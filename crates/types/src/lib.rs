@@ -11,6 +11,7 @@ mod key;
 mod meters;
 mod pacer;
 mod patience;
+pub mod probe;
 pub mod release;
 mod rounds;
 mod say;

@@ -130,7 +130,10 @@ pub fn produce(
             producer.load(splitter.drain()?, &mut loads).await?;
             producer.deal(&mut loads, true).await?;
         }
-        producer.finish().await
+        let (id, number) = (producer.worker.site.id, producer.number);
+        let finished = producer.finish().await;
+        lg_types::probe::event(format_args!("produced {:?} {} {number}", id.run, id.index));
+        finished
     })
 }
 

@@ -222,8 +222,11 @@ impl Node {
         let host = self.host.clone();
         let heard = host.clock.hear(request.clock);
         let is_saved = request.op.once().is_some();
-        let reply =
-            move |result| guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved);
+        let t0 = std::time::Instant::now();
+        let reply = move |result| {
+            lg_types::probe::note(if is_saved { 3 } else { 4 }, t0.elapsed());
+            guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved)
+        };
         if let Err(error) = heard {
             reply(Err(Refusal::Failed(error)));
             return None;
