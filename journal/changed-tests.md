@@ -222,7 +222,7 @@ A model that had not written them read these. It found that the first could have
 | `test_routines.py`, a lost lease; `routine_scripts.txt`, an endless loop | The lease lasts an hour, not 3 s. The timeout is `SET LOCAL` beside its loop | On a starved machine the lease could end before its first write, and the timeout could end the `RESET`. Both demand the same answers | As strict: the revocation still ends the lease, and only the timeout can end the loop |
 | `generated/stories.py`, `player.py` | Nothing | Half of the stories leave the express lane before one of its steps. Each seed tells the same story as before, and the model demands the same answers | As strict. The setting has dice of its own, and no answer depends on it |
 | `size/exceptions.txt` | Subqueries in `RETURNING` scanned their table, a scan asked each tablet, and health fetched a report on each | 14 forms may no longer grow with the tablets. `update returning` in a block may grow with the nodes under all eight conditions, not one | Stricter for tablets, but **weaker for nodes in seven forms.** They ask every node for the time, as `absent key` did. That is a known issue, and the test fails once they stop growing |
-| `migrations_beside_leases.story` | One lease had the default term of 3 s, which a starved machine could outlast | It has ten minutes, like the others | Unchecked |
+| `migrations_beside_leases.story` | One lease had the default term of 3 s, which a starved machine could outlast | It has ten minutes, like the others | As strict: no step relied on that lease ending, and the same answers are demanded |
 
 ## The archive's hours and folds
 
@@ -231,7 +231,7 @@ A model that had not written them read these. It found that the first could have
 | `test_archive.py`, `damaged_round_keeps_follow_from_starting.py`, `long/killed_follower_holds_up_another.py` | They look for rounds in `hours/` too, and one test puts that folder out of reach as well | Rounds have moved | As strict: the same counts, limits and errors are demanded |
 | `test_archive.py`, `long/any_moment_comes_back.py` | They look for a backup's rows in its subfolders | Those files have moved | As strict |
 | `test_a_bad_delete_is_undone..`, `long/any_moment_comes_back.py` | They take the folds away before they damage files of changes. The second flips a byte in a live storage's section, not byte 99 | A restore rightly reads neither rounds that a fold stands for, nor other storages' sections | As strict, but for the flaw in replaced storage: byte 99 of a shared file need not be that storage's. It now flips a byte of its section |
-| `verify_starts_over.py` | Its fault meets each request for the file, and it passes over threads that end while it reads their names | A request that was sent again after a second of silence escaped the fault | unchecked |
-| `long/archive_goes_on_through_an_upgrade.py` | The old program must refuse the archive after a prune too. The clock leaps by a minute before it leaps to the next hour | That program then listed no changes, and called the archive sound. A run within one minute rightly got no hour's fold | unchecked |
-| `test_folds_stand_for_their_rounds..` | It kills the follower only once the last fold's temporary name has gone | That name could be taken for a fold that pruning had left | unchecked |
+| `verify_starts_over.py` | Its fault meets each request for the file, and it passes over threads that end while it reads their names | A request that was sent again after a second of silence escaped the fault | As strict: the same counts and errors are demanded, and a thread that has ended never counts as a reader |
+| `long/archive_goes_on_through_an_upgrade.py` | The old program must refuse the archive after a prune too. The clock leaps by a minute before it leaps to the next hour | That program then listed no changes, and called the archive sound. A run within one minute rightly got no hour's fold | Stricter: five refusals, not one, and the pruned archive must verify |
+| `test_folds_stand_for_their_rounds..` | It kills the follower only once the last fold's temporary name has gone | That name could be taken for a fold that pruning had left | As strict: it only adds a wait, which fails if that name stays |
 | `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | As strict. With their two threads the list has one home, as before |
