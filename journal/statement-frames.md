@@ -31,6 +31,7 @@ A refresh's frame does all its statement's reading, so it is `alone` if that is.
 (`tests/faults/fixed/lone_refresh_runs_again_after_table_lock.py`).
 
 A frame has no snapshot of its own to keep. Its level says which it reads by: the transaction's, or one that each run takes and holds in its `Execution`.
+In a function that is not volatile, each run takes its caller's, from `Nesting`.
 
 ## The shape for a lane without futures
 

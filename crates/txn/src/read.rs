@@ -263,16 +263,33 @@ impl Session {
                 let ranges = ranges.iter().map(|(table, range)| (table.id, range.clone()));
                 self.gateway.snapshot_of(ranges.collect()).await?
             };
+        self.check_snapshot(ranges, &snapshot).await?;
+        Ok(snapshot)
+    }
+
+    /// In place of [`Session::snapshot`], for a statement at READ COMMITTED that has been given one.
+    pub async fn check_earlier_snapshot(
+        &mut self,
+        ranges: &[(Table, KeyRange)],
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        for (table, range) in ranges {
+            self.check_fences(table.id, &[Span::Range(range.clone())]).await?;
+        }
+        self.check_snapshot(ranges, snapshot).await
+    }
+
+    async fn check_snapshot(&mut self, ranges: &[(Table, KeyRange)], snapshot: &Snapshot) -> Result<()> {
         // The query's workers know nothing of explicit leases, so their keys are checked from here.
         for (table, range) in ranges {
             snapshot.check_covers(table.id)?;
             let spans = [Span::Range(range.clone())];
             self.check_snapshot_shows(table.id, &spans)?;
-            self.check_leased_keys(*table, &spans, &snapshot).await?;
+            self.check_leased_keys(*table, &spans, snapshot).await?;
         }
         // The workers read in tasks of their own, so nothing else dates their rows.
         news::note(snapshot.at());
-        Ok(snapshot)
+        Ok(())
     }
 
     /// Call before reading through an index of `table`. An old snapshot may lack the entry of a row that an explicit

@@ -100,7 +100,7 @@ impl Gateway {
         Ok(snapshot)
     }
 
-    pub(crate) async fn snapshot_of_everything(self: &Arc<Self>) -> Result<Snapshot> {
+    pub async fn snapshot_of_everything(self: &Arc<Self>) -> Result<Snapshot> {
         Ok(self.take_snapshot(Scope(None), self.pass_all_clocks().await?))
     }
 

@@ -23,6 +23,10 @@ pub fn calls_routine(expr: &Expr) -> bool {
     any_call(expr, &[ROUTINE, STABLE_ROUTINE])
 }
 
+pub fn calls_stable_routine(expr: &Expr) -> bool {
+    any_call(expr, &[STABLE_ROUTINE])
+}
+
 /// Computes [`ONLY_ROW`].
 pub fn only_row(args: &[Value]) -> Result<Value> {
     match args {

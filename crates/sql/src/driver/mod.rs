@@ -59,6 +59,8 @@ pub struct Attempt {
     pub lets_routines_write: bool,
     /// What its transaction had written when it began, while it may call functions.
     pub earlier_writes: Option<lg_txn::AllWrites>,
+    /// All its reads are at this, and those of the non-volatile functions that it calls.
+    pub shared_snapshot: Option<crate::routine::SharedSnapshot>,
     /// The table in which it is finding rows to update or delete.
     pub modifies: Option<lg_types::TableId>,
     /// It is a `DISCARD ALL`. Pools hand a connection on even if that fails, so a failure ends the connection.

@@ -59,6 +59,8 @@ pub struct Program {
     pub may_be_slow: bool,
     /// It calls a user's function that was not inlined.
     pub calls_routines: bool,
+    /// Some of those are not volatile.
+    pub calls_stable_routines: bool,
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
     /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
@@ -270,6 +272,8 @@ impl Program {
         let may_owe_leases = bodies().any(|body| body.writing().is_some())
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
         let calls_routines = bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_routine);
+        let calls_stable_routines =
+            bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_stable_routine);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
         let releasing = stages.is_empty().then(|| Releasing::of(&body)).flatten().map(Box::new);
         Program {
@@ -284,6 +288,7 @@ impl Program {
             write_command,
             may_be_slow,
             calls_routines,
+            calls_stable_routines,
             may_owe_leases,
             shown: Vec::new(),
             sources: Vec::new(),

@@ -2,6 +2,7 @@
 
 mod machine;
 mod outer;
+mod snapshot;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use quick_cache::sync::Cache;
 
 use self::machine::Runner;
 pub use self::machine::column_type;
+pub use self::snapshot::SharedSnapshot;
 use crate::driver::{Executor, Frame};
 use crate::heavy::LIGHT_TEXT_BYTES;
 
@@ -36,6 +38,8 @@ pub struct Nesting {
     pub is_in_definer: bool,
     /// All that it may see of its transaction's writes: a function that is not volatile misses its caller's.
     pub shown_writes: Option<lg_txn::AllWrites>,
+    /// What it reads at, in a function that is not volatile.
+    snapshot: Option<SharedSnapshot>,
 }
 
 /// A node's compiled bodies. Each goes by the address of its definition, which it keeps alive.
@@ -90,6 +94,7 @@ impl Executor<'_> {
             });
             let (arguments, may_write) = (arguments.collect(), self.attempt.lets_routines_write);
             let earlier_writes = self.attempt.earlier_writes.as_ref().filter(|_| self.attempt.wrote).cloned();
+            let snapshot = self.attempt.shared_snapshot.clone();
             let mut frame = self.enter().await?;
             if routine.traits.is_definer {
                 let owner = catalog
@@ -102,6 +107,10 @@ impl Executor<'_> {
             nesting.shown_writes = match routine.traits.volatility {
                 Volatility::Volatile => None,
                 _ => nesting.shown_writes.take().or(earlier_writes),
+            };
+            nesting.snapshot = match routine.traits.volatility {
+                Volatility::Volatile => None,
+                _ => Some(snapshot.unwrap_or_default()),
             };
             nesting.only_reads = match routine.traits.volatility {
                 Volatility::Volatile if may_write => None,

@@ -48,7 +48,7 @@ pub use stream::{ALL, Stream};
 pub use write::{Edit, MAX_OWED, check_key_size};
 
 use crate::driver::Executor;
-use crate::program::Program;
+use crate::program::{Point, Program};
 
 pub type Values = Vec<Value>;
 
@@ -93,7 +93,7 @@ pub struct Output {
     pub only: Option<OnlyRow>,
 }
 
-/// The row of a [`Point`](crate::program::Point), in the form that it had at hand.
+/// The row of a [`Point`], in the form that it had at hand.
 pub enum OnlyRow {
     Stored(Row),
     Value(Value),
@@ -171,11 +171,13 @@ impl Executor<'_> {
         let locks_first = self.keeps_snapshot() && self.attempt.is_first && program.write_command.is_some();
         // After a wait behind a table lock, which only the general path notices.
         let may_search_again = locks_first && program.body.source().needs_snapshot();
-        match &program.point {
+        self.attempt.shared_snapshot = self.snapshot_to_share(program);
+        let output = match &program.point {
             Some(point)
                 if !(arguments.wanted == Some(0)
                     || self.session.settings.skips_fast_paths
                     || self.session.transaction.nesting.shown_writes.is_some()
+                    || self.attempt.shared_snapshot.is_some() && !matches!(point, Point::Compute(_))
                     || may_search_again
                     || arguments.is_left_open && self.may_leave_rows(program, arguments)) =>
             {
@@ -186,10 +188,12 @@ impl Executor<'_> {
                     self.session.txn.forget_snapshot_if_overtaken();
                 }
                 began.into_iter().for_each(|began| self.session.note_reads(program, began));
-                Ok(output)
+                output
             }
-            _ => Box::pin(self.run_in_batches(program, arguments)).await,
-        }
+            _ => Box::pin(self.run_in_batches(program, arguments)).await?,
+        };
+        self.attempt.shared_snapshot.take_if(|_| output.more.is_none());
+        Ok(output)
     }
 
     fn keeps_snapshot(&self) -> bool {

@@ -299,7 +299,11 @@ impl Executor<'_> {
 
     /// A snapshot of `reads`, for queries that may scan the `scanned` tables.
     async fn view_of(&mut self, reads: &Reads, scanned: &[Arc<Table>]) -> Result<Arc<Seen>> {
-        let (snapshot, mut tables) = (self.session.txn.snapshot(reads).await?, HashMap::default());
+        let snapshot = match self.attempt.shared_snapshot.as_ref().filter(|_| !reads.is_empty()) {
+            Some(shared) => Box::pin(shared.for_reads(reads, self.session)).await?,
+            None => self.session.txn.snapshot(reads).await?,
+        };
+        let mut tables = HashMap::default();
         self.note_snapshot(snapshot.at());
         self.confirm_meanings().await?;
         self.session.venue.heavy_if(self.session.txn.holds_leases()).await;

@@ -78,7 +78,10 @@ impl Executor<'_> {
             locked.filter(|own| own.lock.if_taken == IfTaken::Fail).map(|own| own.stored.table.id).collect();
         let unwritten = self.must_keep_way_back(program).then(|| self.session.txn.savepoint());
         let shown_writes = self.session.transaction.nesting.shown_writes.clone();
-        let is_plain = program.stages.is_empty() && program.shown.is_empty() && !program.calls_routines;
+        let is_plain = program.stages.is_empty()
+            && program.shown.is_empty()
+            && !program.calls_routines
+            && self.attempt.shared_snapshot.is_none();
         let mut result = if let Some(writes) = shown_writes {
             // The rest stay hidden from its later rows too, until its frame ends.
             self.session.txn.show_only(writes);
@@ -179,6 +182,11 @@ impl Executor<'_> {
         let params = execution.arguments.params.len() + program.added_params;
         // The keys that a body may read are worked out before the parameters that stages add are known.
         let unstaged = execution.clone();
+        let shares_snapshot = self.attempt.shared_snapshot.is_some();
+        if shares_snapshot && execution.seen.is_none() {
+            let sources = Vec::from_iter(bodies.iter().map(|body| body.source()));
+            execution.seen = Some(self.view_for(&sources, &unstaged).await?);
+        }
         execution.arguments.params.resize(params, Value::Null);
         leave_out(program, unreached, execution)?;
         let has_returning =
@@ -205,7 +213,7 @@ impl Executor<'_> {
                         let (done, later) = bodies.split_at(place + 1);
                         let is_tied = self.session.transaction.isolation() == Isolation::ReadCommitted
                             && done.iter().any(|body| body.source().needs_snapshot());
-                        execution.seen.take_if(|_| !is_tied);
+                        execution.seen.take_if(|_| !is_tied && !shares_snapshot);
                         if let Some(seen) = &execution.seen {
                             self.check_grants(seen, later, &unstaged).await?;
                         }
