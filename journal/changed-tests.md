@@ -236,3 +236,4 @@ A model that had not written them read these. It found that the first could have
 | `test_folds_stand_for_their_rounds..` | It kills the follower only once the last fold's temporary name has gone | That name could be taken for a fold that pruning had left | As strict: it only adds a wait, which fails if that name stays |
 | `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | As strict. With their two threads the list has one home, as before |
 | `fixed/stable_function_sees_half_a_transfer.py` | Moved from `open/`. It has eleven statements, outside a block, and no control. It tries one again after `40001` or `72000` | The bug is fixed, for each way to read | unchecked |
+| `size/exceptions.txt` | Lists `key from a function` as growing with the nodes | A `STABLE` function needs one snapshot of all tables for a right answer. The cost is a known issue | unchecked |
