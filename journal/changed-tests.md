@@ -235,5 +235,5 @@ A model that had not written them read these. It found that the first could have
 | `long/archive_goes_on_through_an_upgrade.py` | The old program must refuse the archive after a prune too. The clock leaps by a minute before it leaps to the next hour | That program then listed no changes, and called the archive sound. A run within one minute rightly got no hour's fold | Stricter: five refusals, not one, and the pruned archive must verify |
 | `test_folds_stand_for_their_rounds..` | It kills the follower only once the last fold's temporary name has gone | That name could be taken for a fold that pruning had left | As strict: it only adds a wait, which fails if that name stays |
 | `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | As strict. With their two threads the list has one home, as before |
-| `fixed/stable_function_sees_half_a_transfer.py` | Moved from `open/`. It has eleven statements, outside a block, and no control. It tries one again after `40001` or `72000` | The bug is fixed, for each way to read | unchecked |
-| `size/exceptions.txt` | Lists `key from a function` as growing with the nodes | A `STABLE` function needs one snapshot of all tables for a right answer. The cost is a known issue | unchecked |
+| `fixed/stable_function_sees_half_a_transfer.py` | Moved from `open/`. It has eleven statements, outside a block, and no control. It tries one again after `40001` or `72000` | The bug is fixed, for each way to read | Stricter: the old case is its first, and any wrong sum fails at once. Only the two errors that the manual calls retryable are tried again, and three of them fail it |
+| `size/exceptions.txt` | Lists `key from a function` as growing with the nodes | A `STABLE` function needs one snapshot of all tables for a right answer. The cost is a known issue | **Weaker** for two forms, which now ask every node. That is the price of the right answer, until a function's tables are known beforehand |
