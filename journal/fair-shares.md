@@ -45,16 +45,18 @@ A role's limits are settings in its `ALTER ROLE .. SET` list, so backups carry t
 
 ## Figures
 
-Eight nodes on six cores of a machine at a load of 90 to 130, with `--query-memory-mib 1024`, 2 million shipments and 10 million scans. Two runs of the `quick` profile,
-in which the nodes got 2 or 3 of their cores. The 32 large joins all ended with the same answer. **The goal of 1 s is not shown,** and needs an idle machine.
+Eight nodes on six cores, with `--query-memory-mib 1024`, 2 million shipments and 10 million scans. The short queries are sent together, 2 s after 32 large joins, which all ended with the same answer.
+A figure alone is the best of three for a short query. **On an idle machine each took under 1 s, which is the goal.** These are three runs of a release build of `53bbf7d1` on an EPYC:
 
 | Seconds | Alone | Behind 32 large joins |
 |---|--:|--:|
-| A large join | 9.1; 3.9 | 52 to 141; 34 to 170 |
-| Last week's shipments with their scans | 0.10; 0.07 | 2.7; 0.79 |
-| Revenue by segment | 0.29; 0.18 | 2.7; 1.2 |
-| Shipments never invoiced | 0.23; 0.28 | 3.0; 2.9 |
+| A large join | 1.8; 1.5; 1.7 | 11 to 51 |
+| One day's scans | 0.01; 0.01; 0.01 | 0.01; 0.01; 0.01 |
+| Last week's shipments with their scans | 0.03; 0.03; 0.03 | 0.36; 0.26; 0.30 |
+| Revenue by segment | 0.06; 0.06; 0.06 | 0.35; 0.31; 0.43 |
+| Shipments never invoiced | 0.06; 0.07; 0.08 | 0.42; 0.58; 0.77 |
 
-If an idle machine misses it too, try the `reserve` threads for short queries: a turn cannot interrupt a long step, such as building a table.
+A starved machine missed it. At a load of 90 to 130 the nodes got 2 or 3 of their cores, and in two runs of the `quick` profile the three short joins took 0.79 to 3.0 s, against 0.07 to 0.29 alone.
+To do better, try the `reserve` threads for short queries: a turn cannot interrupt a long step, such as building a table.
 
 On three cores, one role ran four endless queries and another one. In 12 s they got 34,797 and 35,018 rows with equal shares, and 20,285 and 63,688 with shares of 100 and 300.

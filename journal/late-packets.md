@@ -31,9 +31,9 @@ All to all at 1 Gbit/s. The first two columns are the slowest pair's part of its
   Nothing broke with 199 senders, thin links, pauses, or jitter everywhere. We kept the slack at first, since late packets are common and that case costs no lease. [It is now capped](#the-promise-comes-first).
 - Taking the delay for part of the path would need no best rate. We argued against it: nodes behind one link would each take the others' queue for path, and raise it in turn.
 
-**In the lab it has only a rough check.** Twelve machines and 500,000 shipments ran on a host with a load average near 200, old and new side by side. With the jitter a join took 5.3 to 7.2 s before, and 2.8 to 2.9 after.
+**The first check in the lab was rough.** Twelve machines and 500,000 shipments ran on a host with a load average near 200, old and new side by side. With the jitter a join took 5.3 to 7.2 s before, and 2.8 to 2.9 after.
 `leasegrid lab run late-packets` holds the goal, which is 1.5 times the usual plus 0.2 s. It ran twice there, at 100 updates a second: a join went from 0.32 to 0.61 s on 8 machines,
-and from 0.89 to 0.64 on 24. Both held, but the starved host lengthens the usual join and so loosens the goal. An idle host has yet to show it.
+and from 0.89 to 0.64 on 24. Both held, but the starved host lengthens the usual join and so loosens the goal. [An idle host misses it](#on-an-idle-host).
 
 ## The promise comes first
 
@@ -49,6 +49,18 @@ No control can have both. A flow needs its rate times its delay in flight, hears
 | 3.5 ms | 140 | 15% |
 
 So joins now [leave a late node out](queries-outlast-workers.md#a-late-node). A link that slows by far more than fifty times breaks the bound with any slack or none.
+
+## On an idle host
+
+`leasegrid lab run late-packets --machines 24 --updates 1200 --connections 480 -- --memory-mib 512`, with release builds on a 32-core EPYC that ran nothing else. Two commits took turns, three runs each.
+
+| | Usual join, s | With late packets, s | The goal, s | Renewals' p99 then, ms | Updates' p99 before, ms | And then, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `80caa733`: slack for all the delay | 0.21; 0.24; 0.20 | 0.54; 0.60; 0.53 | 0.52; 0.56; 0.50 | 59; 33; 26 | 83; 77; 67 | 80; 83; 126 |
+| **`53bbf7d1`: capped slack, and the late node left out** | 0.20; 0.25; 0.22 | 0.53; 0.63; 0.62 | 0.50; 0.58; 0.53 | 55; 58; 58 | 73; 81; 80 | 61; 163; 119 |
+
+**All six runs miss the goal, so the scenario fails.** A join takes 2.5 to 2.8 times as long, where it took 6 to 30. The other promises held, and every answer was right.
+The two commits' ranges overlap. Each figure is a mean over 10 s from the jitter's start, so it may include joins from before the node was left out. We did not time those apart.
 
 ## What holds joins back beside updates
 

@@ -44,12 +44,15 @@ Shares pass, so they can overlap for good. `migrations_beside_busy_holders.py` h
 
 The drain takes the place of the round that reserved places, so it adds none. We had expected blocks over two tablets to be too rare to matter.
 
+On an idle 32-core EPYC, a release build of `53bbf7d1` ran that script three times with `CONTROL=1`, which kills no node. None of 18,541 writes failed, no lease was lost, and each run's slowest write took 0.18, 0.12 and 0.19 s.
+
 ## One message an owner
 
 Any request can now travel in a `Together`, and a tablet that does not answer there is followed alone. The grants of `ALTER TABLE` also confirm its layout, which saves a round.
 On 1,588 tablets of eight nodes, beside 256 writers, `LOCK TABLE` took 28 to 125 requests and `ADD COLUMN` 85 to 230, with those writers' own. Each used to take two or more for each tablet.
 
 On 1,023 tablets the slowest write beside `ADD COLUMN` took 0.24, 0.20 and 0.16 s, with 128 tablets on each node and a load average near 90 on 32 cores. An owner at 40 TB has 100.
+On an idle 32-core EPYC it took 0.01 to 0.08 s, with a median of 0.03. Those are nine new columns on 1,021 to 1,040 tablets, in three runs of `adding_a_column_stops_writers_tablet_by_tablet.py` with a release build of `53bbf7d1`.
 **20,000 tablets were not measured.** The gateway still builds a part for each tablet in each of four rounds, and each tablet logs the change, so bytes and memory still grow with tablets.
 
 ## Index builds

@@ -41,6 +41,19 @@ Beside joins, a link that fell to a fourteenth was taken for dead, came back, go
 
 The first takeover remains, since such a fall looks like a pause until a beat gets through.
 
+## In the lab
+
+`leasegrid lab run slow-link --machines 24 --updates 9600`, with a release build of `53bbf7d1` on a 32-core EPYC that ran nothing else. The weak link carried about 2,000 packets a second.
+
+| Run | Relieved after, s | Updates' p99 in ms: usual, at the onset, once relieved | Renewals' p99, likewise | Taken back after, s |
+|---|--:|--:|--:|--:|
+| 1 | 2.88 | 52, 1,245, 37 | 29, 33, 34 | 16 |
+| 2 | 2.72 | 96, 393, **88** | 42, 54, 37 | 16 |
+| 3 | 2.90 | 39, 836, 44 | 19, 31, 32 | 17 |
+
+The node was relieved within 3 s each time, with little to spare, and stayed aside. No lease was lost, and every answer was right.
+**The second run missed the goal of 50 ms for updates,** as it did before the link was capped. It was one of a series of tests, during which the cores waited 197 s for the virtual machine's host, against 24 and 49 s in the other two series.
+
 ## Wrong verdicts, found later
 
 | Case | What happened | Change |
