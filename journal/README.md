@@ -21,13 +21,14 @@ These entries overrule each other in places. This is what stands.
 | Who is in the slowest 1%? | Ranges, and the first second of a sudden load | [the-tail](the-tail.md), [the-slowest-updates](the-slowest-updates.md) |
 | Which threads? | One core thread, one for sessions with a spare, and one for the journal. Sessions run in stages | [transport-task](transport-task.md), [sql-off-the-core-thread](sql-off-the-core-thread.md), [threads](threads.md), [sessions-in-batches](sessions-in-batches.md), [turns-and-wake-ups](turns-and-wake-ups.md) |
 | Naps | Only where a node has one core at most | [hot-path](hot-path.md), [the-tail](the-tail.md), [threads](threads.md), [turns-and-wake-ups](turns-and-wake-ups.md) |
-| Seats | None | [the-tail](the-tail.md), [threads](threads.md), [joins-and-the-core-thread](joins-and-the-core-thread.md#seats), [turns-and-wake-ups](turns-and-wake-ups.md) |
+| Seats | For the two busy threads, while nodes share a large machine | [the-tail](the-tail.md), [threads](threads.md), [joins-and-the-core-thread](joins-and-the-core-thread.md#seats), [turns-and-wake-ups](turns-and-wake-ups.md), [long-runs](long-runs.md#seats-a-third-time) |
 | Huge pages, other allocators | None | [hot-path](hot-path.md), [the-tail](the-tail.md) |
 | The compiler | Link-time and profile-guided optimization, for the shipped program | [shipped-build](shipped-build.md) |
 | Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md), [the-logs-cpu](the-logs-cpu.md) |
 | Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
 | A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md), [statement-frames](statement-frames.md), [express-lane](express-lane.md), [the-gateways-cost](the-gateways-cost.md), [paced-prefetch](paced-prefetch.md) |
 | Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md), [scans-of-written-tables](scans-of-written-tables.md), [one-busy-node](one-busy-node.md), [late-packets](late-packets.md), [long-runs](long-runs.md), [cpu-quotas](cpu-quotas.md) |
+| Why do joins not keep 70%? | The machine lacks the cores, of which nine go to sockets | [the-ceiling-of-joins](the-ceiling-of-joins.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
 | The figures of earlier releases | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
