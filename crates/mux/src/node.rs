@@ -191,8 +191,9 @@ impl Node {
         }
     }
 
+    /// Readings are subtracted throughout, and a virtual machine's monotonic clock can step back.
     fn read_clock(&mut self) {
-        self.shared.now = self.started.elapsed().as_micros() as u64;
+        self.shared.now = self.shared.now.max(self.started.elapsed().as_micros() as u64);
     }
 
     fn command(&mut self, command: Command) {
