@@ -237,3 +237,10 @@ A model that had not written them read these. It found that the first could have
 | `allocations.rs`, `cliffs.rs`, `in_process/mod.rs` | Nothing | They take their one home for sessions from a list. No check changed | As strict. With their two threads the list has one home, as before |
 | `fixed/stable_function_sees_half_a_transfer.py` | Moved from `open/`. It has eleven statements, outside a block, and no control. It tries one again after `40001` or `72000` | The bug is fixed, for each way to read | Stricter: the old case is its first, and any wrong sum fails at once. Only the two errors that the manual calls retryable are tried again, and three of them fail it |
 | `size/exceptions.txt` | Lists `key from a function` as growing with the nodes | A `STABLE` function needs one snapshot of all tables for a right answer. The cost is a known issue | **Weaker** for two forms, which now ask every node. That is the price of the right answer, until a function's tables are known beforehand |
+
+## Changes with leases for pools
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `generated/stories.py`, `statements.py` | A third of the borrowers use their token and write in one statement | Not checked yet |
+| `generated/player.py`, `lib/lib.py` | A failure shows what the client waits for, and a node's panic | Not checked yet |

@@ -1,6 +1,6 @@
 # clock_that_steps_back_aborts_node
 
-**Found by** `unnoticed_pause_keeps_old_rights`, whose node died in about one run of a hundred, and only in a build with overflow checks. A build without them passed 256 runs.
+**Found by** `unnoticed_pause_keeps_old_rights`, whose node died in 10 runs of 150 on a busy host, always at one line, and only in a build with overflow checks. A build without them passed 256 runs.
 
 **How it showed.** The node aborted with "attempt to subtract with overflow" in the transport. Without those checks a link's measurements would have been nonsense for a moment.
 

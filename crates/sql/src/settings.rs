@@ -65,6 +65,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("jit", "off", Rule::Hint),
     ("lc_collate", "C", Rule::ReadOnly),
     ("lc_ctype", "C", Rule::ReadOnly),
+    ("leasegrid.attach_leases", "on", Rule::Acts),
     ("leasegrid.database", "", Rule::Acts),
     ("leasegrid.express_steps", "4", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
@@ -152,6 +153,8 @@ pub struct Settings {
     /// `None` until it is set: then the default holds, but only while the transaction has leases.
     pub idle_in_transaction_timeout: Option<Option<Duration>>,
     pub workers: Option<usize>,
+    /// `leasegrid.attach_leases` is off, as suits a pool's connections.
+    pub detaches_leases: bool,
     /// `leasegrid.fast_paths` is off, so that tests can compare the general path with the fast ones.
     pub skips_fast_paths: bool,
     /// `leasegrid.joins_in_place` is off, so that a benchmark can load the network with both sides.
@@ -384,6 +387,10 @@ impl Settings {
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;
                 shown = on_off(self.read_only).into();
+            }
+            "leasegrid.attach_leases" => {
+                self.detaches_leases = !boolean(name, value)?;
+                shown = on_off(!self.detaches_leases).into();
             }
             "leasegrid.express_steps" => {
                 let skipped = value.parse().ok().and_then(|steps| Step::COUNT.checked_sub(steps));

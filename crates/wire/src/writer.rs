@@ -11,6 +11,9 @@ const FULL_BYTES: usize = 32 << 10;
 /// The reply to a point statement fits.
 const FIRST_BYTES: usize = 1 << 10;
 
+const LOST_LEASE_HINT: &str = "Release the lease, acquire it again, and read again. If a pool lent you this connection \
+    with the lease attached, call lease_release() on it, and acquire with attach => false from now on.";
+
 const BIND_COMPLETE: &[u8] = b"2\0\0\0\x04";
 
 // The buffer that was sent last. Unlike one that a connection kept for itself, it is still in the cache.
@@ -206,7 +209,8 @@ impl Writer {
         };
         let fields = [(b'S', word), (b'V', word), (b'C', state.as_str()), (b'M', &error.message)];
         let position = error.position.map(|position| position.to_string());
-        let optional = [(b'D', &error.detail), (b'P', &position), (b'R', &routine)];
+        let hint = (state == SqlState::LEASE_LOST).then(|| LOST_LEASE_HINT.into());
+        let optional = [(b'D', &error.detail), (b'H', &hint), (b'P', &position), (b'R', &routine)];
         let optional = optional.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
         let kind = if state == SqlState::NOT_NULL_VIOLATION { b'c' } else { b'n' };
         let names = error.broken.iter().flat_map(|own| [(b't', &*own.table), (kind, &own.name)]);

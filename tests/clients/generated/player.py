@@ -201,6 +201,8 @@ class Stage:
                     continue
                 return None
             text = transcript(story, rehearsal.scenes[: place + 1])
+            for wait in self.db.execute(f"SELECT * FROM leasegrid.waits WHERE pid = {client.pid}"):
+                text += f"\n# It waits: {wait}"
             return Mismatch((brief(expected), brief(got)), f"{text}\n# But it got {got} {client.message}")
         saved = {(table, id): n for table in TABLES for id, n in self.db.execute(f"SELECT id, n FROM {names[table]}")}
         if saved != rehearsal.world.rows:

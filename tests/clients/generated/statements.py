@@ -483,6 +483,19 @@ def use(name, where):
     return effect
 
 
+def use_and_update(name, where):
+    """Both in one statement."""
+    first, second = use(name, where), update(Where(where.table, where.ids[:1]), 1)
+    sql = f"WITH held AS ({first.sql}) UPDATE {where.name} SET n = n + 1 FROM held WHERE id = $1 RETURNING id, n"
+
+    @statement(sql, *first.args, keys=second.keys, token=name)
+    def effect(client):
+        first.effect(client)
+        return (yield from second.effect(client))
+
+    return effect
+
+
 def renew(name, where):
     @named_call("lease_renew", name, where)
     def effect(client, lease):

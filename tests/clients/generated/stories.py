@@ -350,7 +350,8 @@ class Author:
         if self.chance(0.5):
             yield [self.acquire(self.key(), attach=False)]
         name, key = self.known_lease()
-        yield [self.begin(), say.use(name, key)] if self.chance(0.8) else [say.acquire_again(name, key)]
+        use = say.use if len(self.rehearsal.steps) % 3 else say.use_and_update
+        yield [self.begin(), use(name, key)] if self.chance(0.8) else [say.acquire_again(name, key)]
         yield from self.work(lambda: self.pick(say.select(key), self.write(key)))
         yield from [[say.release(name, key)]] * self.chance(0.3)
         yield from ([self.end()], [self.pick(say.release(name, key), say.renew(name, key))])

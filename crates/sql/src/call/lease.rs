@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::signature::TERMS;
 use super::{Call, Request};
 use crate::driver::Executor;
+use crate::settings::Settings;
 use crate::syntax::relation_in_text;
 
 const DEFAULT_TTL: Duration = Duration::from_secs(3);
@@ -79,7 +80,7 @@ impl Request {
         matches!(self.call, Call::TryAcquire | Call::TryAcquireRange)
     }
 
-    fn terms(&self) -> Result<Terms> {
+    fn terms(&self, settings: &Settings) -> Result<Terms> {
         let Some([mode, ttl, wait, attach, name]) = self.args.last_chunk::<TERMS>() else {
             return Err(Error::internal("an acquire has no terms"));
         };
@@ -104,7 +105,7 @@ impl Request {
             } else {
                 DEFAULT_WAIT
             }),
-            attach: attach.as_bool().unwrap_or(true),
+            attach: attach.as_bool().unwrap_or(!settings.detaches_leases),
             name: name.as_str().map(str::to_owned),
         })
     }
@@ -154,7 +155,7 @@ impl Executor<'_> {
                 Err(error!(SYSTEM_ERROR, "{}", silence.message))
             }
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => {
-                self.session.txn.leases.note_declined(request.terms()?.attach);
+                self.session.txn.leases.note_declined(request.terms(&self.session.settings)?.attach);
                 Ok(Value::Null)
             }
             tokens => Ok(tokens?.pop().map_or(Value::Null, |token| Value::Int(token.0 as i64))),
@@ -180,7 +181,8 @@ impl Executor<'_> {
             spans.push(request.span(&leased)?);
         }
         self.session.txn.leases.note_acquire(leased.id, &spans);
-        let (table, terms, mut row) = (lg_txn::Table::new(leased.id, leased.version), first.terms()?, None);
+        let (table, mut row) = (lg_txn::Table::new(leased.id, leased.version), None);
+        let terms = first.terms(&self.session.settings)?;
         let wanted_row = self.session.granted.is_followed.then_some(&mut row);
         let tokens = self.session.txn.acquire_with_row(table, &spans, &terms, wanted_row).await?;
         self.session.node.token_limit.check(&tokens).await?;
@@ -237,7 +239,7 @@ impl Executor<'_> {
                 self.on_all_leases().await.release_all().await.map(|count| Value::Int(count as i64))
             }
             (_, Some(LeaseName::Keyed(table, key, token))) => {
-                if self.attempt.alone {
+                if self.attempt.alone && self.attempt.has_one_row {
                     self.session.warn(error!(
                         NO_ACTIVE_TRANSACTION,
                         "lease_use() lasts for one transaction: use it after BEGIN"

@@ -1,0 +1,72 @@
+import com.zaxxer.hikari.HikariDataSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import leasegrid.Lease;
+
+/** Uses the Java library through HikariCP. The caller has made the table that the last argument names. */
+public class Pooled {
+    interface Work {
+        void run() throws Exception;
+    }
+
+    static HikariDataSource pool = new HikariDataSource();
+    static String table;
+
+    public static void main(String[] args) throws Exception {
+        pool.setJdbcUrl(args[0]);
+        pool.setUsername(args[1]);
+        pool.setPassword(args[2]);
+        pool.setMaximumPoolSize(2);
+        table = args[3];
+        Lease.Terms usual = new Lease.Terms(Duration.ofSeconds(9), Duration.ofSeconds(30), false);
+        Lease.Terms impatient = new Lease.Terms(Duration.ofSeconds(9), Duration.ZERO, false);
+
+        try (Lease held = new Lease(pool, usual, table, 7, "it's")) {
+            Thread.sleep(10_000);
+            fails("55P03", () -> new Lease(pool, impatient, table, 7, "it's"));
+            write(held);
+            if (held.lost().isDone()) throw new AssertionError("a renewed lease was lost");
+        }
+        try (Lease held = new Lease(pool, impatient, table, 7, "it's")) {
+            run("SELECT lease_revoke('" + table + "', ROW(7, 'it''s'))");
+            held.lost().get(60, TimeUnit.SECONDS);
+            fails("55L01", () -> write(held));
+            run("SELECT * FROM " + table);
+        }
+        // Its renewal waits for a connection.
+        try (Lease held = new Lease(pool, new Lease.Terms(Duration.ofSeconds(1), usual.patience(), false), table, 8);
+                Connection first = pool.getConnection();
+                Connection second = pool.getConnection()) {
+            held.lost().get(20, TimeUnit.SECONDS);
+        }
+        pool.close();
+        System.out.println("ok");
+    }
+
+    static void write(Lease held) throws SQLException {
+        try (Connection db = pool.getConnection()) {
+            db.setAutoCommit(false);
+            held.use(db);
+            db.createStatement().execute("UPDATE " + table + " SET n = n + 1 WHERE id = 7 AND part = 'it''s'");
+            db.commit();
+        }
+    }
+
+    static void run(String sql) throws SQLException {
+        try (Connection db = pool.getConnection()) {
+            db.createStatement().execute(sql);
+        }
+    }
+
+    static void fails(String state, Work work) throws Exception {
+        try {
+            work.run();
+        } catch (SQLException error) {
+            if (state.equals(error.getSQLState())) return;
+            throw error;
+        }
+        throw new AssertionError("no " + state);
+    }
+}
