@@ -1,13 +1,15 @@
 //! One table with the counts of terabytes, on a few gigabytes. Costs that follow counts are real, and those that follow bytes are not.
 
+use std::cell::{Cell, OnceCell};
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, try_join_all};
 use lg_client::Client;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
 use super::{Options, growth, upheaval};
 use crate::cluster::Cluster;
@@ -19,6 +21,11 @@ const GATEWAY: u16 = 2;
 const LOADERS: u16 = 3;
 const ROWS_A_LOAD: u64 = 250_000;
 const CROWD: u16 = 32;
+const BLOCKS: u32 = 500;
+const UPDATE_EVERY: Duration = Duration::from_millis(2);
+/// What one connection can write in turn.
+const COLD_A_SECOND: u32 = 200;
+const SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT v FROM lab_large WHERE id = 1";
 const FIRST_MATCH: &str = "SELECT v FROM lab_large WHERE v >= 0 LIMIT 1";
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
@@ -51,32 +58,107 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
         report.promise(format!("{name} is right"), found == expected);
     }
     renew_beside_scans(cluster, &mut client, report).await?;
+    read_in_blocks(cluster, &mut client, report).await?;
 
     // Each tablet is written every ten seconds, as the cold ones of a large cluster are.
-    let updates = (tablets as u32 * options.seconds).div_ceil(10);
+    let cold = (tablets as u32 * options.seconds).div_ceil(10).min(COLD_A_SECOND * options.seconds);
     let mut trickle = async |name, report: &mut Report| {
-        let work = update_cold_rows(&mut client, rows, updates, options.phase());
+        let work = update_cold_rows(&mut client, rows, cold, options.phase());
         measure(cluster, name, report, work).await.map(|latencies| report.latencies(name, &latencies))
     };
     trickle("cold_updates", report).await?;
-    let mut readers = try_join_all((0..CROWD).map(|nth| cluster.connect(nth % cluster.nodes + 1))).await?;
-    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT v FROM lab_large WHERE id = 1";
-    try_join_all(readers.iter_mut().map(|reader| reader.run(begin))).await?;
-    trickle("beside_snapshots", report).await?;
+    let mut readers = open_snapshots(cluster).await?;
+    trickle("cold_beside_snapshots", report).await?;
     let old = totals(&mut readers[0]).await?;
-    report.promise("an old snapshot sees no later write", old == (rows, updates.into()));
+    report.promise("an old snapshot sees no later write", old == (rows, cold.into()));
     drop(readers);
+
+    let mut writers = Writers::connect(cluster, rows).await?;
+    let for_a_phase = || sleep(options.phase()).map(Ok);
+    writers.beside(for_a_phase()).await?;
+    let mut write = async |name, report: &mut Report, work: LocalBoxFuture<'_, Result<()>>| {
+        let latencies = measure(cluster, name, report, writers.beside(work)).await;
+        latencies.map(|latencies| report.latencies(name, &latencies))
+    };
+    write("updates", report, for_a_phase().boxed_local()).await?;
+    let readers = open_snapshots(cluster).await?;
+    write("beside_snapshots", report, for_a_phase().boxed_local()).await?;
+    drop(readers);
+    for (name, sql) in [
+        ("beside_new_column", "ALTER TABLE lab_large ADD COLUMN extra int"),
+        ("beside_new_index", "CREATE INDEX lab_first ON lab_large (at) WHERE id % 100 = 0"),
+    ] {
+        write(name, report, async { Ok(client.run(sql).await.map(drop)?) }.boxed_local()).await?;
+    }
+    client.run("DROP INDEX lab_first").await?;
     block_in_place(|| {
         let announced = cluster.ask(&["maintenance", &cluster.nodes.to_string(), "--for", "10m"])?;
         ensure!(announced.status.success(), "{}", String::from_utf8_lossy(&announced.stderr));
         upheaval::kill(cluster, cluster.nodes..=cluster.nodes)
     })?;
     sleep(Duration::from_secs(3)).await;
-    trickle("one_node_away", report).await?;
+    write("one_node_away", report, for_a_phase().boxed_local()).await?;
     report.promise(
         "every row and every write is there",
-        totals(&mut client).await? == (rows, 3 * u64::from(updates)),
+        totals(&mut client).await? == (rows, 2 * u64::from(cold) + writers.written),
     );
+    Ok(())
+}
+
+async fn open_snapshots(cluster: &Cluster) -> Result<Vec<Client>> {
+    let mut readers = try_join_all((0..CROWD).map(|nth| cluster.connect(nth % cluster.nodes + 1))).await?;
+    try_join_all(readers.iter_mut().map(|reader| reader.run(SNAPSHOT))).await?;
+    Ok(readers)
+}
+
+/// Reports the gateway's processor time for a one-row REPEATABLE READ block.
+async fn read_in_blocks(cluster: &Cluster, client: &mut Client, report: &mut Report) -> Result<()> {
+    let before = cluster.cpu_seconds(GATEWAY)?;
+    for _ in 0..BLOCKS {
+        client.run(&format!("{SNAPSHOT}; COMMIT")).await?;
+    }
+    report.figure("block_gateway_ms", (cluster.cpu_seconds(GATEWAY)? - before) * 1e3 / f64::from(BLOCKS));
+    Ok(())
+}
+
+/// They update random rows at a steady pace, through all nodes but the last.
+struct Writers {
+    clients: Vec<Client>,
+    rows: u64,
+    written: u64,
+}
+
+impl Writers {
+    async fn connect(cluster: &Cluster, rows: u64) -> Result<Writers> {
+        let clients = (0..CROWD).map(|nth| cluster.connect(nth % (cluster.nodes - 1) + 1));
+        Ok(Writers { clients: try_join_all(clients).await?, rows, written: 0 })
+    }
+
+    /// Writes until `work` is done. Updates are timed from their planned start.
+    async fn beside(&mut self, work: impl Future<Output = Result<()>>) -> Result<Latencies> {
+        let (start, arrivals, end, rows) = (Instant::now(), Cell::new(0), OnceCell::new(), self.rows);
+        let write = async |client: &mut Client| {
+            let mut latencies = Latencies::default();
+            while let due = start + UPDATE_EVERY * arrivals.get()
+                && end.get().is_none_or(|end| due < *end)
+            {
+                arrivals.set(arrivals.get() + 1);
+                sleep_until(due).await;
+                update_any_row(client, rows, due, &mut latencies).await?;
+            }
+            anyhow::Ok(latencies)
+        };
+        let work = async { work.await.map(|()| end.get_or_init(Instant::now)) };
+        let (each, _) = tokio::try_join!(try_join_all(self.clients.iter_mut().map(write)), work)?;
+        self.written += u64::from(arrivals.get());
+        Ok(Latencies::merged(&each))
+    }
+}
+
+async fn update_any_row(client: &mut Client, rows: u64, due: Instant, all: &mut Latencies) -> Result<()> {
+    let request = all.begin();
+    client.query("UPDATE lab_large SET v = v + 1 WHERE id = $1", &[&fastrand::u64(..rows)]).await?;
+    all.answer(request, due.elapsed());
     Ok(())
 }
 
@@ -152,9 +234,7 @@ async fn update_cold_rows(client: &mut Client, rows: u64, count: u32, span: Dura
     let (mut pace, mut latencies) = (interval(span / count), Latencies::default());
     for _ in 0..count {
         pace.tick().await;
-        let (request, started) = (latencies.begin(), Instant::now());
-        client.query("UPDATE lab_large SET v = v + 1 WHERE id = $1", &[&fastrand::u64(..rows)]).await?;
-        latencies.answer(request, started.elapsed());
+        update_any_row(client, rows, Instant::now(), &mut latencies).await?;
     }
     sleep(Duration::from_secs(12)).await;
     Ok(latencies)
