@@ -161,26 +161,24 @@ impl Rows {
         if self.maintaining.strong_count() > 0 || now < self.maintain_at {
             return None;
         }
-        let (manifest, is_undisturbed) = (self.manifest(), self.is_undisturbed(map));
-        let shortfall = self.shortfall(map);
-        self.update_account(map, shortfall.to_rebuild);
-        let work =
-            self.redundancy.next(&self.storage, &shortfall, map, now, is_undisturbed).or_else(|| {
-                if self.is_retired && self.keeps_changes() && self.is_flushed() && !manifest.runs.is_empty() {
-                    return Some(Work::Empty);
-                } else if !std::mem::take(&mut self.is_tidying)
-                    && let Some(tidying) = self.next_tidying()
-                {
-                    self.is_tidying = true;
-                    return Some(Work::Tidy(tidying));
-                }
-                // Spreading and compaction take turns, since either can go on for hours.
-                let compaction = self.next_compaction(is_quiet);
-                let is_due = compaction.is_none() || !self.redundancy.has_spread;
-                let spread = is_due.then(|| self.next_spreading(map, now, is_quiet)).flatten();
-                self.redundancy.has_spread = spread.is_some();
-                spread.map(Work::Spread).or(compaction.map(Work::Compact))
-            })?;
+        let (manifest, shortfall) = (self.manifest(), self.shortfall(map));
+        self.update_account(map);
+        let work = self.redundancy.next(&self.storage, &shortfall, map, now).or_else(|| {
+            if self.is_retired && self.keeps_changes() && self.is_flushed() && !manifest.runs.is_empty() {
+                return Some(Work::Empty);
+            } else if !std::mem::take(&mut self.is_tidying)
+                && let Some(tidying) = self.next_tidying()
+            {
+                self.is_tidying = true;
+                return Some(Work::Tidy(tidying));
+            }
+            // Spreading and compaction take turns, since either can go on for hours.
+            let compaction = self.next_compaction(is_quiet);
+            let is_due = compaction.is_none() || !self.redundancy.has_spread;
+            let spread = is_due.then(|| self.next_spreading(map, now, is_quiet)).flatten();
+            self.redundancy.has_spread = spread.is_some();
+            spread.map(Work::Spread).or(compaction.map(Work::Compact))
+        })?;
         let work = match work {
             // It may have found no room. A compaction can make some, so those two then take turns as well.
             Work::Repair(_)
@@ -204,7 +202,7 @@ impl Rows {
     fn warm_up(&self, quiet_for: Duration) {
         let is_fresh = || self.storage.host.clock.now() < self.current().manifest.newest.plus(WARM_UP.end);
         if quiet_for >= WARM_UP.start && self.bytes() >= WARM_UP_BYTES && is_fresh() {
-            self.sources().for_each(|file| self.storage.segments.prefetch(&file.segment, file.position));
+            self.sources().all(|file| self.storage.segments.prefetch(&file.segment, file.position));
         }
     }
 

@@ -12,7 +12,7 @@ use lg_segment::{Aim, Destinations, Fingerprint, Segment, SegmentId};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::release::Version;
-use lg_types::{BootId, NodeId, Result, SqlState, list};
+use lg_types::{BootId, NodeId, Result, SqlState};
 use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
@@ -27,14 +27,16 @@ pub(crate) const SEGMENTS_PER_REPAIR: usize = 4;
 
 const AUDIT_PAUSE: Duration = Duration::from_secs(1);
 
+type Runs = BTreeMap<NodeId, Option<BootId>>;
+
 /// What a tablet knows about the stores of its segments.
 #[derive(Clone, Default)]
 pub(crate) struct Redundancy {
     /// The run of each store that is known to have its shards, but for `lost`.
-    /// After a restart it may have an old or empty disk.
-    vouched: BTreeMap<NodeId, Option<BootId>>,
+    /// After a restart it may have an old or empty disk. A [`Shortfall`] shares it, and so notices any change.
+    vouched: Arc<Runs>,
     /// Likewise for the shards that were added since the last audit began, which it did not ask about.
-    added: BTreeMap<NodeId, Option<BootId>>,
+    added: Runs,
     lost: BTreeSet<Fingerprint>,
     damage_reports: u64,
     audited_at: Option<Instant>,
@@ -91,7 +93,7 @@ pub(crate) struct Repair {
 }
 
 /// Only a run that has all of a store's shards is vouched for.
-fn agree(runs: &mut BTreeMap<NodeId, Option<BootId>>, store: NodeId, boot: Option<BootId>) {
+fn agree(runs: &mut Runs, store: NodeId, boot: Option<BootId>) {
     let known = runs.entry(store).or_insert(boot);
     *known = known.filter(|&known| Some(known) == boot);
 }
@@ -104,7 +106,7 @@ impl Redundancy {
     pub fn unaudited(manifest: &Manifest) -> Redundancy {
         let vouched =
             manifest.segments().flat_map(|segment| segment.stores).map(|store| (store, None)).collect();
-        Redundancy { vouched, ..Redundancy::default() }
+        Redundancy { vouched: Arc::new(vouched), ..Redundancy::default() }
     }
 
     /// These stores took shards from other nodes. Without a `witness`, nobody here knows when.
@@ -120,7 +122,7 @@ impl Redundancy {
     }
 
     fn add(&mut self, store: NodeId, boot: Option<BootId>) {
-        agree(&mut self.vouched, store, boot);
+        agree(Arc::make_mut(&mut self.vouched), store, boot);
         agree(&mut self.added, store, boot);
     }
 
@@ -159,24 +161,15 @@ impl Redundancy {
 
     pub fn audited(&mut self, Findings { audit, answers }: Findings) {
         (self.damage_reports, self.audited_at) = (audit.damage_reports, Some(Instant::now()));
+        let vouched = Arc::make_mut(&mut self.vouched);
         for (((store, boot), asked), answer) in audit.shards.into_iter().zip(answers) {
-            self.vouched.insert(store, answer.is_some().then_some(boot));
-            self.added.get(&store).into_iter().for_each(|&added| agree(&mut self.vouched, store, added));
+            vouched.insert(store, answer.is_some().then_some(boot));
+            self.added.get(&store).into_iter().for_each(|&added| agree(vouched, store, added));
             if let Some(lost) = answer {
                 asked.iter().for_each(|shard| _ = self.lost.remove(shard));
                 self.lost.extend(lost);
             }
         }
-    }
-
-    /// The live stores that may have lost something unnoticed.
-    fn doubtful(&self, storage: &Storage, shortfall: &Shortfall, map: &ClusterMap) -> BTreeSet<NodeId> {
-        let has_news = storage.segments.damage_reports() != self.damage_reports;
-        let is_doubtful = |store: &NodeId| {
-            live_boot(map, *store)
-                .is_some_and(|boot| has_news || self.vouched.get(store) != Some(&Some(boot)))
-        };
-        shortfall.stores.iter().copied().filter(is_doubtful).collect()
     }
 
     pub fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
@@ -192,17 +185,17 @@ impl Redundancy {
         shortfall: &Arc<Shortfall>,
         map: &ClusterMap,
         now: Instant,
-        is_undisturbed: bool,
     ) -> Option<Work> {
-        for (_, vouched) in self.vouched.iter_mut().filter(|(store, _)| live_boot(map, **store).is_none()) {
+        for &store in &shortfall.departed {
             // Audits pass it over meanwhile, and its word of any damage may not arrive.
-            *vouched = None;
+            Arc::make_mut(&mut self.vouched).insert(store, None);
         }
         let version = storage.host.active_version();
         if std::mem::replace(&mut self.version, version) != version {
             self.audited_at = None;
         }
-        if is_undisturbed && self.audited_at.is_some_and(|audited| now - audited < storage.config.audit_every)
+        if shortfall.is_undisturbed
+            && self.audited_at.is_some_and(|audited| now - audited < storage.config.audit_every)
         {
             return None;
         }
@@ -223,9 +216,8 @@ impl Redundancy {
         now: Instant,
     ) -> Option<Audit> {
         let (every, since) = (storage.config.audit_every, self.audited_at.map(|audited| now - audited));
-        let is_due = since.is_none_or(|since| {
-            since >= every || since >= AUDIT_PAUSE && !self.doubtful(storage, shortfall, map).is_empty()
-        });
+        let is_due = since
+            .is_none_or(|since| since >= every || since >= AUDIT_PAUSE && !shortfall.doubtful.is_empty());
         if !is_due {
             return None;
         }
@@ -280,7 +272,7 @@ fn waits(storage: &Storage, shortfall: &Shortfall, map: &ClusterMap) -> Waits {
             is_over_in_danger: is_past(storage.config.rebuild_after / 4),
         }
     };
-    shortfall.stores.iter().map(|&store| (store, wait(store))).collect()
+    shortfall.ailing.iter().map(|&store| (store, wait(store))).collect()
 }
 
 /// The missing shards that are due to be rebuilt, or if there are none, those on draining nodes and on disks that stay stalled.
@@ -381,34 +373,13 @@ impl Rows {
         Witness { map: self.storage.control.map(), damage_reports: self.storage.segments.damage_reports() }
     }
 
-    /// Whether all its stores are up and vouched for, so that no segment need be looked at.
-    pub(crate) fn is_undisturbed(&self, map: &ClusterMap) -> bool {
-        let Redundancy { vouched, lost, damage_reports, .. } = &self.redundancy;
-        let is_sound = |store| {
-            let up = map.nodes.get(store).filter(|node| node.state == NodeState::Up);
-            up.is_some_and(|node| vouched.get(store) == Some(&Some(node.boot)))
-        };
-        lost.is_empty()
-            && *damage_reports == self.storage.segments.damage_reports()
-            && self.tally().stores.iter().all(is_sound)
-    }
-
     /// Whether every store that is up has said which of its shards it still has.
     pub fn is_audited(&self, map: &ClusterMap) -> bool {
-        self.is_undisturbed(map)
-            || self.redundancy.doubtful(&self.storage, &self.shortfall(map), map).is_empty()
+        self.shortfall(map).doubtful.is_empty()
     }
 
     /// Why its segments are not known to be at full redundancy.
     pub fn trouble(&self, map: &ClusterMap) -> Option<String> {
-        if self.is_undisturbed(map) {
-            return None;
-        }
-        let shortfall = self.shortfall(map);
-        shortfall.summary.clone().or_else(|| {
-            let doubtful = self.redundancy.doubtful(&self.storage, &shortfall, map);
-            (!doubtful.is_empty())
-                .then(|| format!("its shards on nodes {} have yet to be checked", list(doubtful)))
-        })
+        self.shortfall(map).summary.clone()
     }
 }

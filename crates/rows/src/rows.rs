@@ -374,7 +374,9 @@ impl Rows {
     pub fn stores(&self) -> Vec<NodeId> {
         let mut stores = self.tally().stores.clone();
         stores.extend(self.stores_of_old_copies());
-        Vec::from_iter(stores)
+        stores.sort_unstable();
+        stores.dedup();
+        stores
     }
 
     /// Whether `store` holds shards of its latest rows.

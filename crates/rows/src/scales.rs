@@ -40,7 +40,7 @@ struct State {
 /// One tablet's part of the total, for as long as it is kept.
 pub(crate) struct Account {
     scales: Arc<Scales>,
-    holdings: Mutex<Holdings>,
+    holdings: Mutex<Arc<Holdings>>,
 }
 
 impl Scales {
@@ -108,9 +108,9 @@ impl Scales {
 }
 
 impl Account {
-    pub fn set(&self, holdings: Holdings) {
+    pub fn set(&self, holdings: Arc<Holdings>) {
         let mut own = self.holdings.lock();
-        if *own != holdings {
+        if !Arc::ptr_eq(&own, &holdings) {
             let total = &mut self.scales.state.lock().total;
             total.add(&own, -1);
             total.add(&holdings, 1);
@@ -123,7 +123,7 @@ impl Account {
         let _alone = self.scales.asking.lock().await;
         let permit = self.scales.control.ask_to_move(offers).await.ok()??;
         let change = Holdings::of_move(permit.offer.from, permit.offer.to, permit.offer.bytes);
-        self.holdings.lock().add(&change, 1);
+        Arc::make_mut(&mut self.holdings.lock()).add(&change, 1);
         self.scales.state.lock().total.add(&change, 1);
         Some(permit)
     }
@@ -131,6 +131,6 @@ impl Account {
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.set(Holdings::default());
+        self.set(Arc::default());
     }
 }

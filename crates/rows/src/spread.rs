@@ -31,7 +31,7 @@ pub(crate) struct Spread {
     crowding: [usize; 2],
     has_crowded: bool,
     has_strays: bool,
-    holdings: Holdings,
+    holdings: Arc<Holdings>,
 }
 
 impl Rows {
@@ -46,14 +46,17 @@ impl Rows {
     }
 
     fn spread(&self, map: &ClusterMap) -> Arc<Spread> {
-        let (mut tally, placer) = (self.tally(), self.storage.segments.placer(map));
-        tally.spread.take_if(|kept| !Arc::ptr_eq(&kept.placer, &placer));
-        tally.spread.get_or_insert_with(|| Arc::new(self.survey(map, placer))).clone()
+        let (to_rebuild, placer) = (self.shortfall(map).to_rebuild, self.storage.segments.placer(map));
+        let mut tally = self.tally();
+        tally
+            .spread
+            .take_if(|kept| !Arc::ptr_eq(&kept.placer, &placer) || kept.holdings.to_rebuild != to_rebuild);
+        tally.spread.get_or_insert_with(|| Arc::new(self.survey(map, placer, to_rebuild))).clone()
     }
 
-    fn survey(&self, map: &ClusterMap, placer: Arc<Placer>) -> Spread {
+    fn survey(&self, map: &ClusterMap, placer: Arc<Placer>, to_rebuild: i64) -> Spread {
         let (mut crowding, mut has_crowded, mut has_strays) = ([0; 2], false, false);
-        let mut holdings = Holdings { tablets: 1, ..Holdings::default() };
+        let mut holdings = Holdings { tablets: 1, to_rebuild, ..Holdings::default() };
         for segment in self.current().manifest.segments() {
             let ([zone, machine], crowded) = (placer.crowding(segment), placer.crowded(segment));
             crowding = [crowding[0].max(zone), crowding[1].max(machine)];
@@ -69,7 +72,7 @@ impl Rows {
                 }
             }
         }
-        Spread { placer, crowding, has_crowded, has_strays, holdings }
+        Spread { placer, crowding, has_crowded, has_strays, holdings: Arc::new(holdings) }
     }
 
     /// Of the tablets that share a segment, the first counts it.
@@ -78,8 +81,8 @@ impl Rows {
     }
 
     /// Call it only while no job is moving shards, since the account has those moves already.
-    pub(crate) fn update_account(&mut self, map: &ClusterMap, to_rebuild: i64) {
-        let holdings = Holdings { to_rebuild, ..self.spread(map).holdings.clone() };
+    pub(crate) fn update_account(&mut self, map: &ClusterMap) {
+        let holdings = self.spread(map).holdings.clone();
         self.account.get_or_insert_with(|| self.storage.scales.open_account()).set(holdings);
     }
 

@@ -21,7 +21,7 @@ pub(crate) struct Tally {
     pub shared_bytes: u64,
     /// These two are for older snapshots too.
     pub needed: Arc<Needed>,
-    pub stores: BTreeSet<NodeId>,
+    pub stores: Vec<NodeId>,
     pub current_stores: BTreeSet<NodeId>,
     pub spread: Option<Arc<Spread>>,
     pub shortfall: Option<Arc<Shortfall>>,
@@ -68,7 +68,7 @@ impl Rows {
                     shortfall: None,
                     searched: None,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
-                    stores: all.flat_map(|segment| segment.stores).collect(),
+                    stores: Vec::from_iter(BTreeSet::from_iter(all.flat_map(|segment| segment.stores))),
                     needed: Arc::new(needed),
                     current_stores: self
                         .current()

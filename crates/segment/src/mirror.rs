@@ -104,14 +104,17 @@ impl Segments {
     }
 
     /// Starts to mirror a file that nobody has asked for yet. A quarter of the cache is left for those that are asked for.
-    pub fn prefetch(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
+    /// Returns whether there was room.
+    pub fn prefetch(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) -> bool {
         let weight = self.mirrors.weight() + u64::from(segment.bodies[file].len);
-        if weight <= self.mirrors.capacity() / 4 * 3
+        let has_room = weight <= self.mirrors.capacity() / 4 * 3;
+        if has_room
             && !self.mirrors.contains_key(&segment.fingerprint(file))
             && self.state(segment.stores[file]) == NodeState::Up
         {
             self.start_mirror(segment, file);
         }
+        has_room
     }
 
     /// Evicts its files in `range`. Since a split, another tablet here may have the rest.
