@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
 use lg_rows::Limit;
 use lg_tablet::protocol::{FreshRead, Glance, Hold, PAGE_BYTES, Page, Read, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp, error};
@@ -23,6 +25,8 @@ const PAGE_UNDER_LOAD: usize = 1024;
 const SPARE_ROWS: usize = 16;
 /// The most rows that a transaction's inserts add to a page, so that each of its cursors does not hold them all.
 const OWN_ROWS_A_PAGE: usize = 1024;
+/// The most tablets that a short scan asks before it has come to them. Each may send a page in vain.
+const MOST_AHEAD: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct Reading {
@@ -457,11 +461,38 @@ impl Session {
 impl Scan {
     /// The next rows, about `max_rows` at most and never none; or `None` at the end.
     pub async fn next(&mut self, max_rows: usize) -> Result<Option<Vec<(Key, Row)>>> {
+        let mut empty_pages = 0;
         while self.ready.is_empty() && !self.is_finished() {
-            let page = self.fetch(max_rows).await?;
+            let page = match (empty_pages / 2).min(MOST_AHEAD) {
+                ahead if ahead == 0 || max_rows.min(self.rows_left) > SHORT_SCAN => {
+                    self.fetch(max_rows).await?
+                }
+                ahead => Box::pin(self.fetch_past_empty(max_rows, ahead, &mut empty_pages)).await?,
+            };
             self.accept(page, max_rows);
+            empty_pages += 1;
         }
         Ok(Some(std::mem::take(&mut self.ready)).filter(|rows| !rows.is_empty()))
+    }
+
+    /// As [`Scan::fetch`], but it asks so many tablets `ahead` too, and passes over those that are empty. A queue that has been
+    /// drained begins with many. No tablet after the first with a row is waited for.
+    async fn fetch_past_empty(&self, max_rows: usize, ahead: usize, passed: &mut usize) -> Result<Page> {
+        let after_first = |within: &KeyRange| {
+            self.gateway.leg(self.route, &self.spans, within)?.rest(within, self.route.reverse)
+        };
+        let rests = Vec::from_iter(std::iter::successors(self.rest.clone(), after_first).take(1 + ahead));
+        let mut pages =
+            FuturesOrdered::from_iter(rests.iter().map(|rest| self.fetch_within(Some(rest), max_rows)));
+        let (mut later, mut last) = (rests.iter().skip(1), Page::default());
+        while let Some(page) = pages.try_next().await? {
+            last = Page { newest: page.newest.max(last.newest), ..page };
+            if !last.rows.is_empty() || last.rest.is_none() || last.rest.as_ref() != later.next() {
+                break;
+            }
+            *passed += 1;
+        }
+        Ok(last)
     }
 
     pub async fn all(&mut self) -> Result<Vec<(Key, Row)>> {
@@ -545,11 +576,10 @@ impl Scan {
 
     /// The keys that its next page would pass, if it were read now.
     async fn next_reach(&self, max_rows: usize) -> Result<KeyRange> {
-        self.reach_of(&self.fetch(max_rows).await?)
+        self.reach_of(&self.fetch(max_rows).await?, self.rest.clone().unwrap_or_default())
     }
 
-    fn reach_of(&self, next: &Page) -> Result<KeyRange> {
-        let within = self.rest.clone().unwrap_or_default();
+    fn reach_of(&self, next: &Page, within: KeyRange) -> Result<KeyRange> {
         Ok(match next.rest.clone() {
             None => within,
             Some(rest) if self.route.reverse => {
@@ -584,8 +614,12 @@ impl Scan {
     }
 
     /// The next rows, as the transaction sees them. The page's `rest` reaches to the end of the whole scan.
-    async fn fetch(&self, max_rows: usize) -> Result<Page> {
-        let (Some(within), reverse) = (&self.rest, self.route.reverse) else { return Ok(Page::default()) };
+    fn fetch(&self, max_rows: usize) -> impl Future<Output = Result<Page>> {
+        self.fetch_within(self.rest.as_ref(), max_rows)
+    }
+
+    async fn fetch_within(&self, rest: Option<&KeyRange>, max_rows: usize) -> Result<Page> {
+        let (Some(within), reverse) = (rest, self.route.reverse) else { return Ok(Page::default()) };
         let mut wanted = max_rows.min(self.rows_left).max(1);
         let asked = wanted.saturating_add(self.spare_rows.min(self.own_writes.len()));
         let least = if self.own_loads.iter().any(|own| own.loaded.replaces) { PAGE_UNDER_LOAD } else { 1 };
@@ -627,7 +661,7 @@ impl Scan {
         }
         if !self.own_writes.is_empty() {
             wanted = wanted.min(page.rows.len() + OWN_ROWS_A_PAGE);
-            self.lay_writes_over(&mut page, wanted + 1)?;
+            self.lay_writes_over(&mut page, within, wanted + 1)?;
         }
         if page.rows.len() > wanted {
             page.rows.truncate(wanted);
@@ -641,8 +675,8 @@ impl Scan {
     }
 
     /// Keeps only the first `most` rows, and looks at no write beyond them.
-    fn lay_writes_over(&self, page: &mut Page, most: usize) -> Result<()> {
-        let (reach, saved) = (self.reach_of(page)?, std::mem::take(&mut page.rows));
+    fn lay_writes_over(&self, page: &mut Page, within: &KeyRange, most: usize) -> Result<()> {
+        let (reach, saved) = (self.reach_of(page, within.clone())?, std::mem::take(&mut page.rows));
         let writes = (reaching(&self.spans, &reach).iter().filter_map(|span| span.clip(&reach)))
             .flat_map(|span| self.own_writes.range(&span.to_range()))
             .map(|(key, row)| (key.clone(), row.clone()));

@@ -8,6 +8,7 @@ mod outage;
 mod parting;
 
 use std::future::ready;
+use std::ops::Bound;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -263,7 +264,8 @@ impl Gateway {
         let (table, items) = (route.table.id, reaching(items, within));
         let tablet = if route.reverse {
             let last = items.last()?.span().to_range().intersect(within)?;
-            self.control.map().tablets_in(table, &last).last()?.clone()
+            let (map, end) = (self.control.map(), last.end.map_or(Bound::Unbounded, Bound::Excluded));
+            map.tables.get(&table)?.range((Bound::Unbounded, end)).next_back()?.1.clone()
         } else {
             self.atlas.tablet_at(table, items.first()?.span().start().max(&within.start))?
         };

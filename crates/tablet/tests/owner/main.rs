@@ -7,6 +7,7 @@ mod counters;
 mod crowds;
 mod definitions;
 mod detours;
+mod drained;
 mod full_disks;
 mod inheritance;
 mod kept;
