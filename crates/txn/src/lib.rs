@@ -75,6 +75,6 @@ pub use lock::{Locked, Locking};
 pub use read::{Extent, Reading, Scan};
 pub use route::Table;
 pub use session::{Isolation, MAX_TRANSACTION_BYTES, Savepoint, Session};
-pub use snapshot::Snapshot;
+pub use snapshot::{Snapshot, needs_real_snapshot};
 pub use statement::Frame;
 pub use unsaved::Unsaved;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lg_tablet::protocol::Keep;
 use lg_types::cluster::ClusterMap;
-use lg_types::{KeyRange, Result, TableId, Timestamp, error};
+use lg_types::{Error, KeyRange, Result, TableId, Timestamp, error};
 use tokio::time::timeout;
 
 pub(crate) use self::telling::Snapshots;
@@ -51,6 +51,11 @@ impl Snapshot {
         self.0.is_guess
     }
 
+    /// Its time, for the files of a scan. They do not tell whether they have hidden a newer row, as a guess needs.
+    pub(crate) fn at_for_scan(&self) -> Result<Timestamp> {
+        if self.is_guess() { Err(needs_real_snapshot()) } else { Ok(self.at()) }
+    }
+
     /// Fails if it may lack writes to `table` that were acknowledged before it was taken.
     pub(crate) fn check_covers(&self, table: TableId) -> Result<()> {
         if self.0.asked.as_ref().is_some_and(|map| !map.tables.contains_key(&table)) {
@@ -65,6 +70,10 @@ impl Snapshot {
     pub fn at(&self) -> Timestamp {
         self.0.at
     }
+}
+
+pub fn needs_real_snapshot() -> Error {
+    error!(SNAPSHOT_TOO_OLD, "a snapshot that was guessed will not do")
 }
 
 impl Gateway {

@@ -26,7 +26,8 @@ impl Gateway {
         range: &KeyRange,
         snapshot: &Snapshot,
     ) -> Result<Vec<ScanPart>> {
-        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at: snapshot.at() };
+        let at = snapshot.at_for_scan()?;
+        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at };
         Ok(self.ask_each(table, range, plan).await?.concat())
     }
 
@@ -42,14 +43,14 @@ impl Gateway {
         if self.host.active_version() < Survey::SINCE {
             return Ok(vec![Stretch::planned(range.clone(), self.plan_scan(table, range, snapshot).await?)]);
         }
-        self.cover_if_wide(table, range, snapshot.at()).await;
+        let (at, bounds) = (snapshot.at_for_scan()?, bounds.to_vec());
+        self.cover_if_wide(table, range, at).await;
         let (map, mut by_owner) = (self.control.map(), BTreeMap::<_, Vec<_>>::new());
         for tablet in map.tablets_in(table.id, range) {
             by_owner.entry(tablet.owner.node).or_default().push(tablet);
         }
         let tablets = by_owner.values().map(Vec::len).sum::<usize>();
         let most_files = files.saturating_mul(2) / tablets.max(1);
-        let (at, bounds) = (snapshot.at(), bounds.to_vec());
         let survey =
             Survey { range: range.clone(), at, bounds, most_files, is_covered: at <= map.scan_ceiling };
         let alone = |range: KeyRange| {

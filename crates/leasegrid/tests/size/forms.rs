@@ -71,7 +71,7 @@ const USES: [(&str, &str); 24] = [
 ];
 
 /// These run in a block that is rolled back. `NEXT` claims one row.
-const IN_BLOCKS: [(&str, &str); 27] = [
+const IN_BLOCKS: [(&str, &str); 30] = [
     ("insert", "INSERT INTO jobs VALUES (md5('new')::uuid, -1, 'new', -1, -1, 'ready', '')"),
     ("insert child", "INSERT INTO steps VALUES (gen_random_uuid(), (SELECT id FROM jobs WHERE ref = REF))"),
     ("insert unless", "INSERT INTO jobs (id, ref) SELECT md5('new')::uuid, 'new' WHERE NOT EXISTS (SELECT FROM jobs WHERE ref = 'new')"),
@@ -109,6 +109,9 @@ const IN_BLOCKS: [(&str, &str); 27] = [
     ("cursor over an index", "DECLARE c CURSOR FOR SELECT * FROM jobs WHERE grp = 2; FETCH 2 FROM c"),
     ("advisory lock", "SELECT pg_advisory_xact_lock(7)"),
     ("key from a function", "SELECT * FROM jobs WHERE id = job_of(7)"),
+    ("function of a few rows", "SELECT job_of(no) FROM jobs WHERE grp = 2"),
+    ("function alone", "SELECT job_of(7)"),
+    ("update by a function", "UPDATE jobs SET body = '' WHERE id = job_of(7)"),
     ("function that writes", "SELECT empty(id) FROM jobs WHERE grp = 2"),
 ];
 

@@ -138,6 +138,13 @@ pub fn may_be_repeated(expr: &Expr) -> bool {
     !expr.any(&mut |part| matches!(part.kind, Kind::External(id) if !signature::call_numbered(id).is_none_or(is_harmless)))
 }
 
+/// Whether it makes no call that has an effect, but for those of routines that are not volatile.
+pub fn only_reads(expr: &Expr) -> bool {
+    let of_call =
+        |id| if id == lg_query::plan::expr::STABLE_ROUTINE { Effect::None } else { effect_of_call(id) };
+    Effect::of(expr, &of_call) == Effect::None
+}
+
 pub fn is_routine(expr: &Expr) -> bool {
     matches!(expr.kind, Kind::External(id) if signature::call_numbered(id) == Some(Call::Routine))
 }

@@ -59,6 +59,8 @@ pub struct Attempt {
     pub lets_routines_write: bool,
     /// What its transaction had written when it began, while it may call functions.
     pub earlier_writes: Option<lg_txn::AllWrites>,
+    /// It can start again at any point, so a snapshot that it shares may be a guess.
+    pub may_guess: bool,
     /// All its reads are at this, and those of the non-volatile functions that it calls.
     pub shared_snapshot: Option<crate::routine::SharedSnapshot>,
     /// The table in which it is finding rows to update or delete.

@@ -113,7 +113,9 @@ impl Retries {
         let Attempt { alone, wrote, acted, .. } = *attempt;
         let (whole, own) = (self.is_whole.then_some(Undo::Transaction), (!wrote).then_some(Undo::Attempt));
         match (self.unit, cause) {
-            _ if acted => None,
+            _ if acted || session.transaction.nesting.reads_at_guess() && cause == Restart::OldSnapshot => {
+                None
+            }
             (Unit::Batch, Restart::Deadlock) if self.leases_since.is_none() => whole,
             (Unit::Batch, _) => whole.or(Some(Undo::Attempt)),
             (Unit::Script, Restart::LostLease | Restart::RowChanged) => whole,

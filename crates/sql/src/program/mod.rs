@@ -61,6 +61,8 @@ pub struct Program {
     pub calls_routines: bool,
     /// Some of those are not volatile.
     pub calls_stable_routines: bool,
+    /// It neither writes nor locks, and only its calls of those may do anything but give a value.
+    pub only_reads: bool,
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
     /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
@@ -274,6 +276,7 @@ impl Program {
         let calls_routines = bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_routine);
         let calls_stable_routines =
             bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_stable_routine);
+        let only_reads = write_command.is_none() && bodies().flat_map(Body::exprs).all(call::only_reads);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
         let releasing = stages.is_empty().then(|| Releasing::of(&body)).flatten().map(Box::new);
         Program {
@@ -289,6 +292,7 @@ impl Program {
             may_be_slow,
             calls_routines,
             calls_stable_routines,
+            only_reads,
             may_owe_leases,
             shown: Vec::new(),
             sources: Vec::new(),

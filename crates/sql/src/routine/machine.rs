@@ -93,6 +93,10 @@ impl<'a> Runner<'a> {
                 arguments.wanted = Some(rows);
             }
         }
+        let only_reads = matches!(&statement.kind, Kind::Planned(planning) if planning.program.only_reads);
+        if !only_reads && self.frame.session.transaction.nesting.reads_at_guess() {
+            return Err(lg_txn::needs_real_snapshot());
+        }
         let (mut executor, mut bound) =
             (self.frame.executor(), Bound { statement, arguments, simple: None, untold: None });
         // A command may change what only the transaction's new start undoes.

@@ -3,7 +3,7 @@
 use lg_types::{Error, Result, error};
 use lg_value::Value;
 
-use crate::driver::Executor;
+use crate::driver::{Attempt, Executor};
 use crate::program::Body;
 use crate::run::{Arguments, Count, Output};
 use crate::statement::{Planning, Purpose};
@@ -14,8 +14,9 @@ impl Executor<'_> {
         let is_alone = std::mem::take(&mut self.attempt.alone);
         self.attempt.lets_routines_write = self.session.transaction.nesting.only_reads.is_none();
         self.attempt.earlier_writes = Some(self.session.txn.all_writes());
+        self.attempt.may_guess = self.may_guess(planning, arguments);
         let output = self.run_as_one_of_several(planning, arguments).await;
-        self.attempt.earlier_writes = None;
+        (self.attempt.earlier_writes, self.attempt.may_guess) = (None, false);
         (self.attempt.alone, self.attempt.lets_routines_write) = (is_alone, false);
         match (output?, &planning.purpose) {
             (Output { rows, .. }, Purpose::Call) => {
@@ -27,6 +28,16 @@ impl Executor<'_> {
             }
             (output, _) => Ok(output),
         }
+    }
+
+    fn may_guess(&self, planning: &Planning, arguments: &Arguments) -> bool {
+        let Attempt { follows, wrote, acted, .. } = *self.attempt;
+        // Only a routine leaves rows of such a statement for later.
+        let gives_all_rows = self.session.transaction.nesting.depth == 0 || arguments.wanted.is_none();
+        planning.program.only_reads
+            && gives_all_rows
+            && !(follows.is_some() || wrote || acted || self.session.settings.skips_fast_paths)
+            && self.session.txn.is_ordinary()
     }
 
     async fn run_as_one_of_several(&mut self, planning: &Planning, arguments: &Arguments) -> Result<Output> {

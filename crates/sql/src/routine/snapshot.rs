@@ -1,11 +1,17 @@
 //! At READ COMMITTED, a statement and the non-volatile functions that it calls read at one snapshot.
+//!
+//! A real snapshot of all tables asks every node. So a statement that only reads first tries a guess, and starts again with a
+//! real one if it meets a newer row, scans, reads often, or is about to do something that it could not take back.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use lg_catalog::Catalog;
-use lg_txn::{Isolation, Snapshot, Table};
+use lg_txn::{Isolation, Snapshot, Table, needs_real_snapshot};
 use lg_types::{KeyRange, Result, error};
 
+use super::Nesting;
 use crate::driver::Executor;
 use crate::program::Program;
 use crate::session::Session;
@@ -13,17 +19,29 @@ use crate::session::Session;
 /// A snapshot of all tables, with the catalog from just before it. The first read takes it, so calls that only
 /// compute ask no other node.
 #[derive(Clone, Default)]
-pub struct SharedSnapshot(Arc<OnceLock<(Snapshot, Arc<Catalog>)>>);
+pub struct SharedSnapshot(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    taken: OnceLock<(Snapshot, Arc<Catalog>)>,
+    /// For a guess. Each statement that reads at one asks the stores too, so many would cost more than a real snapshot.
+    statements_left: Option<AtomicUsize>,
+}
 
 impl SharedSnapshot {
     /// As [`lg_txn::Session::snapshot`].
     pub async fn for_reads(&self, reads: &[(Table, KeyRange)], session: &mut Session) -> Result<Snapshot> {
         let catalog = session.catalog();
-        let (snapshot, earlier) = match self.0.get() {
-            Some(taken) => taken,
-            None => {
-                let snapshot = session.node.gateway.snapshot_of_everything().await?;
-                self.0.get_or_init(|| (snapshot, catalog.clone()))
+        let (Shared { taken, statements_left }, gateway) = (&*self.0, &session.node.gateway);
+        let (snapshot, earlier) = match (taken.get(), statements_left) {
+            (_, Some(left)) if left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() => {
+                return Err(needs_real_snapshot());
+            }
+            (Some(taken), _) => taken,
+            (None, Some(_)) => taken.get_or_init(|| (gateway.guess_snapshot(), catalog.clone())),
+            (None, None) => {
+                let snapshot = gateway.snapshot_of_everything().await?;
+                taken.get_or_init(|| (snapshot, catalog.clone()))
             }
         };
         // A newer index or copy of a table has none of its rows at the snapshot.
@@ -41,13 +59,25 @@ impl SharedSnapshot {
     }
 }
 
+impl Nesting {
+    /// Whether a statement further out has guessed the snapshot, and so must be the one to start again.
+    pub fn reads_at_guess(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(|shared| shared.0.statements_left.is_some())
+    }
+}
+
 impl Executor<'_> {
     /// That of its caller, if `program` runs in a non-volatile function, or a new one if it calls such a function.
     pub fn snapshot_to_share(&self, program: &Program) -> Option<SharedSnapshot> {
         let transaction = &self.session.transaction;
         let shared = transaction.nesting.snapshot.clone();
+        let new = || {
+            let statements_left =
+                self.attempt.may_guess.then(|| self.session.node.control.map().nodes.len().into());
+            SharedSnapshot(Arc::new(Shared { statements_left, ..Shared::default() }))
+        };
         shared
-            .or_else(|| program.calls_stable_routines.then(SharedSnapshot::default))
+            .or_else(|| program.calls_stable_routines.then(new))
             .filter(|_| transaction.isolation() == Isolation::ReadCommitted)
     }
 }
