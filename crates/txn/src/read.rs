@@ -25,7 +25,8 @@ const PAGE_UNDER_LOAD: usize = 1024;
 const SPARE_ROWS: usize = 16;
 /// The most rows that a transaction's inserts add to a page, so that each of its cursors does not hold them all.
 const OWN_ROWS_A_PAGE: usize = 1024;
-/// The most tablets that a short scan asks before it has come to them. Each may send a page in vain.
+/// A short scan that has met more empty pages than this asks as many tablets ahead, up to a limit. Each may send a page in vain.
+const EMPTY_IN_TURN: usize = 8;
 const MOST_AHEAD: usize = 64;
 
 #[derive(Clone, Default)]
@@ -461,9 +462,9 @@ impl Session {
 impl Scan {
     /// The next rows, about `max_rows` at most and never none; or `None` at the end.
     pub async fn next(&mut self, max_rows: usize) -> Result<Option<Vec<(Key, Row)>>> {
-        let mut empty_pages = 0;
+        let mut empty_pages = 0_usize;
         while self.ready.is_empty() && !self.is_finished() {
-            let page = match (empty_pages / 2).min(MOST_AHEAD) {
+            let page = match empty_pages.saturating_sub(EMPTY_IN_TURN).min(MOST_AHEAD) {
                 ahead if ahead == 0 || max_rows.min(self.rows_left) > SHORT_SCAN => {
                     self.fetch(max_rows).await?
                 }
