@@ -31,7 +31,7 @@ Most of the applications that we surveyed stop at their first `DO` block or func
 | Where does a body run? | At the gateway | At a row's owner, which has no session, and whose thread a loop would hold up |
 | A tree or steps? | Steps, so that one loop yields and counts, with no recursion of futures | Walking the tree |
 | Lease calls in a body? | Refused. The caller would go on reading at a snapshot from before the grant | Starting the caller again |
-| A `STABLE` function's snapshot | The caller's: a `SharedSnapshot` of all tables, since a body's reads are not known ahead. The first read takes it. A key from a function then costs 8 requests on 6 nodes and 62 on 60, in the test of size | One for each statement, which asks fewer nodes. Beside transfers, 52 of 1,329 sums over two statements were off |
+| A `STABLE` function's snapshot | The caller's: a `SharedSnapshot` of all tables, since a body's reads are not known ahead. The first read takes it, and a statement that only reads [first guesses it](snapshots-by-node.md#a-guess-for-stable-functions) | One for each statement, which asks fewer nodes. Beside transfers, 52 of 1,329 sums over two statements were off |
 | A composite type | A name for a record's fields, which no table stores | A type of its own in rows, segments and the protocol |
 
 Nothing was timed.

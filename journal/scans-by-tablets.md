@@ -45,7 +45,7 @@ On 80 nodes, a search of 500,000 texts sent 1.1 MB with a worker on each, and 4.
 
 The main job's join alone is unchanged: 0.18 to 0.19 s before and after, in three alternating runs of `scripts/measure --shipments 4000000` on an idle 32-core EPYC.
 
-The stand-in has not been run at 216,000 segments since. Nor has the rule for join filters met a table of billions of rows.
+The stand-in has since been [run at 218,000 segments](size-measured.md). The rule for join filters has not met a table of billions of rows.
 
 ## One message for each owner, and scanners
 

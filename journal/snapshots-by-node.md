@@ -12,7 +12,24 @@ At 20,000 tablets, one idle REPEATABLE READ block sent 0.9 MB a second on the le
 | A limited scan that crosses a tablet's end reads at a guess | A page of ten rows there, on 60 nodes, requests | 68 | No longer grows |
 | Empty neighbours merge below the floor of two tablets a node | `claim_walks_drained_tablets_in_turn` | Fails | Passes |
 
-Nothing was timed, so the goal of 1 ms for a block among 20,000 tablets is argued only: what is left is one request for each node.
+What is left of a block is two requests for each node, and that [misses the goal](size-measured.md#a-repeatable-read-block) of 1 ms.
+
+## A guess for STABLE functions
+
+A statement shares one snapshot with its `STABLE` functions, whose reads are not known ahead. So a key from a function cost 8 requests on 6 nodes, and 62 on 60. It now costs 2 on either.
+
+A statement that only reads takes a guess, as lookups do. It gives all its rows at its end, so nobody sees it start again with a real snapshot. It does that when it meets a newer row, is about to scan,
+has run as many statements as there are nodes, or comes to a body's statement that could act, such as by `nextval` or `pg_sleep`. An inner statement never starts again by itself then: ten tries at each depth would all fail.
+
+**Writes and locking reads still ask every node.** The same guess was designed for them, and not built. After a wait for a row, a guess always meets the newer rows of whoever was waited for. Starting again would show
+them, where PostgreSQL keeps the old snapshot. So the first attempt could wait for nothing, and would have to give its leases back, and a busy queue would often make two.
+
+## Empty tablets
+
+A scan with a limit asked them in turn. After eight it now asks ahead, twice as many in each round and up to 65, and waits for none beyond the first that has a row. Behind 100 empty tablets that is 16 rounds in place of 100, by count.
+It still sends each a request. At first it asked ahead after two, and `claim_walks_drained_tablets_in_turn.py` counted 8 requests among six tablets, where it allows 7.
+
+A scan from the highest key found its first tablet by walking all before it. That allocates nothing, so the test of size could not see it.
 
 ## Health, and drains
 
@@ -26,7 +43,7 @@ In the test of size that took a check from 27 kB to 5.3, nearly all of it tablet
 - **Ask only the owners of a statement's tables.** We nearly built this, and it is wrong. A commit's time may come from a tablet of any table, and `NodeNow` waits for no prepare. So the round asks all owners.
   An unrelated slow node would then hold up the statement, which falls back to its own tablets after 100 ms.
 - **Guess the snapshot of a write with several reads.** It would end the last forms that ask every node. But a guess can fail after the statement has written or acted, and then needs a way back for each. Not built.
-- **Remember which tablets are empty.** A reader must ask them anyway, to be right. So they merge. Asking them by owner would save rounds, but most of the cost is in reading their deletions.
+- **Remember which tablets are empty.** A reader must ask them anyway, to be right. So they merge. Asking them by owner would save messages, but most of the cost is in reading their deletions.
 
 ## Why snapshots failed with `72000` beside moves
 
