@@ -26,7 +26,7 @@ them, where PostgreSQL keeps the old snapshot. So the first attempt could wait f
 
 ## Empty tablets
 
-A scan with a limit asked them in turn. After eight it now asks ahead, twice as many in each round and up to 65, and waits for none beyond the first that has a row. Behind 100 empty tablets that is 16 rounds in place of 100, by count.
+A scan with a limit asked them in turn. After eight it now asks ahead, twice as many in each round and up to 65, and waits for none beyond the first that has a row. Behind 100 empty tablets that is 15 rounds in place of 100, by count.
 It still sends each a request. At first it asked ahead after two, and `claim_walks_drained_tablets_in_turn.py` counted 8 requests among six tablets, where it allows 7.
 
 A scan from the highest key found its first tablet by walking all before it. That allocates nothing, so the test of size could not see it.
