@@ -244,3 +244,9 @@ A model that had not written them read these. It found that the first could have
 |---|---|---|
 | `generated/stories.py`, `statements.py` | A third of the borrowers use their token and write in one statement | Not checked yet |
 | `generated/player.py`, `lib/lib.py` | A failure shows what the client waits for, and a node's panic | Not checked yet |
+
+## Waiting for a waiter
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `lone_refresh_runs_again_after_table_lock.py`, 29 more scripts, and `test_differential_writes.py` | They took a session for blocked once its `wait_event_type` was `Lock`. That also shows while it asks for a lease that is free. The first script then went on too early in over 5% of runs on a busy host, and in each of those nobody was in a line | They wait until `pg_blocking_pids` names someone in its way | Not checked yet |

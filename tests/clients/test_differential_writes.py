@@ -61,13 +61,10 @@ class Server:
         return [" ".join(self.watcher.run(query)[1]) for query in CONTENTS]
 
     def until_waiting(self, session):
-        """Returns once the session has its answer, or keeps waiting for a lock."""
-        waits = f"SELECT 1 FROM pg_stat_activity WHERE pid = {session.pid} AND wait_event_type = 'Lock'"
-        seen = 0
-        # A lease that is granted at once also shows as a wait, for a moment.
-        while session.is_busy() and seen < 5:
-            seen = seen + 1 if self.watcher.run(waits)[1] else 0
-            time.sleep(0.01 if seen else 0.001)
+        """Returns once the session has its answer, or another is in its way."""
+        waits = f"SELECT 1 WHERE cardinality(pg_blocking_pids({session.pid})) > 0"
+        while session.is_busy() and not self.watcher.run(waits)[1]:
+            time.sleep(0.001)
 
     def behind(self, rows, first, ending, level, second, at_once=True):
         """Runs `second` while the transaction of `first` is open, or else straight after it."""

@@ -12,7 +12,7 @@ WRITES = [
     "INSERT INTO {0} SELECT 1, lease_acquire('{0}', 1, wait => '30s')",
     "WITH done AS (DELETE FROM jobs WHERE id = 2 RETURNING id, lease_release()) INSERT INTO {0} SELECT id FROM done",
 ]
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def main(c):

@@ -13,7 +13,7 @@ TOKEN = "0" if os.environ.get("CONTROL") else "lease_acquire('offers', id, wait 
 WRITE = f"INSERT INTO offers SELECT id, price, {TOKEN} FROM prices"
 MIGRATION = """BEGIN; LOCK TABLE offers, prices;
     UPDATE prices SET price = price * 100; UPDATE offers SET price = price * 100; COMMIT"""
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def main():

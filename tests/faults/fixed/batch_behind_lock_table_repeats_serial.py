@@ -17,7 +17,9 @@ CONTROL = os.environ.get("CONTROL") == "1"
 async def waiting(c, work):
     """Starts `work`, and returns once it waits for a lease or has ended."""
     task, watcher = asyncio.create_task(work), await connect(c, 3)
-    while not task.done() and not await watcher.q("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+    while not task.done() and not await watcher.q(
+        "SELECT FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
+    ):
         await asyncio.sleep(0.05)
     return task
 

@@ -19,7 +19,7 @@ async def main():
         await db.q("INSERT INTO source VALUES (1, 0), (2, 0)")
         await db.q("BEGIN; INSERT INTO target SELECT * FROM source WHERE k = 1")
         lock = asyncio.create_task(ask(c, 2, "BEGIN; LOCK TABLE source, target; COMMIT"))
-        while not await watcher.q("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+        while not await watcher.q("SELECT FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"):
             assert not lock.done(), "the lock was meant to wait"
             await asyncio.sleep(0.05)
         await asyncio.sleep(0.3)

@@ -32,7 +32,9 @@ async def outcome(conn):
 
 async def until_waiting(conn, task):
     """Until `task` waits for a lease, or has ended."""
-    while not task.done() and not await conn.q("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+    while not task.done() and not await conn.q(
+        "SELECT 1 FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
+    ):
         await asyncio.sleep(0.05)
     await asyncio.sleep(0.3)
 

@@ -20,7 +20,7 @@ async def main():
         await writer.q("SELECT pg_advisory_lock(1);" + (WRITE if os.environ.get("CONTROL") else ""))
         opening = asyncio.create_task(reader.q(DECLARE))
         while not opening.done() and not await writer.q(
-            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+            "SELECT 1 FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
         ):
             await asyncio.sleep(0.02)
         await writer.q(WRITE)

@@ -10,7 +10,7 @@ from lib import ask, connect, verdict
 from shared import shared_cluster
 
 FIRST = "SELECT FROM accounts WHERE id = 2 FOR UPDATE;" if os.environ.get("CONTROL") == "1" else ""
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 STEPS = "INSERT INTO orders VALUES (1, 2); UPDATE accounts SET n = n + 1 WHERE code = 2"
 
 

@@ -10,7 +10,7 @@ from lib import ask, connect, verdict
 from shared import shared_cluster
 
 FIRST = "INSERT INTO accounts VALUES (2, 0)" if os.environ.get("CONTROL") == "1" else "COPY accounts FROM STDIN"
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def block(conn):

@@ -10,7 +10,7 @@ from lib import ask, connect, verdict
 from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 BLOCKS = [
     "SELECT FROM accounts WHERE {0} = 2 FOR UPDATE; UPDATE accounts SET n = n + 1 WHERE id = 2",
     "UPDATE accounts SET n = n + 1 WHERE {0} = 2; SELECT FROM accounts WHERE id = 2",

@@ -10,7 +10,7 @@ from lib import ask, cluster, connect, verdict
 
 ROWS = 110_000
 VALUE = "k * 1000000 + 2 * g" if os.environ.get("CONTROL") else "k + 2 * g"
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 COUNT = "UPDATE counter SET n = n + 1 WHERE id = 1"
 
 

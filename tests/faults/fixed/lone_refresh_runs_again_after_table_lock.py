@@ -10,7 +10,7 @@ from shared import shared_cluster
 
 SETUP = """CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1); CREATE TABLE other (id int);
     CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t WITH NO DATA"""
-WAITS = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'REFRESH%' AND wait_event_type = 'Lock'"
+WAITS = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'REFRESH%' AND cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def main(c):

@@ -9,7 +9,7 @@ from lib import ask, cluster, connect, verdict
 
 ROWS = 110_000
 PURGE = "BEGIN; DELETE FROM events WHERE id > 0"
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def main(c):

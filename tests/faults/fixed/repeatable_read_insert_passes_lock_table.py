@@ -14,7 +14,7 @@ WRITE = f"""BEGIN ISOLATION LEVEL {LEVEL}; INSERT INTO log VALUES (0, 0);
     INSERT INTO offers SELECT * FROM prices; COMMIT"""
 MIGRATION = """BEGIN; LOCK TABLE offers, prices;
     UPDATE prices SET price = price * 100; UPDATE offers SET price = price * 100; COMMIT"""
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def main():

@@ -9,7 +9,7 @@ from lib import ask, connect, verdict
 from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 WRITES = [
     "MERGE INTO tags USING (VALUES ('x')) s (new) ON name = new WHEN NOT MATCHED THEN INSERT VALUES (new, 1)",
     "WITH old AS (UPDATE tags SET n = n + 1 WHERE name = 'x' RETURNING 1)"

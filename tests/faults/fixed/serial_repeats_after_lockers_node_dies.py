@@ -18,7 +18,7 @@ async def main():
         holder, writer, watcher = await connect(c, dies), await connect(c, other), await connect(c, other)
         await holder.q("BEGIN; LOCK TABLE t")
         insert = asyncio.create_task(writer.q("INSERT INTO t (v) VALUES (3)"))
-        while not await watcher.q("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+        while not await watcher.q("SELECT FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"):
             assert not insert.done(), "the insert was meant to wait"
             await asyncio.sleep(0.05)
         await holder.q("SELECT setval('t_n_seq', (SELECT max(n) FROM t))")

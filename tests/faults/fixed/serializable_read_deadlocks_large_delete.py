@@ -10,7 +10,7 @@ from lib import ask, cluster, connect, verdict
 
 ROWS = 120_000
 COLUMN = "id" if os.environ.get("CONTROL") else "a"
-WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+WAITERS = "SELECT count(*) FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
 
 
 async def main(c):

@@ -23,7 +23,7 @@ async def main():
         for how in ["SKIP LOCKED", "NOWAIT"]:
             await db.q("BEGIN; SELECT k FROM t WHERE k = 2000 FOR UPDATE")
             lock = asyncio.create_task(ask(c, 2, "BEGIN; LOCK TABLE t; COMMIT"))
-            while not await watcher.q("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+            while not await watcher.q("SELECT FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"):
                 assert not lock.done(), "the lock was meant to wait"
                 await asyncio.sleep(0.05)
             await asyncio.sleep(0.5)

@@ -18,7 +18,7 @@ async def main():
         await skipper.q("BEGIN")
         insert = asyncio.create_task(skipper.q("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING"))
         while not insert.done() and not await ask(
-            c, 2, "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+            c, 2, "SELECT pid FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
         ):
             await asyncio.sleep(0.05)
         await locker.q("COMMIT")

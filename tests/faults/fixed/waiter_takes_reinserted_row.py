@@ -23,7 +23,9 @@ async def main():
         await a.q("BEGIN; DELETE FROM orders WHERE id = 1")
         await a.q(f"INSERT INTO orders VALUES ({key}, 'new'); INSERT INTO lines VALUES ({key}, 'crate')")
         waiter, watcher = asyncio.create_task(b.q(CLEAN_UP)), await connect(c, 3)
-        while not waiter.done() and not await watcher.q("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+        while not waiter.done() and not await watcher.q(
+            "SELECT FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
+        ):
             await asyncio.sleep(0.05)
         await a.q("COMMIT")
         await waiter

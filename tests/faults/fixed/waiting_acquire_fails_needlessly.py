@@ -33,7 +33,9 @@ FORMS = [
 
 
 async def until_waiting(conn, task):
-    while not task.done() and not await conn.q("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"):
+    while not task.done() and not await conn.q(
+        "SELECT 1 FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0"
+    ):
         await asyncio.sleep(0.05)
     await asyncio.sleep(0.3)
 
