@@ -6,7 +6,18 @@ import random
 import pytest
 from generated.paths import Case, Comparison, simpler
 from generated.search import Search, seeds
-from generated.topics import TOPICS, foreign_keys, groups, indexes, loads, merges, routines, scenario, user_types
+from generated.topics import (
+    TOPICS,
+    foreign_keys,
+    groups,
+    indexes,
+    loads,
+    merges,
+    reports,
+    routines,
+    scenario,
+    user_types,
+)
 
 
 def test_paths(cluster, shrunk_cluster, postgres_url):
@@ -31,6 +42,7 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
         (merges, "merges"),
         (loads, "loads"),
         (routines, "routines"),
+        (reports, "reports"),
     ],
 )
 def test_one_topic(topic, name, cluster, shrunk_cluster, postgres_url):

@@ -55,6 +55,20 @@ impl Batch {
         (0..self.rows).map(row).collect()
     }
 
+    /// As [`Batch::to_rows`], with the rows end to end.
+    pub fn to_values(&self, types: &[Type]) -> Result<Vec<Value>> {
+        let readers = types.iter().zip(&self.columns).map(|(ty, array)| Reader::new(ty, array));
+        let readers = readers.collect::<Result<Vec<_>>>()?;
+        let mut values = Vec::with_capacity(self.rows * types.len());
+        for row in 0..self.rows {
+            lg_memory::check()?;
+            for reader in &readers {
+                values.push(reader.value(row)?.checked()?);
+            }
+        }
+        Ok(values)
+    }
+
     pub fn to_record(&self, schema: &SchemaRef) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(self.rows));
         RecordBatch::try_new_with_options(schema.clone(), self.columns.clone(), &options)

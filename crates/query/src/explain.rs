@@ -12,7 +12,7 @@ use crate::site::{Roster, Site};
 use crate::statement::{Goal, Receipts, Statement};
 
 pub async fn explain(statement: &Arc<Statement>, root: Rooted, names: Names) -> Result<Vec<String>> {
-    let staged = statement.stage(root, names).await?;
+    let staged = statement.stage(root, names, false).await?;
     Ok(lines(statement, &staged.root.plan, &staged.names, &staged.roster, None))
 }
 

@@ -18,33 +18,75 @@ pub enum HeldRows {
 }
 
 pub struct OnDisk {
-    disk: Arc<SpillDisk>,
+    /// At the gateway, the disk for which a read waits only so long. A worker's site watches its own.
+    watched: Option<Arc<SpillDisk>>,
     file: Spilled,
     schema: SchemaRef,
     batches: Vec<Extent>,
     rows: usize,
 }
 
-impl HeldRows {
+/// Takes the rows one batch at a time.
+pub struct Holder {
+    disk: Arc<SpillDisk>,
+    schema: SchemaRef,
+    in_memory: Vec<Batch>,
+    reserved: usize,
+    on_disk: Option<OnDisk>,
+}
+
+impl Holder {
+    pub fn new(schema: SchemaRef, disk: Arc<SpillDisk>) -> Holder {
+        Holder { disk, schema, in_memory: Vec::new(), reserved: 0, on_disk: None }
+    }
+
     /// What stays in memory is added to `memory`.
+    pub async fn push(&mut self, batch: Batch, memory: &MemoryReservation) -> Result<()> {
+        let bytes = batch.bytes();
+        self.in_memory.push(batch);
+        if self.on_disk.is_none() && memory.try_grow(bytes).is_ok() {
+            self.reserved += bytes;
+            return Ok(());
+        }
+        let own = match &mut self.on_disk {
+            Some(own) => own,
+            none => {
+                let (file, schema) = (self.disk.create().await?, self.schema.clone());
+                none.insert(OnDisk { watched: None, file, schema, batches: Vec::new(), rows: 0 })
+            }
+        };
+        for batch in self.in_memory.drain(..) {
+            own.batches.push(own.file.add(|bytes| codec::encode(&batch, None, bytes)));
+            own.file.flush().await?;
+            own.rows += batch.rows;
+        }
+        memory.shrink(std::mem::take(&mut self.reserved));
+        Ok(())
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.on_disk.as_ref().map_or(0, |own| own.file.len())
+    }
+
+    pub fn finish(self) -> HeldRows {
+        self.on_disk.map_or(HeldRows::Memory(self.in_memory), |own| HeldRows::Disk(own.into()))
+    }
+}
+
+impl HeldRows {
+    /// For the gateway. What stays in memory is added to `memory`.
     pub async fn collect(
         mut input: Batches,
         schema: SchemaRef,
         memory: &MemoryReservation,
         disk: &Arc<SpillDisk>,
     ) -> Result<HeldRows> {
-        let (mut batches, mut reserved) = (Vec::new(), 0);
+        let mut holder = Holder::new(schema, disk.clone());
         while let Some(batch) = input.try_next().await? {
-            let bytes = batch.bytes();
-            batches.push(batch);
-            if memory.try_grow(bytes).is_err() {
-                memory.shrink(reserved);
-                let all = stream::iter(batches).map(Ok).chain(input).boxed();
-                return disk.unless_hung(OnDisk::write(all, schema, disk)).await.map(HeldRows::Disk);
-            }
-            reserved += bytes;
+            disk.unless_hung(holder.push(batch, memory)).await?;
         }
-        Ok(HeldRows::Memory(batches))
+        holder.on_disk.iter_mut().for_each(|own| own.watched = Some(disk.clone()));
+        Ok(holder.finish())
     }
 
     pub fn count(&self) -> usize {
@@ -68,18 +110,11 @@ impl HeldRows {
 }
 
 impl OnDisk {
-    async fn write(mut input: Batches, schema: SchemaRef, disk: &Arc<SpillDisk>) -> Result<Arc<OnDisk>> {
-        let (mut file, mut batches, mut rows) = (disk.create().await?, Vec::new(), 0);
-        while let Some(batch) = input.try_next().await? {
-            batches.push(file.add(|bytes| codec::encode(&batch, None, bytes)));
-            file.flush().await?;
-            rows += batch.rows;
-        }
-        Ok(Arc::new(OnDisk { disk: disk.clone(), file, schema, batches, rows }))
-    }
-
     async fn read(self: Arc<Self>, place: Extent) -> Result<Batch> {
-        let bytes = self.disk.unless_hung(self.file.read(place)).await?;
+        let bytes = match &self.watched {
+            Some(disk) => disk.unless_hung(self.file.read(place)).await?,
+            None => self.file.read(place).await?,
+        };
         codec::decode(&bytes, &self.schema, &Default::default())
     }
 }

@@ -170,6 +170,9 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
             Op::Window(_) | Op::Sort { keep: None, .. } if node.spread => {
                 tables += held(&node.inputs[0]) / nodes
             }
+            Op::Reuse(_) if node.spread => {
+                tables += node.inputs.iter().map(|input| estimator.bytes(input)).sum::<f64>() / nodes
+            }
             Op::Scan(_) => {
                 buffers += estimator.bytes(node).min((roster.workers * MAX_BUFFERED) as f64) / nodes
             }

@@ -51,7 +51,11 @@ impl Roster {
     /// How many workers run the fragment that ends in `top`. They are the first.
     pub fn runners(&self, top: &Plan) -> usize {
         fn scans(plan: &Plan) -> bool {
-            !matches!(plan.op, Op::Exchange(_)) && (Width::spreads(&plan.op) || plan.inputs.iter().any(scans))
+            match plan.op {
+                Op::Exchange(_) => false,
+                Op::Reuse(_) => true,
+                _ => Width::spreads(&plan.op) || plan.inputs.iter().any(scans),
+            }
         }
         match top.spread {
             false => 1,

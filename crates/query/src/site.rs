@@ -30,6 +30,7 @@ use crate::exchange::sieve::Sieve;
 use crate::exchange::{self, Inbox, Outbox};
 use crate::memory::Budget;
 use crate::operator::join::{self, Built};
+use crate::operator::reuse::{self, Kept};
 use crate::operator::{ScanWork, Worker};
 use crate::plan::{Op, Plan, Route};
 pub use crate::roster::Roster;
@@ -141,6 +142,8 @@ pub struct Site {
     pub inboxes: HashMap<usize, Inbox>,
     pub broadcasts: HashMap<usize, SetOnce<Arc<Built>>>,
     pub sieves: HashMap<usize, Sieve>,
+    /// By the number of the reuse, and the worker.
+    pub kept: HashMap<(usize, usize), SetOnce<Kept>>,
     /// For each of [`later_sides`], whether its union has come to it.
     pub reached: HashMap<usize, SetOnce<()>>,
     pub counters: Vec<Counters>,
@@ -178,10 +181,12 @@ impl Site {
         let Assignment { id, roster, plan, context, scans } = assignment;
         let (mut inboxes, mut broadcasts, mut sieves) =
             (HashMap::default(), HashMap::default(), HashMap::default());
-        let nodes = plan.nodes();
+        let (nodes, mut kept) = (plan.nodes(), HashMap::default());
         for node in nodes.iter().filter(|node| node.spread == (id.index > 0)) {
             match &node.op {
                 Op::Exchange(_) => drop(inboxes.insert(node.number, Inbox::new(node, &roster, id.index))),
+                Op::Reuse(own) => kept
+                    .extend(roster.workers_at(id.index).map(|worker| ((own.number, worker), SetOnce::new()))),
                 Op::Join(join) => {
                     broadcasts.extend(join.broadcast.then(|| (node.number, SetOnce::new())));
                     let parts = if join.broadcast || !node.spread { 1 } else { roster.workers };
@@ -214,6 +219,7 @@ impl Site {
             inboxes,
             broadcasts,
             sieves,
+            kept,
             statement,
         });
         engine.sites.lock().insert(id, site.clone());
@@ -237,7 +243,7 @@ impl Site {
             joins.map(|join| (join.inputs[0].number, join.inputs[1].number)).collect();
         // The innermost side comes last, and so counts.
         let side_of: HashMap<_, _> = later_sides(&self.plan)
-            .flat_map(|side| side.nodes().into_iter().map(|node| (node.number, side.number)))
+            .flat_map(|side| own_nodes(side).into_iter().map(|node| (node.number, side.number)))
             .collect();
         // Backwards, so that a join's built side comes before its probing side.
         for node in nodes.into_iter().rev() {
@@ -254,6 +260,11 @@ impl Site {
                         for worker in sharers {
                             self.spawn_at(side, exchange::produce(worker.clone(), node, outbox.clone())?);
                         }
+                    }
+                }
+                Op::Reuse(own) if is_here(node) && !node.inputs.is_empty() => {
+                    for worker in &workers {
+                        self.spawn(reuse::keep(worker.clone(), own, node)?);
                     }
                 }
                 Op::Join(join) if join.broadcast && is_here(node) => {
@@ -338,6 +349,12 @@ fn later_sides(plan: &Plan) -> impl Iterator<Item = &Plan> {
     let unions = plan.nodes().into_iter().filter(|node| matches!(node.op, Op::Union { .. }) && !node.spread);
     let has_fragments = |side: &&Plan| side.nodes().iter().any(|node| node.spread);
     unions.flat_map(|union| union.inputs.iter().skip(1)).filter(has_fragments)
+}
+
+/// Without those whose rows are reused, and so may be needed elsewhere first.
+fn own_nodes(side: &Plan) -> Vec<&Plan> {
+    let inputs = side.inputs.iter().filter(|_| !matches!(side.op, Op::Reuse(_)));
+    inputs.flat_map(own_nodes).chain([side]).collect()
 }
 
 /// Makes an error of a panic.

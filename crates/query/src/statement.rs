@@ -9,8 +9,8 @@ mod receipts;
 mod rehearse;
 mod slices;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use async_stream::try_stream;
@@ -28,9 +28,9 @@ use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 use crate::held::HeldRows;
 use crate::memory::Budget;
 use crate::optimize::{self, Doubts, Estimator, ScanFacts, Width};
-use crate::part::{Holds, Reading};
+use crate::part::{Common, Holds, Reading};
 use crate::placement;
-use crate::plan::{Held, Homes, Names, Op, Rooted, Scan, Source};
+use crate::plan::{Held, Homes, Names, Op, Plan, Rooted, Scan, Source};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
 use crate::{Engine, Part, Request, Snapshot, System};
@@ -122,7 +122,7 @@ impl Statement {
             if let Some(bound) = rehearsed {
                 (root, names) = statement.unguarded(&bound, &root.plan, &doubts.raised).await?.unwrap_or((root, names));
             }
-            let mut run = Run::launch(&statement, statement.stage(root, names).await?, false).await?;
+            let mut run = Run::launch(&statement, statement.stage(root, names, true).await?, false).await?;
             while let Some(batch) = run.next().await? {
                 yield batch;
             }
@@ -158,13 +158,45 @@ impl Statement {
     }
 
     /// Finishes planning, now that the snapshot tells where the rows are and how many.
-    pub async fn stage(self: &Arc<Self>, root: Rooted, names: Names) -> Result<Staged> {
+    pub async fn stage(self: &Arc<Self>, root: Rooted, names: Names, is_nested: bool) -> Result<Staged> {
         let venue = if self.nests_at_home.load(Relaxed) { Venue::Home } else { Venue::Anywhere };
-        self.stage_at(venue, root, names).await
+        self.stage_at(venue, root, names, is_nested).await
     }
 
-    async fn stage_at(self: &Arc<Self>, venue: Venue, mut root: Rooted, mut names: Names) -> Result<Staged> {
+    /// The shared queries that need not be held at the gateway, since only `plan` reads them, and each run of it
+    /// would get the same rows.
+    fn shared_by_workers(&self, plan: &Plan, names: &mut Names) -> Vec<(usize, Rooted)> {
+        let (Common { shared, tables, .. }, results) = (&*self.part.common, &self.request.results);
+        let nested = plan.nodes().into_iter().filter_map(|node| node.op.nested());
+        let others = shared.iter().map(|own| &own.plan).chain(nested);
+        let elsewhere = Vec::from_iter(others.flat_map(Plan::shared_reads));
+        let suits = |index: &usize| {
+            let is_steady = |own: &Rooted| optimize::is_pure(&own.plan) && receipts::is_steady(&own.plan);
+            shared.get(*index).is_some_and(is_steady)
+                && !elsewhere.contains(index)
+                && !results.given.contains_key(index)
+                && !results.failed.contains_key(index)
+        };
+        let (params, eval) = (&self.request.params, self.request.evaluator());
+        let simplified = |index: usize| {
+            (index, optimize::simplify(shared[index].clone(), params, tables, names, &eval, None))
+        };
+        BTreeSet::from_iter(plan.shared_reads()).into_iter().filter(suits).map(simplified).collect()
+    }
+
+    async fn stage_at(
+        self: &Arc<Self>,
+        venue: Venue,
+        mut root: Rooted,
+        mut names: Names,
+        is_nested: bool,
+    ) -> Result<Staged> {
         self.bound_range_joins(&mut root.plan).await?;
+        let has_new_ops = self.engine.host.active_version() >= Op::REUSE_SINCE;
+        if has_new_ops {
+            let given = if is_nested { Vec::new() } else { self.shared_by_workers(&root.plan, &mut names) };
+            optimize::reuse(&mut root, given, &mut names);
+        }
         let (mut scans, mut sources, mut whole) = (Vec::new(), Vec::new(), Vec::new());
         root.plan.each_node(&mut |node| match &mut node.op {
             Op::Scan(scan) => {
@@ -208,7 +240,7 @@ impl Statement {
         }
         let mut estimator = Estimator::new(facts, self.request.evaluator());
         let width = Width { workers: roster.workers, nodes: roster.worker_sites().len() };
-        let root = optimize::arrange(root, &mut estimator, width, &mut names);
+        let root = optimize::arrange(root, &mut estimator, width, has_new_ops, &mut names);
         let memory = placement::memory(&root.plan, &estimator, &roster);
         Ok(Staged { root, names, roster, located, memory })
     }

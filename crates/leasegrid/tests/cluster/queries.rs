@@ -111,6 +111,61 @@ async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_an
 }
 
 #[tokio::test]
+async fn a_partition_a_percentile_and_reused_rows_that_do_not_fit_spill() {
+    let cluster = Cluster::start_with(6, &["--", "--query-memory-mib", "16"]);
+    let client = wide(&cluster, 1, 6).await;
+    let window =
+        "SELECT count(*) FILTER (WHERE rest = 1000001 - i AND total = 500000500000 AND next = i + 1) FROM (
+        SELECT i, count(*) OVER (ORDER BY i ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS rest,
+            sum(i) OVER (ORDER BY i ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS total,
+            lead(i) OVER (ORDER BY i) AS next FROM generate_series(1, 1000000) i) own";
+    let median = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY i * 7919 % 3000017) FROM generate_series(1, 3000016::int8) i";
+    let texts = "SELECT percentile_disc(ARRAY[0, 0.5]) WITHIN GROUP (ORDER BY lpad(i::text, 40, '0') DESC) =
+        ARRAY[lpad('600000', 40, '0'), lpad('300001', 40, '0')] FROM generate_series(1, 600000) i GROUP BY i > 0";
+    let reused = "WITH long AS (SELECT id, max(repeat('x', 200) || i) AS note FROM stretch, generate_series(first, last) i,
+        LATERAL (SELECT i AS id) own GROUP BY 1) SELECT count(*) FROM long a JOIN long b ON a.id = b.id + 1 AND a.note <> b.note";
+    client
+        .batch_execute(
+            "CREATE TABLE stretch (first int PRIMARY KEY, last int); INSERT INTO stretch VALUES (1, 600000)",
+        )
+        .await
+        .unwrap();
+    for (query, answer) in [(window, "999999"), (median, "1500008.5"), (texts, "t"), (reused, "599999")] {
+        assert_eq!(lines(&client, query).await.unwrap(), [answer]);
+        let plan = plan(&client, query).await;
+        assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");
+    }
+}
+
+#[tokio::test]
+async fn a_with_query_is_computed_once_on_the_workers_and_only_leading_rows_are_shuffled() {
+    let cluster = Cluster::start_with(6, &[]);
+    let client = wide(&cluster, 1, 6).await;
+    client.batch_execute("CREATE TABLE scans (id int PRIMARY KEY, hub int, kg int)").await.unwrap();
+    client
+        .batch_execute("INSERT INTO scans SELECT i, i % 10, i % 1000 FROM generate_series(1, 100000) i")
+        .await
+        .unwrap();
+    for word in ["", "MATERIALIZED"] {
+        let query = format!(
+            "WITH hubs AS {word} (SELECT hub, sum(kg) AS kg, max(id) AS last FROM scans GROUP BY 1)
+            SELECT count(*), max(a.last) FROM hubs a JOIN hubs b ON a.hub = b.hub + 1 WHERE b.kg > (SELECT avg(kg) FROM hubs)"
+        );
+        assert_eq!(lines(&client, &query).await.unwrap(), ["4|99999"]);
+        let plan = plan(&client, &query).await;
+        assert_eq!([plan.matches("Scan scans").count(), plan.matches("Reuse 1").count()], [1, 3], "{plan}");
+        // Only the two totals are gathered.
+        assert_eq!(plan.matches("Gather").count(), 2, "{plan}");
+    }
+    let first = "SELECT sum(id) FROM (SELECT id, row_number() OVER (PARTITION BY hub ORDER BY id DESC) AS place FROM scans) own
+        WHERE place <= 2";
+    assert_eq!(lines(&client, first).await.unwrap(), ["1999810"]);
+    let shuffle = plan_with(&client, first, "Shuffle by hub").await;
+    let rows: u32 = shuffle.split(", rows=").nth(1).unwrap().split(',').next().unwrap().parse().unwrap();
+    assert!(rows < 20_000, "{shuffle}");
+}
+
+#[tokio::test]
 async fn text_that_is_stored_in_codes_gives_the_answers_of_computed_text() {
     let cluster = Cluster::start_with(6, &["--", "--query-memory-mib", "16"]);
     let client = wide(&cluster, 1, 6).await;

@@ -79,7 +79,8 @@ pub fn arithmetic(op: Arithmetic, a: &Vector, b: &Vector) -> Option<ArrayRef> {
 }
 
 /// Most numbers fit 64 bits, and then their product needs no check.
-fn multiply(a: i128, b: i128) -> Option<i128> {
+#[inline]
+pub fn multiply(a: i128, b: i128) -> Option<i128> {
     match (i64::try_from(a), i64::try_from(b)) {
         (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
         _ => a.checked_mul(b),

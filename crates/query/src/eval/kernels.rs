@@ -10,14 +10,14 @@ use arrow::datatypes::{DataType, Date32Type, Float64Type, Int64Type, TimestampMi
 use lg_types::HashSet;
 use lg_value::{Arithmetic, Comparison, Context, Expr, Kind, Type, Value};
 
-use super::{Vector, conform, decimal, search, time};
+use super::{Vector, conform, decimal, digits, search, text, time};
 use crate::plan::expr::{ONLY_ROW, as_constant};
 
 /// Applies `expr`'s operator to its computed arguments, of which at least one is not constant.
 pub fn apply(expr: &Expr, args: &[Vector], rows: usize, context: &Context) -> Option<ArrayRef> {
     let truth = |vector: &Vector| Some(vector.clone().full(rows).ok()?.as_boolean_opt()?.clone());
     let result = match (&expr.kind, args) {
-        (Kind::Arithmetic(op), [a, b]) => return arithmetic(*op, a, b, &expr.ty),
+        (Kind::Arithmetic(op), [a, b]) => return arithmetic(*op, a, b, rows, &expr.ty),
         (Kind::Cast(_), [from]) if expr.ty == Type::Date => {
             return time::date(from, &expr.args[0].ty, context);
         }
@@ -42,7 +42,7 @@ pub fn apply(expr: &Expr, args: &[Vector], rows: usize, context: &Context) -> Op
             let most = arrow::compute::max(count.array.as_primitive::<Int64Type>());
             return value.clone().full(rows).ok().filter(|_| most <= Some(1));
         }
-        (Kind::Compare(op), [a, b]) => compare(*op, a, b, &expr.args[0].ty)?,
+        (Kind::Compare(op), [a, b]) => compare(*op, a, b, rows, &expr.args[0].ty)?,
         (&Kind::Quantified { op, any }, [a, _])
             if op == if any { Comparison::Eq } else { Comparison::Ne } =>
         {
@@ -63,9 +63,10 @@ fn retyped(vector: &Vector, to: &DataType) -> Option<Vector> {
     Some(Vector { array: cast(&vector.array, to).ok()?, constant: vector.constant })
 }
 
-fn compare(op: Comparison, a: &Vector, b: &Vector, ty: &Type) -> Option<BooleanArray> {
+fn compare(op: Comparison, a: &Vector, b: &Vector, rows: usize, ty: &Type) -> Option<BooleanArray> {
     let [a, b] = match (a.array.data_type(), b.array.data_type()) {
         (DataType::Decimal128(..), DataType::Decimal128(..)) => decimal::align(a, b)?,
+        _ if matches!(ty, Type::Numeric(_)) => return digits::compare(op, [a, b], rows),
         (left, right) if left == right && lg_columns::compares_natively(ty) => [a.clone(), b.clone()],
         (left, right) if left.is_integer() && right.is_integer() => {
             [retyped(a, &DataType::Int64)?, retyped(b, &DataType::Int64)?]
@@ -110,9 +111,11 @@ fn among(values: &Vector, list: &[Value], wanted: bool) -> Option<BooleanArray> 
     })
 }
 
-fn arithmetic(op: Arithmetic, a: &Vector, b: &Vector, ty: &Type) -> Option<ArrayRef> {
+fn arithmetic(op: Arithmetic, a: &Vector, b: &Vector, rows: usize, ty: &Type) -> Option<ArrayRef> {
     match ty {
-        Type::Numeric(_) => return decimal::arithmetic(op, a, b),
+        Type::Numeric(_) => {
+            return decimal::arithmetic(op, a, b).or_else(|| digits::arithmetic(op, [a, b], rows, ty));
+        }
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Float8 => {}
         _ => return None,
     }
@@ -130,7 +133,11 @@ fn arithmetic(op: Arithmetic, a: &Vector, b: &Vector, ty: &Type) -> Option<Array
 
 fn convert(vector: &Vector, from: &Type, to: &Type) -> Option<ArrayRef> {
     match (from, to) {
-        (_, Type::Numeric(_)) => decimal::widen(vector, from, to),
+        (_, Type::Numeric(_)) if let Some(wider) = decimal::widen(vector, from, to) => Some(wider),
+        (Type::Numeric(_), &Type::Numeric(Some((_, scale)))) => {
+            digits::round(vector, scale.try_into().ok()?, to)
+        }
+        (Type::Numeric(_), Type::Float8) => Some(Arc::new(digits::floats(vector)?)),
         (_, Type::Text | Type::Varchar(None)) if from.is_string() && *from != Type::Padded => {
             Some(vector.array.clone())
         }
@@ -165,11 +172,13 @@ fn choose<'v>(
 }
 
 fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize, context: &Context) -> Option<ArrayRef> {
-    let text = |index: usize| as_constant(expr.args.get(index)?)?.as_str();
+    let constant = |index: usize| as_constant(expr.args.get(index)?);
+    let (word, count) =
+        (|index| constant(index)?.as_str(), |index| usize::try_from(constant(index)?.as_int()?).ok());
     // Padding counts in a pattern match on char(n).
     let is_text = |index: usize| matches!(expr.args[index].ty, Type::Text | Type::Varchar(_));
     Some(match (name, args) {
-        ("~~" | "!~~", [value, pattern]) if is_text(0) && !text(1)?.contains('\\') => Arc::new(
+        ("~~" | "!~~", [value, pattern]) if is_text(0) && !word(1)?.contains('\\') => Arc::new(
             if name == "~~" { comparison::like(value, pattern) } else { comparison::nlike(value, pattern) }
                 .ok()?,
         ),
@@ -178,6 +187,33 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize, context: &Context
             let (within, wanted) = (within.as_string::<i32>(), wanted.as_string::<i32>());
             let positions = search::positions(within, wanted);
             Arc::new(Int32Array::new(positions.into(), NullBuffer::union(within.nulls(), wanted.nulls())))
+        }
+        ("~~*", [value, pattern]) if is_text(0) && !word(1)?.contains('\\') => {
+            let lower = |own: &Vector| {
+                Some(Vector {
+                    array: text::recased(own.array.as_string(), <[u8]>::to_ascii_lowercase)?,
+                    ..*own
+                })
+            };
+            Arc::new(comparison::like(&lower(value)?, &lower(pattern)?).ok()?)
+        }
+        ("lower", [value]) if is_text(0) => {
+            text::recased(value.array.as_string(), <[u8]>::to_ascii_lowercase)?
+        }
+        ("upper", [value]) if is_text(0) => {
+            text::recased(value.array.as_string(), <[u8]>::to_ascii_uppercase)?
+        }
+        ("length" | "char_length", [value]) if is_text(0) => text::length(value.array.as_string()),
+        ("substr" | "substring", [value, _, rest @ ..]) if is_text(0) => {
+            let taken = if rest.is_empty() { usize::MAX } else { count(2)? };
+            text::substring(value.array.as_string(), count(1)?.checked_sub(1)?, taken)?
+        }
+        ("||", [a, b]) if is_text(0) && is_text(1) => text::joined([a, b], rows)?,
+        ("->" | "->>", [value, _]) if expr.args[0].ty == Type::Jsonb => {
+            text::member(value.array.as_string(), word(1)?, name == "->>")?
+        }
+        ("round", [value, _]) if matches!(expr.ty, Type::Numeric(_)) => {
+            digits::round(value, count(1)?.try_into().ok()?, &expr.ty)?
         }
         ("extract" | "date_part", [_, values]) => time::field(expr, values, context)?,
         ("date_trunc", [_, values]) => time::truncate(expr, values, context)?,

@@ -6,10 +6,12 @@
 //! run decides the result or the error.
 
 mod decimal;
+mod digits;
 mod kernels;
 mod search;
 #[cfg(test)]
 mod tests;
+mod text;
 mod time;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use lg_columns::{Builder, Reader};
 use lg_types::{Error, Result};
 use lg_value::{Context, Env, Expr, Kind, Type, Value};
 
+pub use self::digits::Digits;
 use crate::System;
 use crate::batch::{self, BATCH_BYTES, Batch};
 use crate::memory;

@@ -10,7 +10,7 @@ use lg_types::{HashMap, Result, error};
 use lg_value::{BigDecimal, Type, Value, ValueRef};
 
 use super::fold::{self, Fold};
-use crate::eval::{Evaluator, conform};
+use crate::eval::{Digits, Evaluator, conform};
 use crate::plan::{Call, Reduce};
 
 pub trait Accumulator: Send {
@@ -52,6 +52,11 @@ pub fn new(call: &Call, ty: &Type, eval: &Evaluator) -> Result<Box<dyn Accumulat
         (Reduce::Count, _) => Box::new(Count(Vec::new())),
         (Reduce::Sum | Reduce::Total, Type::Int8) => exact(0),
         (Reduce::Sum, &Type::Numeric(Some((_, scale @ 0..=38)))) => exact(scale as u32),
+        (Reduce::Sum, Type::Numeric(None)) => Box::new(MixedSum {
+            sums: Vec::new(),
+            excess: HashMap::default(),
+            fold: Fold::new(call.reduce, &call.args, ty, eval)?,
+        }),
         (Reduce::Sum, Type::Float8) => Box::new(FloatSum::default()),
         (Reduce::Min | Reduce::Max | Reduce::Any, _) => match lg_columns::data_type(ty) {
             DataType::Int32 => extreme::<Int32Type>(call, ty),
@@ -193,6 +198,46 @@ impl Accumulator for ExactSum {
             }
         }
         lg_columns::from_values(&self.ty, &values)
+    }
+}
+
+/// As [`ExactSum`], for numerics of any scales.
+struct MixedSum {
+    sums: Vec<Option<Digits>>,
+    excess: HashMap<usize, Value>,
+    fold: Fold,
+}
+
+impl Accumulator for MixedSum {
+    fn add(&mut self, groups: &[usize], count: usize, args: &[ArrayRef]) -> Result<()> {
+        self.sums.resize(count, None);
+        let reader = Reader::new(&Type::Numeric(None), &args[0])?;
+        for (row, &group) in groups.iter().enumerate() {
+            match reader.get(row)? {
+                ValueRef::Decimal(digits, scale)
+                    if let Some(sum) = self.sums[group].unwrap_or_default().add(Digits(digits, scale)) =>
+                {
+                    self.sums[group] = Some(sum)
+                }
+                ValueRef::Other(Value::Null) => {}
+                term => self.fold.step(self.excess.entry(group).or_default(), &[term.into()])?,
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self: Box<Self>, count: usize) -> Result<ArrayRef> {
+        self.sums.resize(count, None);
+        let mut builder = Builder::new(&Type::Numeric(None), count);
+        for (group, sum) in self.sums.into_iter().enumerate() {
+            let mut sum = sum.map_or(ValueRef::Other(Value::Null), Digits::value);
+            if let Some(mut excess) = self.excess.remove(&group) {
+                self.fold.step(&mut excess, &[sum.into()])?;
+                sum = ValueRef::Other(excess);
+            }
+            builder.push_ref(sum)?;
+        }
+        Ok(builder.finish())
     }
 }
 

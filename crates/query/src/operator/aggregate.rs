@@ -22,7 +22,7 @@ use super::{Turn, Worker, at, by_rows, flatten, paced, percentile};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::{Evaluator, conform};
 use crate::memory;
-use crate::plan::{Aggregate, Call, Op, Plan, Reduce};
+use crate::plan::{Aggregate, Call, Column, Op, Plan, Reduce};
 
 /// A partial aggregate's table stays near the size of a processor's cache.
 const PARTIAL_GROUPS: usize = 1 << 16;
@@ -35,7 +35,8 @@ pub fn aggregate(worker: &Worker, plan: &Plan) -> Result<Batches> {
         unreachable!("the caller saw an aggregate")
     };
     let (eval, input) = (worker.site.eval.clone(), worker.start(&plan.inputs[0])?);
-    if aggregate.partial || aggregate.keys.is_empty() {
+    let is_total = aggregate.keys.is_empty();
+    if aggregate.partial || is_total && !aggregate.calls.iter().any(|(_, call)| is_percentile(call)) {
         let compute = move |exprs: &[Expr], batch: Batch| {
             Ok(Batch {
                 columns: exprs.iter().map(|expr| eval.loose(expr, &batch)).collect::<Result<_>>()?,
@@ -46,12 +47,19 @@ pub fn aggregate(worker: &Worker, plan: &Plan) -> Result<Batches> {
     }
     let keys = aggregate.keys.iter().map(|(_, key)| key.clone()).collect();
     let shape = Shape::new(exprs.iter().map(|expr| expr.ty.clone()).collect(), keys);
-    Ok(complete(
-        worker.clone(),
-        Arc::new((aggregate, shape)),
-        paced(input, exprs, move |exprs, batch| eval.project(exprs, &batch)),
-        1,
-    ))
+    let input = paced(input, exprs, move |exprs, batch| eval.project(exprs, &batch));
+    Ok(match is_total {
+        true => few_groups(worker.clone(), aggregate, input),
+        false => complete(worker.clone(), Arc::new((aggregate, shape)), input, 1),
+    })
+}
+
+fn is_percentile(call: &Call) -> bool {
+    matches!(call.reduce, Reduce::Percentile { .. })
+}
+
+fn pieces(groups: Batch) -> impl Iterator<Item = Batch> {
+    groups.chunks(BATCH_ROWS, BATCH_BYTES)
 }
 
 fn streaming(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batches {
@@ -66,32 +74,25 @@ fn streaming(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batche
             if !hashing || groups.is_full() {
                 hashing &= groups.count * 4 < rows * 3;
                 rows = 0;
-                for batch in std::mem::replace(&mut groups, Groups::new(&aggregate, eval, hashing)?).finish()? {
+                for batch in pieces(std::mem::replace(&mut groups, Groups::new(&aggregate, eval, hashing)?).finish()?) {
                     yield batch;
                 }
             }
         }
-        for batch in groups.finish()? {
+        for batch in pieces(groups.finish()?) {
             yield batch;
         }
     })
 }
 
-fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, round: u64) -> Batches {
+fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, input: Batches, round: u64) -> Batches {
     Box::pin(try_stream! {
         let (site, (aggregate, shape)) = (&worker.site, &*spec);
         // So many splits leave few groups, which take far less than their rows do.
-        let is_compact = |(_, call): &(_, Call)| call.merge().is_some() || percentile::row_bytes(call).is_some();
+        let is_compact = |(_, call): &(_, Call)| call.merge().is_some() || is_percentile(call);
         if round > spill::MAX_ROUNDS && aggregate.calls.iter().all(is_compact) {
-            let (mut groups, mut turn) = (Groups::new(aggregate, &site.eval, true)?, Turn::new());
-            let memory = MemoryConsumer::new("groups").register(&site.budget.assuring(spill::ALWAYS_FITS));
-            while let Some(batch) = input.try_next().await? {
-                memory.try_grow(collected(aggregate, &batch)?).map_err(|_| memory::exhausted("an aggregate's input"))?;
-                groups.add(&batch)?;
-                turn.share().await;
-            }
-            for batch in groups.finish()? {
-                yield batch;
+            for await batch in few_groups(worker.clone(), aggregate.clone(), input) {
+                yield batch?;
             }
             return;
         }
@@ -102,7 +103,7 @@ fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, r
                     groups.add(&batch)?;
                     turn.share().await;
                 }
-                for batch in groups.finish()? {
+                for batch in pieces(groups.finish()?) {
                     yield batch;
                 }
             }
@@ -116,12 +117,40 @@ fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, r
     })
 }
 
+/// Holds the groups, and of their rows only what percentiles and lists need.
+fn few_groups(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batches {
+    Box::pin(try_stream! {
+        let (mut others, mut percentiles) = (aggregate.clone(), Vec::new());
+        for (nth, (column, call)) in aggregate.calls.iter().enumerate().filter(|(_, (_, call))| is_percentile(call)) {
+            // Until the end, its place has each group's fraction.
+            let fraction = call.args[1].clone();
+            others.calls[nth] = (Column::new(column.id, fraction.ty.clone()), Call::new(Reduce::Any, vec![fraction]));
+            percentiles.push((aggregate.keys.len() + nth, &column.ty, percentile::Large::new(&worker, call)));
+        }
+        let (mut groups, mut turn) = (Groups::new(&others, &worker.site.eval, true)?, Turn::new());
+        let memory = MemoryConsumer::new("groups").register(&worker.site.budget.assuring(spill::ALWAYS_FITS));
+        while let Some(batch) = input.try_next().await? {
+            let bytes = collected(&others, &batch)?.min(cost(&others, &batch));
+            memory.try_grow(bytes).map_err(|_| memory::exhausted("an aggregate's input"))?;
+            let numbers = groups.add(&batch)?;
+            for (.., percentile) in &mut percentiles {
+                percentile.add(&numbers, groups.count, &batch).await?;
+            }
+            turn.share().await;
+        }
+        let mut result = groups.finish()?;
+        for (position, ty, percentile) in percentiles.into_iter().filter(|_| result.rows > 0) {
+            result.columns[position] = percentile.finish(&result.columns[position], ty).await?;
+        }
+        for batch in pieces(result) {
+            yield batch;
+        }
+    })
+}
+
 /// The memory that the calls which keep their input need for a batch.
 fn collected(aggregate: &Aggregate, batch: &Batch) -> Result<usize> {
     let of_call = |call: &Call| {
-        if let Some(bytes) = percentile::row_bytes(call) {
-            return Ok(bytes * batch.rows);
-        }
         let mut kept = batch.select(&by_rows::inputs(call).map(at).collect::<Vec<_>>());
         if let Some(filter) = &call.filter {
             kept = kept.filter(batch.columns[at(filter)].as_boolean())?;
@@ -139,11 +168,11 @@ fn cost(aggregate: &Aggregate, batch: &Batch) -> usize {
     2 * batch.bytes() + batch.rows * (24 + aggregate.calls.iter().map(per_call).sum::<usize>())
 }
 
-struct Groups<'a> {
+pub struct Groups<'a> {
     aggregate: &'a Aggregate,
     /// Without a table, there is one group if there are no keys, and otherwise one for each row.
     table: Option<Box<dyn GroupValues>>,
-    count: usize,
+    pub count: usize,
     /// Until a batch shows that looking for them does not pay.
     has_repeats: bool,
     /// A key's value as it was first written, unless the table has just that.
@@ -154,7 +183,7 @@ struct Groups<'a> {
 }
 
 impl<'a> Groups<'a> {
-    fn new(aggregate: &'a Aggregate, eval: &Evaluator, hashing: bool) -> Result<Groups<'a>> {
+    pub fn new(aggregate: &'a Aggregate, eval: &Evaluator, hashing: bool) -> Result<Groups<'a>> {
         let keys = || aggregate.keys.iter().map(|(_, key)| key);
         let table = (hashing && !aggregate.keys.is_empty()).then(|| {
             new_group_values(batch::schema(keys().map(|key| &key.ty)), &GroupClustering::None)
@@ -181,13 +210,14 @@ impl<'a> Groups<'a> {
         })
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.table
             .as_ref()
             .is_some_and(|table| table.len() >= shrunk(PARTIAL_GROUPS, 2) || table.size() >= PARTIAL_BYTES)
     }
 
-    fn add(&mut self, batch: &Batch) -> Result<()> {
+    /// Returns each row's group.
+    pub fn add(&mut self, batch: &Batch) -> Result<Vec<usize>> {
         let types = || self.aggregate.keys.iter().map(|(column, _)| &column.ty);
         let keys =
             self.aggregate.keys.iter().map(|(_, key)| conform(batch.columns[at(key)].clone(), &key.ty));
@@ -234,10 +264,10 @@ impl<'a> Groups<'a> {
                 }
             }
         }
-        Ok(())
+        Ok(groups)
     }
 
-    fn finish(self) -> Result<impl Iterator<Item = Batch> + use<>> {
+    fn finish(self) -> Result<Batch> {
         let mut columns = self.unhashed;
         if self.count > 0 {
             if let Some(mut table) = self.table {
@@ -250,6 +280,6 @@ impl<'a> Groups<'a> {
                 columns.push(call.finish(self.count)?);
             }
         }
-        Ok(Batch { columns, rows: self.count }.chunks(BATCH_ROWS, BATCH_BYTES))
+        Ok(Batch { columns, rows: self.count })
     }
 }

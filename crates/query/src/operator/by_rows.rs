@@ -3,10 +3,11 @@
 use lg_types::Result;
 use lg_value::{Context, Expr, Type, Value};
 
+use super::accumulator;
 use super::expand::Set;
 pub use super::fold::compare;
 use super::frame::Partition;
-use super::{accumulator, window};
+use super::window::Calls;
 use crate::batch::Batch;
 use crate::eval::Evaluator;
 use crate::plan::{Call, Op, SetCall};
@@ -36,10 +37,14 @@ pub fn window(mut op: Op, rows: &[Vec<Value>], context: Context) -> Result<Vec<V
     }
     let Op::Window(window) = &op else { unreachable!("the caller saw a window") };
     let eval = &Evaluator { context, system: None };
-    let (mut aggregates, mut all) = (window::aggregates(window, eval)?, Vec::new());
+    let (mut calls, mut all) = (Calls::new(window, eval)?, Vec::new());
     for rows in rows.chunk_by(|a, b| (0..window.partition.len()).all(|key| a[key].compare(&b[key]).is_eq())) {
-        for results in Partition::new(&window.order, rows, eval).results(window, &mut aggregates) {
-            all.push(lg_memory::check().and(results)?);
+        let partition = Partition { rows: &rows, span: 0..rows.len(), order: &window.order, eval };
+        calls.restart();
+        for row in 0..rows.len() {
+            let mut results = Vec::new();
+            lg_memory::check().and(calls.compute(&partition, row, &mut results))?;
+            all.push(results);
         }
     }
     Ok(all)

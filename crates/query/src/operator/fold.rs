@@ -91,7 +91,7 @@ impl Fold {
         }
         let place = fraction * (count - 1) as f64;
         Ok(match (&nth(place.floor() as usize)?, &nth(place.ceil() as usize)?) {
-            (Value::Float(low), Value::Float(high)) if low != high => {
+            (Value::Float(low), Value::Float(high)) if place.fract() > 0.0 => {
                 Value::Float(low + (high - low) * place.fract())
             }
             (low @ Value::Interval(_), high) if place.fract() > 0.0 => {

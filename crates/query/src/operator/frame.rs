@@ -10,48 +10,91 @@ use super::{at, fold};
 use crate::eval::Evaluator;
 use crate::plan::{Edge, Offset, SortKey};
 
-pub struct Partition<'a> {
-    pub rows: &'a [Vec<Value>],
-    pub eval: &'a Evaluator,
-    order: &'a [SortKey],
-    /// Each row's group of peers, and where each group starts. The end counts as a last start.
-    pub groups: Vec<usize>,
-    pub starts: Vec<usize>,
+/// A read may fail because the row is [on disk](super::pages). Whatever reads must then be able to try again.
+pub trait Rows {
+    fn row(&self, row: usize) -> Result<&[Value]>;
 }
 
-impl<'a> Partition<'a> {
-    pub fn new(order: &'a [SortKey], rows: &'a [Vec<Value>], eval: &'a Evaluator) -> Partition<'a> {
-        let (mut groups, mut starts) = (Vec::new(), vec![0]);
-        for peers in
-            rows.chunk_by(|a, b| order.iter().all(|key| a[at(&key.expr)].compare(&b[at(&key.expr)]).is_eq()))
-        {
-            groups.resize(groups.len() + peers.len(), starts.len() - 1);
-            starts.push(groups.len());
-        }
-        Partition { order, rows, eval, groups, starts }
+impl Rows for &[Vec<Value>] {
+    fn row(&self, row: usize) -> Result<&[Value]> {
+        Ok(&self[row])
+    }
+}
+
+/// It numbers its rows from 0.
+pub struct Partition<'a> {
+    pub rows: &'a dyn Rows,
+    pub span: Range<usize>,
+    pub order: &'a [SortKey],
+    pub eval: &'a Evaluator,
+}
+
+/// A row, and the number of its group of peers. Edges move little from one row to the next, so each is found by
+/// walking on from where it was. The end counts as a last group.
+#[derive(Clone, Copy, Default)]
+pub struct Cursor {
+    pub row: usize,
+    pub group: usize,
+}
+
+impl Partition<'_> {
+    pub fn row(&self, row: usize) -> Result<&[Value]> {
+        self.rows.row(self.span.start + row)
     }
 
-    pub fn frame(&self, [first, last]: &[Edge; 2], row: usize) -> Result<Range<usize>> {
-        let (start, end) = (self.edge(first, row, false)?, self.edge(last, row, true)?);
-        Ok(start..end.max(start))
+    /// Moves `cursor` on, until it `has_arrived` or is at the end.
+    pub fn walk(&self, cursor: &mut Cursor, has_arrived: impl Fn(&Cursor) -> bool) -> Result<Cursor> {
+        while cursor.row < self.span.len() && !has_arrived(cursor) {
+            let next = cursor.row + 1;
+            let is_new = next == self.span.len()
+                || !self.order.is_empty() && {
+                    let (a, b) = (self.row(cursor.row)?, self.row(next)?);
+                    self.order.iter().any(|key| a[at(&key.expr)].compare(&b[at(&key.expr)]).is_ne())
+                };
+            *cursor = Cursor { row: next, group: cursor.group + usize::from(is_new) };
+        }
+        Ok(*cursor)
+    }
+
+    /// The first row of `group`, which is no earlier than any that `cursor` was used for.
+    pub fn group_start(&self, cursor: &mut Cursor, group: usize) -> Result<usize> {
+        Ok(self.walk(cursor, |at| at.group >= group)?.row)
+    }
+
+    pub fn frame(
+        &self,
+        edges: &[Edge; 2],
+        cursors: &mut [Cursor; 2],
+        current: Cursor,
+    ) -> Result<Range<usize>> {
+        let start = self.edge(&edges[0], &mut cursors[0], current, false)?;
+        Ok(start..self.edge(&edges[1], &mut cursors[1], current, true)?.max(start))
     }
 
     /// The first row that an edge names, or with `past`, the row after the last.
-    fn edge(&self, edge: &Edge, row: usize, past: bool) -> Result<usize> {
-        let moved = |from: usize, offset: &Offset, limit: usize| {
-            let by = self.rows[row][at(&offset.amount)].as_int().unwrap_or(0) as isize;
-            (from + usize::from(past)).saturating_add_signed(if offset.behind { -by } else { by }).min(limit)
+    fn edge(&self, edge: &Edge, cursor: &mut Cursor, current: Cursor, past: bool) -> Result<usize> {
+        let moved = |from: usize, offset: &Offset| -> Result<usize> {
+            let by = self.row(current.row)?[at(&offset.amount)].as_int().unwrap_or(0) as isize;
+            Ok((from + usize::from(past)).saturating_add_signed(if offset.behind { -by } else { by }))
         };
-        Ok(match edge {
-            Edge::Unbounded if past => self.rows.len(),
-            Edge::Unbounded => 0,
-            Edge::Rows(offset) => moved(row, offset, self.rows.len()),
-            Edge::Groups(offset) => self.starts[moved(self.groups[row], offset, self.starts.len() - 1)],
-            Edge::Range { offset, shift } => self.range_edge(offset, shift, row, past)?,
-        })
+        match edge {
+            Edge::Unbounded => Ok(if past { self.span.len() } else { 0 }),
+            Edge::Rows(offset) => Ok(moved(current.row, offset)?.min(self.span.len())),
+            Edge::Groups(offset) => self.group_start(cursor, moved(current.group, offset)?),
+            Edge::Range { offset, shift } => {
+                self.range_edge(offset, shift, &mut cursor.row, self.row(current.row)?, past)
+            }
+        }
     }
 
-    fn range_edge(&self, offset: &Offset, shift: &Expr, row: usize, past: bool) -> Result<usize> {
+    fn range_edge(
+        &self,
+        offset: &Offset,
+        shift: &Expr,
+        edge: &mut usize,
+        row: &[Value],
+        past: bool,
+    ) -> Result<usize> {
         let key = &self.order[0];
         let widened = |row: &[Value]| {
             row[at(&key.expr)].clone().cast(
@@ -61,13 +104,13 @@ impl<'a> Partition<'a> {
                 &self.eval.context,
             )
         };
-        let amount = match self.rows[row][at(&offset.amount)].clone() {
+        let amount = match row[at(&offset.amount)].clone() {
             Value::Interval(span) if key.expr.ty == Type::Time => {
                 Interval { months: 0, days: 0, ..span }.into()
             }
             amount => amount,
         };
-        let own = widened(&self.rows[row])?;
+        let own = widened(row)?;
         let is_nan = |value: &Value| matches!(value, Value::Float(float) if float.is_nan());
         let target = match self.eval.value(shift, &[own.clone(), amount]) {
             // An infinite distance back from infinity reaches every number.
@@ -85,8 +128,8 @@ impl<'a> Partition<'a> {
             }
             Err(cause) => return Err(cause),
         };
-        Ok(self.rows.partition_point(|other| {
-            let other = widened(other).unwrap_or_default();
+        let is_before = |other: usize| -> Result<bool> {
+            let other = widened(self.row(other)?).unwrap_or_default();
             let order = match &target {
                 Some(target) => fold::compare(key, &other, target),
                 None if other.is_null() => fold::compare(key, &other, &own),
@@ -94,8 +137,16 @@ impl<'a> Partition<'a> {
                 None if offset.behind => Ordering::Greater,
                 None => Ordering::Less,
             };
-            order.is_lt() || past && order.is_eq()
-        }))
+            Ok(order.is_lt() || past && order.is_eq())
+        };
+        while *edge < self.span.len() && is_before(*edge)? {
+            *edge += 1;
+        }
+        // A month after noon on 30 January is later than a month after the next morning.
+        while *edge > 0 && !is_before(*edge - 1)? {
+            *edge -= 1;
+        }
+        Ok(*edge)
     }
 }
 

@@ -9,12 +9,15 @@ mod expand;
 mod fold;
 mod frame;
 pub mod join;
+mod leaders;
 mod pace;
+mod pages;
 mod percentile;
 mod ranges;
 mod ranking;
 mod recursion;
 mod repeats;
+pub mod reuse;
 mod scan;
 mod sliding;
 mod sort;
@@ -79,6 +82,7 @@ impl Worker {
                 let kept: Vec<_> = held.columns.iter().map(|(_, position)| *position).collect();
                 held.batches.as_ref().map_or_else(|| stream::empty().boxed(), |rows| rows.read(kept))
             }
+            Op::Reuse(own) => reuse::read(self.clone(), own),
             Op::Values { columns, rows } => {
                 let (columns, rows) = (columns.clone(), rows.clone());
                 let compute = move || {
@@ -115,6 +119,7 @@ impl Worker {
             }
 
             Op::Aggregate(_) => aggregate::aggregate(self, plan)?,
+            Op::Leaders(_) => leaders::leaders(self, plan)?,
             Op::Window(_) => window::window(self, plan)?,
             Op::Sort { keys, keep } => {
                 let columns = &plan.inputs[0].output;
@@ -217,7 +222,7 @@ impl Worker {
 fn may_start_a_side(plan: &Plan) -> bool {
     match plan.op {
         Op::Union { .. } => !plan.spread,
-        Op::Exchange(_) | Op::Aggregate(_) | Op::Sort { .. } | Op::Window(_) => false,
+        Op::Exchange(_) | Op::Aggregate(_) | Op::Sort { .. } | Op::Window(_) | Op::Reuse(_) => false,
         _ => plan.inputs.iter().any(may_start_a_side),
     }
 }

@@ -1,5 +1,7 @@
 //! Percentiles of numbers and times, which are held as plain arrays, and selected without a sort.
 
+mod large;
+
 use std::cmp::Ordering;
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use lg_columns::{Builder, Reader};
 use lg_types::Result;
 use lg_value::{Type, Value};
 
+pub use self::large::Large;
 use super::accumulator::Accumulator;
 use super::fold::Fold;
 use crate::eval::conform;

@@ -106,7 +106,7 @@ impl Ranking {
 }
 
 /// For each row but the first, whether its `keys` differ from those of the row before.
-fn changes(keys: &[Expr], batch: &Batch) -> Result<BooleanBuffer> {
+pub fn changes(keys: &[Expr], batch: &Batch) -> Result<BooleanBuffer> {
     let (rows, columns) = (batch.rows - 1, batch.select(&Vec::from_iter(keys.iter().map(at))));
     let Keys(comparable) = Keys::new(keys.iter().map(|key| &key.ty), &columns)?;
     comparable.columns.iter().try_fold(BooleanBuffer::new_unset(rows), |any, key| {

@@ -5,16 +5,19 @@
 
 use std::ops::Range;
 
-use lg_types::Result;
+use lg_types::{Result, shrunk};
 use lg_value::{Type, Value};
 
 use super::at;
 use super::fold::Fold;
+use super::frame::Partition;
 use crate::eval::Evaluator;
 use crate::plan::{Call, Reduce, WindowCall};
 
 /// A frame of floats up to this wide is summed in order each time, which gives PostgreSQL's last digits.
 const ORDERED_FLOATS: usize = 100;
+/// So many of the longest tails are kept, and of the shorter ones one in so many, from which the rest are made again.
+const STRIDE: usize = 1024;
 
 pub struct Sliding<'a> {
     call: &'a WindowCall,
@@ -23,8 +26,10 @@ pub struct Sliding<'a> {
     merge: Option<Fold>,
     /// The widest frame that is folded again instead.
     refolded: usize,
-    /// The shortest tail is first.
-    tails: Vec<Value>,
+    /// With their first rows. The shortest is first.
+    tails: Vec<(usize, Value)>,
+    /// Of the last frame.
+    first: usize,
     newer: Value,
     newer_rows: Range<usize>,
 }
@@ -41,6 +46,7 @@ impl<'a> Sliding<'a> {
             merge: merge.transpose()?,
             refolded: if rounds { ORDERED_FLOATS } else { 2 },
             tails: Vec::new(),
+            first: 0,
             newer: Value::Null,
             newer_rows: 0..0,
         })
@@ -49,35 +55,33 @@ impl<'a> Sliding<'a> {
     /// Forgets every row before `first`, as at the start of a partition.
     pub fn start_at(&mut self, first: usize) {
         self.tails.clear();
-        (self.newer, self.newer_rows) = (Value::Null, first..first);
+        (self.first, self.newer, self.newer_rows) = (first, Value::Null, first..first);
     }
 
-    pub fn over(&mut self, rows: &[Vec<Value>], frame: Range<usize>) -> Result<Value> {
-        let covered = self.newer_rows.start - self.tails.len()..self.newer_rows.end;
-        if frame.start < covered.start || frame.end < covered.end {
+    pub fn over(&mut self, rows: &Partition, frame: Range<usize>) -> Result<Value> {
+        if frame.start < self.first || frame.end < self.newer_rows.end {
             self.start_at(frame.start);
         } else if frame.start > self.newer_rows.start {
-            self.start_at(frame.start);
-            if frame.len() > self.refolded
-                && let Some(merge) = &self.merge
-            {
-                for row in rows[frame.clone()].iter().rev() {
-                    let mut tail = Value::Null;
-                    step(&self.fold, self.call, &mut tail, row)?;
-                    self.tails
-                        .last()
-                        .map_or(Ok(()), |later| merge.step(&mut tail, std::slice::from_ref(later)))?;
-                    self.tails.push(tail);
-                }
-                self.newer_rows = frame.end..frame.end;
-            }
+            let has_tails = frame.len() > self.refolded && self.merge.is_some();
+            self.start_at(if has_tails { frame.end } else { frame.start });
         }
-        self.tails.truncate(self.newer_rows.start - frame.start);
-        rows[self.newer_rows.end..frame.end]
-            .iter()
-            .try_for_each(|row| step(&self.fold, self.call, &mut self.newer, row))?;
-        self.newer_rows.end = frame.end;
-        self.fold.finish(match self.tails.last().cloned().zip(self.merge.as_ref()) {
+        self.first = frame.start;
+        while self.tails.pop_if(|(row, _)| *row < frame.start).is_some() {}
+        let stride = shrunk(STRIDE, 2);
+        for row in (frame.start..self.tails.last().map_or(self.newer_rows.start, |(row, _)| *row)).rev() {
+            let mut tail = Value::Null;
+            step(&self.fold, self.call, &mut tail, rows.row(row)?)?;
+            if let Some(((_, later), merge)) = self.tails.last().zip(self.merge.as_ref()) {
+                merge.step(&mut tail, std::slice::from_ref(later))?;
+            }
+            self.tails.pop_if(|(row, _)| *row > frame.start + stride && !row.is_multiple_of(stride));
+            self.tails.push((row, tail));
+        }
+        for row in self.newer_rows.end..frame.end {
+            step(&self.fold, self.call, &mut self.newer, rows.row(row)?)?;
+            self.newer_rows.end = row + 1;
+        }
+        self.fold.finish(match self.tails.last().map(|(_, tail)| tail.clone()).zip(self.merge.as_ref()) {
             Some((mut all, merge)) => {
                 merge.step(&mut all, std::slice::from_ref(&self.newer)).map(|()| all)?
             }

@@ -5,7 +5,7 @@
 
 mod distinct;
 
-use lg_types::shrunk;
+use lg_types::{HashMap, shrunk};
 use lg_value::{Expr, Type};
 
 use self::distinct::Deduplication;
@@ -45,8 +45,21 @@ impl Width {
     }
 }
 
-pub fn distribute(plan: Plan, estimator: &Estimator, width: Width, names: &mut Names) -> Plan {
-    Distributor { estimator, width, names, order: Order::Seen }.place(plan).gathered()
+pub fn distribute(mut plan: Plan, estimator: &Estimator, width: Width, names: &mut Names) -> Plan {
+    let mut unplaced = HashMap::default();
+    detach_reused(&mut plan, &mut unplaced);
+    let reused = HashMap::default();
+    Distributor { estimator, width, names, order: Order::Seen, unplaced, reused }.place(plan).gathered()
+}
+
+/// Joins have been reordered, so any use may be the first to be placed.
+fn detach_reused(plan: &mut Plan, inputs: &mut HashMap<usize, (Plan, Vec<Expr>)>) {
+    plan.inputs.iter_mut().for_each(|input| detach_reused(input, inputs));
+    if let Op::Reuse(reuse) = &mut plan.op
+        && let Some(input) = plan.inputs.pop()
+    {
+        inputs.insert(reuse.number, (input, std::mem::take(&mut reuse.sources)));
+    }
 }
 
 struct Distributor<'a> {
@@ -55,6 +68,9 @@ struct Distributor<'a> {
     names: &'a mut Names,
     /// Of the plan that is placed next.
     order: Order,
+    /// By its number, each [`Op::Reuse`]'s input and sources. Once that is placed, a unit stands for it in `reused`.
+    unplaced: HashMap<usize, (Plan, Vec<Expr>)>,
+    reused: HashMap<usize, (Placed, Vec<Expr>)>,
 }
 
 /// What comes of the order of a plan's rows.
@@ -158,6 +174,9 @@ impl Placed {
 impl Distributor<'_> {
     fn place(&mut self, mut plan: Plan) -> Placed {
         let order = std::mem::take(&mut self.order);
+        if let Op::Reuse(_) = plan.op {
+            return self.reuse(plan);
+        }
         if plan.inputs.is_empty() {
             plan.spread = self.width.workers > 0 && Width::spreads(&plan.op);
             return Placed::anywhere(plan);
@@ -209,6 +228,28 @@ impl Distributor<'_> {
             _ => input,
         };
         input.then(op, rows)
+    }
+
+    fn reuse(&mut self, mut plan: Plan) -> Placed {
+        let Op::Reuse(reuse) = &mut plan.op else { unreachable!("the caller saw a reuse") };
+        if let Some((input, sources)) = self.unplaced.remove(&reuse.number) {
+            self.order = Order::Seen;
+            let mut placed = self.place(input);
+            let stand_in = Plan { spread: placed.plan.spread, ..Plan::unit() };
+            (plan.inputs, reuse.sources) =
+                (vec![std::mem::replace(&mut placed.plan, stand_in)], sources.clone());
+            self.reused.insert(reuse.number, (placed, sources));
+        }
+        let (input, sources) = &self.reused[&reuse.number];
+        let output = |key: &Expr| {
+            reuse
+                .columns
+                .iter()
+                .find(|(_, position)| sources[*position] == *key)
+                .map(|(column, _)| column.expr())
+        };
+        let hashed = input.hashed.iter().filter_map(|keys| keys.iter().map(output).collect()).collect();
+        Placed { plan: Plan { spread: input.plan.spread, ..plan }, hashed, dealing: input.dealing.clone() }
     }
 
     /// No worker need send more rows than the gateway's sort or limit will keep.

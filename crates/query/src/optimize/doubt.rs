@@ -70,7 +70,7 @@ fn runs_alike(plan: &Plan) -> bool {
     plan.nodes().into_iter().all(|node| match &node.op {
         Op::Limit { .. } => is_sorted(&node.inputs[0]),
         Op::Held(held) => matches!(held.source, Source::System { .. }),
-        Op::Recursive(_) | Op::Lock(_) | Op::Write(_) => false,
+        Op::Recursive(_) | Op::Reuse(_) | Op::Leaders(_) | Op::Lock(_) | Op::Write(_) => false,
         // The join for a correlated `EXISTS` has no limit.
         Op::Apply { kind: JoinKind::Mark(_), inner } if inner.op.stops_early() && !inner.stands_alone() => {
             runs_alike(&inner.inputs[0])

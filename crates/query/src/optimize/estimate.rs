@@ -54,11 +54,13 @@ pub struct Estimator {
     scans: Vec<ScanFacts>,
     eval: Evaluator,
     domains: HashMap<Id, Domain>,
+    /// The rows and sources of each [`Op::Reuse`], by its number.
+    reused: HashMap<usize, (f64, Vec<Expr>)>,
 }
 
 impl Estimator {
     pub fn new(scans: Vec<ScanFacts>, eval: Evaluator) -> Estimator {
-        Estimator { scans, eval, domains: HashMap::default() }
+        Estimator { scans, eval, domains: HashMap::default(), reused: HashMap::default() }
     }
 
     /// Sets the estimate of a node whose inputs have theirs.
@@ -67,6 +69,15 @@ impl Estimator {
         let rows = match &plan.op {
             Op::Scan(scan) => self.scan(scan),
             Op::Held(held) => held.batches.as_ref().map_or(0.0, |rows| rows.count() as f64),
+            Op::Reuse(reuse) => {
+                let known = self.reused.entry(reuse.number).or_insert_with(|| (input, reuse.sources.clone()));
+                let (rows, sources) = known.clone();
+                for (column, position) in &reuse.columns {
+                    let domain = sources.get(*position).and_then(|source| self.domain(source)).cloned();
+                    self.domains.extend(domain.map(|domain| (column.id, Domain { leads: false, ..domain })));
+                }
+                rows
+            }
             Op::Values { rows, .. } => rows.len() as f64,
             Op::Series { count, .. } => *count as f64,
             // A test of groups' totals usually looks for the few that stand out.

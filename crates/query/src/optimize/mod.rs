@@ -10,11 +10,13 @@ mod doubt;
 mod estimate;
 pub mod fence;
 mod join_order;
+mod leaders;
 mod lower;
 mod predicate;
 mod prune;
 mod pushdown;
 mod reads;
+mod reuse;
 mod sieve;
 mod sink;
 mod unnest;
@@ -30,6 +32,7 @@ pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
 pub use reads::Reads;
+pub use reuse::{is_pure, reuse};
 pub use sink::sink_subqueries;
 pub use unnest::{distinct, over_cases, unnest};
 
@@ -76,9 +79,18 @@ pub fn simplify(
     Rooted { plan, columns }
 }
 
-pub fn arrange(root: Rooted, estimator: &mut Estimator, width: Width, names: &mut Names) -> Rooted {
+pub fn arrange(
+    root: Rooted,
+    estimator: &mut Estimator,
+    width: Width,
+    has_leaders: bool,
+    names: &mut Names,
+) -> Rooted {
     let mut plan = join_order::order(root.plan, estimator);
     fence::remove_all(&mut plan);
+    if has_leaders {
+        leaders::add_leaders(&mut plan);
+    }
     prune::prune(&mut plan, &root.columns);
     plan = distribute::distribute(plan, estimator, width, names);
     prune::prune(&mut plan, &root.columns);

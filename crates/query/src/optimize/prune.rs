@@ -1,6 +1,6 @@
 //! Removes the columns that nobody reads, and records what each operator must deliver.
 
-use crate::plan::{Column, Ids, JoinKind, Op, Plan, expr};
+use crate::plan::{Column, Held, Ids, JoinKind, Op, Plan, Reuse, expr};
 
 pub fn prune(plan: &mut Plan, result: &[Column]) {
     keep(plan, &result.iter().map(|column| column.id).collect());
@@ -14,7 +14,9 @@ fn keep(plan: &mut Plan, needed: &Ids) {
             let tested = expr::ids(&scan.filter);
             scan.columns.retain(|(column, _)| is_needed(column) || tested.contains(&column.id));
         }
-        Op::Held(held) => held.columns.retain(|(column, _)| is_needed(column)),
+        Op::Held(Held { columns, .. }) | Op::Reuse(Reuse { columns, .. }) => {
+            columns.retain(|(column, _)| is_needed(column))
+        }
         Op::Values { columns, rows } | Op::Union { columns, sources: rows } => {
             let has_effects = |index: usize| rows.iter().any(|row| expr::is_volatile(&row[index]));
             let kept: Vec<_> = (0..columns.len())
@@ -43,7 +45,7 @@ fn keep(plan: &mut Plan, needed: &Ids) {
 
     let mut read = expr::ids(plan.op.exprs());
     read.extend(plan.op.nested().map(Plan::outer_ids).unwrap_or_default());
-    if !matches!(plan.op, Op::Aggregate(_) | Op::Union { .. } | Op::Recursive(_)) {
+    if !matches!(plan.op, Op::Aggregate(_) | Op::Union { .. } | Op::Recursive(_) | Op::Reuse(_)) {
         read.extend(needed);
     }
     plan.inputs.iter_mut().for_each(|input| keep(input, &read));

@@ -55,6 +55,12 @@ impl Writer<'_> {
                 Source::Working(_) => "Rows of the last round".into(),
                 Source::Cases => "Values of the outer rows".into(),
             },
+            Op::Reuse(reuse) => format!("Reuse {} ({})", reuse.number + 1, defined()),
+            Op::Leaders(own) => format!(
+                "Candidates for the first {}{}",
+                own.rows,
+                clause("by", self.list(&own.partition, ", "))
+            ),
             Op::Values { .. } => "Values".into(),
             Op::Series { .. } => "Series".into(),
             Op::Filter(conditions) => format!("Filter {}", self.list(conditions, " AND ")),

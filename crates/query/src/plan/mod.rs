@@ -176,7 +176,7 @@ impl Plan {
     /// As [`Plan::columns`], given what its inputs deliver.
     pub fn columns_from(&self, delivered: impl Fn(&Plan) -> Vec<Column>) -> Vec<Column> {
         let mut columns = match &self.op {
-            Op::Aggregate(_) | Op::Union { .. } | Op::Recursive(_) => Vec::new(),
+            Op::Aggregate(_) | Op::Union { .. } | Op::Recursive(_) | Op::Reuse(_) => Vec::new(),
             Op::Write(write) if matches!(write.action, Action::Insert { .. }) => Vec::new(),
             Op::Join(join) => {
                 let sides = self.inputs.iter().zip(join.kind.shows());

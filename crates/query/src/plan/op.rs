@@ -58,6 +58,8 @@ pub enum Op {
     Recursive(Recursive),
     /// Moves rows between nodes. The operators from one exchange down to the next are a fragment.
     Exchange(Route),
+    Reuse(Reuse),
+    Leaders(Leaders),
     /// Leases the rows of some scans beneath it, and tests again those that have changed since they were read.
     #[serde(skip)]
     Lock(Vec<Locked>),
@@ -66,6 +68,9 @@ pub enum Op {
 }
 
 impl Op {
+    /// Before this version, workers know neither [`Reuse`] nor [`Leaders`].
+    pub const REUSE_SINCE: lg_types::release::Version = 6;
+
     /// It is a limit, and not a mere offset.
     pub fn stops_early(&self) -> bool {
         matches!(self, Op::Limit { count, .. } if count.kind != Kind::Const(Value::Null))
@@ -104,6 +109,24 @@ pub struct Held {
     pub columns: Vec<(Column, usize)>,
     #[serde(skip)]
     pub(crate) batches: Option<Arc<HeldRows>>,
+}
+
+/// Rows that a plan reads in several places, and computes once. They stay where they were computed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reuse {
+    pub number: usize,
+    /// With their positions in `sources`.
+    pub columns: Vec<(Column, usize)>,
+    /// What is kept of its input's rows. Only one of the uses with this number has these, and an input.
+    pub sources: Vec<Expr>,
+}
+
+/// Passes the first `rows` of each partition, with their peers, and perhaps others too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Leaders {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub rows: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -371,6 +394,7 @@ macro_rules! parts {
                     Op::Exchange(Route::Gather | Route::Sorted | Route::Broadcast) => {}
                     Op::Scan(Scan { filter: exprs, .. })
                     | Op::Filter(exprs)
+                    | Op::Reuse(Reuse { sources: exprs, .. })
                     | Op::Exchange(Route::Hash { keys: exprs, .. }) => all.extend(exprs),
                     Op::Values { rows, .. } | Op::Union { sources: rows, .. } => all.extend(rows.$iter().flatten()),
                     Op::Recursive(Recursive { sources, .. }) => all.extend(sources.$iter().flatten()),
@@ -399,6 +423,9 @@ macro_rules! parts {
                             }));
                         }
                     }
+                    Op::Leaders(Leaders { partition, order, .. }) => {
+                        all.extend(partition.$iter().chain(order.$iter().map(|SortKey { expr, .. }| expr)))
+                    }
                     Op::Sort { keys, .. } => all.extend(keys.$iter().map(|SortKey { expr, .. }| expr)),
                     Op::Limit { offset, count } => all.extend([offset, count]),
                     Op::Lock(locked) => all.extend(locked.$iter().map(|Locked { scan, .. }| scan)),
@@ -421,7 +448,9 @@ macro_rules! parts {
                     pairs.$iter().map(|(column, _)| column)
                 }
                 match self {
-                    Op::Scan(Scan { columns, .. }) | Op::Held(Held { columns, .. }) => firsts(columns).collect(),
+                    Op::Scan(Scan { columns, .. })
+                    | Op::Held(Held { columns, .. })
+                    | Op::Reuse(Reuse { columns, .. }) => firsts(columns).collect(),
                     Op::Values { columns, .. }
                     | Op::Union { columns, .. }
                     | Op::Recursive(Recursive { columns, .. }) => columns.$iter().collect(),

@@ -141,7 +141,7 @@ impl Statement {
     async fn launch(self: &Arc<Self>, goal: Goal<'_>, venue: Venue) -> Result<Attempt> {
         let unguarded = self.unguarded(&self.part.root, &goal.root.plan, goal.doubts).await?;
         let (root, names) = unguarded.unwrap_or_else(|| (goal.root.clone(), self.names()));
-        let run = Run::launch(self, self.stage_at(venue, root, names).await?, true).await?;
+        let run = Run::launch(self, self.stage_at(venue, root, names, false).await?, true).await?;
         let stragglers = straggler::watch(run.site.0.clone(), self.avoided.lock().len()).boxed();
         Ok(Attempt { run, owed: goal.receipts.owed(), stragglers })
     }

@@ -139,7 +139,7 @@ fn hashes(batch: &Batch, seeds: [u64; 2]) -> Result<impl Iterator<Item = u128> +
 }
 
 /// Whether every run on one snapshot gives the same rows, whatever the order in which its operators meet theirs.
-fn is_steady(plan: &Plan) -> bool {
+pub fn is_steady(plan: &Plan) -> bool {
     let is_steady = |op: &Op| match op {
         // The statement reads held rows only once.
         Op::Scan(_) | Op::Held(_) | Op::Values { .. } | Op::Series { .. } => true,
