@@ -21,4 +21,18 @@ Times DuckDB's processor time on Parquet, for 2 million shipments and 10 million
 | The last scan of each shipment | 4.8 | 1.9 |
 | The top three of each hub | 4.3 | 1.7 |
 
-Not built: a percentile's one group, and other windows' partitions, still cannot spill. The top rows of each partition still take a whole sort.
+## Spilling
+
+| What | Options | Chosen |
+|---|---|---|
+| A window's partition | A second, streaming operator for each kind of frame; or the same definitions over pages that may be on disk | Pages (`operator/pages.rs`). A read of a missing page fails, and the row is tried again once it is fetched, since no query thread may wait for a disk. So edges are found by walking on, not by bisection, and a moving frame keeps one tail in 1,024 |
+| A percentile's group | Always sort; or select in memory, and sort on disk only if that is refused | The second (`operator/percentile/large.rs`). Counts are known beforehand, so the sorted values pass once |
+
+## The first rows of each partition
+
+A heap of rows for each partition would have to spill. `operator/leaders.rs` keeps only 16 bytes of each of the least sort keys, and drops the rows above them, before the shuffle. The window still ranks what is left.
+It notes a whole batch before it tests any row, or `ORDER BY time DESC` over rising times would pass everything.
+
+## Numerics of mixed scales
+
+PostgreSQL chooses a quotient's scale for each row, so such a column is no Arrow decimal. `eval/digits.rs` computes on 128 bits and a scale, and declines what does not fit.

@@ -55,7 +55,7 @@ pub fn roster(
         Some(workers) => workers,
         None if !is_everywhere && held.values().sum::<u64>() <= GATEWAY_BYTES => 0,
         None => {
-            let wanted = scans.iter().map(Located::rows).sum::<u64>() / ROWS_PER_WORKER;
+            let wanted = longest_stream(plan, scans) / ROWS_PER_WORKER;
             holders.max(wanted.min(DEFAULT_MAX_WORKERS) as usize).min(MAX_WORKERS)
         }
     };
@@ -82,6 +82,17 @@ pub fn roster(
     let workers = if nodes.is_empty() { 0 } else { workers };
     nodes.insert(0, own);
     Roster { nodes, workers }
+}
+
+/// The most stored rows that one fragment reads. The two sides of a join have their own tasks, and every further worker
+/// would add messages to the exchanges of both.
+fn longest_stream(plan: &Plan, scans: &[Located]) -> u64 {
+    let inputs = plan.inputs.iter().map(|input| longest_stream(input, scans));
+    match &plan.op {
+        Op::Scan(scan) => scans[scan.slot].rows(),
+        Op::Union { .. } => inputs.sum(),
+        _ => inputs.max().unwrap_or(0),
+    }
 }
 
 /// Where a scan's rows are, by the first column of their key. One that is still to be planned has too many files to list.

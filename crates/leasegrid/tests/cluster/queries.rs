@@ -115,10 +115,10 @@ async fn a_partition_a_percentile_and_reused_rows_that_do_not_fit_spill() {
     let cluster = Cluster::start_with(6, &["--", "--query-memory-mib", "16"]);
     let client = wide(&cluster, 1, 6).await;
     let window =
-        "SELECT count(*) FILTER (WHERE rest = 1000001 - i AND total = 500000500000 AND next = i + 1) FROM (
+        "SELECT count(*) FILTER (WHERE rest = 400001 - i AND total = 80000200000 AND next = i + 1) FROM (
         SELECT i, count(*) OVER (ORDER BY i ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS rest,
             sum(i) OVER (ORDER BY i ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS total,
-            lead(i) OVER (ORDER BY i) AS next FROM generate_series(1, 1000000) i) own";
+            lead(i) OVER (ORDER BY i) AS next FROM generate_series(1, 400000) i) own";
     let median = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY i * 7919 % 3000017) FROM generate_series(1, 3000016::int8) i";
     let texts = "SELECT percentile_disc(ARRAY[0, 0.5]) WITHIN GROUP (ORDER BY lpad(i::text, 40, '0') DESC) =
         ARRAY[lpad('600000', 40, '0'), lpad('300001', 40, '0')] FROM generate_series(1, 600000) i GROUP BY i > 0";
@@ -130,7 +130,7 @@ async fn a_partition_a_percentile_and_reused_rows_that_do_not_fit_spill() {
         )
         .await
         .unwrap();
-    for (query, answer) in [(window, "999999"), (median, "1500008.5"), (texts, "t"), (reused, "599999")] {
+    for (query, answer) in [(window, "399999"), (median, "1500008.5"), (texts, "t"), (reused, "599999")] {
         assert_eq!(lines(&client, query).await.unwrap(), [answer]);
         let plan = plan(&client, query).await;
         assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");

@@ -12,7 +12,7 @@ use lg_value::{Expr, Type, Value};
 use super::{Worker, at, flatten, fold, positions};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::Evaluator;
-use crate::plan::{Column, Op, Plan, SetCall};
+use crate::plan::{Column, Op, Plan, SetCall, expr};
 
 /// One of `shares` equal stretches of a series.
 pub fn series(column: &Column, [start, step]: [i64; 2], count: u64, [share, shares]: [usize; 2]) -> Batches {
@@ -41,6 +41,7 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
     let (Op::Expand { calls, .. }, exprs) = flatten(plan, 0)? else {
         unreachable!("the caller saw an expansion")
     };
+    let copies = copy_numbers(&plan.op);
     let sets = calls.into_iter().map(|(_, call)| Set::new(call)).collect::<Result<Vec<_>>>()?;
     let (eval, arg_types): (_, Vec<_>) =
         (worker.site.eval.clone(), exprs.iter().map(|expr| expr.ty.clone()).collect());
@@ -53,9 +54,19 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
     let kept = positions(&plan.output, &columns)?;
     Ok(Box::pin(try_stream! {
         while let Some(mut batch) = input.try_next().await? {
-            let args = batch.to_rows(&arg_types)?;
-            batch.columns.drain(..arg_types.len());
+            let args = Batch { columns: batch.columns.drain(..arg_types.len()).collect(), ..batch };
             let batch = batch.select(&passed);
+            if let Some(numbers) = &copies {
+                let count = numbers.len();
+                for batch in batch.clone().chunks(BATCH_ROWS / count, BATCH_BYTES / count * batch.row_bytes() / batch.copied_row_bytes()) {
+                    let sources = (0..batch.rows as u32).flat_map(|row| std::iter::repeat_n(row, count));
+                    let mut copied = batch.take(&Vec::from_iter(sources).into())?;
+                    copied.columns.push(Arc::new(Int64Array::from(numbers.repeat(batch.rows))));
+                    yield copied.select(&kept);
+                }
+                continue;
+            }
+            let args = args.to_rows(&arg_types)?;
             let limit = (BATCH_BYTES / batch.copied_row_bytes()).clamp(1, BATCH_ROWS / 8);
             let (mut sources, mut rows) = (Vec::new(), Vec::new());
             for (source, args) in args.iter().enumerate() {
@@ -75,6 +86,19 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
             yield widen(&batch, &mut sources, &types, &mut rows)?.select(&kept);
         }
     }))
+}
+
+/// Its items, if it only makes a few numbered copies of each row, as several `DISTINCT` calls do.
+fn copy_numbers(op: &Op) -> Option<Vec<i64>> {
+    const MAX_COPIES: i64 = 64;
+    let Op::Expand { calls, ordinal: None } = op else { return None };
+    let [(Column { ty: Type::Int8, .. }, SetCall::Series(args))] = &calls[..] else { return None };
+    let [Some(1), Some(last @ 1..=MAX_COPIES), Some(1)] =
+        args.each_ref().map(|arg| expr::as_constant(arg)?.as_int())
+    else {
+        return None;
+    };
+    Some((1..=last).collect())
 }
 
 /// Empties `sources` and `rows` into a batch.

@@ -17,6 +17,8 @@ use crate::plan::{Aggregate, Call, Column, JoinKind, Names, Op, Plan, Route, Ste
 const MAX_BROADCAST_BYTES: f64 = 48e6;
 /// However few rows a join filter leaves, shuffling them and sending it cost as much as moving this.
 const LEAST_SIEVED_BYTES: f64 = 8e6;
+/// To copy a stored table this small to every node costs less than the messages of a second exchange.
+const TINY_TABLE_BYTES: f64 = 250e3;
 /// A hash table's own bytes for each row.
 const TABLE_BYTES: f64 = 24.0;
 /// Only a probing side's hot keys can be spread out, so a side that has some is the worse one to build.
@@ -351,8 +353,11 @@ impl Distributor<'_> {
             bytes[0] = bytes[0].min((bytes[0] * rows / left.plan.rows).max(LEAST_SIEVED_BYTES));
         }
         let shuffled: f64 = (0..2).filter(|&side| !in_place[side]).map(|side| bytes[side]).sum();
-        let copied = (bytes[1] + right.plan.rows * TABLE_BYTES) * self.width.nodes as f64;
-        let small = bytes[1] < MAX_BROADCAST_BYTES && copied <= shuffled;
+        let table = bytes[1] + right.plan.rows * TABLE_BYTES;
+        // Only a scan's estimate is sure enough for that.
+        let is_tiny =
+            matches!(right.plan.op, Op::Scan(_)) && table < shrunk(TINY_TABLE_BYTES, 0.0) && !in_place[0];
+        let small = is_tiny || bytes[1] < MAX_BROADCAST_BYTES && table * self.width.nodes as f64 <= shuffled;
         join.broadcast = !at_gateway && left.plan.spread && !join.kind.tracks_right() && (small || !is_keyed);
 
         let (inputs, hashed, dealing) = if join.broadcast {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_types::{HashMap, Result};
+use lg_types::{HashMap, HashSet, Result};
 use lg_value::{Comparison, Expr, Kind};
 
 use super::bounds;
@@ -21,6 +21,8 @@ const HOT_SHARE: f64 = 0.03;
 const MAX_GRAIN: u32 = 12;
 /// Fewer stretches would not spread evenly over 64 workers.
 const LEAST_STRETCHES: f64 = 512.0;
+/// Fewer rows of a sample say too little.
+const MIN_SAMPLED: usize = 20;
 
 /// What is known about the key ranges that a scan reads.
 pub struct ScanFacts {
@@ -47,6 +49,10 @@ struct Domain {
     hot: Vec<u64>,
     /// How many low bits a shuffle can ignore.
     grain: u32,
+    /// The least and greatest in the sample, if it is an integer.
+    span: Option<[i64; 2]>,
+    /// If it is also `unique`: the sample's values, each with whether its row passes the scan's filter.
+    sampled: Arc<[(i64, bool)]>,
 }
 
 pub struct Estimator {
@@ -131,8 +137,9 @@ impl Estimator {
         let mut between: HashMap<_, (f64, f64)> = HashMap::default();
         for (index, key) in keys.iter().enumerate() {
             let domains = key.map(|side| self.domain(side));
-            let referenced =
-                domains.iter().flatten().filter(|domain| domain.unique).map(|domain| domain.rows);
+            let referenced = (0..2).filter_map(|side| {
+                Some(domains[side].filter(|own| own.unique)?.values_for(domains[1 - side]))
+            });
             let values = match referenced.reduce(f64::max) {
                 Some(referenced) => referenced,
                 None => self.distinct(key[0], rows[0]).max(self.distinct(key[1], rows[1])),
@@ -204,6 +211,8 @@ impl Estimator {
                 grain: 0,
                 bytes: None,
                 hot: Vec::new(),
+                span: None,
+                sampled: Arc::default(),
             };
             if let Some(sample) = sample {
                 // A sample only guides the plan, so one that cannot be read is passed over.
@@ -214,15 +223,48 @@ impl Estimator {
         let columns: Vec<_> = scan.columns.iter().map(|(column, _)| column.clone()).collect();
         let passing = sample.and_then(|sample| {
             let filter = expr::all_positioned(&scan.filter, &columns).ok()?;
-            Some(
-                (self.eval.filter(&filter, sample, &[]).ok()?.rows as f64 + 0.5) / (sample.rows as f64 + 0.5),
-            )
+            let key = scan
+                .columns
+                .iter()
+                .position(|(own, position)| table.key == [*position] && own.ty.is_integer());
+            let passing = self.eval.filter(&filter, sample, key.as_slice()).ok()?;
+            if let Some(key) = key {
+                let numbers =
+                    |column| Some(Keys::new([&columns[key].ty], &column).ok()?.integers()?.values().to_vec());
+                let passes = HashSet::from_iter(numbers(passing.clone())?);
+                let sampled =
+                    numbers(sample.select(&[key]))?.into_iter().map(|own| (own, passes.contains(&own)));
+                self.domains.get_mut(&columns[key].id)?.sampled = sampled.collect();
+            }
+            Some(share(passing.rows, sample.rows))
         });
         read.min(rows * passing.unwrap_or_else(|| guess(&scan.filter)))
     }
 }
 
+/// A sample cannot show that no row passes.
+fn share(passing: usize, sampled: usize) -> f64 {
+    (passing as f64 + 0.5) / (sampled as f64 + 0.5)
+}
+
 impl Domain {
+    /// How many values a join of this unique key to a `foreign` one ranges over, in effect. Sales refer to a few years
+    /// of a calendar, and a filter on the calendar passes a far greater share of those than of all its rows.
+    fn values_for(&self, foreign: Option<&Domain>) -> f64 {
+        // A sample comes from a few parts, and so need not span the key that they are cut by.
+        let Some([min, max]) = foreign.filter(|own| !own.leads).and_then(|own| own.span) else {
+            return self.rows;
+        };
+        let count = |min, max| {
+            let within = self.sampled.iter().filter(|(key, _)| (min..=max).contains(key));
+            within.fold((0, 0), |(passing, all), (_, passes)| (passing + usize::from(*passes), all + 1))
+        };
+        match (count(i64::MIN, i64::MAX), count(min, max)) {
+            (all, within @ (_, MIN_SAMPLED..)) => self.rows * share(all.0, all.1) / share(within.0, within.1),
+            _ => self.rows,
+        }
+    }
+
     fn learn(&mut self, column: &Column, sample: &Batch) -> Result<()> {
         let size = sample.rows as f64;
         self.bytes = Some(sample.bytes() as f64 / size);
@@ -244,6 +286,7 @@ impl Domain {
             let values = lg_columns::to_values(&column.ty, &sample.columns[0])?;
             let numbers = || values.iter().filter_map(bounds::as_integer);
             if let Some((min, max)) = numbers().min().zip(numbers().max()) {
+                self.span = column.ty.is_integer().then_some([min, max]);
                 // A few repeats among neighbouring rows say little of how many keys there are.
                 let most = if once > size * 0.9 { self.rows } else { self.distinct };
                 self.distinct = most.min(max as f64 - min as f64 + 1.0);
@@ -280,6 +323,28 @@ fn guess(conditions: &[Expr]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_filter_on_a_calendar_counts_among_the_days_that_sales_refer_to() {
+        let sampled = (0..2000).map(|nth| (nth * 36, (1000..1010).contains(&nth))).collect();
+        let (rows, hot) = (72_000.0, Vec::new());
+        let days = Domain {
+            slot: 0,
+            rows,
+            distinct: rows,
+            unique: true,
+            leads: true,
+            bytes: None,
+            hot,
+            grain: 0,
+            span: None,
+            sampled,
+        };
+        let sales = |span| Domain { unique: false, leads: false, span: Some(span), ..days.clone() };
+        assert_eq!(days.values_for(Some(&sales([35_000, 36_800]))).round(), 1818.0);
+        assert_eq!(days.values_for(Some(&sales([0, 72_000]))).round(), rows);
+        assert_eq!(days.values_for(Some(&sales([36_000, 36_100]))), rows);
+    }
 
     #[test]
     fn keys_that_crowd_together_get_a_finer_grain() {

@@ -7,6 +7,7 @@ pub mod bounds;
 mod decorrelate;
 mod distribute;
 mod doubt;
+mod empty;
 mod estimate;
 pub mod fence;
 mod join_order;
@@ -64,6 +65,7 @@ pub fn simplify(
         if rows_read(&node.op) == Some(0) {
             *node = Plan::new(Op::Values { columns: node.columns(), rows: Vec::new() }, Vec::new());
         }
+        empty::drop_empty_sides(node, eval);
         if let Op::Scan(scan) = &mut node.op {
             scan.ranges =
                 scan.by_key(&tables[scan.table]).ranges(&Inputs { row: &[], params, context: &eval.context });

@@ -212,11 +212,11 @@ fn merge(plan: &mut Plan, other: &Plan, names: &mut Names) -> Option<Twins> {
             let keys = |keys: &[(Column, Expr)]| Vec::from_iter(keys.iter().map(|(_, key)| key.clone()));
             same(keys(&own.keys), keys(&aggregate.keys))?;
             twins = aggregate.keys.iter().zip(&own.keys).map(|(a, b)| (a.0.id, b.0.clone())).collect();
-            // A call that needs all its rows would keep the others from being computed where those are.
-            let is_plain =
-                |own: &[(Column, crate::plan::Call)]| own.iter().all(|own| own.1.merge().is_some());
-            same(is_plain(&own.calls), is_plain(&aggregate.calls))?;
-            add(&mut own.calls, &aggregate.calls, &mut twins, names)
+            let known = own.calls.len();
+            add(&mut own.calls, &aggregate.calls, &mut twins, names);
+            // A total has no groups to spill by, so its lists and its `DISTINCT` calls have been parted on purpose.
+            let needs_rows = own.keys.is_empty() && own.calls.iter().any(|(_, call)| call.merge().is_none());
+            (!needs_rows || own.calls.len() == known).then_some(())?
         }
         (Op::Window(own), Op::Window(window)) => {
             same((&own.partition, &own.order), (&window.partition, &window.order))?;

@@ -3,13 +3,19 @@
 import random
 
 from ..scenario import Scenario, Statement
-from .joins import TABLE_ROWS, Generator, table
+from .joins import TABLE_ROWS, Columns, Generator, table
 
 KINDS = ["int", "int", "num", "text"]
 
 
 class Reporter(Generator):
-    def rows(self) -> tuple[str, list[tuple[str, str]]]:
+    # Joins of joins would give millions of rows.
+    most_joins = 1
+
+    def source(self, depth: int, joins: int) -> tuple[str, Columns]:
+        return super().source(depth, min(joins, self.most_joins))
+
+    def rows(self) -> tuple[str, Columns]:
         source, scope = self.source(0, self.random.choice([0, 0, 1]))
         return f"FROM {source}" + f" WHERE {self.condition(scope, 0)}" * self.chance(0.4), scope
 
@@ -27,15 +33,14 @@ class Reporter(Generator):
         """Each use reads other columns, and some have conditions of their own."""
         names, queries = [], []
         for name in ["w0", "w1"][: self.random.choice([1, 2])]:
-            user = Reader(self.random, names)
-            query = user.summary() if names else self.summary()
+            query = (Reader(self.random, names, 0) if names else self).summary()
             queries.append(f"{name}(c0, c1, c2, c3) AS {self.pick('', '', 'MATERIALIZED')} ({query})")
             names = [*names, name]
-        user = Reader(self.random, names)
+        user = Reader(self.random, names, 1)
         sides = [user.query(["int", "num", "text"], 1) for _ in range(self.random.choice([1, 2]))]
         return f"WITH {', '.join(queries)} SELECT * FROM (({') UNION ALL ('.join(sides)})) every"
 
-    def order(self, scope: list[tuple[str, str]]) -> str:
+    def order(self, scope: Columns) -> str:
         keys = (self.column(scope, self.pick(*KINDS)) for _ in range(self.random.randint(1, 3)))
         return ", ".join(f"{key} {self.pick('', 'DESC', 'NULLS FIRST', 'DESC NULLS LAST')}" for key in keys)
 
@@ -50,7 +55,7 @@ class Reporter(Generator):
         return f"SELECT * FROM (SELECT {key}, {rank} OVER ({over}) AS place FROM {source}) ranked WHERE place {test}"
 
     def wide_window(self) -> str:
-        edges = ["UNBOUNDED PRECEDING", "40 PRECEDING", "CURRENT ROW", "9 FOLLOWING", "UNBOUNDED FOLLOWING"]
+        edges = ["UNBOUNDED PRECEDING", "15 PRECEDING", "CURRENT ROW", "9 FOLLOWING", "UNBOUNDED FOLLOWING"]
         first, last = sorted(self.random.sample(range(len(edges)), 2))
         calls = ["sum(u)", "min(s)", "lead(id, b::int)", "nth_value(id, a + 1)", "last_value(id)", "ntile(7)"]
         call = self.pick(*calls, "percent_rank()", "count(*) FILTER (WHERE a > 2)")
@@ -80,11 +85,11 @@ class Reporter(Generator):
 class Reader(Reporter):
     """Most of its tables are WITH queries."""
 
-    def __init__(self, rng: random.Random, names: list[str]) -> None:
+    def __init__(self, rng: random.Random, names: list[str], most_joins: int) -> None:
         super().__init__(rng)
-        self.names = names
+        self.names, self.most_joins = names, most_joins
 
-    def table(self, depth: int) -> tuple[str, list[tuple[str, str]]]:
+    def table(self, depth: int) -> tuple[str, Columns]:
         if self.chance(0.15):
             return super().table(0)
         self.aliases += 1
@@ -96,9 +101,10 @@ def scenario(rng: random.Random) -> Scenario:
     makers = [Reporter.reused] * 3 + [Reporter.first_rows, Reporter.wide_window, Reporter.percentiles]
     return Scenario(
         f"TABLE {', '.join(TABLE_ROWS)}",
-        ";\n".join(table(rng, name, count) for name, count in TABLE_ROWS.items()),
+        ";\n".join(table(rng, name, min(count, 40)) for name, count in TABLE_ROWS.items()),
         tuple(Statement(make(Reporter(rng))) for make in [*makers, Reporter.quotients] * 4),
         # Whether a row that overflows is ever computed depends on the plan.
         error_kind=lambda state: None,
         ignores_scale=True,
+        topic="reports",
     )

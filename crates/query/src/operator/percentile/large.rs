@@ -14,7 +14,7 @@ use lg_value::{Expr, Type, Value};
 
 use super::super::fold::Fold;
 use super::super::{Turn, Worker, accumulator, at, sort};
-use crate::batch::{self, Batch};
+use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch};
 use crate::held::Holder;
 use crate::plan::{Call, SortKey};
 
@@ -58,7 +58,11 @@ impl<'a> Large<'a> {
         let own = own.filter(&counted.map_err(Error::internal)?)?;
         self.counts.resize(count, 0);
         groups_of(&own).for_each(|group| self.counts[group] += 1);
-        self.rows.push(own, &self.memory).await
+        // A spilled share comes in larger batches than a sort can take.
+        for piece in own.chunks(BATCH_ROWS, BATCH_BYTES) {
+            self.rows.push(piece.compacted()?, &self.memory).await?;
+        }
+        Ok(())
     }
 
     /// `fractions` has each group's.

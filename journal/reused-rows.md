@@ -1,0 +1,27 @@
+# Computing repeated groups once, on the workers
+
+**Problem.** The binder copied a `WITH` query to each use. One that was `MATERIALIZED` ran once, but its rows and every join above them were then at the gateway.
+
+| Option | For | Against |
+|---|---|---|
+| Share every query that is named twice, as PostgreSQL does | Simple | TPC-DS 4, 11, 31 and 74 give each use another year or channel. Shared, they would read every year. A join's result may be far larger than its inputs, and would have to be kept |
+| Run it as a query of its own, and leave its rows on the nodes | Exact counts for the rest of the plan | Rows that outlive a run need their own failure handling |
+| **Merge equal parts of one plan, after conditions have moved down** | Uses that read different rows keep their filters. It also finds views and repeated subqueries. A lost worker repeats the run as before | A shared part gets no join filter from above |
+
+Only the third was built (`optimize/reuse.rs`). It merges aggregates and windows, which hold their rows anyway, and a `MATERIALIZED` query whose rows are the same in every run.
+
+- Uses read different columns, so two parts are merged and not compared: each adds its columns and calls to the other's.
+- Expressions are compared by their encoding, since `1.0` equals `1.00` and shows otherwise.
+- Each worker keeps its own share, so a later join or grouping on the same keys needs no shuffle.
+- The task that computes a share waits for no reader. That is why readers in any order cannot deadlock, and why it does not wait for its side of a union.
+
+## What the plans of TPC-DS showed besides
+
+| Seen | Change |
+|---|---|
+| Sales joined to one year of a calendar were expected at 15,000 rows, and were 550,000. The calendar has 200 years, and the sales five. That caused most broadcasts of the larger side | A filter's share is taken among the sampled keys that the other side's span includes |
+| A 12-row table was shuffled, with the other side | A stored table under 250 kB is copied |
+| Eight scans of 3 million rows got 58 workers, each with a share of 40 exchanges | Workers go by the largest scan, or the sum of a union's |
+| `'s' = 'w'` reached the scans of half of a union's sides, which still had their exchanges | Those sides are dropped |
+
+Not built: choosing a broadcast by the rows that came, and sharing joins that are not `MATERIALIZED`. The figures are in [operators-on-columns](operators-on-columns.md#the-whole-sets).
