@@ -77,7 +77,9 @@ class Reporter(Generator):
         return f"SELECT {call()}, {self.aggregate(scope, 'int')}, {call()} {rest}{group}"
 
     def quotients(self) -> str:
-        share = f"{self.pick('n', 'u', 'n * 1234.5', 'b::numeric')} / {self.pick('3', '0.07', 'nullif(u, 0)', '(n + 1)')}"
+        share = (
+            f"{self.pick('n', 'u', 'n * 1234.5', 'b::numeric')} / {self.pick('3', '0.07', 'nullif(u, 0)', '(n + 1)')}"
+        )
         term = self.pick(share, f"{share} - n", f"round({share}, 3)", f"CASE WHEN {share} > 1 THEN n ELSE 0 END")
         return f"SELECT a, sum({term})::text, max(({term})::numeric(9, 2)) FROM r2 GROUP BY a"
 
