@@ -24,4 +24,4 @@ Only the third was built (`optimize/reuse.rs`). It merges aggregates and windows
 | Eight scans of 3 million rows got 58 workers, each with a share of 40 exchanges | Workers go by the largest scan, or the sum of a union's |
 | `'s' = 'w'` reached the scans of half of a union's sides, which still had their exchanges | Those sides are dropped |
 
-Not built: choosing a broadcast by the rows that came, and sharing joins that are not `MATERIALIZED`. The figures are in [operators-on-columns](operators-on-columns.md#the-whole-sets).
+Not built: choosing a broadcast by the rows that came, and sharing joins that are not `MATERIALIZED`.
