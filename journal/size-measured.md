@@ -3,8 +3,8 @@
 The changes for [scans](scans-by-tablets.md), [snapshots](snapshots-by-node.md), [cold tablets](cold-tablets.md) and [migrations](migrations-beside-leases.md) had been counted at a tenth of their sizes.
 [The manual](../docs/scaling.md#the-counts-of-a-large-table) now has one run at 218,000 segments, on an idle 32-core EPYC. 0.5.0 was not run beside it.
 
-**That run was stopped after 260 s, during its last sum.** A scenario prints its verdicts at its end, so none were seen. All eight of a run with 1,773 tablets and 2,215 segments were seen, on a machine at a load of over 100:
-every answer was right, and a renewal took 285 ms.
+**That run was stopped after 260 s, during its last sum.** A scenario prints its verdicts at its end, so none were seen. They were seen for a quick build with 1,773 tablets and 2,215 segments, on a machine at a load of over 100:
+every answer was right, but a renewal took 285 ms. Updates there took up to 25 s, and 47 s beside the index's build. We did not look into that.
 
 | Also in the large run | Core-seconds | MB sent | The gateway's growth, MiB |
 |---|--:|--:|--:|
