@@ -54,6 +54,9 @@ impl Graft {
         {
             lg_catalog::check_routines_are_active()?;
         }
+        if restore.only.is_none() {
+            saved.check_replication_is_active()?;
+        }
         let is_untouched =
             |own: &Entry| may_replace && initial.entry(own.oid()).is_some_and(|first| first.is_like(own));
         let removed = present.schema(DATABASE_OID, SCHEMA).map(|own| own.oid).filter(|&oid| {
@@ -176,6 +179,8 @@ impl OneTable {
         }
         // Other tables' rows are not of the same moment.
         (table.foreign_keys, table.disabled_keys, table.materialized) = Default::default();
+        table.publications.clear();
+        table.imply_feed();
         table.name.local.clone_from(new_name);
         let mut taken = BTreeSet::new();
         let mut renamed = |part: &str, oid: Oid| name_of_part(part, oid, name, new_name, &mut taken);
@@ -260,6 +265,7 @@ fn find<'a>(catalog: &'a Catalog, space: Space, name: &FullName) -> Option<&'a E
         Space::Schemas => catalog.schema(name.schema, name)?.oid,
         Space::Databases => catalog.database(name).ok()?.oid,
         Space::Roles => catalog.role(name)?.oid,
+        Space::Publications => catalog.publication(name.schema, name).ok()?.oid,
     })
 }
 

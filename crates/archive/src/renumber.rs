@@ -52,6 +52,10 @@ impl Renumbering<'_> {
                 let schema = Arc::make_mut(schema);
                 [&mut schema.oid, &mut schema.database].into_iter().for_each(|oid| self.oid(oid));
             }
+            Entry::Publication(publication) => {
+                let publication = Arc::make_mut(publication);
+                [&mut publication.oid, &mut publication.database].into_iter().for_each(|oid| self.oid(oid));
+            }
             Entry::Database(database) => self.oid(&mut Arc::make_mut(database).oid),
         }
         let comments = entry.comments().clone().into_iter().map(|(mut subject, text)| {
@@ -92,6 +96,8 @@ impl Renumbering<'_> {
             [&mut key.oid, &mut key.parent, &mut key.parent_key].into_iter().for_each(|oid| self.oid(oid));
         }
         table.materialized.iter_mut().for_each(|own| self.definition(&mut own.query));
+        table.publications =
+            table.publications.keys().map(|&oid| ((self.number)(oid), Default::default())).collect();
         table.disabled_keys = table.disabled_keys.iter().map(|&oid| (self.number)(oid)).collect();
     }
 

@@ -58,11 +58,11 @@ pub(crate) fn encode(section: Section, name: &str, value: &impl Serialize) -> Re
     Ok(rows::row(section, name, Value::Bytes(bytes), Value::Null).1)
 }
 
-async fn read<T: DeserializeOwned>(gateway: &Arc<Gateway>, name: &str) -> Result<Option<T>> {
+pub(crate) async fn read<T: DeserializeOwned>(gateway: &Arc<Gateway>, name: &str) -> Result<Option<T>> {
     decode(gateway.session(ADMIN).get(TABLE, rows::key_of(Section::Commits, name)).await?.as_ref())
 }
 
-async fn update<T: Serialize + DeserializeOwned>(
+pub(crate) async fn update<T: Serialize + DeserializeOwned>(
     gateway: &Arc<Gateway>,
     name: &str,
     change: impl FnOnce(Option<T>) -> Result<Option<T>>,

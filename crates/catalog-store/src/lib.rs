@@ -12,6 +12,7 @@ mod notes_for_v5;
 mod older;
 mod restoring;
 mod rows;
+mod slot;
 mod spare;
 mod spell;
 mod store;
@@ -28,6 +29,7 @@ pub use rows::{
     DEFINITION, INTACT, NUMBER, Section, TABLE, key_of, number_in, numbered_row, restore_row, row,
     setting_row,
 };
+pub use slot::{Shapes, Slot};
 pub use spare::Spare;
 pub use spell::rights_differ;
 pub use store::{CHECK_TIMEOUT, Known, Store, bar_trust};

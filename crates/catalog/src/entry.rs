@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Catalog, Check, Collation, Column, Comments, Database, Definition, Extension, FullName, Oid,
-    Role, Routine, Schema, Table, UserType, is_default,
+    Publication, Role, Routine, Schema, Table, UserType, is_default,
 };
 
 /// `==` tells whether two are the very same. [`Entry::is_like`] compares what they say.
@@ -29,6 +29,7 @@ pub enum Entry {
     Schema(Arc<Schema>),
     Database(Arc<Database>),
     Routine(Arc<Routine>),
+    Publication(Arc<Publication>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -113,6 +114,7 @@ macro_rules! of_any {
             Entry::Schema($own) => $then,
             Entry::Database($own) => $then,
             Entry::Routine($own) => $then,
+            Entry::Publication($own) => $then,
         }
     };
 }
@@ -151,7 +153,7 @@ macro_rules! kinds {
 kinds!(
     Table table "table", View view "view", Sequence sequence "sequence", Role role "role",
     UserType user_type "type", Extension extension "extension", Schema schema "schema", Database database "database",
-    Routine routine "function"
+    Routine routine "function", Publication publication "publication"
 );
 
 impl PartialEq for Entry {
@@ -195,6 +197,7 @@ impl Entry {
             Entry::Schema(own) => Arc::make_mut(own).name = name.local,
             Entry::Database(own) => Arc::make_mut(own).name = name.local,
             Entry::Role(own) => Arc::make_mut(own).name = name.local,
+            Entry::Publication(own) => Arc::make_mut(own).name = name.local,
         }
         self
     }
@@ -210,6 +213,7 @@ impl Entry {
             Entry::Extension(own) => Some(&own.access),
             Entry::Schema(own) => Some(&own.access),
             Entry::Database(own) => Some(&own.access),
+            Entry::Publication(own) => Some(&own.access),
             Entry::Role(_) => None,
         }
     }
@@ -225,6 +229,7 @@ impl Entry {
             Entry::Extension(own) => Extension { access, ..Extension::clone(own) }.into(),
             Entry::Schema(own) => Schema { access, ..Schema::clone(own) }.into(),
             Entry::Database(own) => Database { access, ..Database::clone(own) }.into(),
+            Entry::Publication(own) => Publication { access, ..Publication::clone(own) }.into(),
             Entry::Role(_) => self.clone(),
         }
     }

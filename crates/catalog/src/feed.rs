@@ -16,6 +16,9 @@ pub struct Feed {
     pub since: u32,
     /// Oldest first, each with about the time at which it ended.
     pub past: Vec<(Shape, Timestamp)>,
+    /// The option is not set, and only publications want the changes.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_implied: bool,
 }
 
 /// All that a feed's reader can notice of a table's definition.
@@ -58,7 +61,11 @@ impl Table {
 
     /// Those of `WITH (..)` that are set, with their values.
     pub fn options(&self) -> impl Iterator<Item = (&str, String)> {
-        let kept = self.feed.as_ref().map(|feed| ("keep_changes", format!("{}s", feed.retention.as_secs())));
+        let kept = self
+            .feed
+            .as_ref()
+            .filter(|feed| !feed.is_implied)
+            .map(|feed| ("keep_changes", format!("{}s", feed.retention.as_secs())));
         self.require_lease.then(|| ("require_lease", "true".into())).into_iter().chain(kept)
     }
 }

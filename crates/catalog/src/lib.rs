@@ -14,6 +14,7 @@ mod feed;
 mod foreign_key;
 mod index;
 mod names;
+mod publication;
 mod role;
 mod routine;
 mod schema;
@@ -38,6 +39,7 @@ pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
 pub use lg_value::{Collation, Letters};
 pub use names::{FullName, Relation, Space, no_such_relation};
+pub use publication::{Joined, Operation, Publication};
 pub use role::{ADMIN, Access, Grants, PUBLIC, Privilege, READ_ALL, Role};
 pub use routine::{
     Declared, Language, Parallel, Parameter, ParameterMode, Precedence, Routine, Traits, Variables,

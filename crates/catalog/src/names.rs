@@ -61,6 +61,7 @@ pub enum Space {
     Schemas,
     Databases,
     Roles,
+    Publications,
 }
 
 /// By space, and by the schema or database within which they must differ. An index's name leads to its table.
@@ -106,6 +107,7 @@ impl Entry {
             Entry::Schema(own) => (Space::Schemas, own.database),
             Entry::Database(_) => (Space::Databases, 0),
             Entry::Role(_) => (Space::Roles, 0),
+            Entry::Publication(own) => (Space::Publications, own.database),
         }
     }
 

@@ -26,6 +26,9 @@ pub struct Role {
     pub login: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub creates_databases: bool,
+    /// It may use replication slots, and so read the changes of every published table.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub replicates: bool,
     /// For all nodes together. It does not bind a superuser.
     #[serde(default, skip_serializing_if = "is_default")]
     pub connection_limit: Option<u32>,

@@ -35,6 +35,9 @@ pub struct Table {
     pub require_lease: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub feed: Option<Feed>,
+    /// If it has any, it has a `feed`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub publications: std::collections::BTreeMap<Oid, crate::Joined>,
     /// If it is a materialized view.
     #[serde(default, skip_serializing_if = "is_default")]
     pub materialized: Option<Box<Materialized>>,
@@ -144,6 +147,7 @@ impl Table {
             on_commit: OnCommit::default(),
             require_lease,
             feed: None,
+            publications: Default::default(),
             access,
             comments,
         }

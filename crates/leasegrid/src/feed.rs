@@ -40,6 +40,9 @@ pub struct FeedArgs {
     /// Stop once the feed has all that was committed before it began
     #[arg(long)]
     once: bool,
+    /// Also show the rows that one transaction has inserted and deleted, as an outbox's are
+    #[arg(long)]
+    transient: bool,
 }
 
 /// A page's last line.
@@ -182,7 +185,11 @@ async fn await_delivery() -> std::io::Result<()> {
 }
 
 async fn next_page(client: &mut Client, args: &FeedArgs) -> Result<String> {
-    let sql = "SELECT leasegrid_feed(nullif($1, ''), CASE WHEN $2 THEN $3 END, $4, $5)";
+    // Nodes of 0.5.0 lack the last argument.
+    let sql = match args.transient {
+        true => "SELECT leasegrid_feed(nullif($1, ''), CASE WHEN $2 THEN $3 END, $4, $5, transient => true)",
+        false => "SELECT leasegrid_feed(nullif($1, ''), CASE WHEN $2 THEN $3 END, $4, $5)",
+    };
     let (tables, wait) = (args.tables.join(","), if args.once { "0" } else { "1 second" });
     let (has_cursor, cursor) = (args.cursor.is_some(), args.cursor.as_deref().unwrap_or_default());
     let params: [Param; 5] = [&tables, &has_cursor, &cursor, &args.snapshot, &wait];

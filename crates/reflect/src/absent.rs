@@ -61,4 +61,9 @@ pub static TABLES: &[Table] = &[
         "oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid",
     ),
     empty("pg_ts_template", "oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid"),
+    table(
+        "pg_publication_tables",
+        "pubname name, schemaname name, tablename name, attnames name[], rowfilter text",
+        crate::publications::tables,
+    ),
 ];

@@ -24,6 +24,7 @@ fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
             (Subject::Whole, Entry::Extension(own)) => (own.oid, PG_EXTENSION_OID, 0),
             (Subject::Whole, Entry::Schema(own)) => (own.oid, PG_NAMESPACE_OID, 0),
             (Subject::Whole, Entry::Database(own)) => (own.oid, PG_DATABASE_OID, 0),
+            (Subject::Whole, Entry::Publication(own)) => (own.oid, PG_PUBLICATION_OID, 0),
             (Subject::Whole, _) => (entry.oid(), PG_CLASS_OID, 0),
             (Subject::Column(at), Entry::Table(table)) => (table.oid, PG_CLASS_OID, table.column_number(at)),
             (Subject::Column(at), _) => (entry.oid(), PG_CLASS_OID, at as i64 + 1),
@@ -44,7 +45,11 @@ pub fn on_relations(catalog: &Catalog) -> Rows {
     let schemas = catalog.contents(catalog.search.database());
     let all =
         schemas.flat_map(|schema| catalog.contents(schema.oid()).chain([schema])).flat_map(descriptions);
-    all.map(|own| row![own.oid, own.class, own.column, own.text]).collect()
+    let publications =
+        catalog.publications_in(catalog.search.database()).filter_map(|own| catalog.entry(own.oid));
+    all.chain(publications.flat_map(descriptions))
+        .map(|own| row![own.oid, own.class, own.column, own.text])
+        .collect()
 }
 
 /// And on databases.
@@ -63,8 +68,8 @@ pub fn statements<'a>(catalog: &'a Catalog, entry: &'a Entry) -> impl Iterator<I
         let on = match *subject {
             Subject::Whole if let Some(own) = entry.user_type() => format!("TYPE {}", own.sql(catalog)),
             Subject::Whole if let Some(own) = entry.routine() => crate::routines::object(catalog, own),
-            // It comes with the schema.
-            Subject::Whole if entry.schema().is_some() => return None,
+            // It comes with its object.
+            Subject::Whole if entry.schema().is_some() || entry.publication().is_some() => return None,
             Subject::Whole => format!("{} {name}", entry.kind().to_uppercase()),
             Subject::Column(at) => {
                 format!("COLUMN {name}.{}", quoted(columns.iter().find(|own| own.0 == at)?.1))

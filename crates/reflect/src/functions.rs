@@ -2,7 +2,7 @@
 
 use lg_bind::Argument;
 use lg_catalog::{Catalog, Entry, FullName, Oid, SYSTEM_SCHEMAS, Space, no_such_relation};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, PgLsn, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
 
@@ -136,7 +136,10 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Ok(c.catalog.schema_numbered(c.oid()).map_or(c.text(1).into(), label).into())
     }),
     ("pg_is_other_temp_schema", "oid", Type::Bool, |c| Ok(is_of_other_session(c.catalog, c.oid()).into())),
-    ("pg_relation_is_publishable", "oid", Type::Bool, |_| Ok(false.into())),
+    ("pg_relation_is_publishable", "oid", Type::Bool, |c| {
+        let table = c.catalog.entry(c.oid()).and_then(Entry::table);
+        Ok(table.is_some_and(|table| c.catalog.may_publish(table).is_some()).into())
+    }),
     ("pg_my_temp_schema", "", Type::Oid, |c| {
         Ok(c.catalog.schema_named(lg_catalog::TEMPORARY_SCHEMA).map_or(0, |own| own.oid).into())
     }),
@@ -178,6 +181,13 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     (FIELD_OF_IDENTITY, "oid oid int4 text", Type::Text, identify),
     (CAST, "text text", Type::Reference, cast),
     (usage::CHECKED_NAME, "text", Type::Text, usage::checked_name),
+    ("pg_get_replica_identity_index", "oid", Type::Oid, |c| {
+        Ok(c.table().and_then(|table| table.primary_key.as_ref()).map(|key| key.oid).into())
+    }),
+    ("pg_wal_lsn_diff", "text text", Type::Int8, |c| {
+        let (later, earlier) = (c.text(0).parse::<PgLsn>()?, c.text(1).parse::<PgLsn>()?);
+        Ok(Value::Int(later.0.0.wrapping_sub(earlier.0.0) as i64))
+    }),
 ];
 
 /// Takes the text of a name or number, and the type to cast it to. No identifier is spelt like this.

@@ -15,6 +15,7 @@ mod objects;
 mod opclass;
 mod pg_catalog;
 mod privileges;
+mod publications;
 mod rights;
 mod routines;
 mod schemas;

@@ -36,7 +36,9 @@ pub const PG_REWRITE_OID: Oid = 2618;
 pub const PG_TYPE_OID: Oid = 1247;
 pub const PG_PROC_OID: Oid = 1255;
 pub const PG_EXTENSION_OID: Oid = 3079;
-const KNOWN_TABLES: [(Oid, &str); 11] = [
+pub const PG_PUBLICATION_OID: Oid = 6104;
+const KNOWN_TABLES: [(Oid, &str); 12] = [
+    (PG_PUBLICATION_OID, "pg_publication"),
     (PG_CLASS_OID, "pg_class"),
     (PG_TYPE_OID, "pg_type"),
     (PG_EXTENSION_OID, "pg_extension"),

@@ -209,7 +209,7 @@ pub static TABLES: &[Table] = &[
                         role.superuser || role.creates_databases,
                         schemas::preset_list(&role.settings),
                         true,
-                        false,
+                        role.superuser || role.replicates,
                         role.connection_limit.map_or(-1, i64::from)
                     ]
                 })
@@ -370,13 +370,18 @@ pub static TABLES: &[Table] = &[
         "pg_statistic_ext",
         "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int2, stxkind char[]",
     ),
-    empty(
+    table(
         "pg_publication",
         "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, \
-         pubtruncate bool, pubviaroot bool",
+         pubtruncate bool, pubviaroot bool=f",
+        crate::publications::publications,
     ),
     empty("pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
-    empty("pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"),
+    table(
+        "pg_publication_rel",
+        "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector",
+        crate::publications::named_tables,
+    ),
     // A table's place in this list is its number, so new ones go last.
     empty(
         "pg_policies",

@@ -62,6 +62,7 @@ fn rights_of(catalog: &Catalog, entry: &Entry) -> Vec<String> {
             owner_and_grants(&object, &object, &own.access)
         }
         Entry::Extension(_) => Vec::new(),
+        Entry::Publication(own) => in_database(catalog, own.database, vec![crate::publications::owner(own)]),
         Entry::Schema(own) => {
             let object = format!("SCHEMA {}", quoted(&own.name));
             let mut all = owner_and_grants(&object, &object, &own.access);
@@ -83,6 +84,7 @@ fn powers(role: &Role) -> Vec<String> {
     let options = [
         role.superuser.then(|| "SUPERUSER".to_owned()),
         role.creates_databases.then(|| "CREATEDB".to_owned()),
+        role.replicates.then(|| "REPLICATION".to_owned()),
         password.map(|verifier| format!("PASSWORD {verifier}")),
     ];
     let options = options.into_iter().flatten().map(|option| format!("ALTER ROLE {name} {option}"));

@@ -78,6 +78,10 @@ impl Script {
         script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
         script.domain_expressions(catalog);
         script.foreign_keys(catalog);
+        for own in catalog.entries().filter_map(Entry::publication) {
+            let statements = crate::publications::statements(catalog, own);
+            script.after_rows.extend(crate::schemas::in_database(catalog, own.database, statements));
+        }
         script.after_rows.extend(catalog.entries().flat_map(|entry| comments::statements(catalog, entry)));
         script
     }
@@ -116,6 +120,7 @@ impl Script {
         self.roles.push((role.name.clone(), create));
         self.after_rows
             .extend(role.member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group))));
+        self.after_rows.extend(role.replicates.then(|| format!("ALTER ROLE {name} REPLICATION")));
         self.after_rows.extend(role.creates_databases.then(|| format!("ALTER ROLE {name} CREATEDB")));
         self.after_rows
             .extend(role.connection_limit.map(|limit| format!("ALTER ROLE {name} CONNECTION LIMIT {limit}")));

@@ -30,7 +30,7 @@ pub struct Position {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowChange {
     pub position: Position,
-    /// `None` deletes.
+    /// `None` deletes. Until its reader strips that, it may have a [`lg_value::Remark`].
     pub row: Option<Row>,
     /// Whether the key had a row before. A reader gets `None` only if that row's segment is lost for good.
     pub had_row: Option<bool>,

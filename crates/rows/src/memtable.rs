@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use lg_mux::{Call, Net};
 use lg_segment::{Entry, Filter};
 use lg_types::{Error, HashMap, Host, Key, KeyRange, Result, Timestamp, error};
-use lg_value::Row;
+use lg_value::{Remark, Row};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -207,12 +207,16 @@ pub(crate) fn visible_at_any(
     versions
 }
 
-/// In an order in which they can be put.
+/// In an order in which they can be put, and with their remarks.
 pub(crate) fn every_version(memtables: &[Arc<Memtable>], range: &KeyRange) -> Vec<Written> {
     let mut all = Vec::new();
     for memtable in memtables {
+        let changes = memtable.changes.read();
+        let remarked = changes.iter().filter(|(_, (row, _))| Remark::of(row).is_some());
+        let remarked = HashMap::from_iter(remarked.map(|(own, (row, _))| ((&own.key, own.at), row)));
         for (key, Versions(versions, _)) in memtable.keys.read().range(range) {
-            all.extend(versions.iter().map(|(at, row)| (key.clone(), *at, row.clone())));
+            let written = |at, row| remarked.get(&(key, at)).copied().unwrap_or(row).clone();
+            all.extend(versions.iter().map(|(at, row)| (key.clone(), *at, written(*at, row))));
         }
     }
     all

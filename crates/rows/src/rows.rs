@@ -154,6 +154,7 @@ impl Rows {
             let (position, had_row) = (Position { at, key: key.clone() }, self.has_row(&key));
             self.active().memtable.note(RowChange { position, row: row.clone(), had_row });
         }
+        let row = lg_value::Remark::strip(row);
         self.heads.put(&key, at, &row);
         let active = self.memtables.back_mut().expect("one memtable takes the writes");
         active.writes += 1;

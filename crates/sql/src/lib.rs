@@ -18,6 +18,7 @@ mod heading;
 mod heavy;
 mod last_run;
 mod program;
+mod replication;
 mod resolve;
 mod routine;
 mod run;

@@ -323,6 +323,10 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     let database =
         open_database(node, named("database").filter(|own| !own.is_empty()).unwrap_or(DATABASE), name)
             .await?;
+    let is_replication = named("replication") == Some("database");
+    if is_replication {
+        crate::replication::check_may_replicate(&node.store.known().catalog, name)?;
+    }
     let mut settings = Settings::default();
     if !role.superuser || named("application_name") != Some(lg_types::CLUSTER_COMMAND) {
         settings.set_all(&database.settings)?;
@@ -351,6 +355,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         None => node.count_session(&activity),
     }
     let mut session = Session::new(node.clone(), venue, activity, settings);
+    session.is_replication = is_replication;
     session.came_by_alias = named("database") == Some(DATABASE_ALIAS);
     Ok(session)
 }
@@ -383,7 +388,8 @@ fn startup_settings(
         match name.as_str() {
             "user" | "database" => {}
             "replication" if crate::settings::boolean(name, value) == Ok(false) => {}
-            "replication" => return Err(Error::unsupported("a replication connection")),
+            "replication" if value == "database" => {}
+            "replication" => return Err(Error::unsupported("a connection for physical replication")),
             // `-c name=value` or `--name=value`, where a backslash keeps a space.
             "options" => {
                 for option in value.replace("\\ ", "\0").split_whitespace().filter(|word| *word != "-c") {

@@ -101,6 +101,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("TimeZone", "UTC", Rule::Acts),
     ("transaction_deferrable", "off", OFF),
     ("transaction_timeout", "0", Rule::Acts),
+    ("wal_level", "logical", Rule::ReadOnly),
     ("work_mem", "4MB", Rule::Hint),
     ("xmloption", "content", Rule::Hint),
 ];

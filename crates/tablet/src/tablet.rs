@@ -543,10 +543,11 @@ impl Tablet {
         self.last_written = self.uptime.instant();
         for (key, row) in rows {
             self.note_if_key_write(&key, at);
-            if row.is_none() {
+            let deletes = row.is_none() || lg_value::Remark::of(&row) == Some(lg_value::Remark::Transient);
+            if deletes {
                 self.deletes.note(key.clone(), at);
             }
-            self.logged_rows.add(row.is_none());
+            self.logged_rows.add(deletes);
             self.rows.put(key, at, row);
         }
     }

@@ -84,10 +84,12 @@ pub(crate) struct Transaction {
     pub has_only_loads: bool,
     bytes: usize,
     /// Kept only once there is a savepoint.
-    undo: Option<Vec<Undo>>,
+    pub undo: Option<Vec<Undo>>,
+    pub remarks: Option<Box<crate::remarks::Remarks>>,
 }
 
-enum Undo {
+pub(crate) enum Undo {
+    Transient(TableId, Key, Option<Row>),
     Write(TableId, Key, Option<Option<Row>>),
     Layout(TableId, Option<Box<Layout>>),
     Intent(TableId, Key, Intent),
@@ -268,7 +270,7 @@ impl Session {
     /// Undoes the writes since `savepoint`. Leases stay: see [`Session::give_up_since`].
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.hide_writes(false);
-        let Transaction { undo: Some(undo), tables, shown, .. } = &mut self.txn else { return };
+        let Transaction { undo: Some(undo), tables, shown, remarks, .. } = &mut self.txn else { return };
         // What the statement that failed had begun.
         tables.values_mut().for_each(|footprint| (footprint.owed, footprint.escalates) = (None, false));
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
@@ -279,6 +281,11 @@ impl Session {
                 Undo::Write(table, key, None) => {
                     shown.iter().for_each(|shown| shown.show_write(table, &key, false));
                     tables.or_insert_with(table, Footprint::default).writes.remove(&key)
+                }
+                Undo::Transient(table, key, before) => {
+                    let transient = &mut remarks.get_or_insert_default().transient;
+                    transient.remove(&(table, key.clone()));
+                    transient.extend(before.map(|row| ((table, key), row)));
                 }
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout
@@ -344,6 +351,9 @@ impl Session {
             self.txn.holder(&self.gateway).with(|holding| holding.session = self.number);
         }
         let is_under_term = self.leases.count() > 0 || !under.is_empty();
+        if self.txn.remarks.is_some() {
+            self.txn.add_remarks()?;
+        }
         self.leases.begin_write(&under);
         let saved = self.txn.commit(&self.gateway, is_under_term).await;
         self.leases.end_write(&under, saved)
@@ -402,6 +412,7 @@ impl Transaction {
             has_only_loads: false,
             bytes: 0,
             undo: None,
+            remarks: None,
         } if newer_copies.is_empty() && refilled.is_empty() && tables.is_empty() && sources.is_empty())
     }
 

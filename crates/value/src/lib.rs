@@ -22,6 +22,7 @@ mod mutability;
 mod numeric;
 mod record;
 mod regex;
+mod remark;
 mod row;
 mod settle;
 mod shared_plan;
@@ -47,6 +48,7 @@ pub use function::{Function, quote_identifier, quote_literal, truncation, whole_
 pub use layout::{Column, Layout};
 pub use letters::Letters;
 pub use record::Fields;
+pub use remark::Remark;
 pub use row::{Field, Row, RowWriter};
 pub use settle::Settled;
 pub use shared_plan::SharedPlan;

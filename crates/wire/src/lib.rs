@@ -6,7 +6,9 @@
 
 mod login;
 mod message;
+pub mod pgoutput;
 mod reader;
+pub mod replication;
 mod scram;
 mod socket;
 mod writer;

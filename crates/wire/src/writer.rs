@@ -64,7 +64,7 @@ pub fn framed(out: &mut Vec<u8>, tag: u8, body: impl FnOnce(&mut Vec<u8>)) {
     sized(out, 4, body);
 }
 
-fn sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
     out.put_u32(0);
     let start = out.len();
     body(out);
@@ -90,7 +90,7 @@ pub fn data_row<T>(
 }
 
 /// A zero byte would end the string early, and let the rest pass for protocol.
-fn put_text(out: &mut Vec<u8>, text: &str) {
+pub(crate) fn put_text(out: &mut Vec<u8>, text: &str) {
     out.extend(text.bytes().map(|byte| if byte == 0 { b'?' } else { byte }));
     out.push(0);
 }
@@ -264,6 +264,11 @@ impl Writer {
 
     pub fn copy_out(&mut self, binary: bool, columns: usize) {
         self.copy(b'H', binary, columns);
+    }
+
+    /// Starts a replication stream.
+    pub fn copy_both(&mut self) {
+        self.copy(b'W', false, 0);
     }
 
     fn copy(&mut self, tag: u8, binary: bool, columns: usize) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use lg_segment::{Found, Limit};
 use lg_types::{Error, Key, KeyRange, Result, Span, Timestamp, error};
+use lg_value::Remark;
 use serde::{Deserialize, Serialize};
 
 use super::{Cutoff, Kind, Piece, Position, RowChange};
@@ -103,7 +104,8 @@ pub(super) fn in_order(mut changes: Vec<RowChange>) -> Vec<RowChange> {
     changes.dedup_by(|later, first| {
         let is_same = later.position == first.position;
         if is_same {
-            first.row = later.row.take();
+            let transient = first.row.take().filter(|_| later.row.is_none() && first.had_row == Some(false));
+            first.row = later.row.take().or(transient.map(|row| Remark::Transient.on(&row)));
         }
         is_same
     });

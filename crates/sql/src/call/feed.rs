@@ -29,7 +29,7 @@ fn tables_in(catalog: &Catalog, list: &str) -> Vec<Result<Oid>> {
 
 pub(super) async fn next_page(
     session: &mut Session,
-    [tables, cursor, snapshot, wait]: &[Value; 4],
+    [tables, cursor, snapshot, wait, transient]: &[Value; 5],
 ) -> Result<Value> {
     let wait = match wait {
         Value::Interval(wait) => Duration::from_micros(wait.span().clamp(0, u64::MAX.into()) as u64),
@@ -67,6 +67,7 @@ pub(super) async fn next_page(
             feed
         }
     };
+    feed.shows_transient = *transient == Value::Bool(true);
     let page = feed.next_page(wait).await?;
     // The right may have been revoked during the wait.
     session.confirm_catalog().await?;

@@ -25,6 +25,7 @@ use lg_catalog::Catalog;
 use lg_query::Effect;
 use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
+use lg_wire::replication::SnapshotUse;
 
 pub use advisory::AdvisoryKey;
 pub use counter::{count, freeze_counter, freeze_restarted, start_counter};
@@ -62,6 +63,9 @@ pub enum Call {
     ExportSnapshot,
     ScanPiece,
     Feed,
+    CreateSlot,
+    DropSlot,
+    Position,
     CopyOut,
     CopyIn,
     CopyChanges,
@@ -240,6 +244,16 @@ impl Executor<'_> {
             (Call::Feed, args) if let Some(args) = args.first_chunk() => {
                 feed::next_page(self.session, args).await
             }
+            (Call::CreateSlot, [Value::Text(name), Value::Text(plugin), temporary, two_phase, _]) => {
+                crate::syntax::refuse([
+                    (*temporary == Value::Bool(true), "a temporary replication slot"),
+                    (*two_phase == Value::Bool(true), "replicating prepared transactions"),
+                ])?;
+                self.attempt.acted = true;
+                let (begins, _) =
+                    Box::pin(self.session.create_slot(name, plugin, SnapshotUse::Nothing)).await?;
+                Ok(format!("({name},{begins})").into())
+            }
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Call::NextValue, [Value::Text(name)]) => {
                 sequence::next_value(self.session, named(name), rows_left).await.map(Value::Int)
@@ -274,6 +288,13 @@ impl Executor<'_> {
             (Call::CopyChanges, [Value::Text(request)]) => Box::pin(self.follow(request)).await,
             (Call::Advisory(call), args) => Box::pin(self.call_advisory(call, args)).await,
             (Call::ExportSnapshot, _) => self.session.export_snapshot().await.map(Value::Text),
+            (Call::DropSlot, [Value::Text(name)]) => {
+                self.attempt.acted = true;
+                Box::pin(self.session.drop_slot(name, false)).await.map(|()| Value::Text(String::new()))
+            }
+            (Call::Position, _) => {
+                Ok(crate::replication::present(&self.session.node).await?.to_string().into())
+            }
             (Call::Era, _) => backup::era(self.session),
             (Call::ClusterId, _) => backup::cluster_id(self.session),
             (Call::ForgetAborts, _) => {

@@ -71,9 +71,21 @@ macro_rules! with_terms {
 }
 
 const NAMED_LEASE: &[(&str, Takes)] = &[("table", Takes::Text), ("key", Takes::Key), ("token", Takes::Int)];
-const FEED: &[(&str, Takes)] =
-    &[("tables", Takes::Text), ("cursor", Takes::Text), ("snapshot", Takes::Bool), ("wait", Takes::Interval)];
+const FEED: &[(&str, Takes)] = &[
+    ("tables", Takes::Text),
+    ("cursor", Takes::Text),
+    ("snapshot", Takes::Bool),
+    ("wait", Takes::Interval),
+    ("transient", Takes::Bool),
+];
 const SHAPE: &[(&str, Takes)] = &[("userid", Takes::Int), ("dbid", Takes::Int), ("queryid", Takes::Int)];
+const SLOT: &[(&str, Takes)] = &[
+    ("slot_name", Takes::Text),
+    ("plugin", Takes::Text),
+    ("temporary", Takes::Bool),
+    ("twophase", Takes::Bool),
+    ("failover", Takes::Bool),
+];
 const TEXT: (&str, Takes) = ("", Takes::Text);
 const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
@@ -157,6 +169,15 @@ static FUNCTIONS: &[Signature] = &[
     function("pg_backend_pid", Call::Pid, &[], Type::Int4),
     function("pg_blocking_pids", Call::BlockingPids, &[INT], Type::Int4),
     function("statement_timestamp", Call::StatementStart, &[], Type::TimestampTz),
+    Signature {
+        name: "pg_create_logical_replication_slot",
+        call: Call::CreateSlot,
+        takes: SLOT,
+        required: 2,
+        returns: Type::Text,
+    },
+    function("pg_drop_replication_slot", Call::DropSlot, &[("slot_name", Takes::Text)], Type::Void),
+    function("pg_current_wal_lsn", Call::Position, &[], Type::Text),
 ];
 
 pub(super) fn call_numbered(id: usize) -> Option<Call> {

@@ -6,6 +6,7 @@ mod fetch;
 mod look_ahead;
 mod pipeline;
 mod portal;
+mod replication;
 mod results;
 mod script;
 mod timing;
@@ -375,7 +376,10 @@ impl Connection {
                 .into_iter()
                 .filter(|name| known.as_ref().is_none_or(|known| known.get(name) != settings.get(name)))
             {
-                self.writer.parameter_status(name, settings.get(name).unwrap_or_default());
+                let is_other = self.session.is_replication && name == "server_version";
+                let value =
+                    if is_other { Some(crate::replication::SERVER_VERSION) } else { settings.get(name) };
+                self.writer.parameter_status(name, value.unwrap_or_default());
             }
             self.activity.doing().application =
                 activity::shortened(settings.get("application_name").unwrap_or_default()).into();

@@ -38,6 +38,9 @@ impl Work<Connection> for Script<'_> {
 
 impl Connection {
     pub(super) async fn simple_query(&mut self, text: &str) -> Result<()> {
+        if self.session.is_replication && Box::pin(self.replication_command(text)).await? {
+            return Ok(());
+        }
         let mut script = Script { text, start: self.writer.position(), done: 0 };
         let result = self.check_and_run(&mut script).await;
         self.session.in_script = false;

@@ -122,6 +122,9 @@ impl Editor<'_> {
             self.empty_schema(schema).await?;
             self.catalog.remove(schema);
         }
+        for publication in Vec::from_iter(self.catalog.publications_in(database.oid).map(|own| own.oid)) {
+            self.catalog.remove(publication);
+        }
         Ok(())
     }
 

@@ -66,6 +66,7 @@ impl Editor<'_> {
             {
                 self.check_on_database(Privilege::Create)
             }
+            (Space::Publications, _) => self.check_on_database(Privilege::Create),
             (Space::Databases, _) => self.check_creates_databases(),
             _ => Ok(()),
         }

@@ -31,6 +31,7 @@ pub(super) fn set_retention(table: &mut Table, value: Option<&str>) -> Result<()
             .with_detail("It takes an interval from 1 second to 30 days, such as '6 hours'.")),
     };
     table.feed = value.map(parse).transpose()?;
+    table.imply_feed();
     Ok(())
 }
 
@@ -40,14 +41,14 @@ pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Resul
         let (old, new) = (edit.old.and_then(Entry::table), edit.new.and_then(Entry::table));
         // Only then does the transaction hold the whole table.
         let Some(new) = new.filter(|new| old.is_none_or(|old| old.version != new.version)) else { continue };
-        let Some(retention) = new.feed.as_ref().map(|feed| feed.retention) else {
+        let Some(&Feed { retention, is_implied, .. }) = new.feed.as_ref() else {
             // Its tablets may go on keeping changes, but later shapes get no markers. So readers must stop here.
             if let Some(old) = old.filter(|old| old.feed.is_some()) {
                 session.txn.write(old.id, Key::default(), None)?;
             }
             continue;
         };
-        let mut feed = Feed { retention, since: new.version, past: Vec::new() };
+        let mut feed = Feed { retention, is_implied, since: new.version, past: Vec::new() };
         if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(&base), old.feed.as_ref()?))) {
             let (now, oldest_kept) = (session.node.host.clock.now(), session.node.host.ago(retention));
             feed.past.extend(earlier.past.iter().skip_while(|(_, ended)| *ended < oldest_kept).cloned());

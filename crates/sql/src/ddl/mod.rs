@@ -28,6 +28,7 @@ mod foreign_key;
 mod generated;
 mod index;
 mod materialized;
+mod publication;
 mod reach;
 mod rebase;
 mod rename;
@@ -193,6 +194,10 @@ impl Executor<'_> {
             return editor.check_no_effect().map(|()| output);
         }
         ahead::await_loads(editor.session, statement).await?;
+        if matches!(statement, Define::CreateTable(_)) && has_query && !editor.is_private {
+            editor.read_catalog().await?;
+            editor.session.transaction.publishes_first_rows |= editor.publishes_new_tables();
+        }
         if editor.is_private {
             editor.lease_catalog().await?;
         } else if has_query && editor.session.transaction.may_fill() {
@@ -365,8 +370,10 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
         Arc::make_mut(&mut draft.current).version += 1;
     }
     let unused = unused_storage(session, draft).await;
+    publication::publish_new_tables(draft)?;
     feed::mark_new_shapes(session, draft)?;
     retention::before_commit(&session.node, draft, session.transaction.first_feed_storage).await?;
+    publication::note_joins(&session.node, draft);
     if !matches!(session.is_restoring(), Ok(true)) {
         store::check_size(&draft.base, &draft.current)?;
     }
@@ -583,6 +590,12 @@ impl<'a> Editor<'a> {
             Define::CreateEnum { name, labels } => self.create_enum(name, labels).map(|()| "CREATE TYPE")?,
             Define::CreateDomain(create) => self.create_domain(create).map(|()| "CREATE DOMAIN")?,
             Define::CreateExtension(create) => self.create_extension(create).map(|()| "CREATE EXTENSION")?,
+            Define::CreatePublication(create) => {
+                self.create_publication(create).await.map(|()| "CREATE PUBLICATION")?
+            }
+            Define::AlterPublication { name, change } => {
+                self.alter_publication(name, change).await.map(|()| "ALTER PUBLICATION")?
+            }
             Define::AlterType { kind, name, change } => self.alter_type(*kind, name, change).await?,
             Define::DropObjects { kind, names, if_exists, cascade } => {
                 self.drop_objects(*kind, names, *if_exists, *cascade).await?

@@ -83,6 +83,7 @@ fn lacks_place(base: &Catalog, one: &Catalog, other: &Catalog) -> bool {
             Space::Schemas => catalog.schema(within, name).is_some(),
             Space::Databases => catalog.database(name).is_ok(),
             Space::Roles => catalog.role(name).is_some(),
+            Space::Publications => catalog.publication(within, name).is_ok(),
         };
         base.entry(within).is_some() && other.entry(within).is_none()
             || new.names().any(|(_, name)| has(other, name) && !has(base, name))

@@ -92,6 +92,12 @@ impl Editor<'_> {
                 RoleOption::CreatesDatabases(on) => {
                     self.change_role(name, |role| role.creates_databases = *on)?
                 }
+                RoleOption::Replicates(on) => {
+                    if *on {
+                        self.session.node.check_finalized(lg_catalog::Publication::SINCE, "REPLICATION")?;
+                    }
+                    self.change_role(name, |role| role.replicates = *on)?
+                }
                 RoleOption::Preset(preset) => {
                     let mut role = self.role(name)?;
                     self.apply_preset(&mut role.settings, preset)?;

@@ -75,6 +75,9 @@ impl Editor<'_> {
                     .with_detail(format!("It is another name for \"{DATABASE}\".")));
             }
             (ObjectKind::Database, _) => Entry::Database(self.catalog.database(&name.name)?.clone()),
+            (ObjectKind::Publication, _) => Entry::Publication(
+                self.catalog.publication(self.catalog.search.database(), &name.name)?.clone(),
+            ),
             (ObjectKind::Extension, _) => match self.catalog.extension(&name.name) {
                 Some(own) => Entry::Extension(own.clone()),
                 None => return Err(error!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist")),
@@ -107,8 +110,14 @@ impl Editor<'_> {
         name: &Name,
         change: &TypeChange,
     ) -> Result<&'static str> {
-        let tag = ["ALTER TYPE", "ALTER DOMAIN", "ALTER EXTENSION", "ALTER SCHEMA", "ALTER DATABASE"]
-            [kind as usize];
+        let tag = [
+            "ALTER TYPE",
+            "ALTER DOMAIN",
+            "ALTER EXTENSION",
+            "ALTER SCHEMA",
+            "ALTER DATABASE",
+            "ALTER PUBLICATION",
+        ][kind as usize];
         match (&self.own_object(kind, name)?, change) {
             (entry, TypeChange::SetOwner(owner)) => {
                 let owner = self.role_or_own(owner);
@@ -124,6 +133,7 @@ impl Editor<'_> {
             }
             (schema @ Entry::Schema(_), TypeChange::Rename(to)) => self.rename_schema(schema, to).await?,
             (Entry::Database(database), TypeChange::Rename(to)) => self.rename_database(database, to).await?,
+            (Entry::Publication(old), TypeChange::Rename(to)) => self.rename_publication(old, to)?,
             (Entry::UserType(old), _) => self.change_user_type(old, change).await?,
             _ => return Err(Error::internal("this object cannot be changed in this way")),
         }
@@ -245,6 +255,7 @@ impl Editor<'_> {
         }
         for entry in &found {
             match entry {
+                Entry::Publication(publication) => self.empty_publication(publication).await?,
                 Entry::Schema(schema) => self.drop_contents(schema, cascade).await?,
                 Entry::Database(database) => self.empty_database(database, cascade).await?,
                 _ => {}
@@ -253,7 +264,8 @@ impl Editor<'_> {
         }
         let what = Vec::from_iter(found.iter().map(|entry| format!("{} {}", entry.kind(), entry.name())));
         self.drop_dependents(&before, &what.join(", "), cascade && kind != ObjectKind::Database).await?;
-        Ok(["DROP TYPE", "DROP DOMAIN", "DROP EXTENSION", "DROP SCHEMA", "DROP DATABASE"][kind as usize])
+        Ok(["DROP TYPE", "DROP DOMAIN", "DROP EXTENSION", "DROP SCHEMA", "DROP DATABASE", "DROP PUBLICATION"]
+            [kind as usize])
     }
 }
 

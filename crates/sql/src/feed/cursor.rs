@@ -19,7 +19,7 @@ pub struct Cursor {
     pub snapshot: Option<SnapshotPlace>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Place {
     pub oid: Oid,
     /// These two name one of the table's shapes.

@@ -8,7 +8,7 @@ use lg_rows::RowChange;
 use lg_types::cluster::Timeline;
 use lg_types::{Host, Result, Timestamp};
 use lg_value::json::{from_value, quote};
-use lg_value::{Coercion, Context, Field, Row, Type, Value, key};
+use lg_value::{Coercion, Context, Field, Remark, Row, Type, Value, key};
 
 use crate::session::micros_since_1970;
 
@@ -73,8 +73,22 @@ impl Lines {
         self.new_row(of, "r", row).map(|()| self.end_event(of, at, true))
     }
 
-    pub fn change(&mut self, of: &Envelope, change: &RowChange, at: Timestamp) -> Result<()> {
-        match (&change.row, change.had_row) {
+    pub fn change(
+        &mut self,
+        of: &Envelope,
+        mut change: RowChange,
+        at: Timestamp,
+        shows_transient: bool,
+    ) -> Result<()> {
+        if shows_transient
+            && (Remark::of(&change.row), change.had_row) == (Some(Remark::Transient), Some(false))
+            && let Some(row) = Remark::row(change.row.take())
+        {
+            self.new_row(of, "c", &row)?;
+            self.end_event(of, at, false);
+            change.had_row = Some(true);
+        }
+        match (&Remark::strip(change.row), change.had_row) {
             // Its transaction inserted it too.
             (None, Some(false)) => return Ok(()),
             (None, _) => {
@@ -92,9 +106,15 @@ impl Lines {
         Ok(())
     }
 
-    pub fn truncation(&mut self, of: &Envelope, at: Timestamp) {
-        self.text += r#"{"op":"t","before":null,"after":null"#;
-        self.end_event(of, at, false);
+    pub fn new_shape(&mut self, old: &Envelope, new: &Envelope, at: Timestamp) {
+        let (a, b) = (&old.shape, &new.shape);
+        if a.storage != b.storage {
+            self.text += r#"{"op":"t","before":null,"after":null"#;
+            self.end_event(old, at, false);
+        }
+        if (&a.schema, &a.name, &a.columns, &a.key) != (&b.schema, &b.name, &b.columns, &b.key) {
+            self.definition(new, at);
+        }
     }
 
     pub fn definition(&mut self, of: &Envelope, at: Timestamp) {

@@ -7,7 +7,7 @@ use lg_types::{Error, KeyRange, Result, Timestamp, error};
 
 use super::copied::Copied;
 use super::cursor::Place;
-use super::envelope::{Envelope, Lines};
+use super::envelope::Envelope;
 use crate::server::Node;
 
 pub struct Follower {
@@ -28,7 +28,7 @@ pub fn followed(catalog: &Catalog, oid: Oid) -> Result<&Table> {
     })
 }
 
-fn shape_is_gone() -> Error {
+pub fn shape_is_gone() -> Error {
     changes_are_gone().with_detail(
         "The table's keep_changes was reset, its definition of that time has expired, or it was restored or is in another cluster.",
     )
@@ -44,7 +44,8 @@ impl Follower {
             Envelope::new(database.map_or("", |own| own.name()), oid, shape.ok_or_else(shape_is_gone)?);
         let copied = Copied::resume(node, storage, moved_at, &position);
         let position = if copied.is_some() { Position { at: moved_at, ..position } } else { position };
-        let reader = node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), position);
+        let reader =
+            node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), position).with_remarks();
         Ok(Follower { oid, envelope, moved_at, copied, reader })
     }
 
@@ -69,39 +70,34 @@ impl Follower {
         self.reader.peek(until).await.map(drop)
     }
 
-    /// Sends that change.
-    pub async fn advance(&mut self, node: &Node, lines: &mut Lines) -> Result<()> {
+    /// If that is a marker, enters the next shape, and returns the envelope of the last.
+    pub async fn pass_marker(&mut self, node: &Node) -> Result<Option<Envelope>> {
         let at = self.time();
-        let next = match &mut self.copied {
-            Some(copied) => copied.pop(node, &mut self.reader).await?,
-            None => self.reader.pop(),
-        };
-        match next {
-            Some(change) if change.position.key.is_empty() => {
-                Box::pin(self.enter_next_shape(node, at, lines)).await
-            }
-            Some(change) if self.copied.is_some() => {
-                lines.change(&self.envelope, &RowChange { had_row: Some(false), ..change }, at)
-            }
-            Some(change) => lines.change(&self.envelope, &change, at),
-            None => Ok(()),
+        if self.copied.is_some()
+            || self.reader.peek(at).await?.is_none_or(|next| !next.position.key.is_empty())
+        {
+            return Ok(None);
         }
+        self.reader.pop();
+        Box::pin(self.enter_next_shape(node, at)).await.map(Some)
     }
 
-    async fn enter_next_shape(&mut self, node: &Node, at: Timestamp, lines: &mut Lines) -> Result<()> {
-        let (catalog, old) = (node.store.refresh().await?, self.envelope.shape.clone());
+    /// Takes it, if it is no marker. Its row may have a [`lg_value::Remark`].
+    pub async fn pop(&mut self, node: &Node) -> Result<Option<RowChange>> {
+        let Some(copied) = &mut self.copied else { return Ok(self.reader.pop()) };
+        let change = copied.pop(node, &mut self.reader).await?;
+        Ok(change.map(|change| RowChange { had_row: Some(false), ..change }))
+    }
+
+    async fn enter_next_shape(&mut self, node: &Node, at: Timestamp) -> Result<Envelope> {
+        let (catalog, old) = (node.store.refresh().await?, &self.envelope.shape);
         let mut from_old =
             followed(&catalog, self.oid)?.shapes(&catalog).skip_while(|own| own.since != old.since);
         let new = from_old.nth(1).ok_or_else(shape_is_gone)?;
         let mut place = Place { since: new.since, storage: new.storage, ..self.place() };
         if new.storage != old.storage {
-            lines.truncation(&self.envelope, at);
             (place.moved_at, place.position) = (at, Position::after(Timestamp::MIN));
         }
-        *self = Follower::resume(node, &catalog, place)?;
-        if (new.schema, new.name, new.columns, new.key) != (old.schema, old.name, old.columns, old.key) {
-            lines.definition(&self.envelope, at);
-        }
-        Ok(())
+        Ok(std::mem::replace(self, Follower::resume(node, &catalog, place)?).envelope)
     }
 }

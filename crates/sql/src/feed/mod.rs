@@ -14,17 +14,17 @@ use lg_catalog::{Catalog, Oid};
 use lg_types::{Result, TableId, Timestamp, error};
 use tokio::time::{Instant, sleep_until};
 
+pub use self::cursor::Place;
 use self::cursor::{Cursor, SnapshotPlace};
 use self::envelope::Lines;
-use self::follower::Follower;
-pub use self::follower::followed;
+pub use self::follower::{Follower, followed, shape_is_gone};
 use crate::server::Node;
 
 /// A page ends with the first transaction that passes this size, or inside one at twice that.
 const PAGE_BYTES: usize = 1 << 20;
 
 /// Each round asks every tablet twice, so rounds are at least this far apart.
-const ROUND: Duration = Duration::from_millis(100);
+pub const ROUND: Duration = Duration::from_millis(100);
 
 const MAX_TABLES: usize = 1000;
 
@@ -42,6 +42,8 @@ pub struct Feed {
     next_round: Instant,
     /// That of its last page.
     pub cursor: String,
+    /// Whether to show the rows that one transaction has inserted and deleted.
+    pub shows_transient: bool,
 }
 
 impl Feed {
@@ -61,6 +63,7 @@ impl Feed {
             until,
             next_round: Instant::now(),
             cursor,
+            shows_transient: false,
         })
     }
 
@@ -118,7 +121,11 @@ impl Feed {
             && lines.text.len() < PAGE_BYTES * if next.time() == *last_sent { 2 } else { 1 }
         {
             *last_sent = next.time();
-            next.advance(&self.node, lines).await?;
+            if let Some(old) = next.pass_marker(&self.node).await? {
+                lines.new_shape(&old, &next.envelope, *last_sent);
+            } else if let Some(change) = next.pop(&self.node).await? {
+                lines.change(&next.envelope, change, *last_sent, self.shows_transient)?;
+            }
             next.look_ahead(&self.node, self.until).await?;
         }
         Ok(())

@@ -42,7 +42,7 @@ impl Feed {
         let places = |catalog, position: Position| {
             let place = |&oid| {
                 let table = followed(catalog, oid)?;
-                let Some(feed) = &table.feed else {
+                let Some(feed) = table.feed.as_ref().filter(|feed| !feed.is_implied) else {
                     let message = format!("table \"{}\" does not keep its changes", table.name);
                     return Err(error!(NOT_IN_PREREQUISITE_STATE, "{message}")
                         .with_detail("Its owner can run ALTER TABLE … SET (keep_changes = '6 hours')."));

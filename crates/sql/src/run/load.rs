@@ -8,6 +8,7 @@ use lg_txn::{Loading, Rivalry};
 use lg_types::{Error, Key, Result, TableId, shrunk};
 use lg_value::{Row, Value, key};
 
+use super::published::published_unique;
 use super::write::{Changes, duplicate};
 use super::{Values, index};
 use crate::driver::Executor;
@@ -89,6 +90,10 @@ impl Executor<'_> {
         changes: &mut Changes,
     ) -> Result<()> {
         let (txn, mut all) = (&self.session.txn, Vec::new());
+        let adds_rows = changes.moves.iter().any(|moves| moves.index.is_none() && !moves.filled.is_empty());
+        if adds_rows && txn.has_freed_values_by_load(writing.stored.table.id) {
+            return Ok(());
+        }
         let in_place =
             changes.in_place.extract_if(.., |(key, _)| !txn.has_written(writing.stored.table.id, key));
         all.push((None, true, Vec::from_iter(in_place.map(|(key, row)| (key, Some(row), RowNumber::NONE)))));
@@ -142,6 +147,9 @@ impl Executor<'_> {
         frees_values.extend(
             index.filter(|&position| replaces && table.indexes[position].is_unique()).map(|_| storage.id),
         );
+        if let Some(unique) = index.filter(|_| replaces).and_then(|at| published_unique(table, at)) {
+            self.session.txn.note_values_freed_by_load(unique);
+        }
         if index.is_none() && !replaces {
             *fills = Some(storage.id);
         }

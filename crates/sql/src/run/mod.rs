@@ -17,6 +17,7 @@ mod lock;
 mod lookup;
 mod modify;
 mod point;
+mod published;
 mod query;
 mod rework;
 mod shares;

@@ -110,6 +110,7 @@ impl Executor<'_> {
                     // Foreign keys look for a parent's deletion among the buffered writes.
                     let is_due = Loads::is_due_to_change(writes, held.0)
                         && !self.session.txn.hides_writes()
+                        && !modify.may_move_published_values()
                         && !self.session.catalog().is_referenced(&writing.stored.table);
                     (loads, unloaded) = (is_due.then(Loads::default), 0);
                 }

@@ -142,6 +142,9 @@ impl Executor<'_> {
         if stored.layout.require_lease || self.session.txn.leases.has_missed() {
             self.check_write(&stored.table, &key)?;
         }
+        if row.is_none() {
+            self.note_deletion(&stored.table, &key)?;
+        }
         self.buffer(stored.storage(), key, row)?;
         Ok(Some(returned))
     }

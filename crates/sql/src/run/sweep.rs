@@ -16,14 +16,18 @@ pub(super) fn sample_rows() -> usize {
 }
 
 impl Modify {
-    fn sets(&self, column: &usize) -> bool {
+    pub(super) fn sets(&self, column: &usize) -> bool {
         self.set.iter().flatten().any(|(own, _)| own == column)
     }
 
     /// `None` if its session must see each row.
     fn fate(&self, Arguments { params, context, .. }: &Arguments) -> Option<Fate> {
         let Modify { writing, source, set, merge } = self;
-        if writing.returning.is_some() || merge.is_some() || source.steps.len() > 1 {
+        if writing.returning.is_some()
+            || merge.is_some()
+            || source.steps.len() > 1
+            || self.may_move_published_values()
+        {
             return None;
         }
         let Some(set) = set else { return Some(Fate::Deleted) };

@@ -5,6 +5,7 @@ use lg_txn::{Claims, Isolation, Rivals};
 use lg_types::{Error, HashMap, HashSet, Key, Result, SqlState, error};
 use lg_value::{Context, Row, Type, Value};
 
+use super::published::published_unique;
 use super::{Arguments, Values, index};
 use crate::driver::{Attempt, Executor, Later};
 use crate::program::Writing;
@@ -180,6 +181,9 @@ impl Executor<'_> {
         arguments: &Arguments,
     ) -> Result<Changes> {
         let (stored, mut moves, mut in_place) = (&writing.stored, Moves::default(), Vec::new());
+        if !stored.table.publications.is_empty() {
+            self.check_replica_identity(&stored.table, edits)?;
+        }
         for (position, Edit { old, new }) in edits.iter().enumerate() {
             let old = old.as_ref().map(|(key, _)| key);
             old.map_or(Ok(()), |key| self.check_write(&stored.table, key))?;
@@ -271,6 +275,11 @@ impl Executor<'_> {
             let (old, new) =
                 (old.as_ref().map(|(key, values)| (key, &values[..])), key.as_ref().zip(new.as_deref()));
             let change = index::entry_change(index, old, new).inspect_err(|_| self.blame(at))?;
+            if let Some((entry, (row, _))) = change.freed.as_ref().zip(old)
+                && let Some(unique) = published_unique(&writing.stored.table, position)
+            {
+                self.session.txn.note_freed_value(unique, entry, row)?;
+            }
             moves.freed.extend(change.freed);
             moves.filled.extend(change.filled.map(|(key, entry)| (key, entry, at)));
         }
@@ -342,7 +351,9 @@ impl Executor<'_> {
         for (table, keys) in vacant {
             Box::pin(self.session.txn.note_refills(table, keys)).await?;
         }
-        for (table, Moves { freed, filled, .. }) in to_buffer {
+        for (table, Moves { index, freed, filled }) in to_buffer {
+            let mut deleted = freed.iter().filter(|_| index.is_none());
+            deleted.try_for_each(|key| self.note_deletion(&writing.stored.table, key))?;
             freed.into_iter().try_for_each(|key| self.buffer(table, key, None))?;
             filled.into_iter().try_for_each(|(key, row, _)| self.buffer(table, key, Some(row)))?;
         }

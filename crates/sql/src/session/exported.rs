@@ -59,8 +59,14 @@ impl Session {
     pub async fn export_snapshot(&mut self) -> Result<String> {
         self.check_has_one_snapshot()?;
         let at = self.txn.portable_snapshot(None, &[]).await?;
-        *self.activity.exported.lock() = Arc::downgrade(self.transaction.exported.insert(Arc::new(at)));
-        Ok(format!("{:08X}-{:016X}", self.activity.pid, at.0))
+        let at = self.transaction.exported.insert(Arc::new(at)).clone();
+        Ok(self.offer_snapshot(&at))
+    }
+
+    /// Returns the name by which others can import it, for as long as `at` lives.
+    pub fn offer_snapshot(&self, at: &Arc<Timestamp>) -> String {
+        *self.activity.exported.lock() = Arc::downgrade(at);
+        format!("{:08X}-{:016X}", self.activity.pid, at.0)
     }
 
     pub async fn import_snapshot(&mut self, name: &str) -> Result<()> {

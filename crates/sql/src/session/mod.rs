@@ -69,6 +69,10 @@ pub struct Session {
     pub portals: Portals,
     /// The one that it last read.
     pub feed: Option<Box<crate::feed::Feed>>,
+    /// Its client may give replication commands too.
+    pub is_replication: bool,
+    /// That of the slot which its last command made.
+    pub slot_snapshot: Option<Box<crate::replication::Exported>>,
     query_place: lg_query::SessionPlace,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
@@ -103,6 +107,8 @@ impl Session {
             statements: Default::default(),
             portals: Portals::default(),
             feed: None,
+            is_replication: false,
+            slot_snapshot: None,
             query_place: Default::default(),
             notices: Vec::new(),
         }

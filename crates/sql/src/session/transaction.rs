@@ -60,6 +60,8 @@ pub struct Transaction {
     only_reads: bool,
     /// New storage that the running statement is filling.
     pub fills: Vec<Fill>,
+    /// It makes a table whose first rows are changes too, and so must have the time of its commit.
+    pub publishes_first_rows: bool,
     /// When it first made storage for a table that has a feed.
     pub first_feed_storage: Option<lg_types::Timestamp>,
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
@@ -153,7 +155,7 @@ impl Transaction {
 
     /// A snapshot that lasts the whole transaction would not show it the rows of its own fill.
     pub fn may_fill(&self) -> bool {
-        self.isolation() != lg_txn::Isolation::RepeatableRead
+        self.isolation() != lg_txn::Isolation::RepeatableRead && !self.publishes_first_rows
     }
 }
 

@@ -51,6 +51,7 @@ const TABLES: &[(&str, &str, &str)] = &[
     ("public", "pg_stat_statements", statements::STATEMENTS),
     ("pg_catalog", "pg_locks", locks::LOCKS),
     ("pg_catalog", "pg_settings", "name text, setting text"),
+    ("pg_catalog", "pg_replication_slots", crate::replication::SLOTS),
 ];
 
 pub fn serve(node: &Arc<Node>) {
@@ -194,6 +195,9 @@ impl System for Viewer {
             ("leasegrid", "links") => self.gather(gather::Topic::Links).await,
             ("pg_catalog", "pg_stat_activity") => self.gather(gather::Topic::Activity).await,
             (_, "pg_stat_statements") => Ok(self.statements().await),
+            ("pg_catalog", "pg_replication_slots") => {
+                crate::replication::slots(&self.node, &self.catalog).await
+            }
             ("pg_catalog", "pg_settings") => {
                 settings::names().map(|name| Ok(vec![text(name), text(self.facts.setting(name)?)])).collect()
             }

@@ -108,6 +108,11 @@ pub enum Define {
     },
     CreateDomain(CreateDomain),
     CreateExtension(CreateExtension),
+    CreatePublication(super::CreatePublication),
+    AlterPublication {
+        name: Name,
+        change: super::PublicationChange,
+    },
     CreateRoutine(super::CreateRoutine),
     AlterRoutine {
         name: super::RoutineName,

@@ -6,6 +6,7 @@
 mod command;
 mod define;
 mod expr;
+mod publication;
 mod query;
 mod role;
 mod routine;
@@ -20,6 +21,7 @@ pub use define::*;
 pub use expr::*;
 use lg_catalog::{Catalog, FullName, Space};
 use lg_types::Result;
+pub use publication::*;
 pub use query::*;
 pub use role::*;
 pub use routine::*;

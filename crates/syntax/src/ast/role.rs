@@ -19,6 +19,7 @@ pub enum RoleOption {
     Password(Option<String>),
     InRoles(Vec<String>),
     CreatesDatabases(bool),
+    Replicates(bool),
     ConnectionLimit(i32),
     Preset(Preset),
 }

@@ -13,6 +13,7 @@ pub enum ObjectKind {
     Extension,
     Schema,
     Database,
+    Publication,
 }
 
 /// A domain is written as a column is.

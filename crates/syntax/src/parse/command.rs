@@ -29,7 +29,7 @@ const VERBS: &[&str] = &[
 pub(super) const OBJECTS: &[&str] = &[
     "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
     "default conversion", "event trigger",
-    "foreign data wrapper", "foreign table", "group", "language", "large object", "operator", "owned", "policy", "procedural language", "publication",
+    "foreign data wrapper", "foreign table", "group", "language", "large object", "operator", "owned", "policy", "procedural language",
     "recursive view", "rule", "server", "statistics", "subscription", "system",
     "tablespace", "text search", "transform", "trigger", "trusted", "user mapping for",
     "user mapping if",

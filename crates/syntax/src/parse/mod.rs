@@ -12,6 +12,7 @@ mod from;
 pub mod loose;
 mod merge;
 mod operand;
+mod publication;
 mod query;
 mod role;
 mod routine;

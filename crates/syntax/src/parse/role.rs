@@ -9,11 +9,11 @@ use crate::ast::{Admin, Grant, GrantOn, ObjectKind, RoleOption, RoutineKind};
 
 pub(super) const OWN_ROLE: [&str; 3] = ["current_role", "current_user", "session_user"];
 
-const ALWAYS_SO: [&str; 4] = ["inherit", "nocreaterole", "noreplication", "nobypassrls"];
+const ALWAYS_SO: [&str; 3] = ["inherit", "nocreaterole", "nobypassrls"];
 
 #[rustfmt::skip]
 const OTHER_OPTIONS: &[&str] = &[
-    "admin", "bypassrls", "createrole", "in group", "noinherit", "replication",
+    "admin", "bypassrls", "createrole", "in group", "noinherit",
     "role", "sysid", "unencrypted password", "user", "valid until",
 ];
 
@@ -99,6 +99,8 @@ impl Parser<'_> {
                 RoleOption::Login(word == "login")
             } else if let Some(word) = self.eat_any(&["createdb", "nocreatedb"]) {
                 RoleOption::CreatesDatabases(word == "createdb")
+            } else if let Some(word) = self.eat_any(&["replication", "noreplication"]) {
+                RoleOption::Replicates(word == "replication")
             } else if self.eat("connection limit") {
                 let sign = if self.eat_any(&["-", "+"]) == Some("-") { -1 } else { 1 };
                 RoleOption::ConnectionLimit(sign * self.integer()?)

@@ -10,10 +10,11 @@ use crate::ast::{
 
 impl Parser<'_> {
     pub(super) fn object_kind(&mut self) -> Option<ObjectKind> {
-        Some(match self.eat_any(&["type", "domain", "extension", "schema", "database"])? {
+        Some(match self.eat_any(&["type", "domain", "extension", "schema", "database", "publication"])? {
             "schema" => ObjectKind::Schema,
             "database" => ObjectKind::Database,
             "type" => ObjectKind::Type,
+            "publication" => ObjectKind::Publication,
             "domain" => ObjectKind::Domain,
             _ => ObjectKind::Extension,
         })
@@ -42,6 +43,8 @@ impl Parser<'_> {
                 cascade: self.cascade(),
             },
             ("alter", ObjectKind::Schema | ObjectKind::Database) => self.alter_schema_or_database(kind)?,
+            ("alter", ObjectKind::Publication) => self.alter_publication()?,
+            (_, ObjectKind::Publication) => self.create_publication()?,
             ("alter", ObjectKind::Extension) => return unsupported("ALTER EXTENSION"),
             ("alter", _) => {
                 Define::AlterType { kind, name: self.dotted(Self::name)?, change: self.type_change(kind)? }

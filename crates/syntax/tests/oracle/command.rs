@@ -225,9 +225,10 @@ fn role_options(node: &mut Node) -> Read<Vec<RoleOption>> {
         ("superuser", on) => Some(Ok(RoleOption::Superuser(on))),
         ("canlogin", on) => Some(Ok(RoleOption::Login(on))),
         ("createdb", on) => Some(Ok(RoleOption::CreatesDatabases(on))),
+        ("isreplication", on) => Some(Ok(RoleOption::Replicates(on))),
         ("password", _) => Some(Ok(RoleOption::Password(value.pop()))),
         ("addroleto", _) => Some(Ok(RoleOption::InRoles(value))),
-        ("inherit", true) | ("createrole" | "isreplication" | "bypassrls", false) => None,
+        ("inherit", true) | ("createrole" | "bypassrls", false) => None,
         _ => Some(Err(name)),
     };
     node.all("options", option)?.into_iter().filter_map(each).collect()

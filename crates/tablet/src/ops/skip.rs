@@ -21,7 +21,7 @@ const YOUNG_PREPARE: Duration = Duration::from_millis(250);
 
 impl Tablet {
     /// Whether a young prepare `spoils` the row. If that commits, the row is of no use, and if not, it is still held.
-    fn is_being_taken(&self, span: &Span, spoils: impl Fn(&Option<Row>) -> bool) -> bool {
+    fn is_being_taken(&self, span: &Span, spoils: impl Fn(Option<Row>) -> bool) -> bool {
         let is_young = |since| self.uptime.instant() - since < YOUNG_PREPARE;
         let mut young = self.ledger.prepared.values().filter(|open| open.since.is_some_and(is_young));
         self.locks.pinned_in(span).next().is_some() && young.any(|open| open.batch.rows_in(span).any(&spoils))
@@ -48,9 +48,11 @@ impl Tablet {
 }
 
 impl Batch {
-    fn rows_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Option<Row>> {
+    fn rows_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = Option<Row>> {
         let rows = &self.rows[self.rows.partition_point(|(key, _)| key < span.start())..];
-        rows.iter().take_while(|(key, _)| span.contains(key)).map(|(_, row)| row)
+        rows.iter()
+            .take_while(|(key, _)| span.contains(key))
+            .map(|(_, row)| lg_value::Remark::strip(row.clone()))
     }
 }
 
@@ -70,9 +72,9 @@ impl Serve for Glance {
             Some(rest) => KeyRange { start: Key::default(), end: Some(rest.start) },
         };
         for span in self.spans.iter().filter_map(|span| span.clip(&covered)) {
-            tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).all(Option::is_none))?;
+            tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).all(|row| row.is_none()))?;
         }
-        page.rows.retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), Option::is_none));
+        page.rows.retain(|(key, _)| !tablet.is_being_taken(&Span::Key(key.clone()), |row| row.is_none()));
         // Counted at the start of its span, it would have the tablet cut off each stretch that it has drained.
         if let Some((first, _)) = page.rows.first() {
             tablet.load.count(first, tablet.uptime.instant());
@@ -88,10 +90,10 @@ impl LockFirst {
         if self.columns.iter().any(|&column| column >= layout.columns.len()) {
             return Err(Error::internal("a candidate has a column that its table lacks").into());
         }
-        let differs = |row: &Option<Row>| {
+        let differs = |row: Option<Row>| {
             let Some(row) = row else { return true };
             let mut read = self.columns.iter().zip(values);
-            read.any(|(&column, value)| layout.get(row, column).is_ok_and(|own| own != *value))
+            read.any(|(&column, value)| layout.get(&row, column).is_ok_and(|own| own != *value))
         };
         let span = Span::Key(key.clone());
         tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).any(differs))?;
@@ -99,7 +101,9 @@ impl LockFirst {
             return Ok(false);
         }
         // A row that is cold was not written lately, and its taker checks it again in any case.
-        Ok(!matches!(tablet.rows.get(key, None, None)?, Cached::Ready(Version { row, .. }) if differs(&row)))
+        Ok(
+            !matches!(tablet.rows.get(key, None, None)?, Cached::Ready(Version { row, .. }) if differs(row.clone())),
+        )
     }
 }
 

@@ -59,7 +59,8 @@ impl Node {
                 bytes += key.len() + row.as_ref().map_or(0, |row| row.0.len());
                 has_room
             });
-            let rows = Vec::from_iter(fitting.map(|&write| write.clone()));
+            let rows =
+                Vec::from_iter(fitting.map(|(key, row)| (key.clone(), lg_value::Remark::strip(row.clone()))));
             let next = left.get(rows.len()).map(|(key, _)| key).or(slot.info.range.end.as_ref()).cloned();
             let covered = KeyRange { start: from.clone(), end: next.clone() };
             let loads = prepared.iter().flat_map(|prepared| &prepared.loads);

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use lg_rows::{ChangePlan, Position, RowChange, Storage, changes_are_gone, persist};
 use lg_tablet::protocol::{PAGE_BYTES, PlanChanges};
 use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp};
+use lg_value::Remark;
 
 use crate::{Gateway, Table};
 
@@ -25,6 +26,7 @@ pub struct ChangeReader {
     frontier: Position,
     /// In order. Those past the frontier may have gaps.
     changes: VecDeque<RowChange>,
+    keeps_remarks: bool,
 }
 
 /// Keys whose last page went from one position to the next.
@@ -50,11 +52,17 @@ impl Gateway {
             stretches: vec![Stretch { range, from: from.clone(), next: from.clone() }],
             frontier: from,
             changes: VecDeque::new(),
+            keeps_remarks: false,
         }
     }
 }
 
 impl ChangeReader {
+    /// Leaves each [`Remark`] on its row.
+    pub fn with_remarks(self) -> ChangeReader {
+        ChangeReader { keeps_remarks: true, ..self }
+    }
+
     /// Every change before this has been taken, and none after.
     pub fn position(&self) -> &Position {
         self.changes.front().map_or(&self.frontier, |first| (&first.position).min(&self.frontier))
@@ -113,7 +121,10 @@ impl ChangeReader {
             plans => plans?,
         };
         let read = |plan: ChangePlan| async move {
-            let (range, page) = (plan.range.clone(), plan.read(&self.storage, bytes).await?);
+            let (range, mut page) = (plan.range.clone(), plan.read(&self.storage, bytes).await?);
+            for change in page.changes.iter_mut().filter(|_| !self.keeps_remarks) {
+                change.row = Remark::strip(change.row.take());
+            }
             Ok((Stretch { range, from: from.clone(), next: page.next }, page.changes))
         };
         try_join_all(plans.into_iter().map(read)).await

@@ -64,6 +64,13 @@ impl Gateway {
         self.ask_each(table, &KeyRange::default(), |_| OpenPrepares).await.map(drop)
     }
 
+    /// A row as of `at`. No later write to it gets a time so early.
+    pub async fn row_at(&self, table: TableId, key: &Key, at: Timestamp) -> Result<Option<Row>> {
+        let route = Route::reading(Table::system(table));
+        let (_, mut page) = self.ask(route, key, |_| read(Span::Key(key.clone()), at)).await?;
+        Ok(page.rows.pop().map(|(_, row)| row))
+    }
+
     /// Some of a snapshot's rows from `start` on, and the key to go on from unless those were the last.
     pub async fn snapshot_page(
         &self,

@@ -130,8 +130,9 @@ impl Session {
             // A frame puts the one back, and the other only says when to leave the thread.
             nesting: _,
             routine_steps: _,
-            // Too early a time only keeps more changes.
+            // These only keep more changes.
             first_feed_storage: _,
+            publishes_first_rows: _,
             alarm: _,
         } = &mut self.transaction;
         mark.writes.iter().for_each(|&savepoint| self.txn.rollback_to(savepoint));

@@ -1,0 +1,242 @@
+//! A slot's life: it is made at a snapshot, used by one session at a time, and moved on by its client's word.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_catalog::{Catalog, Entry, MAX_NAME_BYTES, Publication};
+use lg_rows::Position;
+use lg_txn::{Isolation, LockScope, Wait};
+use lg_types::{Error, Key, Mode, PgLsn, Result, SqlState, Timestamp, error};
+use lg_value::Value;
+use lg_wire::pgoutput::CHANGES_LEAD;
+use lg_wire::replication::SnapshotUse;
+
+use super::check_may_replicate;
+use crate::activity::Ending;
+use crate::server::Node;
+use crate::session::{Block, Session};
+use crate::store::{self, Section, Shapes, Slot};
+
+/// A client that has just left one connection may come with the next before its slot is free.
+const HANDOVER: Duration = Duration::from_secs(2);
+
+/// A reader that has not saved its slot for so long has gone with its node.
+const READER_TERM: Duration = Duration::from_secs(15);
+
+/// The columns of `pg_replication_slots`.
+pub const SLOTS: &str = "slot_name name, plugin name, slot_type text, datoid oid, database name, temporary bool, active bool, \
+    active_pid int4, xmin int8, catalog_xmin int8, restart_lsn text, confirmed_flush_lsn text, wal_status text, \
+    safe_wal_size int8, two_phase bool, conflicting bool";
+
+/// Keeps a new slot's snapshot open for others to import.
+pub struct Exported {
+    pub name: String,
+    _holders: (lg_txn::Session, Arc<Timestamp>),
+}
+
+fn lock_of(name: &str) -> Key {
+    store::key_of(Section::Advisory, &format!("slot {name}"))
+}
+
+fn check_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    if !is_plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+        return Err(Error::new(SqlState(*b"42602"), format!("\"{name}\" is no name for a replication slot"))
+            .with_detail(format!(
+                "It takes 1 to {MAX_NAME_BYTES} lower case letters, digits and underscores."
+            )));
+    }
+    Ok(())
+}
+
+impl Session {
+    async fn check_may_use_slots(&mut self) -> Result<()> {
+        self.node.check_finalized(Publication::SINCE, "a replication slot")?;
+        self.node.store.initialize().await?;
+        let catalog = self.node.store.refresh().await?;
+        self.check_role(&catalog).and_then(|()| check_may_replicate(&catalog, &self.role))
+    }
+
+    /// Returns the position at which it begins. Its snapshot has every transaction before that.
+    pub async fn create_slot(
+        &mut self,
+        name: &str,
+        plugin: &str,
+        snapshot: SnapshotUse,
+    ) -> Result<(PgLsn, Option<Exported>)> {
+        self.check_may_use_slots().await?;
+        check_name(name)?;
+        if plugin != "pgoutput" {
+            return Err(Error::unsupported(format_args!("the output plugin \"{plugin}\"")));
+        }
+        match (snapshot, self.transaction.block) {
+            (SnapshotUse::Use, Block::None) => {
+                return Err(error!(
+                    ACTIVE_TRANSACTION,
+                    "a slot's snapshot can only be used inside a transaction"
+                ));
+            }
+            (SnapshotUse::Export, Block::Open) => {
+                return Err(error!(
+                    ACTIVE_TRANSACTION,
+                    "a slot's snapshot cannot be exported inside a transaction"
+                ));
+            }
+            _ => {}
+        }
+        let mut txn = self.node.gateway.session(crate::ADMIN);
+        txn.set_isolation(Isolation::RepeatableRead);
+        let at = match snapshot {
+            SnapshotUse::Nothing => txn.transaction_snapshot().await?.at(),
+            _ => txn.portable_snapshot(None, &[]).await?,
+        };
+        let catalog = self.node.store.updated(&mut txn, &Catalog::default()).await?;
+        let published = catalog
+            .tables()
+            .filter(|own| !own.publications.is_empty() && catalog.may_publish(own) == Some(self.database));
+        let tables = published.filter_map(|own| Some((own.oid, own.feed.as_ref()?.since))).collect();
+        let slot = Slot {
+            name: name.into(),
+            database: self.database,
+            created: at,
+            confirmed: Position::after(at).at,
+            shapes: Shapes { version: catalog.version, tables },
+            reader: None,
+            is_lost: false,
+        };
+        let (begins, at) = (PgLsn(slot.confirmed), Arc::new(at));
+        let exported = (snapshot != SnapshotUse::Nothing)
+            .then(|| Exported { name: self.offer_snapshot(&at), _holders: (txn, at) });
+        if let Some(exported) = exported.as_ref().filter(|_| snapshot == SnapshotUse::Use) {
+            self.import_snapshot(&exported.name).await?;
+        }
+        Slot::update(&self.node.gateway, name, |old| match old {
+            Some(_) => Err(error!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")),
+            None => Ok(Some(slot)),
+        })
+        .await?;
+        Ok((begins, exported.filter(|_| snapshot == SnapshotUse::Export)))
+    }
+
+    pub async fn drop_slot(&mut self, name: &str, waits: bool) -> Result<()> {
+        self.lock_slot(name, waits).await?;
+        let dropped = Slot::update(&self.node.gateway, name, |old| {
+            old.map(|_| None).ok_or_else(|| Slot::missing(name))
+        })
+        .await;
+        self.unlock_slot(name).await.and(dropped)
+    }
+
+    /// The session ends if it ever loses the lock, as it does when its node is cut off.
+    pub async fn lock_slot(&mut self, name: &str, waits: bool) -> Result<()> {
+        self.check_may_use_slots().await?;
+        check_name(name)?;
+        let (activity, wait) =
+            (self.activity.clone(), if waits { Wait::Forever } else { Wait::For(HANDOVER) });
+        let on_loss = move || activity.end(Ending::LostLock);
+        match self.txn.advisory_lock(lock_of(name), Mode::Exclusive, LockScope::Session, wait, on_loss).await
+        {
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
+                Err(error!(OBJECT_IN_USE, "replication slot \"{name}\" is active in another session"))
+            }
+            locked => locked,
+        }
+    }
+
+    pub async fn unlock_slot(&mut self, name: &str) -> Result<()> {
+        self.txn.advisory_unlock(lock_of(name), Mode::Exclusive).await.map(drop)
+    }
+}
+
+/// How far a stream has been sent, and how much of that its client has saved.
+pub struct Progress {
+    pub slot: Slot,
+    /// Every transaction before this has gone to the client.
+    pub sent: Timestamp,
+    /// Those that the slot has yet to reach, each with the position from which it holds.
+    shapes: VecDeque<(Timestamp, Shapes)>,
+}
+
+impl Progress {
+    pub fn new(slot: Slot) -> Progress {
+        Progress { sent: slot.confirmed, slot, shapes: VecDeque::new() }
+    }
+
+    pub fn note_sent(&mut self, reached: Timestamp, shapes: Vec<(Timestamp, Shapes)>) {
+        self.sent = reached;
+        self.shapes.extend(shapes);
+    }
+
+    pub fn confirm(&mut self, flushed: Timestamp) {
+        let flushed = flushed.min(self.sent);
+        if flushed > self.slot.confirmed {
+            (self.slot.confirmed, self.slot.is_lost) = (flushed, false);
+            while let Some((_, shapes)) = self.shapes.pop_front_if(|(from, _)| *from <= flushed) {
+                self.slot.shapes = shapes;
+            }
+        }
+    }
+
+    /// `reader` is the pid of a session that goes on.
+    pub async fn save(node: &Node, slot: Slot, reader: Option<u32>) -> Result<()> {
+        let (name, reader) = (slot.name.clone(), reader.map(|pid| (pid, node.host.clock.now())));
+        Slot::update(&node.gateway, &name, |old| match old {
+            Some(old) if old.created == slot.created && old.confirmed <= slot.confirmed => {
+                Ok(Some(Slot { reader, ..slot }))
+            }
+            // This session has lost its lock, and is about to hear so.
+            _ => Err(error!(OBJECT_IN_USE, "replication slot \"{name}\" has been taken over")),
+        })
+        .await
+    }
+}
+
+/// The rows of `pg_replication_slots`.
+pub async fn slots(node: &Node, catalog: &Catalog) -> Result<Vec<Vec<Value>>> {
+    let describe = |slot: Slot| {
+        let pid = slot.reader.filter(|(_, heard)| node.host.age(*heard) < READER_TERM).map(|(pid, _)| pid);
+        let mut feeds =
+            slot.shapes.tables.keys().filter_map(|&oid| catalog.entry(oid)?.table()?.feed.as_ref());
+        let status = match feeds.any(|feed| node.host.age(slot.confirmed) > feed.retention) {
+            _ if slot.is_lost => "lost",
+            true => "unreserved",
+            false => "reserved",
+        };
+        let [restart, confirmed] = [CHANGES_LEAD, 0]
+            .map(|lead| Value::from(PgLsn(Timestamp(slot.confirmed.0.saturating_sub(lead))).to_string()));
+        let database = catalog.entry(slot.database).map(Entry::name);
+        let names =
+            [slot.name.into(), "pgoutput".into(), "logical".into(), slot.database.into(), database.into()];
+        let reader = [false.into(), pid.is_some().into(), pid.into(), Value::Null, Value::Null];
+        let state = [restart, confirmed, status.into(), Value::Null, false.into(), false.into()];
+        names.into_iter().chain(reader).chain(state).collect()
+    };
+    Ok(Slot::all(&node.gateway).await?.into_iter().map(describe).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_passes_nothing_unsent_and_has_the_shapes_of_its_position() {
+        let (shapes, created) = (|version| Shapes { version, ..Shapes::default() }, Timestamp(9));
+        let (name, reader, is_lost) = Default::default();
+        let mut progress = Progress::new(Slot {
+            name,
+            database: 5,
+            created,
+            confirmed: Timestamp(10),
+            shapes: shapes(1),
+            reader,
+            is_lost,
+        });
+        progress.note_sent(Timestamp(40), vec![(Timestamp(20), shapes(2)), (Timestamp(30), shapes(3))]);
+        for (flushed, confirmed, version) in [(0, 10, 1), (19, 19, 1), (20, 20, 2), (15, 20, 2), (99, 40, 3)]
+        {
+            progress.confirm(Timestamp(flushed));
+            assert_eq!((progress.slot.confirmed.0, progress.slot.shapes.version), (confirmed, version));
+        }
+    }
+}

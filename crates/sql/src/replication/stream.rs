@@ -1,0 +1,259 @@
+//! The transactions of some publications from a slot's position on, as messages of `pgoutput`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use lg_catalog::{Catalog, Oid, Operation, Table};
+use lg_rows::Position;
+use lg_types::{Error, PgLsn, Result, SqlState, TableId, Timestamp, error};
+use lg_value::Context;
+use lg_wire::pgoutput::Transaction;
+use lg_wire::replication::Options;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::check_may_replicate;
+use super::source::Source;
+use crate::feed::ROUND;
+use crate::server::Node;
+use crate::session::{Session, micros_since_1970};
+use crate::settings::boolean;
+use crate::store::{self, Section, Shapes, Slot};
+
+const PIECE_BYTES: usize = 128 << 10;
+
+/// Whole messages, which may end inside a transaction.
+pub struct Piece {
+    pub bytes: Vec<u8>,
+    /// It completes every transaction before this.
+    pub reached: Timestamp,
+    /// Each holds from its position on.
+    pub shapes: Vec<(Timestamp, Shapes)>,
+}
+
+/// Where messages go, and in which form.
+pub(super) struct Sink {
+    pub bytes: Vec<u8>,
+    pub context: Context,
+    pub is_binary: bool,
+    /// The client has the present transaction already, though its slot does not say so.
+    pub is_muted: bool,
+    reached: Timestamp,
+    shapes: Vec<(Timestamp, Shapes)>,
+    pieces: mpsc::Sender<Piece>,
+}
+
+impl Sink {
+    async fn send(&mut self) -> Result<()> {
+        let (bytes, shapes) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.shapes));
+        self.pieces.send(Piece { bytes, reached: self.reached, shapes }).await.map_err(Error::internal)?;
+        // A long transaction must not keep the thread.
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+
+    pub async fn send_if_full(&mut self) -> Result<()> {
+        if self.bytes.len() >= PIECE_BYTES { self.send().await } else { Ok(()) }
+    }
+}
+
+pub struct Stream {
+    node: Arc<Node>,
+    role: (Arc<str>, Oid),
+    database: Oid,
+    publications: Vec<String>,
+    /// The client asks for nothing before this.
+    from: Timestamp,
+    sources: Vec<Source>,
+    /// As of the position that `sink` has reached.
+    shapes: Shapes,
+    /// The publications' numbers, once it has looked for them.
+    numbers: Option<BTreeSet<Oid>>,
+    sink: Sink,
+}
+
+impl Stream {
+    pub async fn open(
+        session: &Session,
+        slot: &Slot,
+        PgLsn(from): PgLsn,
+        options: &Options,
+    ) -> Result<(Stream, mpsc::Receiver<Piece>)> {
+        let (mut has_version, mut publications, mut is_binary) = (false, None, false);
+        for (name, value) in options {
+            match (name.as_str(), value.as_str()) {
+                ("proto_version", "1" | "2" | "3" | "4") => has_version = true,
+                ("publication_names", list) => publications = lg_syntax::name_list(list),
+                ("binary", value) => is_binary = boolean(name, value)?,
+                // These only allow or filter what is never sent.
+                ("messages" | "streaming" | "origin", _) | ("two_phase", "off" | "false") => {}
+                _ => return Err(Error::unsupported(format_args!("pgoutput's option {name} '{value}'"))),
+            }
+        }
+        let publications =
+            publications.filter(|names| has_version && !names.is_empty()).ok_or_else(|| {
+                error!(
+                    INVALID_PARAMETER_VALUE,
+                    "pgoutput needs the options proto_version and publication_names"
+                )
+            })?;
+        let node = session.node.clone();
+        if slot.database != session.database {
+            return Err(error!(
+                NOT_IN_PREREQUISITE_STATE,
+                "replication slot \"{}\" was not created in this database", slot.name
+            ));
+        } else if from > Position::after(node.gateway.time_of(&[TableId::CATALOG]).await?).at {
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "the position {} is in this cluster's future",
+                PgLsn(from)
+            ));
+        }
+        let (pieces, receiver) = mpsc::channel(1);
+        let (bytes, shapes, is_muted) = Default::default();
+        let context = session.present_context();
+        let stream = Stream {
+            node,
+            role: (session.role.clone(), session.role_oid),
+            database: slot.database,
+            publications,
+            from,
+            sources: Vec::new(),
+            shapes: slot.shapes.clone(),
+            numbers: None,
+            sink: Sink { bytes, context, is_binary, is_muted, reached: slot.confirmed, shapes, pieces },
+        };
+        Ok((stream, receiver))
+    }
+
+    /// It fails with `SNAPSHOT_TOO_OLD` only if the next changes are gone.
+    pub async fn run(mut self) -> Result<Infallible> {
+        loop {
+            let next_round = Instant::now() + ROUND;
+            if let Err(error) = self.round().await {
+                return Err(self.explain(error).await);
+            }
+            sleep_until(next_round).await;
+        }
+    }
+
+    async fn round(&mut self) -> Result<()> {
+        let node = self.node.clone();
+        let storage = self.sources.iter().map(|own| own.follower.envelope.shape.storage);
+        let until = node.gateway.time_of(&Vec::from_iter(storage.chain([TableId::CATALOG]))).await?;
+        // Afterwards no table can join a publication by that time unnoticed.
+        let version = match node
+            .gateway
+            .row_at(TableId::CATALOG, &store::key_of(Section::Header, "version"), until)
+            .await
+        {
+            // The catalog's tablet has just changed owners.
+            Err(late) if late.state == SqlState::SNAPSHOT_TOO_OLD => return Ok(()),
+            row => store::number_in(row?.as_ref())?.unwrap_or(0) as u64,
+        };
+        if version > self.shapes.version || self.numbers.is_none() {
+            self.follow_catalog(&*node.store.refresh().await?)?;
+        }
+        try_join_all(self.sources.iter_mut().map(|own| own.follower.look_ahead(&node, until))).await?;
+        while let Some(at) =
+            self.sources.iter().map(|own| own.follower.time()).min().filter(|at| *at <= until)
+        {
+            self.send_transaction([at, until]).await?;
+        }
+        self.sink.reached = self.sink.reached.max(Position::after(until).at);
+        self.sink.send().await
+    }
+
+    /// When the table joined the first of these publications that has it.
+    fn joined(numbers: &BTreeSet<Oid>, table: &Table) -> Option<lg_catalog::Joined> {
+        numbers.iter().filter_map(|oid| table.publications.get(oid)).min().copied()
+    }
+
+    fn follow_catalog(&mut self, catalog: &Catalog) -> Result<()> {
+        let (role, oid) = &self.role;
+        check_may_replicate(catalog, catalog.entry(*oid).map_or("", |_| role))?;
+        let number = |name: &String| catalog.publication(self.database, name).map(|own| own.oid);
+        let numbers = self.numbers.insert(self.publications.iter().map(number).collect::<Result<_>>()?);
+        let mut open = BTreeMap::from_iter(self.sources.drain(..).map(|own| (own.follower.oid, own)));
+        let mut sources = Vec::new();
+        for table in catalog.tables() {
+            let Some(joined) = Stream::joined(numbers, table) else { continue };
+            let is_new = joined.version > self.shapes.version;
+            let mut source = match open.remove(&table.oid).filter(|_| !is_new) {
+                Some(source) => source,
+                None => {
+                    let since =
+                        if is_new { Some(joined.since) } else { self.shapes.tables.get(&table.oid).copied() };
+                    Source::open(&self.node, (catalog, table), joined.at, (self.sink.reached, since))?
+                }
+            };
+            source.operations = catalog.published_operations(table, |oid| numbers.contains(oid));
+            sources.push(source);
+        }
+        self.sources = sources;
+        self.shapes.version = catalog.version;
+        self.note_shapes();
+        Ok(())
+    }
+
+    fn note_shapes(&mut self) {
+        self.shapes.tables =
+            self.sources.iter().map(|own| (own.follower.oid, own.follower.envelope.shape.since)).collect();
+        self.sink.shapes.push((self.sink.reached, self.shapes.clone()));
+    }
+
+    async fn send_transaction(&mut self, [at, until]: [Timestamp; 2]) -> Result<()> {
+        let (node, sink, now) = (&*self.node, &mut self.sink, micros_since_1970());
+        let mut transaction = Transaction::new(at, now - node.host.age(at).as_micros() as i64, now);
+        let (mut truncated, mut has_new_shape) = (Vec::new(), false);
+        sink.is_muted = at < self.from;
+        for source in self.sources.iter_mut().filter(|own| own.follower.time() == at) {
+            let lost_rows = source.pass_marker(node, until).await?;
+            has_new_shape |= lost_rows.is_some();
+            if lost_rows == Some(true) && source.operations.contains(&Operation::Truncate) && !sink.is_muted {
+                source.describe(node, sink, &mut transaction);
+                truncated.push(source.follower.oid);
+            }
+        }
+        // In one message, since a subscriber truncates a table only together with those that refer to it.
+        if !truncated.is_empty() {
+            transaction.truncate(&mut sink.bytes, &truncated);
+        }
+        for source in self.sources.iter_mut().filter(|own| own.follower.time() == at) {
+            source.send(node, sink, &mut transaction, [at, until]).await?;
+        }
+        sink.reached = transaction.end();
+        transaction.commit(&mut sink.bytes);
+        if has_new_shape {
+            self.note_shapes();
+        }
+        self.sink.send_if_full().await
+    }
+
+    /// A table that leaves in the middle of a round takes its changes along, and that is no loss to the slot.
+    async fn explain(&self, error: Error) -> Error {
+        if ![SqlState::SNAPSHOT_TOO_OLD, SqlState::UNDEFINED_TABLE].contains(&error.state) {
+            return error;
+        }
+        let catalog = match self.node.store.refresh().await {
+            Ok(catalog) => catalog,
+            Err(cause) => return cause,
+        };
+        let stays = |source: &Source| {
+            let table = catalog.entry(source.follower.oid).and_then(|own| own.table());
+            let joined =
+                self.numbers.as_ref().zip(table).and_then(|(numbers, table)| Stream::joined(numbers, table));
+            joined.is_some_and(|own| own.version <= self.shapes.version)
+        };
+        match self.sources.iter().all(stays) {
+            true => error,
+            false => error!(
+                SERIALIZATION_FAILURE,
+                "a table left its publication while it was being sent: connect again"
+            ),
+        }
+    }
+}

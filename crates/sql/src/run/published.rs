@@ -1,0 +1,62 @@
+//! What a write owes to the readers of a table's changes (docs/replication.md).
+
+use lg_catalog::{Operation, Publication, Table};
+use lg_txn::UniqueIndex;
+use lg_types::{Key, Result, error};
+
+use super::Edit;
+use crate::driver::Executor;
+use crate::program::Modify;
+
+/// The index at `position`, if a subscriber must get its values in order.
+pub(super) fn published_unique(table: &Table, position: usize) -> Option<UniqueIndex> {
+    let index =
+        table.indexes.get(position).filter(|own| !table.publications.is_empty() && own.is_unique())?;
+    Some(UniqueIndex { table: table.id, id: index.id, row_key: index.keys.len() + 1 })
+}
+
+impl Modify {
+    /// Whether a published unique value may pass from row to row. Only a buffered write can say so.
+    pub(super) fn may_move_published_values(&self) -> bool {
+        let table = &self.writing.stored.table;
+        let is_set = |column: &usize| self.sets(column) || table.columns[*column].generated.is_some();
+        self.writing.indexes.iter().enumerate().any(|(position, index)| {
+            published_unique(table, position).is_some()
+                && (self.merge.is_some()
+                    || self.set.is_some() && index.columns_read.iter().chain(&table.key).any(is_set))
+        })
+    }
+}
+
+impl Executor<'_> {
+    pub(super) fn note_deletion(&mut self, table: &Table, key: &Key) -> Result<()> {
+        match table.feed.is_some() && self.session.node.host.active_version() >= Publication::SINCE {
+            true => self.session.txn.note_deletion(table.id, key),
+            false => Ok(()),
+        }
+    }
+
+    /// A subscriber finds the row of an update or a deletion by its primary key.
+    pub(super) fn check_replica_identity(&self, table: &Table, edits: &[Edit]) -> Result<()> {
+        if table.has_replica_identity() {
+            return Ok(());
+        }
+        let published = self.session.catalog().published_operations(table, |_| true);
+        for edit in edits.iter().filter(|edit| edit.old.is_some()) {
+            let (operation, verb) = match edit.new {
+                Some(_) => (Operation::Update, "update"),
+                None => (Operation::Delete, "delete from"),
+            };
+            if published.contains(&operation) {
+                return Err(error!(
+                    NOT_IN_PREREQUISITE_STATE,
+                    "cannot {verb} table \"{}\" because it does not have a replica identity and publishes {}s",
+                    table.name,
+                    operation.name()
+                )
+                .with_detail("Give it a primary key that has no generated column."));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Finds the writes of a transaction that get a [`Remark`].
+
+use lg_types::{HashMap, Key, Result, TableId};
+use lg_value::{Remark, Row, Value};
+
+use crate::Session;
+use crate::session::{Transaction, Undo};
+
+/// A unique index of a table.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct UniqueIndex {
+    pub table: TableId,
+    pub id: TableId,
+    /// The column of an entry that has its row's key.
+    pub row_key: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Remarks {
+    /// The buffered row that a key's last deletion has replaced.
+    pub transient: HashMap<(TableId, Key), Row>,
+    /// A savepoint leaves these, since a needless [`Remark::TakesValue`] does no harm.
+    freed: HashMap<UniqueIndex, Freed>,
+}
+
+#[derive(Default)]
+struct Freed {
+    /// Each entry, with the key of the row that had it, unless several have.
+    entries: HashMap<Key, Option<Key>>,
+    /// A load has freed entries too, and any may be among those.
+    by_load: bool,
+}
+
+impl Session {
+    /// Call before deleting a row of a table that has a feed.
+    pub fn note_deletion(&mut self, table: TableId, key: &Key) -> Result<()> {
+        let txn = &mut self.txn;
+        let Some(Some(row)) = txn.tables.get(&table).and_then(|own| own.writes.get(key)).cloned() else {
+            return Ok(());
+        };
+        txn.grow(key.len() + row.0.len())?;
+        let before = txn.remarks.get_or_insert_default().transient.insert((table, key.clone()), row);
+        txn.undo.iter_mut().for_each(|undo| undo.push(Undo::Transient(table, key.clone(), before.clone())));
+        Ok(())
+    }
+
+    /// The row with the key `row` gives up this entry.
+    pub fn note_freed_value(&mut self, index: UniqueIndex, entry: &Key, row: &Key) -> Result<()> {
+        let had = self.freed(index).entries.entry(entry.clone()).or_insert_with(|| Some(row.clone()));
+        had.take_if(|own| own != row);
+        self.txn.grow(entry.len() + row.len())
+    }
+
+    pub fn note_values_freed_by_load(&mut self, index: UniqueIndex) {
+        self.freed(index).by_load = true;
+    }
+
+    /// If so, no later row of the table may be loaded, since a load has no remarks.
+    pub fn has_freed_values_by_load(&self, table: TableId) -> bool {
+        let mut freed = self.txn.remarks.iter().flat_map(|own| &own.freed);
+        freed.any(|(index, freed)| index.table == table && freed.by_load)
+    }
+
+    fn freed(&mut self, index: UniqueIndex) -> &mut Freed {
+        self.txn.remarks.get_or_insert_default().freed.entry(index).or_default()
+    }
+}
+
+impl Transaction {
+    /// Afterwards its writes are only fit to be sent.
+    pub(crate) fn add_remarks(&mut self) -> Result<()> {
+        let Some(remarks) = self.remarks.take() else { return Ok(()) };
+        for (index, freed) in &remarks.freed {
+            let Some(entries) = self.tables.get(&index.id).map(|own| own.writes.clone()) else { continue };
+            for (entry, stored) in entries.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {
+                let giver = freed.entries.get(entry);
+                if (freed.by_load || giver.is_some())
+                    && let Some(Value::Bytes(taker)) = stored.get(index.row_key)?
+                    && let taker = Key::from(&taker[..])
+                    && (freed.by_load || giver != Some(&Some(taker.clone())))
+                    && let Some(own) = self.tables.get_mut(&index.table)
+                    && let Some(written @ Some(row)) = own.writes.get(&taker)
+                    && Remark::of(written).is_none()
+                {
+                    let row = Remark::TakesValue.on(row);
+                    own.writes.insert(taker, Some(row));
+                }
+            }
+        }
+        for ((table, key), row) in remarks.transient {
+            if let Some(own) = self.tables.get_mut(&table).filter(|own| own.writes.get(&key) == Some(&None)) {
+                own.writes.insert(key, Some(Remark::Transient.on(&row)));
+            }
+        }
+        Ok(())
+    }
+}
