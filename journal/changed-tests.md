@@ -250,3 +250,5 @@ A model that had not written them read these. It found that the first could have
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
 | `lone_refresh_runs_again_after_table_lock.py`, 29 more scripts, and `test_differential_writes.py` | They took a session for blocked once its `wait_event_type` was `Lock`. That also shows while it asks for a lease that is free. The first script then went on too early in over 5% of runs on a busy host, and in each of those nobody was in a line | They wait until `pg_blocking_pids` names someone in its way | Not checked yet |
+| `test_routines.py` | Its example of a refused statement is `CREATE SUBSCRIPTION` | `CREATE PUBLICATION` works now | As strict |
+| `test_generated_definitions.py` | A further seed has publications, and every survey lists them | They are new | Stricter. The other seeds' scripts are as they were. Left out: PostgreSQL's refusal to change a published table without a key, which comes even if no row matches |

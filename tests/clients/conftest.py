@@ -106,8 +106,9 @@ def db(url):
         yield connection
 
 
-@pytest.fixture(scope="session")
-def postgres_url():
+@contextmanager
+def new_postgres(more_settings=""):
+    """Gives its URL."""
     with tempfile.TemporaryDirectory() as directory:
         # PostgreSQL refuses to run as root.
         as_user = {"user": "nobody"} if os.geteuid() == 0 else {}
@@ -121,11 +122,17 @@ def postgres_url():
         locale = "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"
         program("initdb", "-U", "postgres", "-A", "trust", *locale, "-E", "UTF8", "--no-sync")
         settings = f"-p {port} -h 127.0.0.1 -k {directory} -c fsync=off -c jit=off -c timezone=UTC"
-        program("pg_ctl", "-o", settings, "-l", f"{directory}/log", "-w", "start")
+        program("pg_ctl", "-o", f"{settings} {more_settings}", "-l", f"{directory}/log", "-w", "start")
         try:
             yield f"postgresql://postgres@127.0.0.1:{port}/postgres"
         finally:
             program("pg_ctl", "-m", "immediate", "stop")
+
+
+@pytest.fixture(scope="session")
+def postgres_url():
+    with new_postgres() as url:
+        yield url
 
 
 def pytest_configure(config):

@@ -7,6 +7,7 @@ from collections import Counter
 
 from conftest import new_cluster
 from generated.definitions.author import DIFFERENCES, Author
+from generated.definitions.forms import PUBLICATIONS
 from generated.definitions.site import Site
 from generated.definitions.survey import CATALOG, ORPHANS, SPELLINGS, statements_from, survey
 from generated.search import Mismatch, Search, seeds
@@ -22,7 +23,7 @@ REFUSALS = re.compile(
 
 def scripts(postgres_url, seed, *lengths):
     with Site([postgres_url], seed).meanwhile() as site:
-        return list(map(Author(site, seed).write, lengths))
+        return list(map(Author(site, seed, PUBLICATIONS if seed % 6 == 5 else None).write, lengths))
 
 
 def difference(step, own, other):
@@ -69,7 +70,7 @@ def test_definitions_do_what_they_do_in_postgresql(own_cluster, postgres_url):
     urls = own_cluster.urls
     search = Search(lambda seed: scripts(postgres_url, seed, 150)[0], lambda: Comparison(postgres_url, urls), simpler)
     # Definitions take turns anyway, and a block that passes another with a REVOKE can deadlock with it.
-    counts = search.run(seeds(5), at_once=1)
+    counts = search.run(seeds(6), at_once=1)
     assert counts["done"] > counts.total() / 2 and counts[UNSUPPORTED] < counts.total() / 20 < counts["42501"]
 
 
@@ -96,7 +97,7 @@ def test_definitions_outlast_backups(own_cluster, postgres_url, tmp_path):
             for (step, got), (_, wanted) in zip(finish(other, seed), original, strict=True):
                 assert got == wanted, f"seed {seed}, {kind}: {difference(step, got, wanted)}"
 
-    sequels, all_seeds = {}, seeds(2)
+    sequels, all_seeds = {}, sorted({*seeds(2), seeds(6)[-1]})
     with new_cluster() as other:
         for batch in (all_seeds[at : at + 4] for at in range(0, len(all_seeds), 4)):
             portable, archive = tmp_path / f"backup-{batch[0]}", Archive(tmp_path / f"archive-{batch[0]}")

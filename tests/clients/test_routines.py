@@ -106,7 +106,12 @@ def test_no_handler_swallows_a_lost_lease_or_a_refusal(cluster):
         db.execute(guarded.format("UPDATE t SET n = 1 WHERE id = 1"))
         other.execute("SELECT lease_revoke('t', 1)")
         assert answer(db, guarded.format("UPDATE t SET n = 2 WHERE id = 1")) == b"55L01"
-        for refused in "PERFORM lease_acquire('t', 2)", "COMMIT", "EXECUTE 'ROLLBACK'", "CREATE PUBLICATION p":
+        for refused in (
+            "PERFORM lease_acquire('t', 2)",
+            "COMMIT",
+            "EXECUTE 'ROLLBACK'",
+            "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p",
+        ):
             assert answer(other, guarded.format(refused)) == b"0A000"
         assert other.execute("TABLE t").fetchall() == [(1, 1)]
         assert answer(other, "DO $$ DECLARE s text := 'a'; BEGIN LOOP s := s || s; END LOOP; END $$")[:2] in (

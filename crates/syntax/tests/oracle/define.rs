@@ -260,7 +260,7 @@ fn on_commit(action: &str) -> OnCommit {
     }
 }
 
-fn storage_option(node: &mut Node) -> Read<StorageOption> {
+pub fn storage_option(node: &mut Node) -> Read<StorageOption> {
     option(node).map(|(name, mut value)| (name, value.pop().or(Some("true".into()))))
 }
 

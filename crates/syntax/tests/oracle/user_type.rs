@@ -3,7 +3,7 @@
 use lg_syntax::ast::*;
 
 use crate::command::{option, preset, role, values};
-use crate::define::{cascade, column_named, constraint, written};
+use crate::define::{cascade, column_named, constraint, storage_option, written};
 use crate::expr::{name, type_name};
 use crate::postgres::{Node, Read};
 use crate::query::{defined_column, relation};
@@ -15,12 +15,18 @@ fn kind(node: &mut Node, field: &str) -> Option<ObjectKind> {
         ObjectKind::Extension,
         ObjectKind::Schema,
         ObjectKind::Database,
+        ObjectKind::Publication,
     ];
     all.into_iter().find(|kind| node.is(field, format!("OBJECT_{kind:?}").to_uppercase()))
 }
 
 fn object(node: &mut Node) -> Read<Name> {
     if node.kind() == "TypeName" { type_name(node).map(|ty| ty.name) } else { values(node).map(name) }
+}
+
+fn published_table(node: &mut Node) -> Read<Name> {
+    node.is("pubobjtype", "PUBLICATIONOBJ_TABLE");
+    node.one("pubtable", |table| table.one("relation", relation))
 }
 
 /// `None` for any other statement.
@@ -48,6 +54,25 @@ pub fn define(node: &mut Node) -> Read<Option<Define>> {
                 schema: given("schema"),
                 version: given("new_version"),
             })
+        }
+        "CreatePublicationStmt" => {
+            let tables = node.all("pubobjects", published_table)?;
+            Define::CreatePublication(CreatePublication {
+                name: node.text("pubname"),
+                tables: (!node.flag("for_all_tables")).then_some(tables),
+                options: node.all("options", storage_option)?,
+            })
+        }
+        "AlterPublicationStmt" => {
+            let (tables, options) =
+                (node.all("pubobjects", published_table)?, node.all("options", storage_option)?);
+            let change = match node.text("action").as_str() {
+                _ if tables.is_empty() => PublicationChange::SetOptions(options),
+                "AP_AddObjects" => PublicationChange::AddTables(tables),
+                "AP_DropObjects" => PublicationChange::DropTables(tables),
+                _ => PublicationChange::SetTables(tables),
+            };
+            Define::AlterPublication { name: Name::new(node.text("pubname")), change }
         }
         "CreateSchemaStmt" => Define::CreateSchema {
             name: node.optional_text("schemaname"),

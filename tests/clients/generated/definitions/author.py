@@ -24,6 +24,7 @@ OBJECTS = f"""
 DIFFERENCES = re.compile(
     "(INSERT|ALTER TABLE).* permission denied for sequence [^\\n]*_id_seq|.* unsafe use of new value"
     "|CREATE TABLE .*(id |INCLUDING|KEY|UNIQUE|REFERENCES).* permission denied for schema [^\\n]*\\s*$|.* no privileges"
+    "|.* does not have a replica identity"
     "|(GRANT|REVOKE) .* is not a sequence|.* permission denied .* ONLY |(ALTER|CREATE .*INDEX) .* schema pg_temp",
     re.DOTALL,
 )
@@ -36,9 +37,16 @@ class Lacking(Exception):
     """There is no object of that kind yet."""
 
 
+def choose(form, pick):
+    """Leaves one of each `[these|those]`."""
+    while "[" in form:
+        form = re.sub(r"\[([^][]*)]", lambda found: pick(found[1].split("|")), form)
+    return form
+
+
 class Author:
-    def __init__(self, site: Site, seed):
-        self.site, self.random, self.steps = site, random.Random(seed), []
+    def __init__(self, site: Site, seed, more_forms=None):
+        self.site, self.random, self.steps, self.forms = site, random.Random(seed), [], FORMS | (more_forms or {})
 
     def pick(self, options):
         if not options:
@@ -85,8 +93,7 @@ class Author:
         return self.pick(self.ask(f"SELECT quote_ident(conname) FROM pg_constraint WHERE {own} ORDER BY 1"))[0]
 
     def fill(self, form):
-        while "[" in form:
-            form = re.sub(r"\[([^][]*)]", lambda found: self.pick(found[1].split("|")), form)
+        form = choose(form, self.pick)
         for word in KINDS:
             if f"{{{word}}}" in form:
                 self.subject = self.object(KINDS[word])
@@ -96,7 +103,7 @@ class Author:
         while True:
             self.subject = None
             try:
-                return self.fill(*self.random.choices(list(FORMS), FORMS.values()))
+                return self.fill(*self.random.choices(list(self.forms), self.forms.values()))
             except Lacking:
                 continue
 

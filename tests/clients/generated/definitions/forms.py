@@ -97,3 +97,14 @@ FORMS = {
     "|'{enum}'::regtype|has_table_privilege('{source}', 'SELECT')] IS NULL": 3,
     "PREPARE p ([{enum}|{domain}]) AS SELECT $1 IS NULL; DEALLOCATE p": 0.5,
 }
+
+# Every sixth seed has these too.
+PUBLICATIONS = {
+    "CREATE PUBLICATION [p1|p2|p3][| FOR ALL TABLES| FOR TABLE {table}| FOR TABLE {source}, {parent}]"
+    "[|| WITH (publish = 'insert, truncate')]": 12,
+    "ALTER PUBLICATION [p1|p2] [ADD|ADD|SET|DROP] TABLE {table}": 12,
+    "ALTER PUBLICATION [p1|p2] [SET (publish = '[insert|update, delete]')|OWNER TO {role}|RENAME TO [p2|p3]]": 5,
+    "COMMENT ON PUBLICATION [p1|p2] IS {label}": 2,
+    "DROP PUBLICATION [|IF EXISTS ][p1|p2|p3]": 2,
+    "ALTER ROLE {role} [REPLICATION|NOREPLICATION]": 3,
+}

@@ -35,6 +35,10 @@ CATALOG = [
     f"SELECT nspname, typname, string_agg(enumlabel, ',' ORDER BY enumsortorder) FROM {TYPES} "
     "JOIN pg_enum ON enumtypid = t.oid GROUP BY 1, 2",
     "SELECT schemaname, sequencename, start_value, increment_by, max_value FROM pg_sequences",
+    "SELECT pubname, pubowner::regrole::text, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, "
+    "obj_description(oid, 'pg_publication') FROM pg_publication",
+    "SELECT pubname, schemaname, tablename, attnames FROM pg_publication_tables",
+    f"SELECT who, rolreplication FROM pg_roles JOIN {USERS} ON rolname = who",
 ]
 
 # PostgreSQL spells these otherwise.

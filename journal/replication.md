@@ -1,0 +1,43 @@
+# Logical replication out
+
+People who cannot stop for a whole copy need a way back to PostgreSQL. Replaying the [JSON feed](change-feed.md) there gave `23505` whenever a unique value moved to a lower key,
+and an outbox row that one transaction inserts and deletes never showed. The options below were argued, and only the chosen ones were built.
+
+## The order within a transaction
+
+A tablet keeps each row's last state, by key. It knows neither the old row nor the order of statements.
+
+| Option | Why not |
+|---|---|
+| Log every write with its place in the transaction | Every commit pays. And one `UPDATE` may swap two values here, which PostgreSQL cannot replay in any order |
+| Read the unique indexes' changes too | They would have to be kept, with shapes of their own. They name a value's new row, and not its old one |
+| Send every update as a deletion and an insert | Right, but it doubles the subscriber's work, and consumers see deletions that never were |
+| **Send deletions, updates and inserts in turn, and have the gateway remark on the few updates that took another row's value** | Chosen |
+
+An update without that remark fills no value that any other row had during the transaction, so it is safe at any point. The gateway notes only freed entries, and at the commit looks who has them now.
+A remark is one byte before the row, so no request, log record or change segment has a new field. `Rows::put` strips it for everything but the history.
+
+The outbox row travels the same way: its deletion carries the row. A load has no place for remarks. So a loaded row that its transaction deletes gets the remark from the reader, who sees both writes,
+and a statement that could move a published unique value is not made a load.
+
+A table's changes in one transaction are held up to 8 MiB. Past that they are read once to count their kinds, and again for each kind but deletions. So memory is bounded, and a large load is read twice.
+
+## Slots
+
+A slot is a row of the catalog's table, and an advisory lock. Holding changes back for it would need every tablet to know every slot, and a limit for abandoned ones, which is a time limit again.
+
+A position is a commit's time, so any node understands it. But a time does not say which shape each table had then, since the catalog has only rough times for that. So a slot also saves its tables' shapes,
+and a stream keeps those that it has passed until the client confirms them.
+
+Slots do not know their publications, and tables join those later. A joining table records a time under its lease, before which nothing is sent, and the catalog's version. Each round reads that version at the round's own time.
+Comparing times alone fails: a round can fall between that time and the commit, and the table would then look like one that was there all along.
+
+## Clients
+
+PostgreSQL 16 and later ask a publisher for `(pg_get_publication_tables(VARIADIC …)).*`, to learn of row filters and lists of columns. We have neither, so a replication connection reports version 14, and gets the plain queries.
+
+Debezium resumes inside a transaction by the position of its last change. With the commit's time on every change, it would skip the rest of a transaction after a restart. So changes count up from about a second before their commit.
+
+## Not built
+
+A dropped table's unsent changes are lost, since its shapes go with its entry. Keeping them needs a list of departed tables in each publication.
