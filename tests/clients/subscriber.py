@@ -70,7 +70,8 @@ class Stream:
 
     def __init__(self, url, slot, publication, start="0/0"):
         self.db, self.tables, self.reached = psycopg.connect(url, replication="database", autocommit=True), {}, 0
-        self.pg = self.db.pgconn
+        self.pg, self.warnings = self.db.pgconn, []
+        self.db.add_notice_handler(lambda notice: self.warnings.append(notice.message_primary))
         self.pg.nonblocking = 0
         options = f"proto_version '1', publication_names '{publication}'"
         self.check(self.pg.exec_(f"START_REPLICATION SLOT {slot} LOGICAL {start} ({options})".encode()))

@@ -1,4 +1,5 @@
-"""A PostgreSQL subscriber repeats seeded transactions without an error, and has the same rows. See docs/generated-tests.md."""
+"""A PostgreSQL subscriber repeats seeded transactions without an error, and has the same rows.
+See docs/generated-tests.md."""
 
 import random
 from collections import Counter

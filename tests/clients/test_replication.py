@@ -69,7 +69,8 @@ def test_an_outbox_row_arrives_and_the_json_feed_shows_it_on_request(url, db):
     publish(db, "CREATE TABLE outbox (id int PRIMARY KEY, event text) WITH (keep_changes = '1 hour')")
     cursor = json.loads(one(db, "SELECT leasegrid_feed('outbox')").split("\n")[-1])["cursor"]
     db.execute("""BEGIN; INSERT INTO outbox VALUES (1, 'paid'), (3, 'kept'); DELETE FROM outbox WHERE id = 1;
-        SAVEPOINT s; INSERT INTO outbox VALUES (1, 'undone'), (2, 'undone'); DELETE FROM outbox; ROLLBACK TO s; COMMIT""")
+        SAVEPOINT s; INSERT INTO outbox VALUES (1, 'undone'), (2, 'undone'); DELETE FROM outbox;
+        ROLLBACK TO s; COMMIT""")
     assert sent(url, db) == [["I outbox 1 paid", "D outbox 1 -", "I outbox 3 kept"]]
     assert db.execute("TABLE outbox").fetchall() == [(3, "kept")]
     for transient, expected in (False, [("c", 3)]), (True, [("c", 1), ("d", 1), ("c", 3)]):
@@ -120,7 +121,9 @@ def test_a_table_is_sent_from_the_moment_that_it_joins(url, db, is_connected):
         named.confirm()
     db.execute("DROP TABLE a; ALTER PUBLICATION p SET (publish = 'delete')")
     db.execute("INSERT INTO b VALUES (5); DELETE FROM b WHERE id = 1")
-    assert sent(url, db) == [["D b 1 -"]]
+    with Stream(url, "s", "p") as stream:
+        assert stream.read(db) == [["D b 1 -"]]
+        assert ["was dropped" in warning for warning in stream.warnings] == [True]
 
 
 def test_a_slot_says_when_it_has_fallen_too_far_behind(url, db):
@@ -158,6 +161,10 @@ def test_rights_and_refusals(url, db):
             with pytest.raises(errors.InsufficientPrivilege):
                 ann.execute(sql)
     db.execute("REVOKE CREATE ON DATABASE twin FROM ann; ALTER ROLE ann REPLICATION")
+    # Debezium asks these.
+    roles = """SELECT rolname, rolreplication, pg_last_wal_receive_lsn() FROM pg_roles
+        WHERE pg_has_role('ann', oid, 'member')"""
+    assert db.execute(roles).fetchall() == [("ann", True, None)]
     with Stream(as_role(url, "ann"), "s", "p") as stream:
         assert stream.read(db) == []
         db.execute("ALTER ROLE ann NOREPLICATION")
@@ -187,7 +194,8 @@ def test_a_dump_has_publications_and_no_option_that_postgresql_lacks(url, db, co
         CREATE PUBLICATION "Some" FOR TABLE t WITH (publish = 'insert'); COMMENT ON PUBLICATION "Some" IS 'few'""")
     dump = run(PG_BIN / "pg_dump", "--schema-only", "--no-owner", url)
     run(PG_BIN / "psql", "-v", "ON_ERROR_STOP=1", copy.info.dsn, input=dump)
-    shown = """SELECT pubname, tablename, attnames::text, puballtables, pubinsert, pubdelete, obj_description(p.oid, 'pg_publication')
+    shown = """SELECT pubname, tablename, attnames::text, puballtables, pubinsert, pubdelete,
+        obj_description(p.oid, 'pg_publication')
         FROM pg_publication p JOIN pg_publication_tables USING (pubname) ORDER BY 1"""
     assert len(expected := db.execute(shown).fetchall()) == 2 and copy.execute(shown).fetchall() == expected
 
@@ -195,7 +203,8 @@ def test_a_dump_has_publications_and_no_option_that_postgresql_lacks(url, db, co
 TYPES = """CREATE TYPE mood AS ENUM ('low', 'high');
     CREATE TABLE t (id numeric(6, 2), code char(3), doc jsonb, at timestamptz, span interval, mood mood, tags text[],
         data bytea, ratio float8, twice numeric GENERATED ALWAYS AS (2 * id) STORED, PRIMARY KEY (id, code))"""
-ROW = r"""INSERT INTO t VALUES ({}, 'a', 'null', '2030-01-01 10:00+02', '1 mon -2 s', 'high', '{{"a b",NULL}}', '\x00ff', 0.1)"""
+ROW = r"""INSERT INTO t VALUES ({}, 'a', 'null', '2030-01-01 10:00+02', '1 mon -2 s',
+    'high', '{{"a b",NULL}}', '\x00ff', 0.1)"""
 
 
 @pytest.mark.parametrize("options", ["", "WITH (binary = true)"])
@@ -215,10 +224,12 @@ def test_postgresql_gets_every_type(url, db, copy, options):
 BANK = """CREATE TABLE accounts (id int PRIMARY KEY, balance int, desk int UNIQUE);
     CREATE TABLE history (amount int); CREATE TABLE outbox (id bigint PRIMARY KEY)"""
 # A transaction that came twice would show in the history, and one that was skipped in all three.
-TRANSFER = """UPDATE accounts SET balance = balance + 2 * (id % 2) - 1, desk = 4 * {pair} + 1 - desk WHERE id / 2 = {pair};
-    INSERT INTO history VALUES ({number}); INSERT INTO outbox VALUES ({number}); DELETE FROM outbox WHERE id = {number}"""
+TRANSFER = """UPDATE accounts SET balance = balance + 2 * (id % 2) - 1, desk = 4 * {pair} + 1 - desk
+    WHERE id / 2 = {pair}; INSERT INTO history VALUES ({number});
+    INSERT INTO outbox VALUES ({number}); DELETE FROM outbox WHERE id = {number}"""
 COUNTER = """CREATE TABLE events (id bigint);
-    CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.events VALUES (NEW.id); RETURN NEW; END';
+    CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO public.events VALUES (NEW.id); RETURN NEW; END';
     CREATE TRIGGER note AFTER INSERT ON outbox FOR EACH ROW EXECUTE FUNCTION note();
     ALTER TABLE outbox ENABLE ALWAYS TRIGGER note"""
 

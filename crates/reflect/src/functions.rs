@@ -91,7 +91,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         let owner = c.catalog.entry(c.args[1].as_int().unwrap_or(0) as Oid).and_then(Entry::role);
         default_grants(c.text(0), owner.map_or("", |role| &role.name)).map(Value::Array)
     }),
-    ("pg_has_role", "text text", Type::Bool, |c| Ok(c.catalog.acts_as(c.role, c.text(0)).into())),
+    ("pg_has_role", "text text | text", Type::Bool, privileges::on_role),
     ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
     ("pg_table_is_visible", "oid", Type::Bool, |c| Ok((!c.is_hidden(c.oid())).into())),
     ("pg_type_is_visible", "oid", Type::Bool, |c| {
@@ -184,6 +184,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("pg_get_replica_identity_index", "oid", Type::Oid, |c| {
         Ok(c.table().and_then(|table| table.primary_key.as_ref()).map(|key| key.oid).into())
     }),
+    ("pg_last_wal_receive_lsn", "", Type::Text, nothing),
     ("pg_wal_lsn_diff", "text text", Type::Int8, |c| {
         let (later, earlier) = (c.text(0).parse::<PgLsn>()?, c.text(1).parse::<PgLsn>()?);
         Ok(Value::Int(later.0.0.wrapping_sub(earlier.0.0) as i64))

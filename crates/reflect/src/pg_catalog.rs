@@ -209,7 +209,7 @@ pub static TABLES: &[Table] = &[
                         role.superuser || role.creates_databases,
                         schemas::preset_list(&role.settings),
                         true,
-                        role.superuser || role.replicates,
+                        role.replicates || role.name == lg_catalog::ADMIN,
                         role.connection_limit.map_or(-1, i64::from)
                     ]
                 })

@@ -29,6 +29,17 @@ fn has_any(call: &Call, objects: usize, holds: impl Fn(&str, &str) -> Option<boo
     Ok(any.into())
 }
 
+/// A member has every privilege of its role, but cannot pass that on.
+pub fn on_role(call: &Call) -> Result<Value> {
+    let given = call.text(call.args.len() - 2);
+    let numbered = given.parse().ok().and_then(|oid| call.catalog.entry(oid)?.role());
+    let group = numbered.map_or(given, |own| &own.name);
+    has_any(call, 1, |role, word| match word {
+        "MEMBER" | "USAGE" | "SET" => Some(call.catalog.acts_as(role, group)),
+        _ => word.ends_with(" OPTION").then(|| call.catalog.is_superuser(role)),
+    })
+}
+
 /// Everybody may read the catalogs. A number that is nobody's gives NULL.
 fn on_relation(call: &Call, objects: usize, known: &[Privilege], by_column: bool) -> Result<Value> {
     let at = call.args.len() - 1 - objects;

@@ -16,9 +16,11 @@ FORMS = {
     "INSERT INTO t SELECT g, [g|300 - g|NULL], NULL, 0 FROM generate_series(100, 200) g": 2,
     "INSERT INTO u VALUES (#, [#|NULL]) ON CONFLICT DO NOTHING": 3,
     "UPDATE [t|t|u] SET [id|a|a] = [#|#|NULL] WHERE id = #": 8,
-    f"UPDATE t SET [a = a + 1|a = 9 - a|b = 9 - b|a = b, b = a|id = 9 - id|id = id + 1|n = -1 - n|n = n + 1] WHERE {SOME}": 8,
+    f"UPDATE t SET [a = a + 1|a = 9 - a|b = 9 - b|a = b, b = a] WHERE {SOME}": 4,
+    f"UPDATE t SET [id = 9 - id|id = id + 1|n = -1 - n|n = n + 1] WHERE {SOME}": 4,
     "UPDATE t SET [a = 300 - a|id = 300 - id|n = n + 1] WHERE id >= 100": 2,
-    "MERGE INTO t USING u ON t.id = u.id WHEN MATCHED THEN UPDATE SET a = u.a WHEN NOT MATCHED BY SOURCE THEN DELETE": 1,
+    "MERGE INTO t USING u ON t.id = u.id WHEN MATCHED THEN UPDATE SET a = u.a "
+    "WHEN NOT MATCHED BY SOURCE THEN DELETE": 1,
     "DELETE FROM [t|t|u] WHERE [id|a] = #": 6,
     "DELETE FROM t WHERE id >= 100": 2,
     "[TRUNCATE u|ALTER TABLE u ALTER a TYPE int USING a + 1]": 0.3,

@@ -11,6 +11,7 @@ use lg_types::{Error, PgLsn, Result, SqlState, TableId, Timestamp, error};
 use lg_value::Context;
 use lg_wire::pgoutput::Transaction;
 use lg_wire::replication::Options;
+use lg_wire::{Severity, Writer};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -194,6 +195,18 @@ impl Stream {
             sources.push(source);
         }
         self.sources = sources;
+        let is_gone = |oid: &&Oid| {
+            catalog.entry(**oid).and_then(|own| own.table()).is_none_or(|own| own.publications.is_empty())
+        };
+        for oid in BTreeSet::from_iter(self.shapes.tables.keys().filter(is_gone).chain(open.keys())) {
+            let (mut writer, position) = (Writer::default(), PgLsn(self.sink.reached));
+            let message = error!(
+                WARNING,
+                "the table with OID {oid} was dropped or is no longer published, so its changes end at {position}"
+            );
+            writer.report(Severity::Warning, &message);
+            self.sink.bytes.extend(writer.unsent());
+        }
         self.shapes.version = catalog.version;
         self.note_shapes();
         Ok(())
