@@ -104,7 +104,8 @@ pub(super) fn in_order(mut changes: Vec<RowChange>) -> Vec<RowChange> {
     changes.dedup_by(|later, first| {
         let is_same = later.position == first.position;
         if is_same {
-            let transient = first.row.take().filter(|_| later.row.is_none() && first.had_row == Some(false));
+            let transient =
+                Remark::row(first.row.take()).filter(|_| later.row.is_none() && first.had_row == Some(false));
             first.row = later.row.take().or(transient.map(|row| Remark::Transient.on(&row)));
         }
         is_same
@@ -180,5 +181,20 @@ impl Storage {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_value::{Row, Value};
+
+    use super::*;
+
+    #[test]
+    fn a_loaded_row_that_its_transaction_deletes_is_transient_however_often_that_is_replayed() {
+        let row = Row::encode([&Value::Int(1)]);
+        let change = |row, had_row| RowChange { position: Position::default(), row, had_row: Some(had_row) };
+        let changes = vec![change(Some(row.clone()), false), change(None, true), change(None, false)];
+        assert_eq!(in_order(changes), [change(Some(Remark::Transient.on(&row)), false)]);
     }
 }
