@@ -275,3 +275,21 @@ def test_postgresql_follows_while_its_node_is_killed(own_cluster, copy):
         events, history = sorted(copy.execute("TABLE events")), set(source.execute("TABLE history"))
         assert len(set(events)) == len(events) and history - set(earlier) <= set(events) <= history
         assert len(history) > len(earlier) + 190
+
+
+def test_the_order_and_the_outbox_outlast_two_owners(own_cluster):
+    """The first successor replays the log, and the second has only what that one brought to its own."""
+    alive = own_cluster.urls
+    with connect(alive[0]) as db:
+        publish(db, "CREATE TABLE t (id int PRIMARY KEY, dock text UNIQUE); INSERT INTO t VALUES (1, 'a'), (2, 'b')")
+        db.execute("UPDATE t SET dock = NULL WHERE id = 2; UPDATE t SET dock = 'b' WHERE id = 1")
+        db.execute("INSERT INTO t VALUES (3, 'c'); DELETE FROM t WHERE id = 3")
+    for _ in range(2):
+        with connect(alive[0]) as db:
+            assert one(db, "SELECT count(*) FROM t") == 2
+            [(owner, address)] = db.execute("SELECT owner, sql_addr FROM leasegrid.tablets WHERE table_name = 't'")
+        own_cluster.kill(owner - 1)
+        alive = [url for url in alive if address not in url]
+    with connect(url := alive[0]) as db:
+        assert one(db, "SELECT count(*) FROM t") == 2
+        assert sent(url, db) == [["U t 2 -", "U t 1 b"], ["I t 3 c", "D t 3 -"]]
