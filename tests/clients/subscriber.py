@@ -54,15 +54,17 @@ def subscription(copy, urls, name, publication, options=""):
 def await_copy(source, copy, name):
     """Until the subscription has all that was committed before."""
     goal = one(source, "SELECT pg_current_wal_lsn()")
-    state = lambda: copy.execute("SELECT * FROM pg_stat_subscription_stats, pg_subscription_rel").fetchall()  # noqa: E731
     is_enabled = "SELECT subenabled FROM pg_subscription WHERE subname = %s"
 
+    def log():
+        return one(copy, "SELECT pg_read_file(current_setting('data_directory') || '/../log')")[-3000:]
+
     def has_all():
-        assert one(copy, is_enabled, name), "the subscription has met an error"
+        assert one(copy, is_enabled, name), log()
         is_copied = one(copy, "SELECT NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')")
         return is_copied and confirmed(source, name) >= position(goal)
 
-    until(has_all, state)
+    until(has_all, log)
 
 
 class Stream:
