@@ -1,5 +1,6 @@
 """Two clients of logical replication: PostgreSQL itself, and one that shows each message."""
 
+import re
 import select
 import struct
 import time
@@ -54,17 +55,17 @@ def subscription(copy, urls, name, publication, options=""):
 def await_copy(source, copy, name):
     """Until the subscription has all that was committed before."""
     goal = one(source, "SELECT pg_current_wal_lsn()")
-    is_enabled = "SELECT subenabled FROM pg_subscription WHERE subname = %s"
 
     def log():
-        return one(copy, "SELECT pg_read_file(current_setting('data_directory') || '/../log')")[-3000:]
+        return one(copy, "SELECT pg_read_file(current_setting('data_directory') || '/../log')")
 
     def has_all():
-        assert one(copy, is_enabled, name), log()
+        # A lost connection only costs time.
+        assert not re.search("conflict detected|duplicate key", log()), log()[-3000:]
         is_copied = one(copy, "SELECT NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')")
         return is_copied and confirmed(source, name) >= position(goal)
 
-    until(has_all, log)
+    until(has_all, lambda: log()[-3000:])
 
 
 class Stream:

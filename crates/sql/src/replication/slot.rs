@@ -132,15 +132,25 @@ impl Session {
     pub async fn lock_slot(&mut self, name: &str, waits: bool) -> Result<()> {
         self.check_may_use_slots().await?;
         check_name(name)?;
-        let (activity, wait) =
-            (self.activity.clone(), if waits { Wait::Forever } else { Wait::For(HANDOVER) });
-        let on_loss = move || activity.end(Ending::LostLock);
-        match self.txn.advisory_lock(lock_of(name), Mode::Exclusive, LockScope::Session, wait, on_loss).await
-        {
-            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
-                Err(error!(OBJECT_IN_USE, "replication slot \"{name}\" is active in another session"))
+        let wait = if waits { Wait::Forever } else { Wait::For(HANDOVER) };
+        loop {
+            let activity = self.activity.clone();
+            let on_loss = move || activity.end(Ending::LostLock);
+            match self
+                .txn
+                .advisory_lock(lock_of(name), Mode::Exclusive, LockScope::Session, wait, on_loss)
+                .await
+            {
+                // A slow owner says nothing of another session.
+                Err(late) if lg_txn::went_unanswered(&late) => {}
+                Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
+                    return Err(error!(
+                        OBJECT_IN_USE,
+                        "replication slot \"{name}\" is active in another session"
+                    ));
+                }
+                locked => return locked,
             }
-            locked => locked,
         }
     }
 
