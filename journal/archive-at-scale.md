@@ -58,3 +58,8 @@ The row changes in the commit that adds the rows, and names the try that may wri
 Changes are sorted anew by each try, since their batches depend on the folds and the nodes. Laying them again in order is harmless.
 
 `verify` notes its place in the archive, and not on its machine, which may be a container. The note counts for a day, since a check that skips old reads says less.
+
+## On a real S3 server
+
+The tests back up, verify, prune and restore on SeaweedFS, but follow only into a directory or the mock. So `follow` was run once against SeaweedFS 4.18, across four leaps of the clock, and made two folds.
+Two tables came back right at each of four moments. `verify`, also on the nodes, and `prune` worked. Object Lock has met only the mock.
