@@ -252,3 +252,4 @@ A model that had not written them read these. It found that the first could have
 | `lone_refresh_runs_again_after_table_lock.py`, 29 more scripts, and `test_differential_writes.py` | They took a session for blocked once its `wait_event_type` was `Lock`. That also shows while it asks for a lease that is free. The first script then went on too early in over 5% of runs on a busy host, and in each of those nobody was in a line | They wait until `pg_blocking_pids` names someone in its way | Not checked yet |
 | `test_routines.py` | Its example of a refused statement is `CREATE SUBSCRIPTION` | `CREATE PUBLICATION` works now | As strict |
 | `test_generated_definitions.py` | A further seed has publications, and every survey lists them | They are new | Stricter. The other seeds' scripts are as they were. Left out: PostgreSQL's refusal to change a published table without a key, which comes even if no row matches |
+| `replaced_store_lets_deposed_owner_answer.py`, which `copied_store_…` runs too | It allowed a new holder 15 s, but its acquire gave up after the default 5. A start, a takeover and the old lease's end take 4.8 s at the least | The acquire waits those 15 s, so more tablets reach the check | Not checked yet |
