@@ -83,6 +83,8 @@ Patches against segments would save 13% more, but a takeover would have to read 
 
 ## One record for a transaction's tablets
 
+Only its last sentence is built. [Counting the bytes](cheap-prepares.md) led elsewhere.
+
 Logs stay one to a tablet, since moves, splits and fences rest on that. What is shared is the *write*: the prepares of one
 owner's tablets whose stores are the same go in one request and one journal entry, with one copy of what they have in common (the
 transaction, its participants, the layout). A store checks each tablet's epoch and tokens, takes all or none, and files a part in each log.

@@ -56,6 +56,8 @@ pub enum After {
     Confirmed,
     /// The record that the step added to, whose saving is also its authority.
     Saved,
+    /// The same, but that record may wait a little for another to share.
+    SavedAtLeisure,
     /// The whole log so far, and a confirmation.
     Settled,
 }
@@ -86,6 +88,8 @@ pub struct Progress {
     pub undecided_since: Option<Duration>,
     /// See [`Lock::passes_table_locks`](crate::protocol::Lock::passes_table_locks).
     pub passes_table_locks: bool,
+    /// See [`LockUnchanged`](crate::protocol::LockUnchanged).
+    pub snapshot: Option<Timestamp>,
     pub throttled_since: Option<Instant>,
     /// See [`Writes::is_under_term`](crate::protocol::Writes::is_under_term).
     pub is_under_term: bool,
@@ -470,6 +474,7 @@ impl Tablet {
         match next {
             Ok(After::Nothing) => job.finish().send(),
             Ok(After::Saved) => self.saving.then(Effect::Answer(job.finish())),
+            Ok(After::SavedAtLeisure) => self.saving.answer_at_leisure(job.finish()),
             Ok(After::Confirmed) => {
                 let ticket = ticket(&mut job);
                 self.saving.answer_when_confirmed(ticket, job.finish());

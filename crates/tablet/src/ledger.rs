@@ -157,7 +157,7 @@ impl Ledger {
             Entry::Segments { .. } | Entry::History(_) | Entry::Rows(_) => {}
             Entry::Keep(..) | Entry::Forget(_) | Entry::Loaders(_) | Entry::Batches(_) => {}
             Entry::TableUnlocked(..) | Entry::Stamps(_) | Entry::KeyHistory(_) => {}
-            Entry::Edit(..) | Entry::KeepEdit(..) => {}
+            Entry::Edit(..) | Entry::KeepEdit(..) | Entry::Participants(_) => {}
             Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
             Entry::Outcome(id, outcome) => self.remember(id, outcome),
             Entry::Write(batch) => return Some(self.commit(batch)),

@@ -1,13 +1,13 @@
 //! Which tablets a prepared transaction involves, and which of them each must ask about it.
 //!
-//! If they are few, each lists all and asks all. That costs the square of their number, so many have a *hub*
+//! If they are two, each lists both and asks both. That costs the square of their number, so more have a *hub*
 //! instead. It alone lists all and counts the votes. The others list their own keys, and follow the hub.
 
 use lg_types::cluster::TabletInfo;
 use lg_types::{Key, KeyRange, TableId};
 
 /// A transaction over more tablets has a hub.
-const FEW: usize = 16;
+const FEW: usize = 2;
 
 /// An empty range names the hub: whichever tablet has its start.
 pub type Participants = Vec<(TableId, KeyRange)>;

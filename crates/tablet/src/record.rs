@@ -1,5 +1,6 @@
 //! What a tablet's log holds, and how a successor replays it. `docs/formats/tablet-log.md` has the format.
 
+mod listed;
 mod manifests;
 
 use std::borrow::Cow;
@@ -15,6 +16,7 @@ use lg_types::{HashMap, Key, Mode, RequestId, Result, Span, Timestamp, Token, Tx
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
+pub use self::listed::Listed;
 pub use self::manifests::Bases;
 use crate::key_history::KeyHistory;
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
@@ -99,6 +101,8 @@ pub enum Entry<'a> {
     Edit(Box<ManifestEdit>, Lsn),
     /// Likewise for an [`Entry::Keep`] with segments.
     KeepEdit(Timestamp, Duration, Box<ManifestEdit>),
+    /// Those of the next prepare in this record, whose own list is then empty.
+    Participants(Listed),
 }
 
 impl Entry<'_> {
@@ -205,7 +209,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
                 ));
             }
         };
-        let mut ahead = Vec::new();
+        let (mut ahead, mut listed) = (Vec::new(), None);
         while !rest.is_empty() {
             let logged: Entry;
             (logged, rest) = postcard::take_from_bytes(rest)
@@ -217,8 +221,17 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>, release: &Release) -> Result<Replayed
             if let Some(rows) = entry.rows().filter(|_| !ahead.is_empty()) {
                 *rows = std::mem::take(&mut ahead);
             }
+            if let Entry::Participants(own) = entry {
+                listed = Some(own);
+                continue;
+            }
             match &mut entry {
                 Entry::Rows(rows) => ahead.append(rows.to_mut()),
+                Entry::Prepare(_, prepared) if let Some(listed) = listed.take() => {
+                    prepared.participants = listed.read(&prepared.batch.rows).ok_or_else(|| {
+                        error!(DATA_CORRUPTED, "log record {} names a row that it lacks", lsn.0)
+                    })?;
+                }
                 Entry::Checkpoint { rows: brought, .. } => {
                     (found_checkpoint, misfit) = (true, None);
                     state.kept.clear();

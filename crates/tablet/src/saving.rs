@@ -2,15 +2,21 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lg_lease::Holder;
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress, Ticket};
 use lg_types::{Host, Key, Timestamp, Token};
 use lg_value::Row;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::job::Answer;
-use crate::record::{Bases, Entry, Record, Version};
+use crate::record::{Bases, Entry, Listed, Record, Version};
+
+/// How long decisions to commit wait for another record to share. The prepares have settled the outcome, and its rows
+/// show at once, so only the gateway's clean-up waits too (journal/cheap-prepares.md).
+const LINGER: Duration = Duration::from_millis(10);
 
 /// Something to do once everything logged before it is saved.
 pub enum Effect {
@@ -45,6 +51,10 @@ pub struct Saving {
     bases: Bases,
     has_rows_ahead: bool,
     hurries: bool,
+    /// The open record has more than decisions to commit and their answers.
+    is_awaited: bool,
+    /// Otherwise it stays open until then.
+    pub lingers_until: Option<Instant>,
     pub fences: Vec<Fence>,
     last: Lsn,
     /// Bytes appended in this epoch.
@@ -65,6 +75,8 @@ impl Saving {
             bases,
             has_rows_ahead: false,
             hurries: false,
+            is_awaited: false,
+            lingers_until: None,
             fences: Vec::new(),
             last: Lsn::default(),
             appended: 0,
@@ -91,6 +103,7 @@ impl Saving {
     }
 
     pub fn push(&mut self, entry: &Entry) {
+        self.is_awaited |= !matches!(entry, Entry::Decide(_, Some(_)));
         self.bases.write(entry, &mut self.record, || self.host.active_version());
     }
 
@@ -100,8 +113,21 @@ impl Saving {
         (self.record, self.has_rows_ahead) = (rows, true);
     }
 
-    /// As [`Saving::push`], but leaves out rows that the record has already.
-    pub fn push_rest(&mut self, entry: &mut Entry) {
+    /// As [`Saving::push`], but a prepare's participants go in their short form.
+    pub fn push_briefly(&mut self, entry: &mut Entry) {
+        let (Entry::Prepare(_, prepared), Listed::SINCE..) = (&mut *entry, self.host.active_version()) else {
+            return self.push_rest(entry);
+        };
+        let participants = std::mem::take(&mut prepared.participants);
+        self.push(&Entry::Participants(Listed::new(&participants, &prepared.batch.rows)));
+        self.push_rest(entry);
+        if let Entry::Prepare(_, prepared) = entry {
+            prepared.participants = participants;
+        }
+    }
+
+    /// Leaves out rows that the record has already.
+    fn push_rest(&mut self, entry: &mut Entry) {
         let Some(rows) =
             entry.rows().filter(|_| std::mem::take(&mut self.has_rows_ahead)).map(std::mem::take)
         else {
@@ -117,7 +143,13 @@ impl Saving {
     }
 
     pub fn then(&mut self, effect: Effect) {
+        self.is_awaited = true;
         self.unplaced.push(effect);
+    }
+
+    /// As [`Saving::then`], but the record may still linger.
+    pub fn answer_at_leisure(&mut self, answer: Box<dyn Answer>) {
+        self.unplaced.push(Effect::Answer(answer));
     }
 
     /// Moves the newest effect ahead of the others of this record.
@@ -138,7 +170,18 @@ impl Saving {
         self.place(Record::join);
     }
 
+    /// [`Saving::join`], unless the open record may linger.
+    pub fn end_event(&mut self, now: Instant) {
+        if self.is_awaited
+            || self.record.bytes() == 0
+            || *self.lingers_until.get_or_insert(now + LINGER) <= now
+        {
+            self.join();
+        }
+    }
+
     fn place(&mut self, append: impl FnOnce(&mut Record, &Log, &[Fence]) -> Lsn) -> Lsn {
+        (self.is_awaited, self.lingers_until) = (false, None);
         if self.record.bytes() > 0 {
             self.appended += self.record.bytes() as u64;
             self.last = append(&mut self.record, &self.log, &self.fences);

@@ -243,7 +243,7 @@ impl Tablet {
             self.budget = self.budget.saturating_sub(cost);
         }
         let was_short = self.log_growth() < self.flush_after;
-        self.saving.join();
+        self.saving.end_event(self.uptime.instant());
         self.lease_room.fit(self.locks.bytes() + self.ledger.lease_bytes());
         self.urgent |= was_short && self.log_growth() >= self.flush_after;
         result
@@ -265,7 +265,7 @@ impl Tablet {
         }
         let sweep = self.locks.next_sweep().filter(|_| self.is_able());
         let sweep = sweep.map(|sweep| self.uptime.instant_of(sweep));
-        let others = sweep.into_iter().chain(self.parked.next_deadline());
+        let others = sweep.into_iter().chain(self.parked.next_deadline()).chain(self.saving.lingers_until);
         Some(others.fold(self.next_round(), Instant::min))
     }
 
@@ -353,7 +353,7 @@ impl Tablet {
             Entry::Grant(token, _) => self.check_under_ceiling(Timestamp(token.0)),
             _ => {}
         }
-        self.saving.push_rest(&mut entry);
+        self.saving.push_briefly(&mut entry);
         if let Entry::Segments { .. } = entry {
             // A shard's old store lets go of it once this record is saved.
             self.snapshots.entrust_to(&mut self.rows).iter().for_each(|moved| self.saving.push(moved));

@@ -408,7 +408,7 @@ impl Serve for Decide {
             }
         }
         if tablet.decide(self.id, self.commit, true) {
-            return Ok(((), After::Saved));
+            return Ok(((), After::SavedAtLeisure));
         }
         if self.commit.is_none() {
             tablet.refuse(self.id);

@@ -9,13 +9,13 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
-use lg_types::cluster::{Command, TabletInfo};
+use lg_types::cluster::{ClusterMap, Command, TabletInfo};
 use lg_types::{HashMap, HashSet, KeyRange, RequestId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::Node;
 use super::slot::Slot;
-use crate::ledger::MANY_COMMITTED;
+use crate::ledger::{MANY_COMMITTED, Prepared};
 use crate::participants::{Participants, Peers, lies_in};
 use crate::protocol::{Inquire, Op, OpenPrepares, Request, Retire, Vote};
 use crate::tablet::Tablet;
@@ -23,8 +23,8 @@ use crate::tablet::Tablet;
 /// A question that goes unanswered is asked again, of whoever owns those keys by then.
 type Patience = lg_types::Patience<1000>;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// Thousands may be asking one hub.
-const ASK_HUB_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A hub soon has its verdict. But thousands may be asking it, so the pause doubles from the first to the second.
+const ASK_HUB_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(500)];
 
 /// Each round costs one message to every tablet that shared a transaction with this one since the last.
 const FORGET_EVERY: Duration = Duration::from_secs(2);
@@ -36,12 +36,11 @@ pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
     loop {
         let overdue = |tablet: &mut Tablet| {
             let (now, map) = (tablet.uptime.now(), node.control.map());
-            let down =
-                |id: &RequestId| map.nodes.get(&id.0.issuer()).is_some_and(|node| !node.state.is_live());
-            let overdue =
-                tablet.ledger.prepared.iter().filter(|(id, prepared)| {
-                    (prepared.resolve_at <= now || down(id)) && !asking.contains(*id)
-                });
+            let overdue = tablet
+                .ledger
+                .prepared
+                .iter()
+                .filter(|(id, prepared)| is_overdue(**id, prepared, now, &map) && !asking.contains(*id));
             let overdue: Vec<_> =
                 overdue.map(|(id, prepared)| (*id, Peers::of(&slot.info, &prepared.participants))).collect();
             (!overdue.is_empty()).then_some(overdue)
@@ -53,17 +52,34 @@ pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
                 for (id, peers) in overdue {
                     asking.insert(id);
                     inquiries.push(async move {
-                        match verdict(node, id, &peers, patience).await {
-                            // Not at once: a deposed owner may hear "refused" from those who have forgotten.
-                            Some(commit) => drop(slot.with(|tablet| tablet.decide(id, commit, false))),
-                            None if peers.are_all => sleep(ASK_AGAIN_AFTER).await,
-                            None => sleep(ASK_HUB_AGAIN_AFTER).await,
-                        }
+                        resolve(node, slot, id, peers, patience).await;
                         id
                     });
                 }
             }
         }
+    }
+}
+
+fn is_overdue(id: RequestId, prepared: &Prepared, now: Duration, map: &ClusterMap) -> bool {
+    prepared.resolve_at <= now || map.nodes.get(&id.0.issuer()).is_some_and(|node| !node.state.is_live())
+}
+
+/// Asks until the prepare is decided, or its gateway is heard from again.
+async fn resolve(node: &Node, slot: &Arc<Slot>, id: RequestId, peers: Peers, patience: &Patience) {
+    let [mut pause, longest] = if peers.are_all { [ASK_AGAIN_AFTER; 2] } else { ASK_HUB_AGAIN_AFTER };
+    let is_due = |tablet: &mut Tablet| {
+        let open = tablet.ledger.prepared.get(&id);
+        open.is_some_and(|open| is_overdue(id, open, tablet.uptime.now(), &node.control.map()))
+    };
+    while slot.with(is_due) == Some(true) {
+        if let Some(commit) = verdict(node, id, &peers, patience).await {
+            // Not at once: a deposed owner may hear "refused" from those who have forgotten.
+            slot.with(|tablet| tablet.decide(id, commit, false));
+            return;
+        }
+        sleep(pause).await;
+        pause = longest.min(2 * pause);
     }
 }
 
