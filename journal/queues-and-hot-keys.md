@@ -46,7 +46,7 @@ Timed again, the queue did 1,806 a second with a p99 of 36 ms. A log of its requ
 | At a few hundred jobs a second the head moved slowly enough to be split for load. Candidates then alternated between tablets, at nine requests a job, which kept it slow | No cut among one claim's candidates |
 
 Together they gave 3,423 to 3,444 a second in three runs, with a p50 of 4.5 ms and a p99 of 7. They were not timed apart. One PostgreSQL server did 13,800.
-A queue whose next jobs lie in many tablets anyway, as under random keys, still takes a round trip for each run of them.
+A queue whose next jobs lie in many tablets anyway, as under random keys, took a round trip for each run of them, [until later](bugs/claims_ask_for_each_row.md).
 
 ## A hot key under `FOR UPDATE`
 

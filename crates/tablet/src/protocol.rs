@@ -14,7 +14,7 @@ use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, SqlState, TableId, TabletId, Timestamp,
     Token, TxnId,
 };
-use lg_value::{Change, Layout, Row, Value};
+use lg_value::{Change, Layout, Row, Unread, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -151,7 +151,10 @@ ops! {
     0x434 Reserve => (),
     0x432 Glance => Page,
     0x433 LockFirst => (Vec<bool>, Locked),
+    0x4f5 Sift => Vec<bool>,
+    0x4f6 LockUnchanged => Locked,
     0x41d FreshRead => Page,
+    0x4f7 NarrowRead => Page,
     0x41c Changed => ChangedKeys,
     0x435 AwaitTurn => (),
     0x4e0 Drain => bool,
@@ -275,6 +278,19 @@ pub struct Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FreshRead(pub Read);
 
+/// A [`Read`] whose long rows have NULL for some columns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NarrowRead {
+    pub read: Read,
+    /// As a [`FreshRead`].
+    pub is_fresh: bool,
+    pub unread: Unread,
+}
+
+impl NarrowRead {
+    pub const SINCE: lg_types::release::Version = 6;
+}
+
 /// Lists keys in `range` that were written after the snapshot `since`: at least all that were by the snapshot `until`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Changed {
@@ -307,6 +323,18 @@ pub struct Lock {
     /// It goes ahead of whoever waits for all of this tablet, since that may be waiting for its sender in another.
     /// A [`Mode::DefinitionShare`] always does, and with this also passes a [`Drain`].
     pub passes_table_locks: bool,
+}
+
+/// A [`Lock`] for a transaction that must fail if a row has been written since its snapshot. It may fail here, with
+/// `SERIALIZATION_FAILURE`, in place of waiting for such a row or being granted it. Its sender must still check the grant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockUnchanged {
+    pub lock: Lock,
+    pub snapshot: Timestamp,
+}
+
+impl LockUnchanged {
+    pub const SINCE: lg_types::release::Version = 6;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -457,6 +485,14 @@ pub struct LockFirst {
     pub passes_table_locks: bool,
 }
 
+/// Says for each candidate whether that request might take it. It takes none, and does not wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sift(pub LockFirst);
+
+impl Sift {
+    pub const SINCE: lg_types::release::Version = 6;
+}
+
 /// Ends a transaction's unprepared leases, and fails its queued requests with `QUERY_CANCELED`.
 /// The one answer that needs no authority: nothing rests on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -605,6 +641,10 @@ pub struct Writes {
 
 pub fn table_was_locked() -> Error {
     Error::new(SqlState::TABLE_LOCKED, "could not serialize access due to a concurrent LOCK TABLE")
+}
+
+pub fn concurrent_update() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
 }
 
 pub fn contended() -> Error {

@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 
-use futures::future::try_join;
-use lg_tablet::protocol::{Lock, Locked as Grant, Wait, Window};
+use futures::future::{Either, try_join};
+use lg_tablet::protocol::{Lock, LockUnchanged, Locked as Grant, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
 
@@ -300,6 +300,12 @@ impl Session {
                 ..holder.lock(leg.spans(), locking.mode, deadline.left())
             }
         };
+        let snapshot = progress.snapshot.filter(|_| {
+            !locking.to_fill
+                && locking.mode.keeps_row()
+                && wait.queues()
+                && gateway.host.active_version() >= LockUnchanged::SINCE
+        });
         let mut grants = Vec::new();
         if locking.any_order {
             let deadline = Deadline::start(wait);
@@ -309,7 +315,14 @@ impl Session {
             let (mut rest, mut left) = (Some(KeyRange::default()), locking.max_spans);
             while let Some(within) = rest.take_if(|_| left > 0) {
                 let deadline = Deadline::start(wait);
-                let step = pin!(gateway.step(route, spans, &within, move |leg| request(leg, left, deadline)));
+                let lock = move |leg: &Leg<Span>| request(leg, left, deadline);
+                let step = pin!(match snapshot {
+                    Some(snapshot) =>
+                        Either::Left(Box::pin(gateway.step(route, spans, &within, move |leg| {
+                            LockUnchanged { lock: lock(leg), snapshot }
+                        }))),
+                    None => Either::Right(gateway.step(route, spans, &within, lock)),
+                });
                 let Some((leg, grant)) = holder.wait(asker.clone(), deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());
                 rest = leg.rest(&within, route.reverse).filter(|rest| !reaching(spans, rest).is_empty());

@@ -3,11 +3,12 @@
 //! Whatever is unusual about the key or the answer is left to the general code, which starts afresh.
 
 use std::pin::pin;
+use std::sync::Arc;
 
-use lg_tablet::protocol::{Lock, Locked, Page, Read, Wait, Window};
+use lg_tablet::protocol::{Lock, Locked, NarrowRead, Page, Read, Wait, Window};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Key, Mode, Result, Span, seldom};
-use lg_value::Row;
+use lg_value::{Row, Unread};
 
 use crate::deadline::Deadline;
 use crate::footprint::clip;
@@ -29,17 +30,29 @@ impl Session {
     }
 
     pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {
-        self.get_key(table, &key, false).await
+        self.get_key(table, &key, Unread::NONE, false).await
     }
 
     /// If the read `is_all` that its transaction does, nothing need be kept of the lease that its owner has checked.
-    pub async fn get_key(&mut self, table: Table, key: &Key, is_all: bool) -> Result<Option<Row>> {
+    pub async fn get_key(
+        &mut self,
+        table: Table,
+        key: &Key,
+        unread: Unread,
+        is_all: bool,
+    ) -> Result<Option<Row>> {
         let has_written = self.txn.tables.get(&table.id).is_some_and(|own| own.writes.contains_key(key));
         if self.is_plain(table) && !has_written {
             let _place = self.admit(table, Some(key)).await?;
             let route = Route::reading(self.as_saved(table)?);
-            let (_, page) =
-                self.gateway.ask(route, key, |tablet| self.read_request(table, key, tablet)).await?;
+            let read = |tablet: &Arc<TabletInfo>| self.read_request(table, key, tablet);
+            let (_, page) = if self.gateway.narrows(unread) {
+                self.gateway
+                    .ask(route, key, |tablet| NarrowRead { read: read(tablet), is_fresh: false, unread })
+                    .await?
+            } else {
+                self.gateway.ask(route, key, read).await?
+            };
             let row = only_row(page);
             if !is_all || row.is_none() {
                 self.note_read(table, key);

@@ -8,9 +8,10 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use lg_rows::Limit;
-use lg_tablet::protocol::{FreshRead, Glance, Hold, PAGE_BYTES, Page, Read, Wait, Window};
+pub(crate) use lg_tablet::protocol::concurrent_update;
+use lg_tablet::protocol::{FreshRead, Glance, Hold, NarrowRead, PAGE_BYTES, Page, Read, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp, error};
-use lg_value::Row;
+use lg_value::{Row, Unread};
 
 use crate::footprint::{clip, normalize};
 use crate::load::Staged;
@@ -37,6 +38,8 @@ pub struct Reading {
     pub limit: Option<usize>,
     /// From [`Session::snapshot`], when several reads of one statement must agree.
     pub snapshot: Option<Snapshot>,
+    /// These may come as NULL.
+    pub unread: Unread,
 }
 
 /// One consistent read, a page at a time. Later writes of its own transaction do not show in it.
@@ -47,6 +50,7 @@ pub struct Scan {
     /// The keys still to ask for.
     rest: Option<KeyRange>,
     snapshot: Option<Snapshot>,
+    unread: Unread,
     pub(crate) under: Vec<Hold>,
     own_writes: Unsaved,
     spare_rows: usize,
@@ -72,6 +76,13 @@ pub struct Extent {
 impl Spanned for Hold {
     fn span(&self) -> &Span {
         &self.span
+    }
+}
+
+impl Gateway {
+    /// Whether a read is better sent as a [`NarrowRead`].
+    pub(crate) fn narrows(&self, unread: Unread) -> bool {
+        unread != Unread::NONE && self.host.active_version() >= NarrowRead::SINCE
     }
 }
 
@@ -189,7 +200,8 @@ impl Session {
         keys: Vec<Key>,
         snapshot: Option<Snapshot>,
     ) -> Result<Vec<(Key, Row)>> {
-        self.get_within(table, keys, snapshot, usize::MAX).await.map(Option::unwrap_or_default)
+        let reading = Reading { snapshot, ..Reading::default() };
+        self.get_within(table, keys, reading, usize::MAX).await.map(Option::unwrap_or_default)
     }
 
     /// As [`Session::get_all`], but it gives up once the rows pass `bytes`.
@@ -197,11 +209,11 @@ impl Session {
         &mut self,
         table: Table,
         keys: Vec<Key>,
-        snapshot: Option<Snapshot>,
+        Reading { snapshot, unread, .. }: Reading,
         mut bytes: usize,
     ) -> Result<Option<Vec<(Key, Row)>>> {
         let (mut rows, each) = (Vec::with_capacity(keys.len()), self.by_tablet(table, keys));
-        let mut scans = self.scans(table, each, Reading { snapshot, ..Reading::default() }).await?;
+        let mut scans = self.scans(table, each, Reading { snapshot, unread, ..Reading::default() }).await?;
         while !scans.is_empty() {
             for (key, row) in self.next_pages(table, &mut scans, usize::MAX).await?.into_iter().flatten() {
                 let Some(left) = bytes.checked_sub(row.0.len()) else { return Ok(None) };
@@ -420,6 +432,7 @@ impl Session {
             spans,
             rest: Some(KeyRange::default()),
             snapshot: reading.snapshot,
+            unread: reading.unread,
             under,
             own_writes: self.unsaved_writes(table.id),
             spare_rows: SPARE_ROWS,
@@ -640,6 +653,14 @@ impl Scan {
                 let glance = |leg: &Leg<Span>| Glance { spans: leg.spans(), window };
                 Box::pin(self.gateway.step(self.route, &self.spans, within, glance)).await?
             }
+            _ if self.gateway.narrows(self.unread) => {
+                let narrow = |leg: &Leg<Span>| NarrowRead {
+                    read: read(leg),
+                    is_fresh: guess.is_some(),
+                    unread: self.unread,
+                };
+                self.gateway.step(self.route, &self.spans, within, narrow).await?
+            }
             None => self.gateway.step(self.route, &self.spans, within, read).await?,
             Some(_) => {
                 Box::pin(self.gateway.step(self.route, &self.spans, within, |leg| FreshRead(read(leg))))
@@ -727,10 +748,6 @@ fn merged(
         }
         saved.next()
     })
-}
-
-pub(crate) fn concurrent_update() -> Error {
-    error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
 }
 
 fn no_progress() -> Error {

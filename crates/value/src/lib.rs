@@ -31,6 +31,7 @@ mod text;
 mod time;
 mod types;
 pub mod typing;
+mod unread;
 mod value;
 mod version;
 
@@ -56,5 +57,6 @@ pub use size::reserve_text;
 pub use text::utf8;
 pub use time::{Context, DateOrder, IntervalStyle, Tzdata, Zone};
 pub use types::Type;
+pub use unread::Unread;
 pub use value::{Interval, Value, ValueRef};
 pub use version::{follow_version_of, is_active};

@@ -152,6 +152,11 @@ fn count(steps: &[Step]) -> usize {
     steps.len() + steps.iter().flat_map(Step::inner).map(count).sum::<usize>()
 }
 
+/// A way that is tried and dropped would skew such a call's values. The clock only moves on.
+fn draws(expr: &Expr) -> bool {
+    expr.any(&mut |part| matches!(part.kind, Kind::Call(own) if own.is_volatile() && own.name() != "clock_timestamp"))
+}
+
 impl Shortcut {
     /// `None` unless some lookup could spare a scan. It reads through none of the `unreadable` indexes.
     pub fn of(rooted: &Rooted, tables: &[Arc<Table>], unreadable: &[TableId]) -> Option<Shortcut> {
@@ -167,7 +172,7 @@ impl Shortcut {
         allowance.spend(weight(&rooted.plan))?;
         let ops = rooted.plan.ops();
         let scans = ops.iter().any(|op| matches!(op, Op::Scan(_)));
-        if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(Expr::is_volatile) {
+        if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(draws) {
             return None;
         }
         // Any error about a value leaves the query to the engine.

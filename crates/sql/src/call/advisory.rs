@@ -5,9 +5,11 @@ use std::time::Duration;
 use lg_catalog_store::Section;
 use lg_txn::{LockScope, Wait, went_unanswered};
 use lg_types::{Key, Mode, Result, SqlState, error};
-use lg_value::{Value, key};
+use lg_value::{Expr, Kind, Value, key};
 
+use super::Call;
 use crate::driver::Executor;
+use crate::run::{Arguments, Values};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advisory {
@@ -90,6 +92,24 @@ impl Executor<'_> {
             }
             Advisory::UnlockAll => self.session.txn.advisory_unlock_all().await.map(void),
         }
+    }
+
+    /// For how many of the first `rows` this call would try for a lock that another connection has now.
+    pub async fn count_locked(
+        &mut self,
+        call: &Expr,
+        rows: &[Values],
+        arguments: &Arguments,
+    ) -> Result<usize> {
+        let Kind::External(id) = call.kind else { return Ok(0) };
+        let Ok(Call::Advisory(Advisory::TryLock(_, mode))) = Call::numbered(id) else { return Ok(0) };
+        let key = |row: &Values| {
+            let args = call.args.iter().map(|arg| self.compute(arg, arguments.over(row)).ok());
+            Some(key_of(self.session.database, &args.collect::<Option<Vec<_>>>()?))
+        };
+        let keys = Vec::from_iter(rows.iter().map_while(key));
+        let taken = self.session.txn.advisory_locks_of_others(keys.clone(), mode).await?;
+        Ok(keys.iter().take_while(|key| taken.contains(key)).count())
     }
 
     async fn take_lock(&mut self, args: &[Value], mode: Mode, scope: LockScope, wait: Wait) -> Result<()> {

@@ -7,7 +7,7 @@ use lg_query::plan::{Column, Id, Ids, Op, Plan, Rooted, Scan, expr};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Common, Effect, Part};
 use lg_types::{Error, Result, TableId};
-use lg_value::{Expr, Kind, Type};
+use lg_value::{Expr, Kind, Type, Unread};
 
 use super::divide::heads_chain;
 use super::lookup::is_local;
@@ -135,8 +135,13 @@ impl Layer<'_> {
                 let filter = (!access.exact)
                     .then(|| expr::positioned(&expr::all(scan.filter.clone()), &row))
                     .transpose()?;
+                let read = with_read(wanted, &scan.filter);
+                let read = (0..row.len()).filter(|&at| read.iter().any(|own| own.id == row[at].id));
+                let indexed = access.index.iter().flat_map(|index| &index.columns_read);
+                let unread =
+                    Unread::all_but(read.chain(indexed.chain(&stored.table.key).copied()), row.len());
                 let rival = self.rival(scan, &row).map(Arc::new);
-                of(Source::Lookup(Lookup { stored, access, filter, rival }), row)
+                of(Source::Lookup(Lookup { stored, access, filter, rival, unread }), row)
             }
             (Op::Filter(conditions), Some(input)) => {
                 let laid = self.lay(input, &with_read(wanted, &conditions))?;
@@ -158,9 +163,9 @@ impl Layer<'_> {
         Part::new(Rooted { plan, columns: columns.to_vec() }, self.common.clone())
     }
 
-    /// A limit above a lock cannot say how many of the source's rows are needed, so each run must.
+    /// A limit above a lock or a filter cannot say how many of the source's rows are needed, so each run must.
     fn plan_head(&self, pipeline: &mut Pipeline) {
-        if pipeline.lock().is_some()
+        if pipeline.steps.iter().any(Step::drops_rows)
             && let Source::Query(part) = &mut pipeline.source
             && let Some(part) = Arc::get_mut(part)
         {

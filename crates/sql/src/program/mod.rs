@@ -25,7 +25,7 @@ use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
-use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan};
+use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan, Unread};
 
 pub use divide::changes_anything;
 use dry_run::DryPlans;
@@ -102,7 +102,7 @@ pub struct Pipeline {
 
 pub enum Source {
     Values(Vec<Vec<Expr>>),
-    /// Gives whole rows of its table.
+    /// Gives rows with all the columns of its table.
     Lookup(Lookup),
     Query(Arc<Part>),
 }
@@ -134,6 +134,8 @@ pub struct Lookup {
     pub filter: Option<Expr>,
     /// Gives the same rows in the same order, and is tried first, as it may read far fewer.
     pub rival: Option<Arc<Shortcut>>,
+    /// Nothing looks at these columns, unless a lock has brought the row again.
+    pub unread: Unread,
 }
 
 /// Leases the stored rows inside each row, and puts their latest values in place of those that were read.
@@ -210,6 +212,13 @@ pub struct Modify {
     pub set: Option<Vec<(usize, Expr)>>,
     /// Then each row has a `set` of its own.
     pub merge: Option<Box<Merge>>,
+}
+
+impl Step {
+    /// Then a limit above it no longer tells how many rows to read.
+    pub fn drops_rows(&self) -> bool {
+        matches!(self, Step::Filter(_) | Step::Lock(_))
+    }
 }
 
 impl Lock {
@@ -403,6 +412,13 @@ impl Pipeline {
 
     pub fn lock(&self) -> Option<&Lock> {
         self.steps.iter().find_map(|step| if let Step::Lock(lock) = step { Some(lock) } else { None })
+    }
+
+    /// 1 if its first step only arranges a query's columns for a lock, and so can be taken for rows that are read ahead.
+    pub fn lead(&self) -> usize {
+        let is_plain = |expr: &Expr| matches!(expr.kind, Kind::Column(_) | Kind::Const(_));
+        matches!(&self.steps[..], [Step::Project(exprs), Step::Lock(_), ..] if exprs.iter().all(is_plain))
+            .into()
     }
 
     /// Its lookup, if the rows of that go straight to a lock.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use lg_query::plan::BoundIndex;
 use lg_syntax::ast::IfTaken;
-use lg_txn::{Isolation, Reading, Scan, Snapshot};
+use lg_txn::{Isolation, Reading, Scan};
 use lg_types::{HashSet, Key, KeyRange, Result, Span};
-use lg_value::Row;
+use lg_value::{Row, Unread};
 
 use super::lookup::{Cursor, Pages, find};
 use super::{ALL, BATCH_ROWS, Execution, index};
@@ -38,21 +38,18 @@ pub(super) struct Candidates {
 }
 
 impl Claim {
-    /// `None` for a lookup that can be a plain scan. Its lock is sure to want `wanted` rows.
+    /// `None` for a lookup that can be a plain scan. Its lock is sure to want `wanted` rows. One that `is_brief` ends with this call.
     pub fn of(
         executor: &Executor,
         pipeline: &Pipeline,
         lookup: &Lookup,
         wanted: usize,
-        execution: &Execution,
+        is_brief: bool,
     ) -> Option<Claim> {
         let target = &pipeline.lock()?.targets[0];
         // Otherwise it shows the rows of its snapshot.
         let shows_grants = target.lock.mode.keeps_row();
-        let skips = shows_grants
-            && target.lock.if_taken == IfTaken::Skip
-            && execution.arguments.wanted.is_none()
-            && wanted < ALL;
+        let skips = shows_grants && target.lock.if_taken == IfTaken::Skip && is_brief && wanted < ALL;
         let index = lookup.access.index.as_ref();
         let tells_all =
             |own: &Arc<BoundIndex>| target.watched.iter().chain(&own.columns_read).all(|&at| own.tells(at));
@@ -64,7 +61,8 @@ impl Claim {
         let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
         let is_checked = index.is_some()
             && entries_suffice
-            && executor.skipping_target(pipeline, execution, wanted).is_some();
+            && is_brief
+            && executor.skipping_target(pipeline, wanted).is_some();
         (skips || index.is_some()).then_some(Claim { length, skips, entries_suffice, is_checked })
     }
 }
@@ -93,7 +91,7 @@ impl Executor<'_> {
             stored: stored.clone(),
             index: access.index.clone(),
             spans: access.spans(&execution.arguments.over(&[]))?,
-            reading: Reading { reverse: access.reverse, limit: None, snapshot },
+            reading: Reading { reverse: access.reverse, limit: None, snapshot, unread: lookup.unread },
             scan: None,
             given: HashSet::default(),
         });
@@ -134,7 +132,9 @@ impl Executor<'_> {
         let (storage, is_glance) = (candidates.storage(), self.lacks_snapshot(candidates));
         let Candidates { claim, stored, index, spans, reading, scan, given } = candidates;
         if scan.is_none() {
-            *scan = self.session.txn.scans(storage, vec![spans.clone()], reading.clone()).await?.pop();
+            let unread = if index.is_some() { Unread::NONE } else { reading.unread };
+            let reading = Reading { unread, ..reading.clone() };
+            *scan = self.session.txn.scans(storage, vec![spans.clone()], reading).await?.pop();
         }
         scan.iter_mut().for_each(|scan| scan.glances = is_glance && claim.is_checked);
         let mut page =
@@ -147,7 +147,7 @@ impl Executor<'_> {
             Some(index) if claim.entries_suffice => {
                 page = page.iter().map(|(_, entry)| index.sketch(entry)).collect::<Result<_>>()?
             }
-            Some(index) => page = self.rows_of(stored, index, page, reading.snapshot.clone()).await?,
+            Some(index) => page = self.rows_of(stored, index, page, reading.clone()).await?,
             None => {}
         }
         page.retain(|row| claim.is_checked || is_new(row));
@@ -160,11 +160,11 @@ impl Executor<'_> {
         stored: &Stored,
         index: &BoundIndex,
         entries: Vec<(Key, Row)>,
-        snapshot: Option<Snapshot>,
+        reading: Reading,
     ) -> Result<Vec<(Key, Row)>> {
         let keys = entries.iter().map(|(_, entry)| index.row_key(entry)).collect::<Result<Vec<_>>>()?;
-        let (rows, mut found) =
-            (self.session.txn.get_all(stored.storage(), keys.clone(), snapshot).await?, Vec::new());
+        let rows = self.session.txn.get_within(stored.storage(), keys.clone(), reading, usize::MAX).await?;
+        let (rows, mut found) = (rows.unwrap_or_default(), Vec::new());
         for (key, (entry, _)) in keys.into_iter().zip(entries) {
             if let Some(row) = find(&rows, &key)
                 && index.entry(&stored.layout.decode(row)?, &key)?.is_some_and(|own| own.0 == entry)

@@ -1,4 +1,4 @@
-//! Finds the rows for a lock under a limit, where no one lookup gives them in order.
+//! Finds the rows for a lock or an advisory lock under a limit, where no one lookup gives them in order.
 //!
 //! Nobody knows how many the lock will pass over. So it asks a shortcut for the first few, then for more, and at
 //! last the engine for all, always at one snapshot. Each time it leaves out those that it has given already.
@@ -55,9 +55,8 @@ impl Executor<'_> {
         wanted: usize,
         execution: &Execution,
     ) -> Result<Option<(Box<Head>, Arc<Seen>)>> {
-        // A cursor's later runs would see later writes, and a serializable snapshot leases all that it covers.
-        let is_fit = execution.arguments.wanted.is_none()
-            && self.session.transaction.isolation() != Isolation::Serializable;
+        // A serializable snapshot leases all that it covers.
+        let is_fit = self.session.transaction.isolation() != Isolation::Serializable;
         if part.head.is_none() || wanted == ALL || !is_fit || !self.may_bypass() {
             return Ok(None);
         }

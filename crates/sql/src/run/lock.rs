@@ -273,7 +273,7 @@ impl Executor<'_> {
         Ok(kept)
     }
 
-    async fn recheck(
+    pub(super) async fn recheck(
         &mut self,
         steps: &[Recheck],
         found: &Values,

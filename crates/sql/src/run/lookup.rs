@@ -65,6 +65,7 @@ impl Executor<'_> {
             reverse: access.reverse,
             limit: (wanted < ALL && filter.is_none()).then_some(wanted),
             snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
+            unread: lookup.unread,
         };
         if (2..=MAX_GATHERED_KEYS.min(wanted)).contains(&spans.len())
             && access.reach() == Reach::Rows
@@ -99,13 +100,17 @@ impl Executor<'_> {
         if gateway.by_tablet(table.id, &hull).len() == 1 {
             return Ok(None);
         }
-        let snapshot = reading.snapshot.clone().unwrap_or_else(|| gateway.guess_snapshot());
-        let mut rows =
-            match self.session.txn.get_within(table, keys, Some(snapshot), MAX_GATHERED_BYTES).await {
-                Ok(Some(rows)) => rows,
-                Err(error) if error.state != SqlState::SNAPSHOT_TOO_OLD => return Err(error),
-                _ => return Ok(None),
-            };
+        let snapshot = reading.snapshot.clone().or_else(|| Some(gateway.guess_snapshot()));
+        let mut rows = match self
+            .session
+            .txn
+            .get_within(table, keys, Reading { snapshot, ..*reading }, MAX_GATHERED_BYTES)
+            .await
+        {
+            Ok(Some(rows)) => rows,
+            Err(error) if error.state != SqlState::SNAPSHOT_TOO_OLD => return Err(error),
+            _ => return Ok(None),
+        };
         if reading.reverse {
             rows.reverse();
         }

@@ -29,6 +29,7 @@ mod strength;
 mod sweep;
 mod trial;
 mod walk;
+mod winnow;
 mod write;
 
 use std::collections::VecDeque;

@@ -89,7 +89,7 @@ impl Executor<'_> {
             }
             None => {
                 let is_all = self.attempt.alone && self.attempt.meanings.is_none();
-                self.session.txn.get_key(lookup.stored.storage(), &key, is_all).await?
+                self.session.txn.get_key(lookup.stored.storage(), &key, lookup.unread, is_all).await?
             }
             Some(lock) => {
                 self.session.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?

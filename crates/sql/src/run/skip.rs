@@ -6,9 +6,17 @@ use lg_txn::Candidates;
 use lg_types::Result;
 use lg_value::{Expr, Kind};
 
-use super::{ALL, Execution, Values};
+use super::{ALL, Values, winnow};
 use crate::driver::Executor;
 use crate::program::{Body, Lookup, Pipeline, Program, Source, Stage, StageResult, Step, Target};
+
+/// Rows of a source that have been read ahead, and have passed only its pipeline's lead.
+#[derive(Default)]
+pub(super) struct Ahead {
+    pub rows: Vec<Values>,
+    /// How many rounds in a row have passed over rows that others hold.
+    refusals: usize,
+}
 
 /// A request names this many more candidates than are wanted.
 pub(super) const SPARE_CANDIDATES: usize = 63;
@@ -80,27 +88,22 @@ fn equated_in_join(plan: &Plan, index: usize) -> Option<Vec<[usize; 2]>> {
 
 impl Executor<'_> {
     /// The table whose rows go straight from the source to a lock that skips, if `wanted` of them will do.
-    pub(super) fn skipping_target<'a>(
-        &self,
-        pipeline: &'a Pipeline,
-        execution: &Execution,
-        wanted: usize,
-    ) -> Option<&'a Target> {
-        let Some(Step::Lock(lock)) = pipeline.steps.first() else { return None };
+    pub(super) fn skipping_target<'a>(&self, pipeline: &'a Pipeline, wanted: usize) -> Option<&'a Target> {
+        let Some(Step::Lock(lock)) = pipeline.steps.get(pipeline.lead()) else { return None };
         let [target] = &lock.targets[..] else { return None };
-        // A cursor's rows were read long ago, so a change since then does not show that they were held meanwhile.
-        let is_brief = execution.arguments.wanted.is_none() && (1..ALL).contains(&wanted);
         let skips_writers = target.lock.if_taken == IfTaken::Skip && target.lock.mode.keeps_row();
-        (skips_writers && is_brief && self.session.txn.is_ordinary()).then_some(target)
+        (skips_writers && (1..ALL).contains(&wanted) && self.session.txn.is_ordinary()).then_some(target)
     }
 
-    /// Leases the first `wanted` of `candidates` that are free, or fewer, and takes out all that it came to.
+    /// Leases the first `wanted` of `candidates` that are free, or fewer, and takes out all that it came to. If they
+    /// `are_fresh`, a change since they were read shows that they were held meanwhile. A cursor's were read long ago.
     pub(super) async fn lease_first(
         &mut self,
         pipeline: &Pipeline,
         Target { stored, lock, start, watched, .. }: &Target,
-        candidates: &mut Vec<Values>,
+        Ahead { rows: candidates, refusals }: &mut Ahead,
         wanted: usize,
+        are_fresh: bool,
     ) -> Result<Vec<Values>> {
         let mut columns = watched.clone();
         if let Source::Lookup(lookup) = &pipeline.source {
@@ -109,18 +112,19 @@ impl Executor<'_> {
         }
         columns.sort_unstable();
         columns.dedup();
-        columns.retain(|column| !stored.table.key.contains(column));
+        columns.retain(|column| are_fresh && !stored.table.key.contains(column));
         let read = |row: &Values| {
             let values = columns.iter().map(|column| row[start + column].clone()).collect();
             (stored.layout.key_of(&row[*start..]), values)
         };
         let rows: Vec<_> = candidates.iter().map(read).collect();
-        let asked = Candidates { table: stored.storage(), columns: &columns, rows: &rows };
+        let look_ahead = *refusals >= winnow::patience();
+        let asked = Candidates { table: stored.storage(), columns: &columns, rows: &rows, look_ahead };
         let taken = self.session.txn.lock_first(asked, lock.mode, wanted).await?;
-        Ok(candidates
-            .drain(..taken.len())
-            .zip(taken)
-            .filter_map(|(row, is_taken)| is_taken.then_some(row))
-            .collect())
+        let held =
+            candidates.drain(..taken.len()).zip(taken).filter_map(|(row, is_taken)| is_taken.then_some(row));
+        let held = Vec::from_iter(held);
+        *refusals = if held.len() < wanted { *refusals + 1 } else { 0 };
+        Ok(held)
     }
 }

@@ -15,8 +15,8 @@ use super::eval::acquires_together;
 use super::head::Head;
 use super::lookup::Cursor;
 use super::query::{Route, Seen};
-use super::skip::SPARE_CANDIDATES;
-use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
+use super::skip::{Ahead, SPARE_CANDIDATES};
+use super::{BATCH_ROWS, Count, Execution, Held, Output, Values, winnow};
 use crate::driver::Executor;
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Lookup, Pipeline, Recheck, Source, Step, Target};
@@ -51,8 +51,11 @@ pub(super) struct Progress {
     read_by: Option<Timestamp>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
     earlier_writes: Option<Vec<lg_txn::WritesSoFar>>,
-    /// Rows of the source that a lock which skips has yet to try.
-    candidates: Vec<Values>,
+    /// Its consumer takes all its rows at once, and so before any other statement.
+    is_brief: bool,
+    ahead: Ahead,
+    /// How many batches in a row have lost rows to a lock or a filter.
+    misses: usize,
     /// The keys that have reached the lock, if a row may come by both an old and a new index entry.
     met: Option<HashSet<Key>>,
 }
@@ -141,6 +144,9 @@ impl Executor<'_> {
             }
             rows => rows?,
         };
+        if progress.demand(0..pipeline.steps.len(), ALL) == 0 && !rows.is_empty() {
+            progress.origin = Origin::Finished;
+        }
         let meanings = self.attempt.meanings.clone().filter(|_| locks);
         let more = (!matches!(progress.origin, Origin::Finished)).then(|| {
             let first_names = pipeline.has_effects().then(|| self.first_names());
@@ -202,7 +208,9 @@ impl Executor<'_> {
             seen: None,
             read_by: None,
             earlier_writes: None,
-            candidates: Vec::new(),
+            is_brief: true,
+            ahead: Ahead::default(),
+            misses: 0,
             met: None,
         };
         for (place, step) in pipeline.steps.iter().enumerate() {
@@ -211,6 +219,9 @@ impl Executor<'_> {
             }
         }
         let demand = progress.demand(0..pipeline.steps.len(), wanted);
+        // A client's row limit does not matter if the statement's own is no higher.
+        progress.is_brief =
+            execution.arguments.wanted.is_none() || demand == progress.demand(0..pipeline.steps.len(), ALL);
         // A grant would bring rows that were inserted after the snapshot of the statement's other bodies.
         let outright = (pipeline.locked_lookup())
             .filter(|&(lookup, lock)| execution.seen.is_none() && self.leases_outright(lookup, lock, demand));
@@ -224,13 +235,12 @@ impl Executor<'_> {
         match &pipeline.source {
             Source::Values(_) => {}
             Source::Lookup(lookup) => {
-                // Past a step that drops rows, a limit no longer tells how many to read.
-                let drops = |step: &Step| matches!(step, Step::Filter(_) | Step::Lock(_));
-                let certain = pipeline.steps.iter().position(drops).unwrap_or(pipeline.steps.len());
+                let certain =
+                    pipeline.steps.iter().position(Step::drops_rows).unwrap_or(pipeline.steps.len());
                 progress.leased = outright.is_some();
                 let claim = outright
                     .is_none()
-                    .then(|| Claim::of(self, pipeline, lookup, demand, execution))
+                    .then(|| Claim::of(self, pipeline, lookup, demand, progress.is_brief))
                     .flatten();
                 progress.met = claim.as_ref().filter(|claim| claim.is_checked).map(|_| HashSet::default());
                 progress.origin = match (outright.and(pipeline.lock()), claim) {
@@ -246,8 +256,10 @@ impl Executor<'_> {
                     }
                 };
             }
+            // A cursor's later runs would see later writes.
             Source::Query(part)
                 if part.head.is_some()
+                    && progress.is_brief
                     && let Some((head, seen)) = Box::pin(self.open_head(part, demand, execution)).await? =>
             {
                 (progress.origin, progress.seen) = (Origin::Head(head, Default::default()), Some(seen))
@@ -354,14 +366,17 @@ impl Executor<'_> {
             if goes_row_by_row(pipeline) {
                 demand = demand.min(1);
             }
-            let batch = match self.skipping_target(pipeline, execution, demand).filter(|_| !progress.leased) {
+            if progress.misses >= winnow::patience() && (1..ALL).contains(&demand) && !progress.leased {
+                Box::pin(self.pass_hopeless(pipeline, execution, progress)).await?;
+            }
+            let batch = match self.skipping_target(pipeline, demand).filter(|_| !progress.leased) {
                 Some(target) => {
                     Box::pin(self.take_free(pipeline, target, execution, progress, demand)).await?
                 }
                 None => self.take(pipeline, execution, progress, demand).await?,
             };
             let Some(batch) = batch else { break };
-            let batch = self.pass(pipeline, 0..gathered, batch, execution, progress).await?;
+            let batch = self.pass(pipeline, pipeline.lead()..gathered, batch, execution, progress).await?;
             if acquires.is_none() {
                 return Ok(Some(batch));
             }
@@ -382,17 +397,39 @@ impl Executor<'_> {
         progress: &mut Progress,
         demand: usize,
     ) -> Result<Option<Vec<Values>>> {
-        if progress.candidates.is_empty() {
+        if progress.ahead.rows.is_empty() {
             let most = demand.saturating_add(shrunk(SPARE_CANDIDATES, 1));
             let Some(rows) = self.take(pipeline, execution, progress, most).await? else { return Ok(None) };
-            progress.candidates = rows;
+            progress.ahead.rows = rows;
         }
-        self.lease_first(pipeline, target, &mut progress.candidates, demand.min(shrunk(BATCH_ROWS, 2)))
-            .await
-            .map(Some)
+        let wanted = demand.min(shrunk(BATCH_ROWS, 2));
+        let are_fresh = progress.is_brief && pipeline.lead() == 0;
+        self.lease_first(pipeline, target, &mut progress.ahead, wanted, are_fresh).await.map(Some)
     }
 
-    /// At most `demand` rows of the source. A demand for none ends it.
+    /// Reads on until it has a row that may pass the first steps, or the source ends.
+    async fn pass_hopeless(
+        &mut self,
+        pipeline: &Pipeline,
+        execution: &Execution,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let Some(trial) = pipeline.trial() else { return Ok(()) };
+        let mut most = SPARE_CANDIDATES;
+        while let Some(mut rows) = self.take(pipeline, execution, progress, most).await? {
+            let hopeless = self.winnow(&trial, &rows, execution).await?;
+            let has_hope = hopeless < rows.len();
+            progress.ahead.rows.splice(..0, rows.drain(hopeless..));
+            if has_hope {
+                break;
+            }
+            most = BATCH_ROWS.min(4 * most);
+        }
+        progress.misses = 0;
+        Ok(())
+    }
+
+    /// At most `demand` rows of the source, past the [lead](Pipeline::lead). A demand for none ends it.
     async fn take(
         &mut self,
         pipeline: &Pipeline,
@@ -403,11 +440,11 @@ impl Executor<'_> {
         self.session.venue.pause().await;
         let (arguments, most) = (&execution.arguments, demand.min(shrunk(BATCH_ROWS, 2)));
         let most = if pipeline.goes_row_by_row() { 1 } else { most };
-        let batch = match (&mut progress.origin, &pipeline.source) {
+        let mut batch = match (&mut progress.origin, &pipeline.source) {
             (Origin::Failed(error), _) => return Err(error.clone()),
             _ if demand == 0 => None,
-            _ if !progress.candidates.is_empty() => {
-                Some(progress.candidates.drain(..most.min(progress.candidates.len())).collect())
+            _ if !progress.ahead.rows.is_empty() => {
+                return Ok(Some(progress.ahead.rows.drain(..most.min(progress.ahead.rows.len())).collect()));
             }
             (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
                 let (mut batch, before) = (Vec::new(), self.session.txn.leases.count_grants());
@@ -439,8 +476,13 @@ impl Executor<'_> {
             }
             _ => None,
         };
-        match &batch {
-            Some(rows) => self.session.venue.heavy_if_rows(rows.len()).await,
+        match &mut batch {
+            Some(rows) => {
+                self.session.venue.heavy_if_rows(rows.len()).await;
+                if let [Step::Project(exprs)] = &pipeline.steps[..pipeline.lead()] {
+                    Box::pin(self.project(exprs, rows, arguments)).await?;
+                }
+            }
             None => progress.origin = Origin::Finished,
         }
         Ok(batch)
@@ -454,7 +496,9 @@ impl Executor<'_> {
         execution: &Execution,
         progress: &mut Progress,
     ) -> Result<Vec<Values>> {
+        let mut has_dropped = false;
         for place in steps {
+            let before = rows.len();
             match &pipeline.steps[place] {
                 Step::Filter(condition) => rows = self.passing(condition, rows, &execution.arguments)?,
                 Step::Project(exprs) => {
@@ -480,7 +524,9 @@ impl Executor<'_> {
                     rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref(), read_by)).await?
                 }
             }
+            has_dropped |= rows.len() < before && pipeline.steps[place].drops_rows();
         }
+        progress.misses = if has_dropped { progress.misses + 1 } else { 0 };
         // A comparison that ran out of memory had no way to say so.
         lg_memory::reserve(0).map(|()| rows)
     }

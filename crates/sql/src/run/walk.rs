@@ -8,7 +8,7 @@ use lg_query::plan::BoundIndex;
 use lg_query::shortcut::{Enough, Step, Walk};
 use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
-use lg_value::{Row, key};
+use lg_value::{Row, Unread, key};
 
 use super::lookup::find;
 use super::shortcut::Tagged;
@@ -31,7 +31,7 @@ const FEW_CHILDREN: usize = 128;
 type Page = Vec<(Key, Row)>;
 
 /// All that a table or an index has in some spans, in key order.
-pub(super) struct ReadAhead(lg_txn::Table, Vec<Span>, Page);
+pub(super) struct ReadAhead(lg_txn::Table, Vec<Span>, Unread, Page);
 
 /// A scan on behalf of one row, which may stop early.
 struct Search {
@@ -49,24 +49,25 @@ impl Trial<'_> {
         next: Option<&Step>,
         rows: Vec<Tagged>,
     ) -> Tried<Vec<Tagged>> {
-        let Some((storage, spans)) = self.children_of(walk, next, &rows) else {
+        let Some((child, spans)) = self.children_of(walk, next, &rows) else {
             return self.walk(walk, rows).await;
         };
-        let reading = Reading { snapshot: self.snapshot.clone(), ..Reading::default() };
+        let (storage, reading) = (storage(child), self.reading(child, storage(child)));
         let mut scan = self.session.txn.scans(storage, vec![spans.clone()], reading).await?.remove(0);
         let (found, children) = Box::pin(join(self.walk(walk, rows), scan.next(FEW_CHILDREN))).await;
         let children = children.ok().filter(|_| scan.is_finished());
-        self.read_ahead = children.map(|page| ReadAhead(storage, spans, page.unwrap_or_default()));
+        self.read_ahead =
+            children.map(|page| ReadAhead(storage, spans, unread(child, storage), page.unwrap_or_default()));
         found
     }
 
     /// A guess at what `next` will read whole.
-    fn children_of(
+    fn children_of<'a>(
         &self,
         parent: &Walk,
-        next: Option<&Step>,
+        next: Option<&'a Step>,
         rows: &[Tagged],
-    ) -> Option<(lg_txn::Table, Vec<Span>)> {
+    ) -> Option<(&'a Walk, Vec<Span>)> {
         let next = if let Step::Join { steps, .. } = next? { steps.first()? } else { next? };
         let (Step::Walk(child), [(_, row)]) = (next, rows) else { return None };
         let is_whole = child.enough.is_none() && child.distinct.is_none() && child.too_large.is_none();
@@ -79,7 +80,7 @@ impl Trial<'_> {
         }
         // Its other columns are still NULL, which gives no span.
         let spans = child.access.spans_up_to(1, &self.env(&row)).ok()??;
-        (!spans.is_empty()).then(|| (storage(child), spans))
+        (!spans.is_empty()).then_some((child, spans))
     }
 
     async fn walk(&mut self, walk: &Walk, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
@@ -147,7 +148,7 @@ impl Trial<'_> {
         // Reading the wrong row would lease it.
         let may_guess = self.session.transaction.isolation() != Isolation::Serializable;
         if may_guess && let Some(hint) = self.session.node.hints.get(index, entry) {
-            let page = self.get(rows_of(&walk.table), vec![hint]).await?;
+            let page = self.get(walk, rows_of(&walk.table), vec![hint]).await?;
             if let [(_, row)] = &page[..]
                 && index.unique_key(&walk.layout.decode(row)?)?.as_ref() == Some(entry)
             {
@@ -174,7 +175,9 @@ impl Trial<'_> {
     async fn read_whole(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
         let storage = storage(walk);
         let fits = |own: &mut ReadAhead| {
-            walk.distinct.is_none() && own.0 == storage && std::slice::from_ref(&own.1) == each
+            walk.distinct.is_none()
+                && (own.0, own.2) == (storage, unread(walk, storage))
+                && std::slice::from_ref(&own.1) == each
         };
         if let Some(ReadAhead(.., mut page)) = self.read_ahead.take_if(fits) {
             *self.rows_read += page.len();
@@ -187,7 +190,7 @@ impl Trial<'_> {
         if walk.distinct.is_none() && each.iter().flatten().all(|span| matches!(span, Span::Key(_))) {
             let keys: Vec<_> = each.iter().flatten().map(|span| span.start().clone()).collect();
             self.spend(keys.len()).await?;
-            let rows = self.get(storage, keys).await?;
+            let rows = self.get(walk, storage, keys).await?;
             let with_row = |span: &Span| Some((span.start().clone(), find(&rows, span.start())?.clone()));
             let pages = each.iter().map(|spans| spans.iter().filter_map(with_row).collect()).collect();
             return Ok((pages, (0..each.len()).collect()));
@@ -271,21 +274,21 @@ impl Trial<'_> {
         Ok(ties.is_empty() || needed.iter().zip(&last).any(|(a, b)| a.compare(b).is_ne()))
     }
 
-    async fn get(&mut self, table: lg_txn::Table, keys: Vec<Key>) -> Tried<Page> {
+    fn reading(&self, walk: &Walk, storage: lg_txn::Table) -> Reading {
+        Reading { snapshot: self.snapshot.clone(), unread: unread(walk, storage), ..Reading::default() }
+    }
+
+    async fn get(&mut self, walk: &Walk, table: lg_txn::Table, keys: Vec<Key>) -> Tried<Page> {
         let bytes = (keys.len() + self.too_many()) * ROW_BYTES;
-        let rows = self
-            .session
-            .txn
-            .get_within(table, keys, self.snapshot.clone(), bytes)
-            .await?
-            .ok_or(Stop::Spent)?;
+        let reading = self.reading(walk, table);
+        let rows = self.session.txn.get_within(table, keys, reading, bytes).await?.ok_or(Stop::Spent)?;
         *self.rows_read += rows.len();
         self.spend(bulk(rows.iter())).await.map(|()| rows)
     }
 
     async fn open(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<Vec<lg_txn::Scan>> {
         self.spend(REQUEST * each.len()).await?;
-        let reading = Reading { reverse: walk.access.reverse, limit: None, snapshot: self.snapshot.clone() };
+        let reading = Reading { reverse: walk.access.reverse, ..self.reading(walk, storage(walk)) };
         Ok(self.session.txn.scans(storage(walk), each, reading).await?)
     }
 
@@ -331,7 +334,7 @@ impl Trial<'_> {
                 *key = index.row_key(entry)?;
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
-            let rows = self.get(rows_of(&walk.table), keys).await?;
+            let rows = self.get(walk, rows_of(&walk.table), keys).await?;
             if self.session.txn.has_loaded_new_keys(walk.table.id) {
                 for (key, entry) in pages.iter().flatten() {
                     if let Some(row) = find(&rows, key)
@@ -371,6 +374,13 @@ impl Trial<'_> {
         }
         Ok(())
     }
+}
+
+/// What `walk` can do without in its table's rows. An entry is read whole.
+fn unread(Walk { table, columns, access, .. }: &Walk, storage: lg_txn::Table) -> Unread {
+    let indexed = access.index.iter().flat_map(|index| &index.columns_read);
+    let read = columns.iter().map(|(_, position)| position).chain(indexed).chain(&table.key);
+    if storage.id == table.id { Unread::all_but(read.copied(), table.columns.len()) } else { Unread::NONE }
 }
 
 /// What large rows cost beyond their number.

@@ -1,14 +1,14 @@
 //! Transaction leases, which live only in memory.
 
 use lg_lease::{Holder, Term, Turn};
-use lg_types::{Key, Mode, Span, Token, TxnId, error};
+use lg_types::{Key, Mode, Span, Timestamp, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, Claimants, GiveBack, GiveUp, KeepAlive, Lock, Locked, MAX_SPANS, Obstacle, Obstacles, Reserve,
-    Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor,
+    Blockers, Claimants, GiveBack, GiveUp, KeepAlive, Lock, LockUnchanged, Locked, MAX_SPANS, Obstacle,
+    Obstacles, Reserve, Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor, Window, concurrent_update,
 };
 use crate::tablet::Tablet;
 
@@ -28,6 +28,9 @@ impl Serve for Lock {
         while let Some(span) = self.spans.get(progress.cursor) {
             let taken = progress.cursor - progress.skipped.len();
             let enough = self.wait == Wait::Skip && taken >= self.max_spans as usize;
+            if let Some(snapshot) = progress.snapshot {
+                tablet.leave_line_if_newer(want, span, snapshot, progress)?;
+            }
             if !enough {
                 tablet.await_decisions(want, span, progress)?;
             }
@@ -75,6 +78,23 @@ impl Serve for Lock {
 
     fn key(&self) -> Option<&Key> {
         self.spans.first().map(Span::start)
+    }
+}
+
+impl Serve for LockUnchanged {
+    type Answer = Locked;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Locked, After)> {
+        progress.snapshot = Some(self.snapshot);
+        self.lock.step(tablet, progress)
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        self.lock.txn()
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.lock.key()
     }
 }
 
@@ -194,6 +214,30 @@ impl Serve for Blockers {
 }
 
 impl Tablet {
+    /// Fails a request that is in line for a row which is newer than its `snapshot`, so that the turn passes on at once.
+    fn leave_line_if_newer(
+        &mut self,
+        want: Want,
+        span: &Span,
+        snapshot: Timestamp,
+        progress: &Progress,
+    ) -> Step<()> {
+        let claims = || self.locks.claims_against(span, want.mode);
+        // Behind a table lock, its sender may yet take a new snapshot.
+        let is_for_row =
+            self.table_unlocked <= snapshot && claims().all(|claim| matches!(claim.span, Span::Key(_)));
+        if !matches!(span, Span::Key(_)) || claims().next().is_none() || !is_for_row {
+            return Ok(());
+        }
+        let page =
+            self.page(std::slice::from_ref(span), None, Window { max_rows: 1, reverse: false }, progress);
+        if page.is_ok_and(|page| page.newest > snapshot) {
+            self.locks.forgo(Holder::Txn(want.txn), span, want.mode);
+            return Err(concurrent_update().into());
+        }
+        Ok(())
+    }
+
     /// A load marks the range of the unique values that it frees, and needs their entries to commit. A reader would
     /// keep one while it waits for its row, so it first waits for that mark.
     fn pass_freed_values(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<bool> {

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NodeNow, Now, PAGE_BYTES, Page, Pin, PlanScan, Read,
-    Survey, Unpin, Window,
+    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NarrowRead, NodeNow, Now, PAGE_BYTES, Page, Pin,
+    PlanScan, Read, Survey, Unpin, Window,
 };
 use crate::readers::Care;
 use crate::tablet::Tablet;
@@ -183,21 +183,44 @@ impl Serve for Read {
     }
 }
 
+impl Read {
+    fn step_freshly(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
+        check_count(self.spans.len(), MAX_SPANS)?;
+        let arrived = tablet.arrival(progress);
+        for span in &self.spans {
+            tablet.await_writes(span, |at, prepared| prepared && at <= arrived)?;
+        }
+        // Only a true owner can tell that nothing is newer.
+        self.step(tablet, progress).map(|(page, _)| (page, After::Confirmed))
+    }
+}
+
 impl Serve for FreshRead {
     type Answer = Page;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
-        check_count(self.0.spans.len(), MAX_SPANS)?;
-        let arrived = tablet.arrival(progress);
-        for span in &self.0.spans {
-            tablet.await_writes(span, |at, prepared| prepared && at <= arrived)?;
-        }
-        // Only a true owner can tell that nothing is newer.
-        self.0.step(tablet, progress).map(|(page, _)| (page, After::Confirmed))
+        self.0.step_freshly(tablet, progress)
     }
 
     fn key(&self) -> Option<&Key> {
         self.0.key()
+    }
+}
+
+impl Serve for NarrowRead {
+    type Answer = Page;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
+        let (mut page, after) = match self.is_fresh {
+            true => self.read.step_freshly(tablet, progress)?,
+            false => self.read.step(tablet, progress)?,
+        };
+        page.rows.iter_mut().try_for_each(|(_, row)| self.unread.leave_out(row))?;
+        Ok((page, after))
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.read.key()
     }
 }
 

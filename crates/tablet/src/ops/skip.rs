@@ -1,4 +1,4 @@
-//! The two requests of a worker that takes the first rows that nobody else holds.
+//! The requests of a worker that takes the first rows that nobody else holds.
 //!
 //! The rows ahead of its own are those that other workers are committing. A prepared write may have been acknowledged,
 //! so other requests wait for it. These wait only if it could give them a row.
@@ -13,7 +13,7 @@ use lg_value::{Row, Value};
 use super::{Want, check_count, no_layout};
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::ledger::Batch;
-use crate::protocol::{Glance, LockFirst, Locked, MAX_SPANS, Page, Wait, Window};
+use crate::protocol::{Glance, LockFirst, Locked, MAX_SPANS, Page, Sift, Wait, Window};
 use crate::tablet::Tablet;
 
 /// A gateway waits for owners before it tells of an abort, and gives up on one only after far longer than this.
@@ -161,5 +161,35 @@ impl Serve for LockFirst {
 
     fn key(&self) -> Option<&Key> {
         self.candidates.first().map(|(key, _)| key)
+    }
+}
+
+impl Serve for Sift {
+    type Answer = Vec<bool>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<bool>, After)> {
+        let Sift(first @ LockFirst { txn, mode, candidates, .. }) = &*self;
+        check_count(candidates.len(), MAX_SPANS)?;
+        let (own, fresh) = (Holder::Txn(*txn), tablet.host.clock.now());
+        let want = Want { txn: *txn, mode: *mode, wait: Wait::Skip, fresh };
+        let mut is_free = |(key, values): &(Key, Vec<Value>)| -> Step<bool> {
+            let span = Span::Key(key.clone());
+            tablet.check_inside(std::iter::once(&span))?;
+            if tablet.locks.claim_on(own, &span, *mode).is_some() {
+                return Ok(true);
+            } else if !first.is_unchanged(tablet, key, values, fresh)? {
+                return Ok(false);
+            }
+            tablet.await_decisions(want, &span, &mut Progress::default())?;
+            Ok(tablet
+                .locks
+                .claims_against(&span, *mode)
+                .all(|claim| claim.holder == own || claim.token.is_none()))
+        };
+        // What would make a `LockFirst` wait or fail is left for one to meet.
+        Ok((
+            candidates.iter().map(|candidate| is_free(candidate).unwrap_or(true)).collect(),
+            After::Confirmed,
+        ))
     }
 }

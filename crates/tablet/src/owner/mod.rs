@@ -113,6 +113,7 @@ impl Node {
         serve!(Unpin Count CountOnce AcquireRow FindNamed LockNamed AreLive RenewAll ReleaseLocal Convert GiveUp);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst GiveBack Watch BarWatchers KeyWrites Claimants);
         serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure AdmitSharers);
+        serve!(Sift LockUnchanged NarrowRead);
         serve!(NodeNow FreshRead Changed AwaitTurn Drain LockBriefly BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {

@@ -1,15 +1,16 @@
 //! Transactions over many tablets, tablets with many leases, and small writes beside large ones.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join_all;
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
-use lg_txn::{Locking, Reading, Table};
+use lg_txn::{Isolation, Locking, Reading, Table};
 use lg_types::cluster::Wish;
 use lg_types::{KeyRange, Mode, Span, SqlState, Timestamp};
 use lg_value::{Row, Value};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 
@@ -203,4 +204,85 @@ async fn stores_do_not_pause_between_the_hand_overs_of_a_hot_key() {
     let (pair, line) = (millis_with(2).await, millis_with(8).await);
     assert!(pair > 150 && line < 20, "{pair} and {line}");
     assert_eq!(c.get(TABLE, 0).await, Some(400));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decision_shows_at_once_and_is_saved_with_the_next_write_or_soon_after() {
+    let c = spread(3).await;
+    let prepares = begin(&c, 3).await;
+    let (txn, commit) = (prepares[0].txn, Some(vote(&c, &prepares, 0..3).await));
+    let decide = Decide { id: prepares[0].once.id, txn, commit };
+    c.network.set_delay(Duration::ZERO, Duration::ZERO);
+    let (moment, other) = (Duration::from_millis(5), c.txn());
+    let mut told = pin!(c.ask(TABLE, 0, decide.clone()));
+    assert!(waits(moment, &mut told).await);
+    let (hold, value) = c.lock(TABLE, other, 0).await.unwrap();
+    assert_eq!(value, Some(5));
+    c.ask(TABLE, 0, c.commit(other, &hold, 0, 6)).await.unwrap();
+    assert!(!waits(Duration::ZERO, told).await);
+    assert!(!waits(4 * moment, c.ask(TABLE, 1, decide)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_decision_that_dies_with_its_owner_is_found_again() {
+    let c = spread(3).await;
+    c.finalize();
+    let prepares = begin(&c, 3).await;
+    let (txn, commit) = (prepares[0].txn, Some(vote(&c, &prepares, 0..3).await));
+    let decide = Decide { id: prepares[0].once.id, txn, commit };
+    assert!(
+        waits(Duration::from_millis(5), join_all((0..3).map(|id| c.ask(TABLE, id, decide.clone())))).await
+    );
+    c.kill(c.owner());
+    assert_eq!(values(&c, 3).await, [Some(5); 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiters_whose_snapshots_lack_a_commit_all_fail_without_being_granted_its_row() {
+    let c = Cluster::start().await;
+    c.load(0..1, 0).await;
+    let writer = c.txn();
+    let (hold, _) = c.lock(TABLE, writer, 0).await.unwrap();
+    // By the owner's clock, which these requests do not move.
+    let snapshot = Timestamp(hold.token.0);
+    let stale = || c.ask(TABLE, 0, LockUnchanged { lock: lock(c.txn(), 0), snapshot });
+    let mut line = pin!(join_all((0..100).map(|_| stale())));
+    assert!(waits(SECOND / 10, &mut line).await);
+    c.ask(TABLE, 0, c.commit(writer, &hold, 0, 1)).await.unwrap();
+    assert!(line.await.into_iter().all(|waiter| state(waiter) == SqlState::SERIALIZATION_FAILURE));
+    let at_once = Lock { wait: Wait::For(Duration::ZERO), ..lock(c.txn(), 0) };
+    c.ask(TABLE, 0, at_once).await.unwrap();
+    // Nor does one wait for the next holder.
+    assert_eq!(state(stale().await), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_at_a_snapshot_gets_a_row_whose_holder_wrote_nothing() {
+    let c = Cluster::start().await;
+    c.load(0..1, 0).await;
+    let txn = c.txn();
+    c.lock(TABLE, txn, 0).await.unwrap();
+    let mut waiter = pin!(c.ask(TABLE, 0, LockUnchanged { lock: lock(c.txn(), 0), snapshot: c.now() }));
+    assert!(waits(SECOND / 10, &mut waiter).await);
+    c.ask(TABLE, 0, Unlock { txn, keep_leases: false }).await.unwrap();
+    assert_eq!(waiter.await.unwrap().page.rows.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transactions_at_repeatable_read_do_not_take_a_changed_row_in_turn() {
+    let c = Cluster::start().await;
+    c.finalize();
+    c.load(0..1, 0).await;
+    let writer = c.txn();
+    let (hold, _) = c.lock(TABLE, writer, 0).await.unwrap();
+    let mut sessions = [(); 3].map(|()| c.gateway.session("test"));
+    let mut line = pin!(join_all(sessions.iter_mut().map(|session| {
+        session.set_isolation(Isolation::RepeatableRead);
+        session.lock(Table::new(TABLE, 1), vec![at(0)], Locking::new(Mode::Exclusive, Wait::Forever))
+    })));
+    assert!(waits(SECOND / 10, &mut line).await);
+    c.ask(TABLE, 0, c.commit(writer, &hold, 0, 1)).await.unwrap();
+    // None of them rolls back.
+    let failed = timeout(SECOND, line).await.unwrap();
+    assert!(failed.into_iter().all(|waiter| state(waiter) == SqlState::SERIALIZATION_FAILURE));
 }

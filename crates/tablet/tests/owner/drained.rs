@@ -25,7 +25,7 @@ async fn mostly_empty() -> Cluster {
 }
 
 async fn first(session: &mut Session, limit: usize, reverse: bool) -> Vec<Key> {
-    let reading = Reading { reverse, limit: Some(limit), snapshot: None };
+    let reading = Reading { reverse, limit: Some(limit), ..Reading::default() };
     let all = vec![lg_types::Span::Range(KeyRange::default())];
     let rows = session.scan(SYSTEM, all, reading).await.unwrap().all().await.unwrap();
     rows.into_iter().map(|(key, _)| key).collect()

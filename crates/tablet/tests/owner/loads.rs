@@ -229,7 +229,7 @@ async fn a_short_scan_passes_the_rows_that_its_own_load_deletes_by_the_page() {
     session.load(&mut loading, deletions.collect()).await.unwrap();
     session.finish_load(loading).await.unwrap();
     for (reverse, ids) in [(false, [3000, 3001, 3002]), (true, [3003, 3002, 3001])] {
-        let (began, reading) = (Instant::now(), Reading { reverse, limit: Some(3), snapshot: None });
+        let (began, reading) = (Instant::now(), Reading { reverse, limit: Some(3), ..Reading::default() });
         let mut scans = session.scans(table, vec![vec![between(0, 7000)]], reading).await.unwrap();
         for id in ids {
             assert_eq!(scans[0].next(1).await.unwrap(), Some(vec![(key(id), row(id, 7))]));

@@ -10,12 +10,14 @@ mod renew;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lg_tablet::protocol::{Convert, Hold, Wait};
-use lg_types::{Error, HashSet, Key, Mode, RequestId, Result, Span, SqlState, TableId, Token, error};
+use lg_tablet::protocol::{Claimants, Convert, Hold, Obstacle, Wait};
+use lg_types::{
+    Error, HashSet, Key, Mode, RequestId, Result, Span, SqlState, TableId, Token, error, normalize,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::route::Route;
+use crate::route::{Leg, Route};
 use crate::{Session, Table};
 
 const TABLE: Table = Table { id: TableId::CATALOG, version: None };
@@ -167,6 +169,21 @@ impl Session {
             self.txn.note_advisory_lock();
         }
         Ok(())
+    }
+
+    /// Those of `keys` that only other connections have locked, in a mode that conflicts with `mode`.
+    pub async fn advisory_locks_of_others(&self, mut keys: Vec<Key>, mode: Mode) -> Result<HashSet<Key>> {
+        let is_own =
+            |key: &Key| self.locks.as_ref().is_some_and(|own| own.state.lock().held.contains_key(key));
+        keys.retain(|key| self.gateway.host.active_version() >= Claimants::SINCE && !is_own(key));
+        let spans = normalize(keys.into_iter().map(Span::Key).collect());
+        let keys_of = |leg: &Leg<Span>| Vec::from_iter(leg.items.iter().map(Span::start).cloned());
+        let answers =
+            self.gateway.each(Route::reading(TABLE), &spans, |leg| Claimants { keys: keys_of(leg), mode });
+        let claimed = answers.await?.into_iter().flat_map(|(leg, all)| keys_of(&leg).into_iter().zip(all));
+        // A transaction's claim may be all that is left of a commit that has been answered.
+        let is_lock = |holder: &Obstacle| matches!(holder, Obstacle::Lease(..));
+        Ok(claimed.filter_map(|(key, holders)| holders.iter().any(is_lock).then_some(key)).collect())
     }
 
     /// Takes back one of the session's calls for this lock. `false` if there was none.
