@@ -253,3 +253,5 @@ A model that had not written them read these. It found that the first could have
 | `test_routines.py` | Its example of a refused statement is `CREATE SUBSCRIPTION` | `CREATE PUBLICATION` works now | As strict |
 | `test_generated_definitions.py` | A further seed has publications, and every survey lists them | They are new | Stricter. The other seeds' scripts are as they were. Left out: PostgreSQL's refusal to change a published table without a key, which comes even if no row matches |
 | `replaced_store_lets_deposed_owner_answer.py`, which `copied_store_…` runs too | It allowed a new holder 15 s, but its acquire gave up after the default 5. A start, a takeover and the old lease's end take 4.8 s at the least | The acquire waits those 15 s, so more tablets reach the check | Not checked yet |
+| `sessions.story`, the grammar's `statements.txt` | Their examples of refusals were `LISTEN` and `DISABLE TRIGGER b`. They are now `PREPARE TRANSACTION`, `LOAD` and `DISABLE RULE b` | Both work now, and the grammar's test compares their trees | |
+| `test_routines.py` | Its test of dumps and backups is a function that the test of triggers calls too | No check changed | |

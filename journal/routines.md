@@ -35,9 +35,3 @@ Most of the applications that we surveyed stop at their first `DO` block or func
 | A composite type | A name for a record's fields, which no table stores | A type of its own in rows, segments and the protocol |
 
 Nothing was timed.
-
-## What triggers must add
-
-- `compile` already declares `NEW`, `OLD` and the `TG_` variables for a function that returns `trigger`. `run` takes their values as arguments.
-- A `BEFORE` trigger is a call in `Executor::call_routine`'s way. Its table's writes must set `calls_routines`, and `may_run_at_owner`, `Point::of` and loads must decline them.
-- `AFTER` triggers join `Duties`, and deferred ones `Deferred`, which every undo puts back.

@@ -65,7 +65,7 @@ The warrant and the date of `txn/src/news.rs` go with the connection's task, so 
 
 ## What is still to come
 
-[Functions](routines.md) are built on this, and that entry lists what triggers must add. GIN gives a row many entries, so `EntryChange` will hold lists.
+[Functions](routines.md) and [triggers](triggers.md) are built on this. GIN gives a row many entries, so `EntryChange` will hold lists.
 
 ## Choices
 

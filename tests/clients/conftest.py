@@ -56,9 +56,12 @@ class Cluster:
     def urls(self):
         return self.command("urls").split()
 
-    def kill(self, index):
+    def pid(self, index):
         status = subprocess.run([PROGRAM, "status", "--json", "--dir", self.dir], capture_output=True)
-        os.kill(json.loads(status.stdout)["nodes"][index]["pid"], signal.SIGKILL)
+        return json.loads(status.stdout)["nodes"][index]["pid"]
+
+    def kill(self, index):
+        os.kill(self.pid(index), signal.SIGKILL)
 
 
 @contextmanager

@@ -16,6 +16,7 @@ from generated.topics import (
     reports,
     routines,
     scenario,
+    triggers,
     user_types,
 )
 
@@ -43,6 +44,7 @@ def test_paths(cluster, shrunk_cluster, postgres_url):
         (loads, "loads"),
         (routines, "routines"),
         (reports, "reports"),
+        (triggers, "triggers"),
     ],
 )
 def test_one_topic(topic, name, cluster, shrunk_cluster, postgres_url):

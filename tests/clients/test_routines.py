@@ -44,13 +44,16 @@ DESCRIBED = """SELECT pg_get_function_identity_arguments(oid), pg_get_function_r
     ¦ DROP FUNCTION "In ner".twice ¦ SELECT * FROM jobs WHERE "In ner".twice(id) = 4 ¦ UPDATE jobs SET stage = 'new'"""
 
 
-def described(url):
-    return answers(url, " ".join(DESCRIBED.split()))
-
-
 def test_dumps_and_backups_carry_routines(own_cluster, postgres_url, tmp_path):
+    assert_dumps_and_backups_carry(SCHEMA, DESCRIBED, own_cluster, postgres_url, tmp_path)
+
+
+def assert_dumps_and_backups_carry(schema, script, own_cluster, postgres_url, tmp_path):
+    def described(url):
+        return answers(url, " ".join(script.split()))
+
     with new_database(own_cluster.urls[0]) as ours, new_database(postgres_url) as theirs, connect(ours) as db:
-        db.execute(SCHEMA)
+        db.execute(schema)
         expected = described(ours)
         own_cluster.command("backup", tmp_path / "backup")
         run(PROGRAM, "archive", "backup", tmp_path / "archive", "--dir", own_cluster.dir)

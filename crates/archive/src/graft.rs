@@ -181,6 +181,8 @@ impl OneTable {
         (table.foreign_keys, table.disabled_keys, table.materialized) = Default::default();
         table.publications.clear();
         table.imply_feed();
+        // They would write to the tables that those of the original do.
+        table.triggers.clear();
         table.name.local.clone_from(new_name);
         let mut taken = BTreeSet::new();
         let mut renamed = |part: &str, oid: Oid| name_of_part(part, oid, name, new_name, &mut taken);

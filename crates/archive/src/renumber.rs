@@ -59,7 +59,7 @@ impl Renumbering<'_> {
             Entry::Database(database) => self.oid(&mut Arc::make_mut(database).oid),
         }
         let comments = entry.comments().clone().into_iter().map(|(mut subject, text)| {
-            if let Subject::Index(oid) | Subject::Constraint(oid) = &mut subject {
+            if let Subject::Index(oid) | Subject::Constraint(oid) | Subject::Trigger(oid) = &mut subject {
                 self.oid(oid);
             }
             (subject, text)
@@ -94,6 +94,10 @@ impl Renumbering<'_> {
         table.checks.iter_mut().for_each(|check| self.check(check));
         for key in &mut table.foreign_keys {
             [&mut key.oid, &mut key.parent, &mut key.parent_key].into_iter().for_each(|oid| self.oid(oid));
+        }
+        for trigger in &mut table.triggers {
+            [&mut trigger.oid, &mut trigger.function].into_iter().for_each(|oid| self.oid(oid));
+            trigger.condition.iter_mut().for_each(|own| self.definition(own));
         }
         table.materialized.iter_mut().for_each(|own| self.definition(&mut own.query));
         table.publications =

@@ -67,7 +67,16 @@ pub(crate) async fn update<T: Serialize + DeserializeOwned>(
     name: &str,
     change: impl FnOnce(Option<T>) -> Result<Option<T>>,
 ) -> Result<()> {
-    let (mut txn, key) = (gateway.session(ADMIN), rows::key_of(Section::Commits, name));
+    update_in(gateway.session(ADMIN), name, change).await
+}
+
+/// Also commits `txn`.
+pub(crate) async fn update_in<T: Serialize + DeserializeOwned>(
+    mut txn: lg_txn::Session,
+    name: &str,
+    change: impl FnOnce(Option<T>) -> Result<Option<T>>,
+) -> Result<()> {
+    let key = rows::key_of(Section::Commits, name);
     let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::Forever);
     let found = txn.lock(TABLE, vec![Span::Key(key.clone())], locking).await?.rows;
     let new = change(decode(found.first().map(|(_, row)| row))?)?;

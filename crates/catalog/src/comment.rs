@@ -16,6 +16,7 @@ pub enum Subject {
     Index(Oid),
     /// A key has its index's number.
     Constraint(Oid),
+    Trigger(Oid),
 }
 
 impl Table {
@@ -36,6 +37,7 @@ impl Table {
             Subject::Column(position) => !self.columns[position].hidden,
             Subject::Index(oid) => self.index_names().any(|own| own.0 == oid),
             Subject::Constraint(oid) => self.constraint_names().any(|own| own.0 == oid),
+            Subject::Trigger(oid) => self.triggers.iter().any(|own| own.oid == oid),
         });
         Table { comments, ..self }
     }

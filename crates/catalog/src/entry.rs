@@ -240,7 +240,7 @@ impl Entry {
         tables.flat_map(|table| [table.id].into_iter().chain(table.indexes.iter().map(|index| index.id)))
     }
 
-    /// The numbers of a table's indexes and constraints.
+    /// The numbers of a table's indexes, constraints and triggers.
     pub fn parts(&self) -> impl Iterator<Item = Oid> {
         self.table().into_iter().flat_map(|table| {
             table
@@ -248,6 +248,7 @@ impl Entry {
                 .map(|(oid, _)| oid)
                 .chain(table.checks.iter().map(|check| check.oid))
                 .chain(table.foreign_keys.iter().map(|key| key.oid))
+                .chain(table.triggers.iter().map(|trigger| trigger.oid))
         })
     }
 
@@ -262,6 +263,7 @@ impl Entry {
                     .chain(parents)
                     .chain(self.query().into_iter().flat_map(Definition::objects))
                     .chain(indexed)
+                    .chain(table.triggers.iter().flat_map(crate::Trigger::needs))
                     .collect()
             }
             Entry::View(view) => {

@@ -22,6 +22,7 @@ mod search;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trigger;
 mod user_type;
 
 use std::collections::BTreeSet;
@@ -48,6 +49,7 @@ pub use routine::{
 pub use schema::{Class, Database, DefaultPrivileges, Presets, Schema};
 pub use search::{SYSTEM_SCHEMAS, Search, TEMPORARY_SCHEMA, no_such_schema};
 pub use table::{Check, Column, Identity, Materialized, OnCommit, PrimaryKey, Table};
+pub use trigger::{Event, Switch, Trigger, TriggerRule};
 pub use user_type::{Domain, UserType, Values};
 
 /// The first database, which cannot be dropped.

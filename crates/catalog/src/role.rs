@@ -50,7 +50,8 @@ pub enum Privilege {
     Update,
     Delete,
     Truncate,
-    /// Of a sequence or a schema. On a table only `ALL` grants or revokes it, so there it stands for PostgreSQL's `MAINTAIN`.
+    /// Of a sequence or a schema. On a table only `ALL` grants or revokes it, so there it stands for PostgreSQL's `REFERENCES`,
+    /// `TRIGGER` and `MAINTAIN`.
     Usage,
     /// Of a schema or a database.
     Create,
@@ -229,7 +230,7 @@ impl Catalog {
         Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {}", self.schema_name(schema)))
     }
 
-    /// Whether it may change any lasting relation's definition, which `TRUNCATE` does too.
+    /// Whether it may change any lasting relation's definition, which `TRUNCATE` and `CREATE TRIGGER` do too.
     pub fn may_define(&self, role: &str) -> bool {
         self.may_create(role)
             || self
@@ -238,7 +239,9 @@ impl Catalog {
                 .any(|access| self.is_member(role, &access.owner))
             || self.tables().any(|table| {
                 !self.is_temporary_schema(table.name.schema)
-                    && self.allows(role, &table.access, Privilege::Truncate)
+                    && [Privilege::Truncate, Privilege::Usage]
+                        .into_iter()
+                        .any(|own| self.allows(role, &table.access, own))
             })
     }
 

@@ -103,7 +103,7 @@ pub enum Parallel {
 }
 
 /// The names by which a routine's statement reads variables.
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Variables {
     /// For each parameter, the parts of its name. One of type `void` stands for a field that its row lacks.
     pub names: Vec<Vec<String>>,

@@ -32,6 +32,9 @@ pub struct Table {
     /// The foreign keys, its own or others', that its writes ignore since `DISABLE TRIGGER ALL`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub disabled_keys: BTreeSet<Oid>,
+    /// In the order of their names, which is that of their firing.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub triggers: Vec<crate::Trigger>,
     pub require_lease: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub feed: Option<Feed>,
@@ -143,6 +146,7 @@ impl Table {
             checks,
             foreign_keys: Vec::new(),
             disabled_keys: BTreeSet::new(),
+            triggers: Vec::new(),
             materialized: None,
             on_commit: OnCommit::default(),
             require_lease,

@@ -30,6 +30,7 @@ fn descriptions(entry: &Entry) -> impl Iterator<Item = Description<'_>> {
             (Subject::Column(at), _) => (entry.oid(), PG_CLASS_OID, at as i64 + 1),
             (Subject::Index(oid), _) => (oid, PG_CLASS_OID, 0),
             (Subject::Constraint(oid), _) => (oid, PG_CONSTRAINT_OID, 0),
+            (Subject::Trigger(oid), _) => (oid, PG_TRIGGER_OID, 0),
         };
         Description { oid, class, column, text }
     })
@@ -75,6 +76,7 @@ pub fn statements<'a>(catalog: &'a Catalog, entry: &'a Entry) -> impl Iterator<I
                 format!("COLUMN {name}.{}", quoted(columns.iter().find(|own| own.0 == at)?.1))
             }
             Subject::Index(oid) => format!("INDEX {}", catalog.relation_sql(&catalog.name_of(oid)?)),
+            Subject::Trigger(oid) => format!("TRIGGER {} ON {name}", quoted(&catalog.trigger(oid)?.1.name)),
             Subject::Constraint(oid) => {
                 let (_, constraint) = entry.table()?.constraint_names().find(|own| own.0 == oid)?;
                 format!("CONSTRAINT {} ON {name}", quoted(constraint))

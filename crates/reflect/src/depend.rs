@@ -128,6 +128,16 @@ pub fn rows(catalog: &Catalog) -> Rows {
             [columns(parent, &key.parent_columns), vec![relation(key.parent_key)]].concat(),
         );
     }
+    for (table, trigger) in crate::triggers::all(catalog) {
+        let (own, named) = ((PG_TRIGGER_OID, trigger.oid, 0), Vec::from_iter(trigger.columns_named()));
+        let tested = trigger.condition.iter().flat_map(|own| needs(catalog, own));
+        add(own, AUTOMATIC, vec![relation(table.oid)]);
+        add(
+            own,
+            NORMAL,
+            tested.chain([(PG_PROC_OID, trigger.function, 0)]).chain(columns(table, &named)).collect(),
+        );
+    }
     for default in defaults(catalog) {
         let own = (PG_ATTRDEF_OID, default.oid, 0);
         add(own, AUTOMATIC, vec![column(default.table, default.position)]);

@@ -58,6 +58,11 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         let query = c.catalog.named(&c.relation(0)?).and_then(Entry::query);
         Ok(query.map(|query| format!(" {};", query.sql(c.catalog))).into())
     }),
+    ("pg_get_triggerdef", "oid | bool", Type::Text, |c| {
+        let is_pretty = c.args.get(1) == Some(&Value::Bool(true));
+        let describe = |(table, own)| crate::triggers::definition(c.catalog, table, own, is_pretty);
+        Ok(c.catalog.trigger(c.oid()).map(describe).into())
+    }),
     ("pg_get_ruledef", "oid | bool", Type::Text, |c| {
         let rule = |(_, view, query): (_, &Entry, &lg_catalog::Definition)| {
             let (name, query) = (c.catalog.qualified_sql(&view.full_name()), query.sql(c.catalog));
@@ -163,7 +168,7 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     // No object has a partition or any of these definitions.
     ("pg_partition_ancestors", "oid", Type::Oid, nothing),
     (
-        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_triggerdef pg_get_function_sqlbody",
+        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_function_sqlbody",
         "oid | bool",
         Type::Text,
         nothing,

@@ -23,6 +23,7 @@ mod script;
 mod sizes;
 mod standard;
 mod syntax;
+mod triggers;
 mod usage;
 mod user_types;
 

@@ -37,8 +37,10 @@ pub const PG_TYPE_OID: Oid = 1247;
 pub const PG_PROC_OID: Oid = 1255;
 pub const PG_EXTENSION_OID: Oid = 3079;
 pub const PG_PUBLICATION_OID: Oid = 6104;
-const KNOWN_TABLES: [(Oid, &str); 12] = [
+pub const PG_TRIGGER_OID: Oid = 2620;
+const KNOWN_TABLES: [(Oid, &str); 13] = [
     (PG_PUBLICATION_OID, "pg_publication"),
+    (PG_TRIGGER_OID, "pg_trigger"),
     (PG_CLASS_OID, "pg_class"),
     (PG_TYPE_OID, "pg_type"),
     (PG_EXTENSION_OID, "pg_extension"),

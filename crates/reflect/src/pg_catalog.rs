@@ -357,10 +357,12 @@ pub static TABLES: &[Table] = &[
          prosupport text=-, probin text, protrftypes oid[], prosqlbody text",
         crate::routines::rows,
     ),
-    empty(
+    table(
         "pg_trigger",
         "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, \
-         tgisinternal bool, tgconstraint oid",
+         tgisinternal bool, tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, \
+         tgattr int2vector, tgqual text, tgoldtable name, tgnewtable name, tgconstrrelid oid=0, tgconstrindid oid=0",
+        crate::triggers::rows,
     ),
     empty(
         "pg_policy",
@@ -582,7 +584,7 @@ fn classes(catalog: &Catalog) -> Rows {
             kind == "v",
             (!options.is_empty()).then_some(options),
             // psql looks for foreign keys only then.
-            matches!(relation.kind, Kind::Table(own) if !own.foreign_keys.is_empty() || catalog.is_referenced(own)),
+            matches!(relation.kind, Kind::Table(own) if !own.triggers.is_empty() || !own.foreign_keys.is_empty() || catalog.is_referenced(own)),
             if catalog.is_temporary_schema(relation.schema) { "t" } else { "p" },
             !matches!(relation.kind, Kind::Table(own) if own.materialized.as_ref().is_some_and(|own| !own.is_populated))
         ]

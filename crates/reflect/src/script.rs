@@ -22,7 +22,7 @@ pub struct Script {
     pub relations: Vec<(String, String)>,
     /// Creates the relations.
     pub before_rows: Vec<String>,
-    /// Privileges, comments, foreign keys, and settings under which rows could not be loaded.
+    /// Privileges, comments, foreign keys, triggers, and settings under which rows could not be loaded.
     pub after_rows: Vec<String>,
     /// Each table's name, and its columns' names and types.
     pub tables: Vec<TableColumns>,
@@ -82,6 +82,7 @@ impl Script {
             let statements = crate::publications::statements(catalog, own);
             script.after_rows.extend(crate::schemas::in_database(catalog, own.database, statements));
         }
+        script.after_rows.extend(crate::triggers::statements(catalog));
         script.after_rows.extend(catalog.entries().flat_map(|entry| comments::statements(catalog, entry)));
         script
     }

@@ -186,6 +186,14 @@ pub static TABLES: &[Table] = &[
          security_type varchar",
         crate::routines::standard_rows,
     ),
+    table(
+        "triggers",
+        "trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar, \
+         event_object_catalog name, event_object_schema name, event_object_table name, action_order int4, \
+         action_condition varchar, action_statement varchar, action_orientation varchar, action_timing varchar, \
+         action_reference_old_table name, action_reference_new_table name",
+        crate::triggers::standard_rows,
+    ),
 ];
 
 const COLUMN_USAGE: &str = "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, \

@@ -11,7 +11,7 @@ use crate::code::{Code, Label, Slot, Source, Sql, Step, Variable};
 
 /// A trigger gives its function these in place of arguments.
 #[rustfmt::skip]
-const OF_TRIGGERS: [&str; 12] = [
+pub const OF_TRIGGERS: [&str; 12] = [
     "new", "old", "tg_name", "tg_when", "tg_level", "tg_op", "tg_relid", "tg_relname", "tg_table_name",
     "tg_table_schema", "tg_nargs", "tg_argv",
 ];
@@ -58,6 +58,37 @@ impl ast::Visitor for Mentions {
             }
         }
     }
+}
+
+/// `TG_ARGV` counts from 0, and no array here does. So its subscripts are shifted, and what would show its bounds is refused.
+fn counting_arguments_from_zero(text: &str) -> Result<String> {
+    const SHOW_BOUNDS: [&str; 6] = [
+        "array_lower",
+        "array_upper",
+        "array_dims",
+        "array_position",
+        "array_positions",
+        "generate_subscripts",
+    ];
+    let folded = text.to_ascii_lowercase();
+    let (words, ends): (Vec<_>, Vec<_>) =
+        lg_syntax::tokens(&folded).map(|token| (&folded[token.start..token.end], token.end)).unzip();
+    let mut shifted = text.to_owned();
+    for at in (0..words.len()).rev() {
+        match words[at..] {
+            ["tg_argv", "[", ref rest @ ..]
+                if rest.iter().take_while(|own| **own != "]").all(|own| *own != ":") =>
+            {
+                shifted.insert_str(ends[at + 1], "1 + ")
+            }
+            ["tg_argv", "[", ..] => return Err(Error::unsupported("a slice of TG_ARGV")),
+            [function, "(", "tg_argv", "," | ")", ..] if SHOW_BOUNDS.contains(&function) => {
+                return Err(Error::unsupported(format_args!("{function} of TG_ARGV")));
+            }
+            _ => {}
+        }
+    }
+    Ok(shifted)
 }
 
 pub fn parts_of(name: &ast::Name) -> Vec<String> {
@@ -167,6 +198,8 @@ impl Builder {
     }
 
     pub fn statement(&mut self, text: String) -> Result<Sql> {
+        let is_trigger = self.find(&["tg_argv".into()]).is_some_and(|own| own.slot < self.code.parameters);
+        let text = if is_trigger { counting_arguments_from_zero(&text)? } else { text };
         let mut mentions = Mentions::default();
         match lg_syntax::parse(&text) {
             Ok(Command::Data(data) | Command::Call(data) | Command::Explain { data, .. }) => {

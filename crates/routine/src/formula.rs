@@ -2,7 +2,7 @@
 
 use lg_syntax::ast::{self, Command, Data, Expr};
 
-use crate::builder::parts_of;
+use crate::builder::{OF_TRIGGERS, parts_of};
 use crate::code::{Code, Source, Sql, Step};
 
 /// Branches that join again are copied, so their number could double with each `IF`.
@@ -17,17 +17,35 @@ pub enum Formula {
 impl Formula {
     /// Whether it names a user's type.
     pub fn names_type(&self) -> bool {
-        let is_cast = |part: &Expr| matches!(part, Expr::Cast(_, to) if !to.name.builtin().is_some_and(lg_value::missing::is_type));
         match self {
-            Formula::Value(value) => ast::any_expr(value, is_cast),
+            Formula::Value(value) => ast::any_expr(value, is_cast_to_own_type),
             Formula::If(condition, branches) => {
-                ast::any_expr(condition, is_cast) || branches.iter().any(|own| own.names_type())
+                ast::any_expr(condition, is_cast_to_own_type) || branches.iter().any(|own| own.names_type())
             }
         }
     }
 }
 
 impl Code {
+    /// If it is a trigger's body that only assigns to fields of `NEW`, and returns that: each field with its value. Those
+    /// read nothing but the columns of `old` and `new`.
+    pub fn assignments(&self) -> Option<Vec<(String, Expr)>> {
+        let mut all = Vec::new();
+        for (place, step) in self.steps.iter().enumerate().take(MAX_PARTS) {
+            match step {
+                Step::Jump { to, .. } if self.labels[*to] == place + 1 => {}
+                Step::Assign { target: Source { slot: 0, field: Some(field) }, index: None, value } => {
+                    all.push((field.clone(), over_rows(self.expression(value)?)?))
+                }
+                Step::Return(Some(value)) => {
+                    return (self.expression(value)? == Expr::Param(1)).then_some(all);
+                }
+                _ => break,
+            }
+        }
+        None
+    }
+
     pub fn formula(&self) -> Option<Formula> {
         self.formula_from(0, &mut (0..MAX_PARTS))
     }
@@ -69,4 +87,24 @@ impl Code {
         });
         Some(expr)
     }
+}
+
+/// Turns the fields of a trigger's first two parameters into columns.
+fn over_rows(mut value: Expr) -> Option<Expr> {
+    if ast::any_expr(&value, |part| matches!(part, Expr::Column(_)) || is_cast_to_own_type(part)) {
+        return None;
+    }
+    ast::rewrite(&mut value, |part| {
+        if let Expr::Field(row, name) = part
+            && let Expr::Param(number @ 1..=2) = **row
+        {
+            let qualifier = vec![OF_TRIGGERS[number - 1].into()];
+            *part = Expr::Column(ast::Name { qualifier, ..ast::Name::new(&*name) });
+        }
+    });
+    (!ast::any_expr(&value, |part| matches!(part, Expr::Param(_)))).then_some(value)
+}
+
+fn is_cast_to_own_type(part: &Expr) -> bool {
+    matches!(part, Expr::Cast(_, to) if !to.name.builtin().is_some_and(lg_value::missing::is_type))
 }

@@ -62,6 +62,7 @@ pub struct Activity {
 #[derive(Clone, Copy)]
 pub enum Ending {
     LostLock,
+    MissedNotification,
     TransactionTimeout,
 }
 
@@ -174,6 +175,10 @@ impl Activity {
         if self.terminated.load(SeqCst) {
             return Some(match self.ending.get() {
                 Some(Ending::LostLock) => lg_txn::lost_advisory_lock(),
+                Some(Ending::MissedNotification) => {
+                    error!(CONNECTION_FAILURE, "terminating connection because it may have missed a notification")
+                        .with_detail("A node has failed, or the client is too far behind. Connect, LISTEN, and look for work again.")
+                }
                 Some(Ending::TransactionTimeout) => {
                     Error::new(TRANSACTION_TIMEOUT, "terminating connection due to transaction timeout")
                 }

@@ -17,6 +17,7 @@ mod feed;
 mod heading;
 mod heavy;
 mod last_run;
+mod notify;
 mod program;
 mod replication;
 mod resolve;

@@ -76,6 +76,7 @@ pub struct Node {
     pub token_limit: Arc<crate::store::TokenLimit>,
     pub spare: Arc<Spare>,
     pub sessions: Sessions,
+    pub audiences: crate::notify::Audiences,
     pub usage: Arc<Usage>,
     /// For sessions and logins together.
     max_sockets: usize,
@@ -127,6 +128,7 @@ pub fn start(config: Config) -> Server {
         bodies,
         spare,
         sessions,
+        audiences: Default::default(),
         usage: Arc::default(),
         max_sockets,
         last_run: LastRun::just_ended(),
@@ -140,6 +142,7 @@ pub fn start(config: Config) -> Server {
     node.serve_snapshots();
     crate::system::serve(&node);
     crate::call::serve(&node);
+    crate::notify::serve(&node);
     tokio::spawn(crate::ddl::sweep_temporary_schemas(Arc::downgrade(&node)));
     node.engine.storage.serve::<crate::run::Rework>();
     lg_archive::serve(&node.engine.storage, node.gateway.clone());

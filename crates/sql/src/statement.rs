@@ -550,8 +550,8 @@ impl Session {
         if !self.is_restoring()? {
             return Insert::of_given(namespace, stored, columns);
         }
-        // And the values of generated columns, which their expressions may no longer give.
-        let mut plain = lg_catalog::Table::clone(stored);
+        // And the values of generated columns, which their expressions may no longer give. Its rows have met their triggers.
+        let mut plain = lg_catalog::Table { triggers: Vec::new(), ..lg_catalog::Table::clone(stored) };
         plain
             .columns
             .iter_mut()

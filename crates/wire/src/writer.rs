@@ -184,6 +184,15 @@ impl Writer {
         });
     }
 
+    /// `pid` is that of the sender's session.
+    pub fn notification(&mut self, pid: u32, channel: &str, payload: &str) {
+        framed(self.buffer(), b'A', |out| {
+            out.extend(pid.to_be_bytes());
+            put_text(out, channel);
+            put_text(out, payload);
+        });
+    }
+
     pub fn ready(&mut self, status: Status) {
         framed(self.buffer(), b'Z', |out| out.push(status as u8));
     }

@@ -103,7 +103,7 @@ a> SELECT $1
 ERROR 42P02
 
 # What is missing is refused by name.
-a> LISTEN news
+a> PREPARE TRANSACTION 'later'
 ERROR 0A000
 a> CREATE TYPE span AS RANGE (subtype = int)
 ERROR 0A000

@@ -82,7 +82,11 @@ impl Binder<'_> {
         self.join(left, kind, right, &join.condition)
     }
 
-    fn seeing<T>(&mut self, fields: Vec<Field>, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn seeing<T>(
+        &mut self,
+        fields: Vec<Field>,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let before = std::mem::replace(&mut self.level().fields, fields);
         let result = work(self);
         self.level().fields = before;
@@ -281,6 +285,9 @@ impl Binder<'_> {
             && let Some(cte) = self.cte_named(&written.name)?
         {
             return Ok(Item::new(Some(&written.name), cte));
+        }
+        if let Some(rows) = self.transition_table(written)? {
+            return Ok(item(rows));
         }
         let catalog = self.catalog;
         let name = match written.relation(catalog) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Identity, Index, IndexKind, Privilege, Table};
+use lg_catalog::{Event, Identity, Index, IndexKind, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::{Expr, Update};
@@ -67,6 +67,10 @@ impl Binder<'_> {
             .as_ref()
             .map(|on| self.on_conflict(&table, &indexes, alias, on))
             .transpose()?;
+        let update = on_conflict.as_ref().and_then(|own| own.update.as_ref());
+        let events = [Event::Insert, Event::Update];
+        let sets = |column| update.iter().flat_map(|own| &own.set).any(|own| own.0 == column);
+        let triggers = self.triggers(&table, &events[..1 + usize::from(update.is_some())], sets)?;
         let constraints = self.constraints(&table, |_| true)?;
         self.in_level(|binder| {
             let columns = binder.written_row(&table, alias);
@@ -77,6 +81,7 @@ impl Binder<'_> {
                 constraints,
                 generated: binder.generated(&table, |_| true)?,
                 indexes,
+                triggers,
             };
             binder.returning(plan.then(Op::Write(Box::new(write))), &insert.returning, &table, &own)
         })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Privilege, Table};
+use lg_catalog::{Event, Privilege, Table};
 use lg_syntax::ast::{self, Match, MergeAction};
 use lg_types::{Result, error};
 use lg_value::{Expr, Kind, Type};
@@ -80,7 +80,11 @@ impl Binder<'_> {
             let deletes = steps.iter().any(|step| step.set.is_none());
             let lock = if deletes { RowLock::to_delete(&table, binder.catalog) } else { RowLock::TO_WRITE };
             let own = joined.target.iter().map(|(column, _)| column.id).collect();
+            let mut events = vec![Event::Insert, Event::Update, Event::Delete];
+            events.retain(|&event| steps.iter().any(|step| step.event() == event));
+            let updates = || steps.iter().filter(|step| !step.inserts).flat_map(|step| &step.set).flatten();
             let write = Write {
+                triggers: binder.triggers(&table, &events, |column| updates().any(|own| own.0 == column))?,
                 table: table.clone(),
                 action: Action::Merge { target: joined.target, lock, choice: choice.expr(), steps },
                 constraints: binder.constraints(&table, |_| true)?,

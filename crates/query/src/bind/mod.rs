@@ -29,6 +29,7 @@ mod sets;
 mod statement;
 mod steps;
 mod subquery;
+mod trigger;
 mod types;
 mod whole_row;
 mod window;
@@ -47,6 +48,7 @@ pub use first::Yields;
 pub use literals::Literals;
 pub use routine::declared_type;
 pub use statement::{Bound, Effort, Namespace};
+pub use trigger::{IN_TRIGGER, TRANSITION_TABLE};
 pub use types::data_type;
 
 pub use self::named::{NamedColumns, Within};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::{Identity, Privilege, Table};
+use lg_catalog::{Event, Identity, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::{Expr, Kind, Type};
@@ -68,7 +68,14 @@ impl Binder<'_> {
                 plan = binder.attach_subqueries(plan).filter(conditions);
             }
             let mut set = modify.set.as_ref().map(|set| binder.assignments(&table, set)).transpose()?;
-            let changes = |column| set.iter().flatten().any(|(own, _)| *own == column);
+            let sets = |column| set.iter().flatten().any(|(own, _)| *own == column);
+            let triggers = binder.triggers(
+                &table,
+                &[if set.is_some() { Event::Update } else { Event::Delete }],
+                sets,
+            )?;
+            let may_set_any = set.is_some() && triggers.as_ref().is_some_and(|own| own.may_change_rows());
+            let changes = |column| may_set_any || sets(column);
             let constraints = if set.is_some() { binder.constraints(&table, changes)? } else { Vec::new() };
             let generated = binder.generated(&table, changes)?;
             plan = binder.attach_subqueries(plan);
@@ -86,6 +93,7 @@ impl Binder<'_> {
                 action: set.map_or(Action::Delete, Action::Update),
                 constraints,
                 generated,
+                triggers,
                 indexes: binder.namespace().indexes(&table)?,
             };
             let plan = plan.then(Op::Lock(vec![Locked { scan, lock }]));

@@ -126,6 +126,9 @@ impl Binder<'_> {
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         match table {
+            Some(table) if clause == super::IN_TRIGGER => {
+                self.over_rows(table, &["old", "new"], clause, work)
+            }
             Some(table) => self.over_rows(table, &[&table.name], clause, work),
             None => self.seeing_only(Vec::new(), clause, work),
         }

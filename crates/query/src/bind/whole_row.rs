@@ -91,7 +91,8 @@ impl Binder<'_> {
 
     /// It is never a bare list, since `ROW(..)` has other rules for NULL in comparisons.
     pub(super) fn whole_row_of(&mut self, table: &str) -> Result<Expr> {
-        refuse([(self.is_in_definition(), "a whole row in a definition")])?;
+        let is_stored = self.is_in_definition() && self.over_one_row != Some(super::IN_TRIGGER);
+        refuse([(is_stored, "a whole row in a definition")])?;
         let mut fields = self.table_fields(table)?;
         let witness = fields.iter().find(|field| field.name == WITNESS).map(|field| field.expr.clone());
         fields.retain(|field| field.reach != Reach::Named);

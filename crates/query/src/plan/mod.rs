@@ -13,6 +13,7 @@ mod index;
 mod op;
 mod paths;
 mod test;
+mod trigger;
 mod values;
 mod write;
 
@@ -27,6 +28,7 @@ pub use homes::{Homes, Stored};
 pub use index::{BoundIndex, row_key};
 pub use op::*;
 pub use test::sorts_alike;
+pub use trigger::{BoundTrigger, Triggers};
 pub use values::passing;
 pub use write::*;
 

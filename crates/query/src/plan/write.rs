@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::Table;
+use lg_catalog::{Event, Table};
 use lg_syntax::ast::IfTaken;
 use lg_types::Mode;
 use lg_value::{Constraint, Expr, Update};
@@ -53,6 +53,7 @@ pub struct Write {
     pub generated: Vec<(usize, Expr)>,
     /// All of the table's.
     pub indexes: Vec<Arc<BoundIndex>>,
+    pub triggers: Option<Arc<super::Triggers>>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +80,16 @@ pub struct MergeStep {
     pub inserts: bool,
     /// `None` deletes.
     pub set: Option<Vec<(usize, Expr)>>,
+}
+
+impl MergeStep {
+    pub fn event(&self) -> Event {
+        match self.set {
+            _ if self.inserts => Event::Insert,
+            Some(_) => Event::Update,
+            None => Event::Delete,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

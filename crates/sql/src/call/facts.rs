@@ -22,6 +22,7 @@ pub struct Facts {
     pub letters: lg_catalog::Letters,
     /// In microseconds since 1970.
     pub statement_start: i64,
+    pub trigger_depth: usize,
 }
 
 impl Facts {
@@ -40,6 +41,7 @@ impl Facts {
         match (call, args) {
             (Call::Pid, _) => Ok(Value::Int(self.pid.into())),
             (Call::StatementStart, _) => Ok(Value::Timestamp(self.statement_start)),
+            (Call::TriggerDepth, _) => Ok(Value::Int(self.trigger_depth as i64)),
             (Call::Login, _) => Ok(Value::Text(self.login.to_string())),
             (Call::Role, _) => Ok(Value::Text(self.role.to_string())),
             (Call::Setting, [Value::Text(name), missing_ok @ ..]) => match self.setting(name) {

@@ -74,6 +74,7 @@ pub enum Call {
     TransactionIdIfAssigned,
     TransactionStatus,
     SetConfig,
+    Notify,
     Sleep,
     Cancel,
     Terminate,
@@ -88,6 +89,7 @@ pub enum Call {
     Pid,
     StatementStart,
     BlockingPids,
+    TriggerDepth,
 }
 use crate::driver::Executor;
 
@@ -100,7 +102,7 @@ impl Call {
     fn effect(self) -> Effect {
         use Call::*;
         match self {
-            Setting | Role | Login | Pid | StatementStart | BlockingPids => Effect::None,
+            Setting | Role | Login | Pid | StatementStart | BlockingPids | TriggerDepth => Effect::None,
             SetConfig => Effect::Configures,
             Acquire | TryAcquire | AcquireRange | TryAcquireRange | Renew | Release | Use | Revoke
             | RevokeRange => Effect::Leases,
@@ -237,6 +239,10 @@ impl Executor<'_> {
             (Call::Revoke | Call::RevokeRange, _) => self.revoke(&request).await,
             (Call::SetConfig, [Value::Text(name), value, local, used @ ..]) => {
                 self.set_config(name, value.as_str(), *local == Value::Bool(true), used)
+            }
+            (Call::Notify, [channel, payload]) => {
+                let [channel, payload] = [channel, payload].map(|own| own.as_str().unwrap_or_default());
+                self.session.notify(channel, payload).map(|()| Value::Text(String::new()))
             }
             (Call::ResetStatements, args) => Box::pin(self.session.reset_statements(args)).await,
             (Call::FirstBackup, [note]) => backup::first_backup(self.session, note.as_str()).await,

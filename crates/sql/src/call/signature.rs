@@ -178,6 +178,8 @@ static FUNCTIONS: &[Signature] = &[
     },
     function("pg_drop_replication_slot", Call::DropSlot, &[("slot_name", Takes::Text)], Type::Void),
     function("pg_current_wal_lsn", Call::Position, &[], Type::Text),
+    function("pg_trigger_depth", Call::TriggerDepth, &[], Type::Int4),
+    function("pg_notify", Call::Notify, &[TEXT, TEXT], Type::Void),
 ];
 
 pub(super) fn call_numbered(id: usize) -> Option<Call> {

@@ -4,6 +4,7 @@ mod acquires;
 mod copy;
 mod fetch;
 mod look_ahead;
+mod notifications;
 mod pipeline;
 mod portal;
 mod replication;
@@ -113,6 +114,8 @@ impl Host for Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        // Its pid is still its own.
+        self.session.listener = None;
         self.session.node.sessions.remove(self.activity.pid);
     }
 }
@@ -236,6 +239,9 @@ impl Connection {
             if ends_request {
                 (self.skipping, self.one_by_one, self.unfinished) = (false, 0, None);
                 self.ready().await?;
+                if self.session.listener.is_some() && !self.session.transaction.started {
+                    seldom(|| self.send_notifications()).await?;
+                }
             } else if self.writer.is_full() {
                 self.flush().await?;
             }
@@ -368,6 +374,9 @@ impl Connection {
         lg_types::warrant::discard();
         if self.session.txn.leases.has_missed() && !seldom(|| self.client_is_ahead()).await {
             self.session.txn.leases.client_has_heard();
+        }
+        if self.session.listener.is_some() {
+            self.write_notifications();
         }
         let (settings, transaction) = (&self.session.settings, &self.session.transaction);
         if !self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, settings)) {

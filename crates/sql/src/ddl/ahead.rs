@@ -124,6 +124,7 @@ pub(super) fn changed_by(statement: &Define) -> &[Name] {
         Define::AlterTable { name, .. }
         | Define::Rename { name, .. }
         | Define::SetSchema { name, .. }
+        | Define::Trigger { table: name, .. }
         | Define::Reindex { table: name } => std::slice::from_ref(name),
         Define::Truncate { tables: names, .. } | Define::Drop { names, .. } => names,
         _ => &[],

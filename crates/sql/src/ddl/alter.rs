@@ -1,6 +1,6 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key, and most new column types, copy the rows.
 
-use lg_catalog::{Catalog, FullName, Index, ROW_ID, Table};
+use lg_catalog::{Catalog, FullName, Index, ROW_ID, Switch, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
@@ -162,10 +162,16 @@ impl Editor<'_> {
                 self.name_is_free(&table.name, false)?;
                 self.check_no_type(&table.name)?;
             }
+            Change::SwitchTriggers { enable, .. } => {
+                let switch = if *enable { Switch::Enabled } else { Switch::Disabled };
+                table.triggers.iter_mut().for_each(|own| own.switch = switch)
+            }
+            Change::SwitchTrigger(name, switch) => {
+                let place = table.trigger_named(name)?;
+                table.triggers[place].switch = *switch
+            }
             // These concern only foreign keys, which come last.
-            Change::SwitchTriggers { .. }
-            | Change::ValidateConstraint(_)
-            | Change::AlterConstraint { .. } => {}
+            Change::ValidateConstraint(_) | Change::AlterConstraint { .. } => {}
             Change::SetOptions(options) => set_options(table, options)?,
             Change::SetOwner(owner) => {
                 self.put_table(table);
@@ -338,6 +344,7 @@ impl Editor<'_> {
         let (ty, mut typer) = (self.column_type(written)?, Typer::default());
         check_storable(&ty)?;
         self.check_unused_by_views(table, position)?;
+        super::trigger::check_unused_by_triggers(table, position)?;
         super::generated::check_new_type(table, position, using.is_some())?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
             let sequence = self.catalog.name_of(sequence).unwrap_or_default();

@@ -42,6 +42,11 @@ impl Editor<'_> {
                 }
                 _ => return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table or a view")),
             },
+            Commented::Trigger(name, trigger) => {
+                let entry = self.commented(name)?.entry;
+                let table = self.catalog.table(&name.relation(&self.catalog)?)?;
+                (entry, Subject::Trigger(table.triggers[table.trigger_named(trigger)?].oid))
+            }
             Commented::Constraint(name, constraint) => {
                 let relation = self.commented(name)?;
                 let table = relation.own_entry().and_then(Entry::table);

@@ -1,4 +1,4 @@
-//! What happens to views, domains, columns, defaults, checks, indexes and foreign keys when something that they name is dropped or changed.
+//! What happens to views, domains, columns, defaults, checks, indexes, foreign keys and triggers when something that they name is dropped or changed.
 
 use std::collections::BTreeSet;
 
@@ -71,6 +71,12 @@ impl Editor<'_> {
             dropped.extend(indexes.map(|index| format!("index {}", index.name)));
             tables.extend((dropped.len() > count).then(|| table.name.clone()));
         }
+        for name in self.tables_with_broken_triggers(before) {
+            let table = self.catalog.table(&name)?;
+            let broken = table.triggers.iter().filter(|own| !own.is_whole(table, &self.catalog));
+            dropped.extend(broken.map(|own| format!("trigger {} on table {name}", own.name)));
+            tables.extend((!tables.contains(&name)).then_some(name));
+        }
         if let Some(first) = dropped.first().filter(|_| !cascade) {
             return Err(still_needed(what, format_args!("The {first}")));
         }
@@ -83,6 +89,9 @@ impl Editor<'_> {
             while let Some(position) = table.indexes.iter().position(|index| !self.can_compute(index)) {
                 self.drop_index(&mut table, position).await?;
             }
+            table.triggers = Vec::from_iter(
+                table.triggers.iter().filter(|own| own.is_whole(&table, &self.catalog)).cloned(),
+            );
             table.checks.retain(|check| check.condition.is_whole(&self.catalog));
             table.foreign_keys.retain(|key| key.parent_in(&self.catalog).is_some());
             self.put_table(&table);

@@ -70,7 +70,9 @@ impl Editor<'_> {
                 Change::Rename { .. } | Change::RenameColumn { .. } | Change::RenameConstraint { .. }
             )
         };
-        if matches!(statement, Define::AlterTable { changes, .. } if changes.iter().all(only_renames)) {
+        if matches!(statement, Define::AlterTable { changes, .. } if changes.iter().all(only_renames))
+            || matches!(statement, Define::Trigger { .. })
+        {
             return Ok(());
         }
         let mut tables = ahead::changed_by(statement)

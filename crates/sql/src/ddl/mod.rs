@@ -40,6 +40,7 @@ mod sequence;
 mod storage;
 mod table;
 mod temporary;
+mod trigger;
 mod user_type;
 mod view;
 
@@ -578,8 +579,15 @@ impl<'a> Editor<'a> {
                 .refresh(&view.relation(&self.catalog)?, *skips_data)
                 .await
                 .map(|()| "REFRESH MATERIALIZED VIEW")?,
-            Define::CreateRoutine(create) => self.create_routine(create)?,
-            Define::AlterRoutine { name, change } => self.alter_routine(name, change)?,
+            Define::CreateRoutine(create) => {
+                let tag = self.create_routine(create)?;
+                self.renew_folded_triggers().await.map(|()| tag)?
+            }
+            Define::AlterRoutine { name, change } => {
+                let tag = self.alter_routine(name, change)?;
+                self.renew_folded_triggers().await.map(|()| tag)?
+            }
+            Define::Trigger { name, table, change } => self.change_trigger(name, table, change).await?,
             Define::DropRoutines { kind, names, if_exists, cascade } => {
                 self.drop_routines(names, *if_exists, *cascade).await?;
                 ["DROP FUNCTION", "DROP PROCEDURE", "DROP ROUTINE"][*kind as usize]
@@ -611,7 +619,9 @@ impl<'a> Editor<'a> {
                 self.reindex(&table.relation(&self.catalog)?).await.map(|()| "REINDEX")?
             }
             Define::Truncate { tables, restart_identity, cascade } => {
-                self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")?
+                let names = self.truncated_together(tables, *cascade)?;
+                self.fire_for_truncate(&names).await?;
+                self.truncate(names, *restart_identity).await.map(|()| "TRUNCATE TABLE")?
             }
             Define::Drop { kind, names, if_exists, cascade } => {
                 self.drop_all(*kind, names, *if_exists, *cascade).await?

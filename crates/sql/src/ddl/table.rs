@@ -1,6 +1,6 @@
 //! `CREATE TABLE` and `TRUNCATE`.
 
-use lg_catalog::{Class, Column, Entry, Privilege, Table};
+use lg_catalog::{Class, Column, Entry, FullName, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use std::sync::Arc;
@@ -249,13 +249,8 @@ impl Editor<'_> {
         Insert::of_whole_rows(Vocabulary::beside(&self.catalog), &table.clone().into())
     }
 
-    pub(super) async fn truncate(
-        &mut self,
-        tables: &[ast::Name],
-        restart_identity: bool,
-        cascade: bool,
-    ) -> Result<()> {
-        for name in self.truncated_together(tables, cascade)? {
+    pub(super) async fn truncate(&mut self, names: Vec<FullName>, restart_identity: bool) -> Result<()> {
+        for name in names {
             self.catalog.check_privilege(&self.session.role, &name, Privilege::Truncate)?;
             let old = self.lease_table_to_renew(&name).await?;
             old.check_is_plain()?;

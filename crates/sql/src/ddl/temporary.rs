@@ -49,7 +49,11 @@ impl Editor<'_> {
             Define::AlterSequence { name, .. }
             | Define::SetOwner { name, .. }
             | Define::Comment {
-                on: Commented::Relation(_, name) | Commented::Column(name, _) | Commented::Constraint(name, _),
+                on:
+                    Commented::Relation(_, name)
+                    | Commented::Column(name, _)
+                    | Commented::Constraint(name, _)
+                    | Commented::Trigger(name, _),
                 ..
             } => self.are_temporary_relations(from_ref(name)),
             Define::AlterType { kind, name, .. }
@@ -171,7 +175,8 @@ pub async fn end_temporary_tables(session: &mut Session) -> Result<()> {
     let mut editor = Editor { is_first: true, is_private: true, ..Editor::new(session, &mut attempt) };
     editor.lease_catalog().await?;
     editor.drop_all(RelationKind::Table, &dropped, false, true).await?;
-    editor.truncate(if has_rows { &emptied } else { &[] }, false, false).await?;
+    let emptied = editor.truncated_together(if has_rows { &emptied } else { &[] }, false)?;
+    editor.truncate(emptied, false).await?;
     editor.publish();
     Ok(())
 }

@@ -107,6 +107,14 @@ impl Executor<'_> {
                 self.session.portals.close_since(0);
                 "CLOSE CURSOR ALL"
             }
+            Command::Notify { channel, payload } => {
+                self.session.notify(channel, payload).map(|()| "NOTIFY")?
+            }
+            Command::Listen(channel) => self.session.listen(channel).map(|()| "LISTEN")?,
+            Command::Unlisten(channel) => {
+                self.session.unlisten(channel.as_deref());
+                "UNLISTEN"
+            }
             Command::DiscardAll if self.session.is_outside_block() => {
                 self.attempt.resets_session = true;
                 self.session.set("role", None, false)?;
@@ -116,6 +124,7 @@ impl Executor<'_> {
                 self.session.portals.close_since(0);
                 self.session.statements.remove_named();
                 self.session.sequences.clear();
+                self.session.listener = None;
                 self.session.reset_all().map(|()| "DISCARD ALL")?
             }
             Command::DiscardAll => {

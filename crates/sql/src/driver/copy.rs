@@ -28,7 +28,7 @@ impl<H: Host> Work<H> for Copying {
     }
 
     async fn attempt(&mut self, host: &mut H) -> Result<()> {
-        let ((mut executor, mut watch), count) = (host.parts(), self.rows.len() as u64);
+        let (mut executor, mut watch) = host.parts();
         if executor.attempt.follows.take() == Some(Restart::StalePlan) {
             self.insert = executor.plan_copy_again(&self.insert, &self.columns)?;
         }
@@ -46,9 +46,8 @@ impl<H: Host> Work<H> for Copying {
         let inserted =
             watch.over(executor.insert_given(&self.insert, rows, &self.arguments, &mut self.loads)).await;
         executor.session.txn.rely_since(None);
-        inserted?;
+        self.inserted += inserted?;
         self.rows.clear();
-        self.inserted += count;
         Ok(())
     }
 }
@@ -71,6 +70,9 @@ impl Executor<'_> {
     pub async fn end_copy_in(&mut self, copying: Copying, watch: &mut Watch<'_>) -> Result<Output> {
         if let Some(loads) = copying.loads {
             watch.over(self.finish_loads(loads)).await?;
+        }
+        if let Some(triggers) = &copying.insert.writing.triggers {
+            watch.over(self.after_write(triggers)).await?;
         }
         let output = Output::rows("COPY", Count::Affected(copying.inserted), Vec::new());
         self.end(None, &output, watch).await?;

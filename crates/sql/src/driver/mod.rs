@@ -75,6 +75,7 @@ pub struct Attempt {
     pub failed_row: Option<u64>,
     pub later: Later,
     pub duties: crate::run::Duties,
+    pub firings: crate::routine::Firings,
     /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
     pub repeats: usize,
     /// How values were printed when it committed, which may have undone a `SET LOCAL`. Its rows may still be unsent.

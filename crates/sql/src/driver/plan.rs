@@ -65,6 +65,13 @@ impl Executor<'_> {
             _ if self.may_run_at_owner(planning, arguments)? => {
                 self.run_at_owner(&planning.program, arguments, watch.tripped()).await?
             }
+            _ if planning.program.fires_triggers => {
+                // Their statements come after its own, so it takes none of the short cuts that count on its being alone.
+                let is_alone = std::mem::take(&mut self.attempt.alone);
+                let output = watch.over(Box::pin(self.run(&planning.program, arguments))).await;
+                self.attempt.alone = is_alone;
+                output?
+            }
             _ => watch.over(pin!(self.run(&planning.program, arguments))).await?,
         };
         self.end(Some(planning), &output, watch).await?;

@@ -15,7 +15,15 @@ pub async fn execute(host: &mut impl Host, bound: &mut Bound<'_>, last: bool) ->
     let (mut executor, mut watch) = host.parts();
     executor.begin(bound.statement.command(), last)?;
     match bound.statement.command() {
-        None | Some(Command::Lock { .. } | Command::Define(_) | Command::Admin(_) | Command::Do(_)) => {
+        None
+        | Some(
+            Command::Lock { .. }
+            | Command::Notify { .. }
+            | Command::Listen(_)
+            | Command::Define(_)
+            | Command::Admin(_)
+            | Command::Do(_),
+        ) => {
             executor.session.node.store.mark_in_use();
             drive(host, bound).await
         }
@@ -110,6 +118,7 @@ impl Executor<'_> {
         self.attempt.ended_in = Some(self.session.context());
         self.attempt.acted
             || self.session.transaction.rows_written > 0
+            || !self.session.transaction.pending.is_empty()
             || plan.is_some_and(|plan| plan.writes().is_some())
     }
 
@@ -120,6 +129,7 @@ impl Executor<'_> {
     /// Whether its end must wait for anything, apart from a commit.
     fn has_checks(&mut self, plan: Option<&Planning>, output: &Output) -> bool {
         !self.attempt.duties.is_empty()
+            || !self.attempt.firings.is_empty()
             || self.owes_deferred_checks()
             || self.shows_uncommitted(output) && self.session.txn.must_vouch()
             || plan.is_some_and(|plan| plan.reads_views() || self.must_keep_serial(plan))
@@ -129,6 +139,9 @@ impl Executor<'_> {
     async fn check_outcome(&mut self, plan: Option<&Planning>, output: &Output) -> Result<()> {
         if !self.attempt.duties.is_empty() {
             Box::pin(self.keep_foreign_keys()).await?;
+        }
+        if !self.attempt.firings.is_empty() {
+            Box::pin(self.fire_queued()).await?;
         }
         if self.owes_deferred_checks() {
             Box::pin(self.check_deferred(true)).await?;

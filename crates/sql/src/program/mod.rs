@@ -21,7 +21,7 @@ mod write;
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock};
+use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock, Triggers};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
@@ -57,12 +57,13 @@ pub struct Program {
     pub write_command: Option<&'static str>,
     /// It may take long even over a few small rows, so it must leave its session's thread.
     pub may_be_slow: bool,
-    /// It calls a user's function that was not inlined.
+    /// It calls a user's function that was not inlined, before its end.
     pub calls_routines: bool,
     /// Some of those are not volatile.
     pub calls_stable_routines: bool,
     /// It neither writes nor locks, and only its calls of those may do anything but give a value.
     pub only_reads: bool,
+    pub fires_triggers: bool,
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
     /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
@@ -188,6 +189,8 @@ pub struct Writing {
     pub generated: Vec<(usize, Expr)>,
     /// In the order of the table's.
     pub indexes: Vec<Arc<BoundIndex>>,
+    /// Only the general path fires them. No other may run a write that has any.
+    pub triggers: Option<Arc<Triggers>>,
     /// Over the new row or the deleted one, and then whatever else its source's row had.
     pub returning: Option<Vec<Expr>>,
     /// The whole statement, in a form that one row's owner can run, if it has one.
@@ -280,9 +283,13 @@ impl Program {
         let write_command = bodies().find_map(Body::write_command).or(locks.then_some("SELECT FOR UPDATE"));
         let may_be_slow =
             Expr::are_slow(bodies().flat_map(|body| [body.exprs(), body.source().finding_exprs()].concat()));
+        let triggers = || bodies().filter_map(|body| body.writing()?.triggers.as_ref());
+        let fires_triggers = triggers().next().is_some();
         let may_owe_leases = bodies().any(|body| body.writing().is_some())
+            && !fires_triggers
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
-        let calls_routines = bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_routine);
+        let calls_routines = bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_routine)
+            || triggers().any(|own| own.interrupt());
         let calls_stable_routines =
             bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_stable_routine);
         let only_reads = write_command.is_none() && bodies().flat_map(Body::exprs).all(call::only_reads);
@@ -302,6 +309,7 @@ impl Program {
             calls_routines,
             calls_stable_routines,
             only_reads,
+            fires_triggers,
             may_owe_leases,
             shown: Vec::new(),
             sources: Vec::new(),

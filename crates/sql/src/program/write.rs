@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::Table;
+use lg_catalog::{Event, Table};
 use lg_query::Namespace;
 use lg_query::plan::{self, OnConflict, Plan, Write, expr};
 use lg_types::Result;
@@ -45,7 +45,7 @@ impl Program {
 
 impl Layer<'_> {
     pub(super) fn write(&self, write: Write, input: Plan, returning: Option<Vec<Expr>>) -> Result<Body> {
-        let Write { table, action, constraints, generated, indexes } = write;
+        let Write { table, action, constraints, generated, indexes, triggers } = write;
         let writing = |row: &[_]| -> Result<Writing> {
             let returning = returning.as_ref().map(|exprs| expr::all_positioned(exprs, row)).transpose()?;
             Ok(Writing {
@@ -53,6 +53,7 @@ impl Layer<'_> {
                 constraints,
                 generated,
                 indexes,
+                triggers,
                 returning,
                 at_owner: None,
                 makes_keys: false,
@@ -77,10 +78,8 @@ impl Layer<'_> {
                 for value in rows.iter_mut().flatten().filter(|_| !row.is_empty()) {
                     *value = expr::positioned(value, &row)?;
                 }
-                let writing = Writing {
-                    makes_keys: makes_keys(&table, &rows),
-                    ..writing(&whole_row(&table, &columns))?
-                };
+                let mut writing = writing(&whole_row(&table, &columns))?;
+                writing.makes_keys = makes_keys(&table, &rows) && writing.triggers.is_none();
                 let source = Arc::new(pipeline);
                 return Ok(Body::Insert(Box::new(Insert { writing, source, rows, on_conflict })));
             }
@@ -90,7 +89,13 @@ impl Layer<'_> {
         for (_, value) in set.iter_mut().flatten() {
             *value = expr::positioned(value, &row)?;
         }
-        let writing = writing(&row)?;
+        let mut writing = writing(&row)?;
+        if let Some((triggers, set)) = writing.triggers.as_ref().zip(set.as_mut())
+            && writing.generated.is_empty()
+            && let Some(folded) = triggers.folded_into(set)
+        {
+            (*set, writing.triggers) = (folded, None);
+        }
         if let (Some(set), Some(Step::Lock(lock))) = (&set, source.steps.last_mut()) {
             lock.targets[0].new_keys = writing.new_keys(set);
         }
@@ -102,7 +107,9 @@ impl Insert {
     /// Inserts rows that are handed to it, with values for the named columns or for all. Also returns those columns.
     pub fn of_given(namespace: Namespace, table: &Arc<Table>, names: &[String]) -> Result<(Insert, Columns)> {
         let (columns, row) = namespace.given_row(table, names, true)?;
-        Ok((Insert::of_row(namespace, table, row)?, columns))
+        let mut insert = Insert::of_row(namespace, table, row)?;
+        insert.writing.triggers = namespace.triggers(table, &[Event::Insert], |_| false)?;
+        Ok((insert, columns))
     }
 
     /// Of values that have the types of all its columns.
@@ -162,13 +169,14 @@ impl Body {
 }
 
 impl Writing {
-    /// For whole new rows.
+    /// For whole new rows. It has no triggers.
     pub fn of(namespace: Namespace, table: &Arc<Table>) -> Result<Writing> {
         Ok(Writing {
             stored: Stored::new(table),
             constraints: namespace.constraints(table)?,
             generated: namespace.generated(table)?,
             indexes: namespace.indexes(table)?,
+            triggers: None,
             returning: None,
             at_owner: None,
             makes_keys: false,
@@ -196,13 +204,22 @@ impl Writing {
         for (position, value) in &self.generated {
             // A backup may have brought one that is not immutable, which follows no session.
             let context = match value.may_abbreviate_zone() && value.is_immutable() {
-                true if !expr::ids([value]).into_iter().chain([*position]).any(&is_written) => continue,
+                true if self.triggers.is_none()
+                    && !expr::ids([value]).into_iter().chain([*position]).any(&is_written) =>
+                {
+                    continue;
+                }
                 true => session,
                 false => &Context::default(),
             };
             row[*position] = value.eval(&Inputs { row, params: &[], context })?;
         }
         Ok(())
+    }
+
+    /// As [`Triggers::go_by_rows`](plan::Triggers::go_by_rows).
+    pub fn goes_by_rows(&self) -> bool {
+        self.triggers.as_ref().is_some_and(|own| own.go_by_rows())
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
@@ -224,12 +241,20 @@ impl Writing {
         self.at_owner = action.and_then(plan).map(Into::into);
     }
 
-    /// `None` if it generates a column, if its commit must empty the table,
+    /// `None` if it generates a column or fires a trigger, if its commit must empty the table,
     /// or if one of its expressions needs the session or could hold up the owner's thread.
     pub(super) fn plan_at_owner(&self, action: Action, returning: Vec<Expr>) -> Option<ChangePlan> {
         // Every field is named, so that whoever gives writes a new duty must say whether a one-row plan can do it.
-        let Writing { stored, constraints, generated, indexes: _, returning: _, at_owner: _, makes_keys: _ } =
-            self;
+        let Writing {
+            stored,
+            constraints,
+            generated,
+            triggers,
+            indexes: _,
+            returning: _,
+            at_owner: _,
+            makes_keys: _,
+        } = self;
         let own: Vec<_> = match &action {
             Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
             Action::Delete { filter } => filter.iter().collect(),
@@ -239,6 +264,7 @@ impl Writing {
         let mut is_too_long = |expr: &Expr| expr.any(&mut |_| steps.next().is_none());
         let is_unfit = |expr: &Expr| is_too_long(expr) || !expr.is_proportional() || asks_session(expr);
         if !generated.is_empty()
+            || triggers.is_some()
             || stored.table.on_commit != Default::default()
             || own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit)
         {

@@ -7,6 +7,7 @@ mod as_before;
 mod constants;
 mod defined;
 mod labels;
+mod trigger;
 mod upgrade;
 mod usage;
 mod view;
@@ -109,11 +110,21 @@ impl Resolver<'_> {
         table: Option<&Table>,
         finish: impl FnOnce(&mut Typer, Expr) -> Result<Expr>,
     ) -> Result<(Definition, Vec<usize>)> {
+        let clause = if table.is_some() { "check constraints" } else { "DEFAULT expressions" };
+        self.scalar_in(clause, written, table, finish)
+    }
+
+    fn scalar_in(
+        self,
+        clause: &'static str,
+        written: &str,
+        table: Option<&Table>,
+        finish: impl FnOnce(&mut Typer, Expr) -> Result<Expr>,
+    ) -> Result<(Definition, Vec<usize>)> {
         let (tree, mut typer) = (lg_syntax::expression(written)?, Typer::noting_literals());
         refuse_parameters(&tree)?;
         let names_a_column = ast::any_expr(&tree, |part| matches!(part, ast::Expr::Column(_)));
         refuse([(table.is_none() && names_a_column, "a column in DEFAULT")])?;
-        let clause = if table.is_some() { "check constraints" } else { "DEFAULT expressions" };
         let bound = Vocabulary::beside(self.catalog).scalar(&mut typer, table, &tree, clause)?;
         finish(&mut typer, bound)?;
         let (mut edits, mut columns) = (Edits::default(), Vec::new());
@@ -131,7 +142,12 @@ impl Resolver<'_> {
             if let (ast::Expr::Column(name), Some(table)) = (expr, table)
                 && let Ok(position) = table.position(&name.name)
             {
-                edits.replace(name.span, [Part::Column(position)]);
+                let row = name
+                    .qualifier
+                    .last()
+                    .filter(|_| clause == lg_query::IN_TRIGGER)
+                    .map(|row| text(format!("{row}.")));
+                edits.replace(name.span, Vec::from_iter(row.into_iter().chain([Part::Column(position)])));
                 columns.extend((!columns.contains(&position)).then_some(position));
             }
         });
@@ -189,7 +205,7 @@ pub fn check_indexable(index: &BoundIndex) -> Result<()> {
     }
 }
 
-fn invalid(message: String) -> Error {
+pub fn invalid(message: String) -> Error {
     Error::new(SqlState(*b"42P17"), message)
 }
 

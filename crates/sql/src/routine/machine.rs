@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Declared};
-use lg_query::Effect;
+use lg_catalog::{Catalog, Declared, Precedence, Variables};
+use lg_query::{Effect, TRANSITION_TABLE};
 use lg_routine::{Answer, Level, Machine, Request, Shape, VariableType, Wanted};
 use lg_syntax::ast;
 use lg_types::{Error, HashMap, Result, SqlState, error};
-use lg_value::{Context, Kind as ExprKind, Type};
+use lg_value::{Context, Kind as ExprKind, Type, Value};
 use lg_wire::Severity;
 
+use super::Occasion;
 use crate::call;
 use crate::driver::{self, Executor, Frame};
 use crate::heading::Heading;
@@ -30,6 +31,7 @@ pub struct Runner<'a> {
     is_guarded: bool,
     /// By their numbers. The node has no plans for a transaction that has changed definitions.
     statements: HashMap<usize, Arc<Statement>>,
+    occasion: Option<Occasion<'a>>,
 }
 
 impl AsRef<[(String, Type)]> for Heading {
@@ -39,9 +41,9 @@ impl AsRef<[(String, Type)]> for Heading {
 }
 
 impl<'a> Runner<'a> {
-    pub fn new(frame: Frame<'a>) -> Runner<'a> {
+    pub fn new(frame: Frame<'a>, occasion: Option<Occasion<'a>>) -> Runner<'a> {
         let is_guarded = frame.session.transaction.nesting.catches;
-        Runner { frame, blocks: Vec::new(), is_guarded, statements: HashMap::default() }
+        Runner { frame, blocks: Vec::new(), is_guarded, statements: HashMap::default(), occasion }
     }
 
     /// A body can put what it has read into an error of any class, so that must not follow the loss of a lease.
@@ -50,6 +52,24 @@ impl<'a> Runner<'a> {
             self.frame.session.check_answer().await?;
         }
         result
+    }
+
+    /// Gives `request` a parameter for each transition table that it may name. Returns its variables then, if there are any such.
+    fn add_transition_tables(&self, request: &mut Request<'_>) -> Option<Arc<Variables>> {
+        let mut variables = None;
+        for &(name, ty, rows) in &self.occasion.as_ref()?.tables {
+            if name.contains('"') || request.text.to_lowercase().contains(&name.to_lowercase()) {
+                let none = Variables { names: Vec::new(), precedence: Precedence::Neither };
+                let names = &mut variables
+                    .get_or_insert(request.variables.map_or(none, |own| Variables::clone(own)))
+                    .names;
+                names.resize(request.types.len(), Vec::new());
+                names.push(vec![name.into(), TRANSITION_TABLE.into()]);
+                request.types.push(ty.clone().array());
+                request.values.push(Value::Array(rows.into()));
+            }
+        }
+        variables.map(Arc::new)
     }
 
     async fn statement(&mut self, request: &Request<'_>) -> Result<Arc<Statement>> {
@@ -184,7 +204,9 @@ fn outputs_of(statement: &Statement, catalog: &Catalog) -> Option<Vec<Option<usi
 
 #[async_trait::async_trait]
 impl Machine for Runner<'_> {
-    async fn run(&mut self, request: Request<'_>) -> Result<Answer> {
+    async fn run(&mut self, mut request: Request<'_>) -> Result<Answer> {
+        let variables = self.add_transition_tables(&mut request);
+        let request = Request { variables: variables.as_ref().or(request.variables), ..request };
         loop {
             match self.attempt(&request).await {
                 // Nothing has run yet, and nobody was promised the old columns.

@@ -3,6 +3,7 @@
 mod machine;
 mod outer;
 mod snapshot;
+mod trigger;
 
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use quick_cache::sync::Cache;
 use self::machine::Runner;
 pub use self::machine::column_type;
 pub use self::snapshot::SharedSnapshot;
+use self::trigger::Occasion;
+pub use self::trigger::{Firing, Firings};
 use crate::driver::{Executor, Frame};
 use crate::heavy::LIGHT_TEXT_BYTES;
 
@@ -29,6 +32,8 @@ const CODE_BYTES_PER_CHARACTER: usize = 16;
 #[derive(Clone, Default)]
 pub struct Nesting {
     pub depth: usize,
+    /// How many of them triggers have called.
+    pub trigger_depth: usize,
     pub variables: Option<Arc<Variables>>,
     /// One of them may go on after an error.
     pub catches: bool,
@@ -80,8 +85,7 @@ impl Executor<'_> {
             if routine.traits.is_strict && values[2..].iter().any(Value::is_null) {
                 return Ok(Value::Null);
             }
-            let (code, returns) =
-                (self.code_of(routine).await?, shape(&routine.returns, Some(types[1].clone()), &catalog));
+            let returns = shape(&routine.returns, Some(types[1].clone()), &catalog);
             let mut given = types.iter().cloned().zip(values).skip(2);
             let mut outputs = match &types[1] {
                 Type::Record(fields) if routine.returns == Declared::Record => fields.iter(),
@@ -92,41 +96,54 @@ impl Executor<'_> {
                 let (ty, value) = routine.is_given(own).then(|| given.next()).flatten().unzip();
                 (shape(&own.ty, ty.or(output), &catalog), value.filter(|_| own.mode.is_input()))
             });
-            let (arguments, may_write) = (arguments.collect(), self.attempt.lets_routines_write);
-            let earlier_writes = self.attempt.earlier_writes.as_ref().filter(|_| self.attempt.wrote).cloned();
-            let snapshot = self.attempt.shared_snapshot.clone();
-            let mut frame = self.enter().await?;
-            if routine.traits.is_definer {
-                let owner = catalog
-                    .role(&routine.access.owner)
-                    .ok_or_else(|| lg_types::Error::internal("a function has no owner"))?;
-                frame = frame.run_as(owner);
-            }
-            let nesting = &mut frame.session.transaction.nesting;
-            nesting.is_in_definer |= routine.traits.is_definer;
-            nesting.shown_writes = match routine.traits.volatility {
-                Volatility::Volatile => None,
-                _ => nesting.shown_writes.take().or(earlier_writes),
-            };
-            nesting.snapshot = match routine.traits.volatility {
-                Volatility::Volatile => None,
-                _ => Some(snapshot.unwrap_or_default()),
-            };
-            nesting.only_reads = match routine.traits.volatility {
-                Volatility::Volatile if may_write => None,
-                Volatility::Volatile => Some("in a function that is called from this place"),
-                _ => Some("in a non-volatile function"),
-            };
-            let before = frame.session.settings.clone();
-            for (name, value) in &routine.traits.settings {
-                frame.session.set(name, Some(value), true)?;
-            }
-            let mut runner = Runner::new(frame);
-            let result = lg_routine::run(&mut runner, &code, arguments, &returns, routine.returns_set).await;
-            // After an error, whatever undoes its writes puts the settings back too.
-            let value = runner.vouched(result).await?;
-            runner.frame.session.put_back(routine.traits.settings.keys(), &before).map(|()| value)
+            self.invoke(routine, arguments.collect(), &returns, None).await
         })
+    }
+
+    async fn invoke(
+        &mut self,
+        routine: &Arc<Routine>,
+        arguments: Vec<(Shape, Option<Value>)>,
+        returns: &Shape,
+        occasion: Option<Occasion<'_>>,
+    ) -> Result<Value> {
+        let (code, may_write) =
+            (self.code_of(routine).await?, self.attempt.lets_routines_write || occasion.is_some());
+        let earlier_writes = self.attempt.earlier_writes.as_ref().filter(|_| self.attempt.wrote).cloned();
+        let snapshot = self.attempt.shared_snapshot.clone();
+        let mut frame = self.enter().await?;
+        let queued_by = occasion.as_ref().map(|own| own.role).filter(|own| **own != *frame.session.role);
+        let other = routine.traits.is_definer.then_some(&*routine.access.owner).or(queued_by);
+        if let Some(name) = other {
+            let catalog = frame.session.catalog();
+            let dropped = || error!(INSUFFICIENT_PRIVILEGE, "role \"{name}\" has been dropped");
+            frame = frame.run_as(catalog.role(name).ok_or_else(dropped)?);
+        }
+        let nesting = &mut frame.session.transaction.nesting;
+        nesting.is_in_definer |= other.is_some();
+        nesting.trigger_depth += usize::from(occasion.is_some());
+        nesting.shown_writes = match routine.traits.volatility {
+            Volatility::Volatile => None,
+            _ => nesting.shown_writes.take().or(earlier_writes),
+        };
+        nesting.snapshot = match routine.traits.volatility {
+            Volatility::Volatile => None,
+            _ => Some(snapshot.unwrap_or_default()),
+        };
+        nesting.only_reads = match routine.traits.volatility {
+            Volatility::Volatile if may_write => None,
+            Volatility::Volatile => Some("in a function that is called from this place"),
+            _ => Some("in a non-volatile function"),
+        };
+        let before = frame.session.settings.clone();
+        for (name, value) in &routine.traits.settings {
+            frame.session.set(name, Some(value), true)?;
+        }
+        let mut runner = Runner::new(frame, occasion);
+        let result = lg_routine::run(&mut runner, &code, arguments, returns, routine.returns_set).await;
+        // After an error, whatever undoes its writes puts the settings back too.
+        let value = runner.vouched(result).await?;
+        runner.frame.session.put_back(routine.traits.settings.keys(), &before).map(|()| value)
     }
 
     /// `DO`
@@ -136,7 +153,7 @@ impl Executor<'_> {
             let code = lg_routine::compile_block(body)?;
             self.session.count_as_first().await?;
             self.session.begin_work();
-            let mut runner = Runner::new(self.enter().await?);
+            let mut runner = Runner::new(self.enter().await?, None);
             let result = lg_routine::run(&mut runner, &code, Vec::new(), &Shape::default(), false).await;
             runner.vouched(result).await.map(drop)
         })

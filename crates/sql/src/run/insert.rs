@@ -59,10 +59,10 @@ impl Executor<'_> {
         let arguments = &execution.arguments;
         // `currval` must see its own row's value, and so no later row may have drawn one. So it is with settings,
         // and a volatile function sees the rows before its own.
-        let goes_by_rows = insert
-            .exprs()
-            .into_iter()
-            .any(|expr| call::reads_sequence(expr) || call::configures(expr) || any_call(expr, &[ROUTINE]));
+        let goes_by_rows = insert.writing.goes_by_rows()
+            || insert.exprs().into_iter().any(|expr| {
+                call::reads_sequence(expr) || call::configures(expr) || any_call(expr, &[ROUTINE])
+            });
         let rewrites_source = insert.may_rewrite_locked_rows();
         let at_once = if goes_by_rows || rewrites_source { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {
@@ -165,7 +165,7 @@ impl Executor<'_> {
         self.insert_rows(writing, rows, arguments, loads).await
     }
 
-    /// Whole rows, with their defaults and casts, from those of the insert's source.
+    /// Whole rows, with their defaults and casts and as triggers leave them, from those of the insert's source.
     async fn proposed_rows(
         &mut self,
         writing: &Writing,
@@ -201,6 +201,13 @@ impl Executor<'_> {
                 .await?;
             }
         }
+        if let Some(triggers) = &writing.triggers {
+            for mut row in std::mem::take(&mut rows) {
+                if self.before_row(triggers, None, Some(&mut row)).await? {
+                    rows.push(row);
+                }
+            }
+        }
         rows.iter_mut().try_for_each(|row| writing.generate(row, |_| true, &arguments.context))?;
         Ok(rows)
     }
@@ -225,29 +232,36 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Inserts rows that came from the client instead of the insert's source.
+    /// Inserts rows that came from the client instead of the insert's source. Returns how many, since triggers may skip some.
     pub async fn insert_given(
         &mut self,
         insert: &Insert,
         given: Vec<Values>,
         arguments: &Arguments,
         loads: &mut Option<Loads>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         self.hear_before_row_ids(&insert.writing.stored).await?;
-        let whole = given.first().is_some_and(|row| is_whole_row(&insert.rows[0], row.len()));
-        let mut given = given.into_iter();
+        if let Some(triggers) = &insert.writing.triggers {
+            self.before_write(triggers, None).await?;
+        }
+        let whole = insert.writing.triggers.is_none()
+            && given.first().is_some_and(|row| is_whole_row(&insert.rows[0], row.len()));
+        let (at_once, loads) =
+            if insert.writing.goes_by_rows() { (1, &mut None) } else { (8 * BATCH_ROWS, loads) };
+        let (mut given, mut inserted) = (given.into_iter(), 0);
         while given.len() > 0 {
-            let batch: Vec<_> = given.by_ref().take(8 * BATCH_ROWS).collect();
+            let batch: Vec<_> = given.by_ref().take(at_once).collect();
+            let count = batch.len() as u64;
             let rows = if whole {
                 batch
             } else {
                 self.proposed_rows(&insert.writing, &insert.rows, &batch, arguments).await?
             };
-            let count = rows.len() as u64;
+            inserted += rows.len() as u64;
             self.insert_rows(&insert.writing, rows, arguments, loads).await?;
             self.attempt.rows_before += count;
         }
-        Ok(())
+        Ok(inserted)
     }
 
     async fn insert_rows(
@@ -257,6 +271,11 @@ impl Executor<'_> {
         arguments: &Arguments,
         loads: &mut Option<Loads>,
     ) -> Result<()> {
+        if let Some(triggers) = &writing.triggers {
+            for row in &rows {
+                self.after_row(triggers, None, Some(row)).await?;
+            }
+        }
         let edits: Vec<_> = rows.into_iter().map(|row| Edit { old: None, new: Some(row) }).collect();
         let Some(loads) = loads else { return self.write(writing, &edits, arguments).await };
         let mut changes = self.changes(writing, &edits, arguments)?;
@@ -335,6 +354,11 @@ impl Executor<'_> {
                     }
                     let mut new = self.updated(&update.set, &both, arguments, 1).await?;
                     new.truncate(old.len());
+                    if let Some(triggers) = &writing.triggers
+                        && !self.before_row(triggers, Some(&old), Some(&mut new)).await?
+                    {
+                        continue;
+                    }
                     writing.generate(
                         &mut new,
                         |at| update.set.iter().any(|(own, _)| *own == at),
@@ -344,6 +368,9 @@ impl Executor<'_> {
                 }
             };
             touched.insert(stored.layout.key_of(&new));
+            if let Some(triggers) = &writing.triggers {
+                self.after_row(triggers, old.as_ref().map(|(_, row)| &row[..]), Some(&new)).await?;
+            }
             self.returning(writing, &new, arguments, written).await?;
             self.write(writing, &[Edit { old, new: Some(new) }], arguments).await?;
         }

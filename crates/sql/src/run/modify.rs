@@ -55,12 +55,19 @@ impl Executor<'_> {
         let (mut written, mut edits) = (Written::default(), Vec::new());
         let (may_repeat, mut loads, mut writes) = (may_repeat_rows(&source.source), None, 0);
         self.attempt.modifies = Some(writing.stored.table.id);
+        let (by_rows, mut found) = (writing.goes_by_rows(), Vec::new());
         let mut progress = self.start(source, execution, ALL).await?;
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
             let (is_last, mut rows) = (rows.is_none(), rows.unwrap_or_default());
             if let Some(merge) = merge {
                 rows = Box::pin(self.lease_matched((merge, writing), rows, execution)).await?;
+            }
+            if by_rows {
+                held.keep(std::mem::take(&mut rows), &mut found)?;
+                if is_last {
+                    rows = std::mem::take(&mut found);
+                }
             }
             let settled = SmallVec::<[_; 8]>::from_iter(
                 set.iter()
@@ -86,12 +93,24 @@ impl Executor<'_> {
                     None => None,
                 };
                 let is_written = |at| inserts || set.iter().flatten().any(|(own, _)| *own == at);
+                let stored = (!inserts).then_some(&old[..]);
+                if let Some(triggers) = &writing.triggers
+                    && !self.before_row(triggers, stored, new.as_deref_mut()).await?
+                {
+                    continue;
+                }
                 new.iter_mut().try_for_each(|row| writing.generate(row, is_written, &arguments.context))?;
+                if let Some(triggers) = &writing.triggers {
+                    self.after_row(triggers, stored, new.as_deref()).await?;
+                }
                 self.returning(writing, new.as_ref().unwrap_or(&old), arguments, &mut written).await?;
                 new.iter_mut()
                     .chain([&mut old])
                     .for_each(|row| row.truncate(writing.stored.table.columns.len()));
                 edits.push(Edit { old: (!inserts).then_some((key, old)), new });
+                if by_rows {
+                    Box::pin(self.write(writing, &std::mem::take(&mut edits), arguments)).await?;
+                }
             }
             while edits.len() >= batch_rows() || is_last && !edits.is_empty() {
                 let count = edits.len().min(batch_rows());

@@ -19,7 +19,11 @@ impl Modify {
     /// Whether a published unique value may pass from row to row. Only a buffered write can say so.
     pub(super) fn may_move_published_values(&self) -> bool {
         let table = &self.writing.stored.table;
-        let is_set = |column: &usize| self.sets(column) || table.columns[*column].generated.is_some();
+        let is_set = |column: &usize| {
+            self.sets(column)
+                || table.columns[*column].generated.is_some()
+                || self.writing.triggers.as_ref().is_some_and(|own| own.may_change_rows())
+        };
         self.writing.indexes.iter().enumerate().any(|(position, index)| {
             published_unique(table, position).is_some()
                 && (self.merge.is_some()

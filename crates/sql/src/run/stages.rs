@@ -159,6 +159,10 @@ impl Executor<'_> {
 
     async fn run_body(&mut self, body: &Body, execution: &Execution) -> Result<Output> {
         let before = self.session.txn.leases.count_grants();
+        let triggers = body.writing().and_then(|writing| writing.triggers.as_ref());
+        if let Some(triggers) = triggers {
+            self.before_write(triggers, None).await?;
+        }
         let written = match body {
             Body::Select(pipeline) => {
                 return self.select(pipeline, execution, execution.arguments.wanted).await;
@@ -166,6 +170,9 @@ impl Executor<'_> {
             Body::Modify(modify) => Box::pin(self.modify(modify, execution)).await?,
             Body::Insert(insert) => Box::pin(self.insert(insert, execution)).await?,
         };
+        if let Some(triggers) = triggers {
+            self.after_write(triggers).await?;
+        }
         self.check_shown(before, execution).await.map(|()| written)
     }
 

@@ -27,6 +27,7 @@ impl Modify {
             || merge.is_some()
             || source.steps.len() > 1
             || self.may_move_published_values()
+            || writing.triggers.is_some()
         {
             return None;
         }

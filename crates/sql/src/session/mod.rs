@@ -73,6 +73,7 @@ pub struct Session {
     pub is_replication: bool,
     /// That of the slot which its last command made.
     pub slot_snapshot: Option<Box<crate::replication::Exported>>,
+    pub listener: Option<Box<crate::notify::Listener>>,
     query_place: lg_query::SessionPlace,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
@@ -109,6 +110,7 @@ impl Session {
             feed: None,
             is_replication: false,
             slot_snapshot: None,
+            listener: None,
             query_place: Default::default(),
             notices: Vec::new(),
         }
@@ -155,6 +157,7 @@ impl Session {
             isolation,
             read_only,
             letters: self.catalog().letters_in(self.database),
+            trigger_depth: self.transaction.nesting.trigger_depth,
             // The first statement arrives just before its transaction starts.
             statement_start: self.activity.doing().statement_started.unwrap_or(0).max(self.transaction.now),
         }

@@ -53,6 +53,7 @@ pub struct Transaction {
     /// Roughly, the work that its commit will be.
     pub rows_written: usize,
     pub deferred: crate::run::Deferred,
+    pub pending: crate::notify::Pending,
     pub draft: Option<Draft>,
     /// Its own role with the password that it has set, if that is all it may change. The commit saves it.
     pub new_password: Option<Arc<Role>>,
@@ -123,7 +124,7 @@ impl Transaction {
 
     /// No block is open, and no statement of an implicit transaction has run.
     pub fn is_idle(&self) -> bool {
-        self.block == Block::None && !self.has_run && !self.holds_tables
+        self.block == Block::None && !self.has_run && !self.holds_tables && self.pending.is_empty()
     }
 
     /// It is SERIALIZABLE and can go on after an error. So an error may tell only of rows that it has read, with their leases.
@@ -422,7 +423,10 @@ impl Session {
         else {
             return true;
         };
-        !meanings.is_empty() || self.txn.barred_tables().next().is_some() || self.may_be_overtaken()
+        !meanings.is_empty()
+            || !self.transaction.pending.is_empty()
+            || self.txn.barred_tables().next().is_some()
+            || self.may_be_overtaken()
     }
 
     /// Ends the transaction, whatever the result.
@@ -446,7 +450,7 @@ impl Session {
         result
     }
 
-    async fn prepare_extras(&mut self) -> Result<()> {
+    async fn prepare_extras(&mut self) -> Result<crate::notify::Readied> {
         // One that only read comes before a later change.
         if self.has_written_rows() || self.transaction.draft.is_some() {
             self.hold_earlier_views().await?;
@@ -457,19 +461,22 @@ impl Session {
         if let Some(changed) = self.transaction.new_password.take() {
             ddl::save_password(self, &changed).await?;
         }
-        self.transaction.id.map_or(Ok(()), |id| call::record_commit(self, id))
+        self.transaction.id.map_or(Ok(()), |id| call::record_commit(self, id))?;
+        self.ready_notifications().await
     }
 
     async fn commit_with_extras(&mut self) -> Result<()> {
-        match (self.prepare_extras().await, self.transaction.draft.take()) {
-            (Ok(()), None) => self.txn.commit().await,
-            (Ok(()), Some(draft)) => ddl::commit_draft(self, draft).await,
+        let (readied, result) = match (self.prepare_extras().await, self.transaction.draft.take()) {
+            (Ok(readied), None) => (readied, self.txn.commit().await),
+            (Ok(readied), Some(draft)) => (readied, ddl::commit_draft(self, draft).await),
             (Err(error), draft) => {
                 self.transaction.draft = draft;
                 self.discard_work().await;
-                Err(error)
+                (Default::default(), Err(error))
             }
-        }
+        };
+        self.settle_notifications(readied, &result).await;
+        result
     }
 
     pub async fn rollback(&mut self) {

@@ -34,6 +34,12 @@ pub enum Command {
     Show(Option<String>),
     Deallocate(Option<String>),
     Close(Option<String>),
+    Unlisten(Option<String>),
+    Listen(String),
+    Notify {
+        channel: String,
+        payload: String,
+    },
     DiscardAll,
     Prepare {
         name: String,

@@ -124,6 +124,11 @@ pub enum Define {
         if_exists: bool,
         cascade: bool,
     },
+    Trigger {
+        name: String,
+        table: Name,
+        change: super::TriggerChange,
+    },
     AlterType {
         kind: ObjectKind,
         name: Name,
@@ -143,12 +148,13 @@ pub enum Define {
     },
 }
 
-/// A column or a constraint comes after its relation.
+/// A column, a constraint or a trigger comes after its relation.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Commented {
     Relation(RelationKind, Name),
     Column(Name, String),
     Constraint(Name, String),
+    Trigger(Name, String),
     Role(String),
     Object(ObjectKind, Name),
     Routine(super::RoutineName),
@@ -401,6 +407,7 @@ pub enum TableChange {
         enable: bool,
         all: bool,
     },
+    SwitchTrigger(String, lg_catalog::Switch),
     ValidateConstraint(String),
     AlterConstraint {
         name: String,

@@ -97,6 +97,8 @@ impl Parser<'_> {
             TableChange::AlterColumn { name: self.name()?, change: self.column_change()? }
         } else if let Some(words) = self.eat_any(&SWITCHES) {
             TableChange::SwitchTriggers { enable: words.starts_with("enable"), all: words.ends_with("all") }
+        } else if let Some(switch) = lg_catalog::Switch::ALL.into_iter().find(|own| self.eat(own.words())) {
+            TableChange::SwitchTrigger(self.name()?, switch)
         } else if self.eat("owner to") {
             TableChange::SetOwner(self.owner()?)
         } else if self.sees("set (") && self.eat("set") {

@@ -9,9 +9,7 @@ use crate::ast::{Command, Define, RelationKind};
 const VERBS: &[&str] = &[
     "cluster",
     "import foreign schema",
-    "listen",
     "load",
-    "notify",
     "reassign owned",
     "reindex (",
     "reindex database",
@@ -27,11 +25,11 @@ const VERBS: &[&str] = &[
 /// What else PostgreSQL can create, alter or drop.
 #[rustfmt::skip]
 pub(super) const OBJECTS: &[&str] = &[
-    "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
+    "access method", "aggregate", "assertion", "cast", "collation", "conversion",
     "default conversion", "event trigger",
     "foreign data wrapper", "foreign table", "group", "language", "large object", "operator", "owned", "policy", "procedural language",
     "recursive view", "rule", "server", "statistics", "subscription", "system",
-    "tablespace", "text search", "transform", "trigger", "trusted", "user mapping for",
+    "tablespace", "text search", "transform", "trusted", "user mapping for",
     "user mapping if",
 ];
 
@@ -104,8 +102,15 @@ impl Parser<'_> {
                 _ => Ok(Command::Define(Box::new(Define::DiscardTemporary))),
             },
             "unlisten" => |parser| match parser.eat("*") {
-                true => Ok(hint("UNLISTEN")),
-                false => parser.name().map(|_| hint("UNLISTEN")),
+                true => Ok(Command::Unlisten(None)),
+                false => parser.name().map(Some).map(Command::Unlisten),
+            },
+            "listen" => |parser| parser.name().map(Command::Listen),
+            "notify" => |parser| {
+                Ok(Command::Notify {
+                    channel: parser.name()?,
+                    payload: parser.after(",", Self::string)?.unwrap_or_default(),
+                })
             },
             "checkpoint" => |_| Ok(hint("CHECKPOINT")),
             _ => return Err(self.unexpected()),
@@ -127,6 +132,10 @@ impl Parser<'_> {
             return self.role_statement(verb, noun == "user").map(Command::Admin);
         }
         let define = match verb {
+            _ if self.eat("trigger") => self.trigger_statement(verb, false)?,
+            "create" | "create or replace" if self.eat("constraint trigger") => {
+                self.trigger_statement(verb, true)?
+            }
             _ if let Some(kind) = self.routine_kind() => self.routine_statement(verb, kind)?,
             "create" | "alter" | "drop" if let Some(kind) = self.object_kind() => {
                 self.object_statement(verb, kind)?

@@ -10,7 +10,7 @@ impl Parser<'_> {
     pub(super) fn comment(&mut self) -> Result<Define> {
         self.expect("on")?;
         self.refuse_any("COMMENT ON", OBJECTS)?;
-        let on = match self.eat_any(&["column", "constraint", "role"]) {
+        let on = match self.eat_any(&["column", "constraint", "trigger", "role"]) {
             Some("column") => {
                 let Name { mut qualifier, name: column, span } = self.dotted(Self::name)?;
                 let name = qualifier.pop().ok_or_else(|| self.mistake("column name must be qualified"))?;
@@ -23,6 +23,10 @@ impl Parser<'_> {
                     return unsupported("COMMENT ON a domain's constraint");
                 }
                 Commented::Constraint(self.dotted(Self::name)?, constraint)
+            }
+            Some("trigger") => {
+                let trigger = self.name()?;
+                Commented::Trigger(self.expect("on").and_then(|()| self.dotted(Self::name))?, trigger)
             }
             Some(_) => Commented::Role(self.name()?),
             None if let Some(kind) = self.routine_kind() => Commented::Routine(self.routine_name(kind)?),

@@ -82,6 +82,13 @@ impl Parser<'_> {
         Ok(true)
     }
 
+    /// Whatever comes next of `DEFERRABLE` and `INITIALLY`.
+    pub(super) fn timing(&mut self) -> Result<Timing> {
+        let mut said = Said::default();
+        while self.eat_timing(&mut said)? {}
+        Ok(timing(said))
+    }
+
     /// What follows those words.
     pub(super) fn alter_constraint(&mut self) -> Result<TableChange> {
         let (name, mut said) = (self.name()?, Said::default());

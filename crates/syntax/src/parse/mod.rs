@@ -21,6 +21,7 @@ mod sequence;
 mod session;
 mod table;
 mod terminal;
+mod trigger;
 mod types;
 mod user_type;
 mod write;

@@ -3,7 +3,7 @@
 use lg_types::{Result, error};
 
 use super::{Parser, unsupported};
-use crate::ast::{Expr, Literal, Subscript, TypeName, Yield};
+use crate::ast::{Expr, Literal, Name, Subscript, TypeName, Yield};
 use crate::keyword::Class;
 use crate::lexer::Kind;
 
@@ -75,6 +75,7 @@ impl Parser<'_> {
         if !is_column && !is_function {
             return Err(self.unexpected());
         }
+        let is_whole_row = self.sees_whole_row();
         let name = self.dotted(if self.ahead(1).text == "." { Self::name } else { Self::label })?;
         let callable = is_function || !name.qualifier.is_empty();
         if callable && self.sees("(") && !self.is_string(self.ahead(0).past as usize - self.at) {
@@ -84,12 +85,26 @@ impl Parser<'_> {
         } else if callable && (self.sees("(") || self.is_string(0)) {
             let modifiers = self.modifiers()?;
             self.typed_literal(TypeName { name, modifiers, fields: None, array: false })
+        } else if is_column && is_whole_row {
+            self.expect(". *").map(|()| Expr::Column(Name { qualifier: vec![name.name], ..Name::new("*") }))
         } else if is_column {
             self.refuse(". *", "a reference to a whole row")?;
             self.selections(Expr::Column(name))
         } else {
             Err(self.unexpected())
         }
+    }
+
+    /// Whether `row.*` comes next as one side of a comparison, or before a cast. Elsewhere it may stand for all of that row's fields.
+    pub(super) fn sees_whole_row(&self) -> bool {
+        const SIGNS: [&str; 3] = ["=", "<>", "!="];
+        let before = |distance| self.at.checked_sub(distance).map_or("", |at| self.tokens[at].text);
+        [1, 2].map(|at| self.ahead(at).text) == [".", "*"]
+            && (SIGNS.contains(&before(1))
+                || [2, 1].map(before) == ["distinct", "from"]
+                || SIGNS.contains(&self.ahead(3).text)
+                || self.ahead(3).text == "::"
+                || self.ahead(3).text == "is" && matches!(self.ahead(4).text, "distinct" | "not" | "null"))
     }
 
     pub(super) fn typed_literal(&mut self, ty: TypeName) -> Result<Expr> {

@@ -154,7 +154,10 @@ impl Parser<'_> {
                 return Ok(Output::Star { table: None, span: parser.span(first) });
             }
             let last_dot = (1..).step_by(2).take_while(|&at| parser.ahead(at).text == ".").last();
-            if last_dot.is_none_or(|dot| parser.ahead(dot + 1).text != "*") || !parser.sees_name() {
+            if last_dot.is_none_or(|dot| parser.ahead(dot + 1).text != "*")
+                || !parser.sees_name()
+                || parser.sees_whole_row()
+            {
                 return Ok(Output::Expr { expr: parser.output_expr()?, alias: parser.output_alias()? });
             }
             let table = Some(parser.dotted(Self::name)?);

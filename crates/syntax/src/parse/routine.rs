@@ -38,7 +38,7 @@ impl Parser<'_> {
         })
     }
 
-    fn name_of_routine(&mut self) -> Result<Name> {
+    pub(super) fn name_of_routine(&mut self) -> Result<Name> {
         self.dotted(if self.ahead(1).text == "(" { Self::function_name } else { Self::name })
     }
 

@@ -65,6 +65,9 @@ fn hint(tag: &'static str) -> Command {
 }
 
 pub fn command(node: &mut Node) -> Read<Command> {
+    if let Some(own) = crate::trigger::definition(node)? {
+        return Ok(Command::Define(own.into()));
+    }
     if let Some(own) = crate::routine::command(node)? {
         return Ok(own);
     }
@@ -137,9 +140,10 @@ pub fn command(node: &mut Node) -> Read<Command> {
         "DiscardStmt" if node.is("target", "DISCARD_TEMP") => {
             Command::Define(Box::new(Define::DiscardTemporary))
         }
-        "UnlistenStmt" => {
-            node.skip(&["conditionname"]);
-            hint("UNLISTEN")
+        "UnlistenStmt" => Command::Unlisten(node.optional_text("conditionname")),
+        "ListenStmt" => Command::Listen(node.text("conditionname")),
+        "NotifyStmt" => {
+            Command::Notify { channel: node.text("conditionname"), payload: node.text("payload") }
         }
         "ConstraintsSetStmt" => Command::SetConstraints {
             names: node.all("constraints", relation)?,

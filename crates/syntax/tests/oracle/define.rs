@@ -38,6 +38,9 @@ pub fn print_written(define: &mut Define) {
             shape.keys.iter_mut().for_each(|key| print_indexed(&mut key.value));
             shape.predicate.iter_mut().for_each(print);
         }
+        Define::Trigger { change: TriggerChange::Create(own), .. } => {
+            own.condition.iter_mut().for_each(print)
+        }
         Define::CreateRoutine(routine) => {
             routine.parameters.iter_mut().flat_map(|own| &mut own.default).for_each(print);
             if let Some(RoutineOption::Value(text)) = routine.options.last_mut() {
@@ -413,6 +416,12 @@ fn change(node: &mut Node) -> Read<TableChange> {
                 enable: switch.starts_with("Enable"),
                 all: switch.ends_with("All"),
             });
+        }
+        own if let Some(place) = ["EnableTrig", "DisableTrig", "EnableReplicaTrig", "EnableAlwaysTrig"]
+            .iter()
+            .position(|kind| *kind == own) =>
+        {
+            return Ok(TableChange::SwitchTrigger(name, lg_catalog::Switch::ALL[place]));
         }
         "ValidateConstraint" => return Ok(TableChange::ValidateConstraint(name)),
         "AlterConstraint" => {

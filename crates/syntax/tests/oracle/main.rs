@@ -10,6 +10,7 @@ mod generate;
 mod postgres;
 mod query;
 mod routine;
+mod trigger;
 mod user_type;
 
 use std::collections::BTreeMap;

@@ -3,9 +3,10 @@
 //! All are found before any is written. Each then meets the actions and checks that concern it, in their turns.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lg_catalog::{KeyAction, Oid};
-use lg_query::plan::RowLock;
+use lg_query::plan::{RowLock, Triggers};
 use lg_types::{HashSet, Key, Result};
 use lg_value::{Coercion, Expr, Value, key};
 
@@ -107,15 +108,49 @@ impl Executor<'_> {
                 children => break (rules, children?),
             }
         };
-        let writes = !children.is_empty();
-        let settled =
-            if writes { self.change_children(&mut rules, children).await? } else { HashSet::default() };
+        let triggers = self.triggers_for(&rules)?;
+        let writes = !children.is_empty() || triggers.is_some();
+        let settled = match triggers {
+            Some(triggers) => Box::pin(self.change_children_firing(&mut rules, children, triggers)).await?,
+            None if writes => self.change_children(&mut rules, children, None).await?,
+            None => HashSet::default(),
+        };
         for rule in &rules {
             if rule.only_checks() && rule.duty.event != Event::ChildWritten {
                 self.require_no_children(rule.duty, &settled).await?;
             }
         }
         Ok(writes)
+    }
+
+    fn triggers_for(&self, rules: &[Rule<'_>]) -> Result<Option<Arc<Triggers>>> {
+        let Some(rule) = rules.first().filter(|own| !own.link.child.triggers.is_empty()) else {
+            return Ok(None);
+        };
+        let acting = |deletes| rules.iter().filter(move |own| !own.only_checks() && own.deletes() == deletes);
+        let mut events = vec![lg_catalog::Event::Update, lg_catalog::Event::Delete];
+        events.retain(|&event| acting(event == lg_catalog::Event::Delete).next().is_some());
+        let sets = |at| acting(false).any(|own| own.columns().contains(&at));
+        Vocabulary::beside(&self.session.catalog()).triggers(&rule.link.child, &events, sets)
+    }
+
+    /// As in PostgreSQL, an action is the write of its table's owner.
+    async fn change_children_firing(
+        &mut self,
+        rules: &mut [Rule<'_>],
+        children: Vec<Child>,
+        triggers: Arc<Triggers>,
+    ) -> Result<HashSet<Key>> {
+        // The write then notices if a trigger has changed one of its rows.
+        self.session.txn.hide_writes(triggers.interrupt());
+        let work = async {
+            self.before_write(&triggers, Some(&triggers.table.access.owner)).await?;
+            let settled = self.change_children(rules, children, Some(triggers.clone())).await?;
+            self.after_write(&triggers).await.map(|()| settled)
+        };
+        let settled = work.await;
+        self.session.txn.hide_writes(false);
+        settled
     }
 
     async fn lease_for_actions(&mut self, rules: &[Rule<'_>]) -> Result<Vec<Child>> {
@@ -144,13 +179,14 @@ impl Executor<'_> {
         &mut self,
         rules: &mut [Rule<'_>],
         mut children: Vec<Child>,
+        triggers: Option<Arc<Triggers>>,
     ) -> Result<HashSet<Key>> {
         let (catalog, table) = (self.session.catalog(), rules[0].link.child.clone());
         for rule in rules.iter_mut().filter(|rule| rule.action == KeyAction::SetDefault) {
             let default = |&at: &usize| Vocabulary::beside(&catalog).default(&table, at);
             rule.defaults = rule.columns().iter().map(default).collect::<Result<_>>()?;
         }
-        let writing = Writing::of(Vocabulary::beside(&catalog), &table)?;
+        let writing = Writing { triggers, ..Writing::of(Vocabulary::beside(&catalog), &table)? };
         let arguments = Arguments::new(Vec::new(), self.session.context());
         self.session.venue.heavy_if(Expr::are_slow(writing.exprs())).await;
         self.session.txn.tighten_table_lock(writing.stored.storage()).await?;
@@ -165,16 +201,29 @@ impl Executor<'_> {
                     );
                     continue;
                 };
+                let mut new = match rule.deletes() {
+                    true => None,
+                    false => Some(self.acted_on(&child.row, rule, parent, &arguments, rows_left).await?),
+                };
+                if let Some(triggers) = &writing.triggers
+                    && !self.before_row(triggers, Some(&child.row), new.as_deref_mut()).await?
+                {
+                    children.push(child);
+                    continue;
+                }
+                let is_written = |at| rule.columns().contains(&at);
+                new.iter_mut().try_for_each(|row| writing.generate(row, is_written, &arguments.context))?;
+                if let Some(triggers) = &writing.triggers {
+                    self.after_row(triggers, Some(&child.row), new.as_deref()).await?;
+                }
                 causes.push(parent.turn.cause);
                 let Child { key, row: old, saved, turn, mut followed } = child;
                 let saved = saved.unwrap_or_else(|| old.clone());
-                if rule.deletes() {
+                let Some(row) = new else {
                     outcomes.push(Edit { old: Some((key.clone(), saved)), new: None });
                     edits.push(Edit { old: Some((key, old)), new: None });
                     continue;
-                }
-                let mut row = self.acted_on(&old, rule, parent, &arguments, rows_left).await?;
-                writing.generate(&mut row, |at| rule.columns().contains(&at), &arguments.context)?;
+                };
                 self.check(&writing, &row, &arguments)?;
                 for Rule { link, .. } in &*rules {
                     if link.reference_in(&row)? != link.reference_in(&old)? {

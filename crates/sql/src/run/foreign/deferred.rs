@@ -1,14 +1,15 @@
-//! The checks that wait for the end of a transaction, and `SET CONSTRAINTS`.
+//! The checks and triggers that wait for the end of a transaction, and `SET CONSTRAINTS`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::{ForeignKey, Table};
+use lg_catalog::{ForeignKey, Oid, Table, Timing, Trigger};
 use lg_syntax::ast::Name;
 use lg_types::{Result, error};
 
 use super::{Duty, Turn};
 use crate::driver::Executor;
+use crate::routine::Firing;
 
 /// A savepoint keeps a copy, which costs the same however many checks wait.
 #[derive(Clone, Default)]
@@ -16,10 +17,25 @@ pub struct Deferred(Option<Arc<State>>);
 
 #[derive(Clone, Default)]
 struct State {
-    waiting: imbl::Vector<Arc<Duty>>,
+    waiting: imbl::Vector<Waiting>,
     /// What `SET CONSTRAINTS` has said of all, and since then of some.
     all: Option<bool>,
-    named: BTreeMap<lg_catalog::Oid, bool>,
+    named: BTreeMap<Oid, bool>,
+}
+
+#[derive(Clone)]
+enum Waiting {
+    Check(Arc<Duty>),
+    Firing(Arc<Firing>),
+}
+
+impl Waiting {
+    fn table(&self) -> Oid {
+        match self {
+            Waiting::Check(duty) => duty.table,
+            Waiting::Firing(firing) => firing.table(),
+        }
+    }
 }
 
 impl Deferred {
@@ -29,7 +45,7 @@ impl Deferred {
 
     /// A change of definition could lose the rows that a check is for.
     pub fn check_none_for(&self, table: &Table) -> Result<()> {
-        if self.0.iter().flat_map(|state| &state.waiting).any(|duty| duty.table == table.oid) {
+        if self.0.iter().flat_map(|state| &state.waiting).any(|own| own.table() == table.oid) {
             return Err(error!(
                 OBJECT_IN_USE,
                 "cannot change table \"{}\" because it has pending trigger events", table.name
@@ -40,12 +56,24 @@ impl Deferred {
     }
 
     pub(super) fn covers(&self, key: &ForeignKey) -> bool {
-        let chosen = self.0.as_ref().and_then(|state| state.named.get(&key.oid).copied().or(state.all));
-        key.rules.timing.is_deferrable() && chosen.unwrap_or(key.rules.timing.is_deferred())
+        self.is_deferred(key.oid, key.rules.timing)
+    }
+
+    pub fn covers_trigger(&self, trigger: &Trigger) -> bool {
+        self.is_deferred(trigger.oid, trigger.rule.timing.unwrap_or_default())
+    }
+
+    fn is_deferred(&self, constraint: Oid, timing: Timing) -> bool {
+        let chosen = self.0.as_ref().and_then(|state| state.named.get(&constraint).copied().or(state.all));
+        timing.is_deferrable() && chosen.unwrap_or(timing.is_deferred())
     }
 
     pub(super) fn push(&mut self, duty: Duty) {
-        self.state().waiting.push_back(Arc::new(duty));
+        self.state().waiting.push_back(Waiting::Check(Arc::new(duty)));
+    }
+
+    pub fn push_firing(&mut self, firing: Firing) {
+        self.state().waiting.push_back(Waiting::Firing(Arc::new(firing)));
     }
 
     fn state(&mut self) -> &mut State {
@@ -63,20 +91,41 @@ fn merge(due: &mut Vec<Duty>, mut duty: Duty, place: usize) {
 }
 
 impl Executor<'_> {
-    /// Makes `all` the checks that wait, or else those that are no longer deferred.
+    /// Does `all` that waits, and what that defers in its turn. Or else it does what is no longer deferred.
     pub async fn check_deferred(&mut self, all: bool) -> Result<()> {
-        if self.session.transaction.deferred.is_empty() {
-            return Ok(());
-        }
-        self.session.venue.heavy_if_rows(self.session.transaction.rows_written).await;
-        let (catalog, deferred, mut due) =
-            (self.session.catalog(), &mut self.session.transaction.deferred, Vec::new());
-        for (place, duty) in std::mem::take(&mut deferred.state().waiting).into_iter().enumerate() {
-            match catalog.foreign_key(duty.foreign_key) {
-                Some((_, key)) if !all && deferred.covers(key) => deferred.state().waiting.push_back(duty),
-                _ => merge(&mut due, Arc::unwrap_or_clone(duty), place),
+        while !self.session.transaction.deferred.is_empty() {
+            self.session.venue.heavy_if_rows(self.session.transaction.rows_written).await;
+            let (catalog, deferred) = (self.session.catalog(), &mut self.session.transaction.deferred);
+            let waits = |deferred: &Deferred, own: &Waiting| match own {
+                Waiting::Check(duty) => {
+                    catalog.foreign_key(duty.foreign_key).is_some_and(|own| deferred.covers(own.1))
+                }
+                Waiting::Firing(firing) => deferred.covers_trigger(firing.trigger()),
+            };
+            let waiting = std::mem::take(&mut deferred.state().waiting);
+            let (later, now): (_, imbl::Vector<_>) =
+                waiting.into_iter().partition(|own| !all && waits(deferred, own));
+            deferred.state().waiting = later;
+            if now.is_empty() {
+                break;
             }
+            // Checks are made together, up to the next trigger, which may write.
+            let mut due = Vec::new();
+            for (place, own) in now.into_iter().enumerate() {
+                match own {
+                    Waiting::Check(duty) => merge(&mut due, Arc::unwrap_or_clone(duty), place),
+                    Waiting::Firing(firing) => {
+                        self.make_checks(std::mem::take(&mut due)).await?;
+                        self.fire(&firing, None).await?;
+                    }
+                }
+            }
+            self.make_checks(due).await?;
         }
+        Ok(())
+    }
+
+    async fn make_checks(&mut self, due: Vec<Duty>) -> Result<()> {
         for duty in &due {
             self.make_check(duty, true).await?;
         }
@@ -102,7 +151,7 @@ impl Executor<'_> {
                     let all = catalog
                         .contents(schema)
                         .filter_map(|entry| entry.table())
-                        .flat_map(|table| table.constraint_names());
+                        .flat_map(|table| table.constraint_names().chain(table.constraint_triggers()));
                     Vec::from_iter(all.filter(|own| own.1 == name).map(|(oid, _)| oid))
                 };
                 let named = catalog
@@ -111,7 +160,8 @@ impl Executor<'_> {
                     .find(|own| !own.is_empty())
                     .unwrap_or_default();
                 let can_wait = |&oid: &_| {
-                    catalog.foreign_key(oid).is_some_and(|(_, key)| key.rules.timing.is_deferrable())
+                    let of_key = catalog.foreign_key(oid).map(|(_, key)| key.rules.timing);
+                    of_key.or_else(|| catalog.trigger(oid)?.1.rule.timing).is_some_and(Timing::is_deferrable)
                 };
                 match named.is_empty() {
                     true => Err(error!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist")),

@@ -43,10 +43,11 @@ impl<T> Family<T> {
 }
 
 impl Link {
-    /// It cascades within its table. And no table refers to that twice, since the order of deletions would then matter.
+    /// It cascades within its table. That has no triggers, and no table refers to it twice, since the order of deletions would then matter.
     fn is_chain(&self, catalog: &Catalog) -> bool {
         let mut referring = HashSet::default();
         self.child.oid == self.parent.oid
+            && self.child.triggers.is_empty()
             && self.key.rules.on_delete == KeyAction::Cascade
             && catalog.references_to(self.parent.oid).all(|(table, _)| referring.insert(table.oid))
     }

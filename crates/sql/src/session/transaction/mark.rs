@@ -16,6 +16,7 @@ pub struct Mark {
     /// Keeping old rows has a price, so a statement that has written starts again only with its transaction.
     writes: Option<lg_txn::Savepoint>,
     deferred: Deferred,
+    pending: crate::notify::Pending,
     settings: Arc<Settings>,
     changed_settings: Option<(Arc<Settings>, Arc<Settings>)>,
     pub read_only: bool,
@@ -55,6 +56,7 @@ impl Session {
         Mark {
             writes: with_writes.then(|| self.txn.savepoint()),
             deferred: self.transaction.deferred.clone(),
+            pending: self.transaction.pending.clone(),
             settings: self.settings.clone(),
             changed_settings: self.transaction.settings.clone(),
             read_only,
@@ -109,6 +111,7 @@ impl Session {
             id,
             rows_written,
             deferred,
+            pending,
             draft,
             new_password,
             pinned,
@@ -137,6 +140,7 @@ impl Session {
         } = &mut self.transaction;
         mark.writes.iter().for_each(|&savepoint| self.txn.rollback_to(savepoint));
         deferred.clone_from(&mark.deferred);
+        pending.clone_from(&mark.pending);
         *read_only = mark.read_only;
         let Undo::Savepoint(savepoint) = undo else {
             (*started, *now, *level, *rows_written) = (true, mark.now, mark.level, mark.rows_written);

@@ -1,0 +1,221 @@
+//! The listeners' side: one node's sessions that listen in one database. Each gets every notification, or is ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_catalog::Oid;
+use lg_mux::{Receiver, Sender};
+use lg_types::{HashMap, NodeId, Result, SqlState, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OnceCell, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::announce::Announcement;
+use super::{MAX_BYTES, Notification, is_gone};
+use crate::activity::{Activity, Ending};
+use crate::server::Node;
+use crate::store::Listeners;
+
+/// How often it asks whether it is still on the list, and how long it waits to hear.
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+const CHECK_PATIENCE: Duration = Duration::from_secs(30);
+
+/// By database.
+#[derive(Default)]
+pub struct Audiences(Mutex<BTreeMap<Oid, Arc<Audience>>>);
+
+struct Audience {
+    database: Oid,
+    joined: Timestamp,
+    is_listed: OnceCell<()>,
+    members: Mutex<Members>,
+}
+
+#[derive(Default)]
+struct Members {
+    /// Both go by pid.
+    all: BTreeMap<u32, Arc<Inbox>>,
+    by_channel: HashMap<String, BTreeSet<u32>>,
+    /// Is closed once the latest announcement has been dealt with.
+    latest: Option<oneshot::Receiver<()>>,
+}
+
+struct Inbox {
+    activity: Arc<Activity>,
+    /// With their bytes.
+    unsent: Mutex<(Vec<Arc<Notification>>, usize)>,
+    arrival: Notify,
+}
+
+/// One session's place in an audience.
+pub struct Listener {
+    audience: Arc<Audience>,
+    inbox: Arc<Inbox>,
+    channels: BTreeSet<String>,
+}
+
+impl Members {
+    fn on(&self, channel: &str) -> impl Iterator<Item = &Arc<Inbox>> {
+        self.by_channel.get(channel).into_iter().flatten().filter_map(|pid| self.all.get(pid))
+    }
+}
+
+impl Inbox {
+    fn push(&self, notification: &Arc<Notification>) {
+        let (all, bytes) = &mut *self.unsent.lock();
+        *bytes += notification.bytes();
+        if *bytes > 2 * MAX_BYTES {
+            return self.activity.end(Ending::MissedNotification);
+        }
+        all.push(notification.clone());
+        self.arrival.notify_one();
+    }
+}
+
+impl Listener {
+    /// Returns once its node is on the list. It has no channel yet.
+    pub(super) async fn join(node: &Arc<Node>, database: Oid, activity: &Arc<Activity>) -> Result<Listener> {
+        let inbox =
+            Arc::new(Inbox { activity: activity.clone(), unsent: Mutex::default(), arrival: Notify::new() });
+        let audience = {
+            let mut audiences = node.audiences.0.lock();
+            let audience = audiences.entry(database).or_insert_with(|| {
+                let (joined, (is_listed, members)) = (node.host.clock.now(), Default::default());
+                let audience = Arc::new(Audience { database, joined, is_listed, members });
+                tokio::spawn(keep(Arc::downgrade(node), audience.clone()));
+                audience
+            });
+            audience.members.lock().all.insert(activity.pid, inbox.clone());
+            audience.clone()
+        };
+        let listener = Listener { audience: audience.clone(), inbox, channels: BTreeSet::new() };
+        let listing = || Listeners(database).join(&node.gateway, node.host.node, audience.joined);
+        match audience.is_listed.get_or_try_init(listing).await {
+            // The session's own transaction has not committed.
+            Err(cause) if cause.state == SqlState::OUTCOME_UNKNOWN => {
+                Err(lg_types::Error { state: SqlState::SERIALIZATION_FAILURE, ..cause })
+            }
+            listed => listed.map(|_| listener),
+        }
+    }
+
+    pub(super) fn count_channels(&self) -> usize {
+        self.channels.len()
+    }
+
+    /// All at once. `channels` says whether it is to listen to each.
+    pub(super) fn change(&mut self, leaves_all: bool, channels: &imbl::OrdMap<String, bool>) {
+        let (by_channel, pid) = (&mut self.audience.members.lock().by_channel, self.inbox.activity.pid);
+        let is_left = |own: &String| channels.get(own).map_or(leaves_all, |listens| !listens);
+        for channel in self.channels.extract_if(.., is_left) {
+            if by_channel.get_mut(&channel).is_some_and(|pids| pids.remove(&pid) && pids.is_empty()) {
+                by_channel.remove(&channel);
+            }
+        }
+        for (channel, _) in channels.iter().filter(|(_, listens)| **listens) {
+            self.channels.insert(channel.clone());
+            by_channel.entry(channel.clone()).or_default().insert(pid);
+        }
+    }
+
+    /// Those that its client has yet to be sent.
+    pub fn take(&self) -> impl Iterator<Item = Arc<Notification>> {
+        let (all, _) = std::mem::take(&mut *self.inbox.unsent.lock());
+        all.into_iter().filter(|own| self.channels.contains(&own.channel))
+    }
+
+    /// Returns when there may be more to take.
+    pub fn arrival(&self) -> impl Future<Output = ()> + use<> {
+        let inbox = self.inbox.clone();
+        async move { inbox.arrival.notified().await }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.change(true, &Default::default());
+        self.audience.members.lock().all.remove(&self.inbox.activity.pid);
+    }
+}
+
+/// Closes `audience` once it is empty, or may have been struck off the list.
+async fn keep(node: Weak<Node>, audience: Arc<Audience>) {
+    loop {
+        sleep(CHECK_PERIOD).await;
+        let Some(node) = node.upgrade() else { return };
+        let list = Listeners(audience.database);
+        let is_struck_off = audience.is_listed.initialized() && {
+            let read = async {
+                loop {
+                    match list.read(&node.gateway).await {
+                        Ok(nodes) => return nodes,
+                        Err(_) => sleep(CHECK_PERIOD).await,
+                    }
+                }
+            };
+            timeout(CHECK_PATIENCE, read).await.unwrap_or_default().get(&node.host.node)
+                != Some(&audience.joined)
+        };
+        {
+            let mut audiences = node.audiences.0.lock();
+            let members = audience.members.lock();
+            if !is_struck_off && !members.all.is_empty() {
+                continue;
+            }
+            audiences.remove(&audience.database);
+            members.all.values().for_each(|own| own.activity.end(Ending::MissedNotification));
+        }
+        // If this fails, the next sender does it.
+        let _ = list.strike_off(&node.gateway, node.host.node, audience.joined).await;
+        return;
+    }
+}
+
+pub fn serve(node: &Arc<Node>) {
+    let own = node.clone();
+    node.net.accept(move |from, Announcement { database, joined, notifications }, sender, receiver| {
+        let Some(audience) =
+            own.audiences.0.lock().get(&database).filter(|own| own.joined == joined).cloned()
+        else {
+            return sender.finish();
+        };
+        // A transaction that has seen another's commit announces later, so this order is that of the commits.
+        let (done, next) = oneshot::channel::<()>();
+        let (earlier, node) = (audience.members.lock().latest.replace(next), own.clone());
+        own.host.statement_runtime().spawn(async move {
+            let mut sender = sender;
+            let has_committed = outcome(&node, from, &mut sender, receiver).await;
+            if let Some(earlier) = earlier {
+                let _ = earlier.await;
+            }
+            audience.pass_on(notifications, has_committed);
+            drop(done);
+            sender.finish();
+        });
+    });
+}
+
+/// Whether the sender's transaction has committed. `None` if this node cannot know.
+async fn outcome(node: &Node, from: NodeId, sender: &mut Sender, mut receiver: Receiver) -> Option<bool> {
+    sender.send(Bytes::new()).await.ok()?;
+    tokio::select! {
+        biased;
+        told = receiver.recv() => told.ok().map(|message| message.is_some()),
+        () = is_gone(node, from) => None,
+    }
+}
+
+impl Audience {
+    fn pass_on(&self, notifications: Vec<Notification>, has_committed: Option<bool>) {
+        for notification in notifications.into_iter().filter(|_| has_committed != Some(false)).map(Arc::new) {
+            for inbox in self.members.lock().on(&notification.channel) {
+                match has_committed {
+                    Some(_) => inbox.push(&notification),
+                    None => inbox.activity.end(Ending::MissedNotification),
+                }
+            }
+        }
+    }
+}
