@@ -19,6 +19,10 @@ const SCAN_CEILING_LEAD: Duration = Duration::from_secs(1);
 const REMEMBERED_DROPS: usize = 4096;
 /// What an empty tablet weighs, so that counts even out too.
 pub const EMPTY_BYTES: u64 = 4 << 20;
+/// An owner is crowded with this many tablets more than twice the average.
+const CROWD: usize = 32;
+/// The most tablets of dead owners that a node takes for being in their group.
+const INHERITED_IN_GROUP: usize = 16;
 
 fn serving_state(plan: NodePlan) -> NodeState {
     if plan == NodePlan::Stay { NodeState::Up } else { NodeState::Draining }
@@ -148,6 +152,7 @@ impl Planner {
         {
             return None;
         }
+        let mut move_to = (cuts.len() == 1).then(|| self.relief_for(first.owner.node)).flatten();
         old.iter().for_each(|tablet| self.unindex(tablet.id));
         for (Heir { id, log }, range) in new.into_iter().zip(ranges) {
             self.put(TabletInfo {
@@ -155,11 +160,30 @@ impl Planner {
                 range,
                 epoch: log.epoch,
                 log: Some(log),
-                move_to: None,
+                move_to: move_to.take(),
                 ..first.clone()
             });
         }
         Some(())
+    }
+
+    /// Where a crowded owner sends one half of a split. A large load is halved again and again, faster than balancing
+    /// could move the pieces, but a half that is due to move is split no further until it has.
+    fn relief_for(&mut self, owner: NodeId) -> Option<NodeId> {
+        if self.owned_by(owner) <= CROWD {
+            return None;
+        }
+        let up = self.nodes_up();
+        if up.len() < MIN_NODES || self.owned_by(owner) <= 2 * self.tablets.len() / up.len() + CROWD {
+            return None;
+        }
+        // Halves that are on their way are not counted, so the emptiest of all would get every one.
+        let drawn = self.rng.choose_multiple(up.into_iter().filter(|node| *node != owner), 2);
+        self.least_busy(drawn.into_iter()).map(|member| member.node)
+    }
+
+    fn nodes_up(&self) -> Vec<NodeId> {
+        self.map.nodes.values().filter(|node| node.state == NodeState::Up).map(|node| node.id).collect()
     }
 
     /// A node has started, or has come back from being thought down. One that was lost or removed comes back
@@ -303,16 +327,22 @@ impl Planner {
         let live = |map: &ClusterMap, group: &[NodeId]| {
             group.iter().filter(|node| map.nodes[*node].state.is_live()).count()
         };
-        let mut inherited = HashMap::<NodeId, usize>::default();
+        let (mut inherited, mut all_in_turn) =
+            (HashMap::<NodeId, usize>::default(), self.nodes_up().into_iter().cycle());
         for tablet in self.map.clone().tablets() {
             let node = self.map.nodes[&tablet.owner.node].clone();
             let owner = if !node.state.is_live() {
-                // Heirs take turns, so that no one link carries all the logs. Balancing can follow.
+                // Heirs take turns, so that no one link carries all the logs. Balancing can follow. The group must also
+                // serve all those logs, so the whole cluster shares the opening of many.
                 let taken = |node: &NodeId| inherited.get(node).copied().unwrap_or(0);
                 let up = |node: &&NodeId| self.map.nodes[*node].state == NodeState::Up;
                 let fewest = tablet.group.iter().filter(up).map(taken).min();
                 let due = tablet.group.iter().copied().filter(|node| Some(taken(node)) == fewest);
-                let heir = self.least_busy(due).or_else(|| self.successor(tablet));
+                let heir = if fewest >= Some(INHERITED_IN_GROUP) {
+                    all_in_turn.next().map(|node| self.map.nodes[&node].member())
+                } else {
+                    self.least_busy(due).or_else(|| self.successor(tablet))
+                };
                 heir.inspect(|heir| *inherited.entry(heir.node).or_default() += 1)
             } else if node.boot != tablet.owner.boot {
                 Some(node.member())

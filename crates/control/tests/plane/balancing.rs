@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use lg_control::{AdminError, LocalCluster};
-use lg_types::cluster::{ClusterMap, Command, Control, Health, Heir, NodeState, TabletReport};
+use lg_types::cluster::{
+    ClusterMap, Command, Control, Health, Heir, LogRef, NodeState, TabletInfo, TabletReport,
+};
 use lg_types::{Epoch, Host, Key, NodeId, TableId, TabletId};
 use tokio::time::sleep;
 
@@ -143,6 +145,54 @@ async fn a_failed_owners_tablets_do_not_all_go_to_the_emptiest_node() {
     assert!(owned_by(1).len() >= 6 && owned_by(2).is_empty());
     cluster.set_state(NodeId(1), NodeState::Down);
     assert_eq!((owned_by(2).len(), most_owned(&cluster.map())), (1, 4));
+}
+
+/// So many nodes, and a table of one tablet.
+fn local_table(nodes: u16) -> (LocalCluster, TableId) {
+    let (cluster, table) = (LocalCluster::default(), TableId(100));
+    (1..=nodes).for_each(|node| drop(cluster.join(&Host::simulated(NodeId(node), ms(0), node.into()))));
+    cluster.command(Command::CreateTable { table, seen: u64::MAX });
+    (cluster, table)
+}
+
+/// Opens a tablet if need be, and cuts it at these keys.
+fn cut(cluster: &LocalCluster, info: &TabletInfo, cuts: &[u16], rng: &mut fastrand::Rng) {
+    let (table, log) = (info.table, LogRef::new(info.epoch, &info.group, &cluster.map()));
+    cluster.command(Command::Open { table, tablet: info.id, log: log.clone() });
+    let new = (0..=cuts.len()).map(|_| Heir { id: TabletId(rng.u64(..)), log: log.clone() }).collect();
+    let cuts = cuts.iter().map(|at| at.to_be_bytes()[..].into()).collect();
+    cluster.command(Command::Recut { table, old: vec![(info.id, info.epoch)], cuts, new });
+}
+
+/// A load has made one tablet 4,096 times too large. Nothing balances here, and a move takes as long as a split.
+#[tokio::test(start_paused = true)]
+async fn a_large_load_spreads_as_fast_as_it_splits() {
+    let ((cluster, table), mut rng) = (local_table(48), fastrand::Rng::with_seed(1));
+    let number = |key: &Key| key.first_chunk().map_or(0, |bytes| u16::from_be_bytes(*bytes));
+    let (mut rounds, mut most) = (0, 0);
+    while cluster.map().tables[&table].len() < 4096 {
+        for info in cluster.map().tables[&table].values() {
+            let (start, end) = (number(&info.range.start), info.range.end.as_ref().map_or(4096, number));
+            if info.move_to.is_some() {
+                let (tablet, epoch, to) = (info.id, info.epoch, info.move_to);
+                cluster.command(Command::Reassign { table, tablet, epoch, to });
+            } else if end - start > 1 {
+                cut(&cluster, info, &[start.midpoint(end)], &mut rng);
+            }
+        }
+        (rounds, most) = (rounds + 1, most.max(most_owned(&cluster.map())));
+    }
+    assert!(rounds <= 20 && most < 4 * 4096 / 48, "{most} on one node, {rounds} rounds");
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_a_failed_owners_tablets_go_to_all_nodes() {
+    let (cluster, table) = local_table(48);
+    let whole = cluster.map().tables[&table].values().next().unwrap().clone();
+    cut(&cluster, &whole, &Vec::from_iter(1..4700), &mut fastrand::Rng::with_seed(1));
+    assert_eq!(most_owned(&cluster.map()), 4700);
+    cluster.set_state(whole.owner.node, NodeState::Down);
+    assert!((100..120).contains(&most_owned(&cluster.map())), "{}", most_owned(&cluster.map()));
 }
 
 #[tokio::test(start_paused = true)]
