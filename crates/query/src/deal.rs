@@ -23,7 +23,8 @@ const PARTS_OF_DEAL: usize = 32;
 const WAITING_PARTS: usize = 128;
 /// If a site has not asked for this long, others may take the parts that are in their way. It may never ask again.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Tablets are planned together until they give about so many parts.
+/// Tablets are planned together until they give about so many parts, or a deal for each site. One round follows
+/// another, so with fewer, most of a large cluster would wait.
 const PARTS_OF_ROUND: usize = 256;
 const MOST_TABLETS_OF_ROUND: usize = 64;
 
@@ -151,8 +152,9 @@ impl Dealer {
             parts = lg_rows::scatter(&parts);
         }
         deck.unplanned.drain(..count);
+        let wanted = PARTS_OF_ROUND.max(PARTS_OF_DEAL * site.roster.scan_sites().len());
         deck.tablets_of_round =
-            (count * PARTS_OF_ROUND / parts.len().max(1)).clamp(1, MOST_TABLETS_OF_ROUND.min(2 * count));
+            (count * wanted / parts.len().max(1)).clamp(1, MOST_TABLETS_OF_ROUND.min(2 * count));
         for part in parts {
             let emptiest = || site.roster.scan_sites().min_by_key(|&nth| deck.hands[nth].parts.len());
             let chosen = site.roster.scan_site_on(part.node).or_else(emptiest).unwrap_or(0);

@@ -29,14 +29,7 @@ fn choices(scan: &Scan, id: Id) -> Option<Vec<&Value>> {
 pub fn column_bounds(scan: &Scan) -> Vec<ColumnBounds> {
     let mut all = Vec::new();
     for (column, position) in scan.columns.iter().filter(|(column, _)| has_bounds(&column.ty)) {
-        let (mut min, mut max) = (i64::MIN, i64::MAX);
-        for (op, value) in tests(scan, column.id) {
-            match (op, as_integer(value)) {
-                (Comparison::Gt | Comparison::Ge, Some(least)) => min = min.max(least),
-                (Comparison::Lt | Comparison::Le, Some(greatest)) => max = max.min(greatest),
-                _ => {}
-            }
-        }
+        let (min, max) = extremes(tests(scan, column.id));
         all.extend(((min, max) != (i64::MIN, i64::MAX)).then_some(ColumnBounds {
             column: *position,
             min,
@@ -44,6 +37,21 @@ pub fn column_bounds(scan: &Scan) -> Vec<ColumnBounds> {
         }));
     }
     all
+}
+
+/// The least and greatest integer that may pass. A strict test leaves its constant out, which most rows may have, as in `n > 0`.
+fn extremes(tests: Vec<(Comparison, &Value)>) -> (i64, i64) {
+    let (mut min, mut max) = (i64::MIN, i64::MAX);
+    for (op, value) in tests {
+        match (op, as_integer(value)) {
+            (Comparison::Ge, Some(least)) => min = min.max(least),
+            (Comparison::Gt, Some(below)) => min = min.max(below.saturating_add(1)),
+            (Comparison::Le, Some(greatest)) => max = max.min(greatest),
+            (Comparison::Lt, Some(above)) => max = max.min(above.saturating_sub(1)),
+            _ => {}
+        }
+    }
+    (min, max)
 }
 
 pub fn has_bounds(ty: &Type) -> bool {
@@ -55,5 +63,20 @@ pub fn as_integer(value: &Value) -> Option<i64> {
         Value::Int(n) | Value::Timestamp(n) => Some(n),
         Value::Date(days) => Some(days.into()),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use Comparison::{Ge, Gt, Le, Lt};
+
+    use super::*;
+
+    #[test]
+    fn a_strict_test_excludes_its_constant() {
+        let of = |op, n| extremes(vec![(op, &Value::Int(n))]);
+        assert_eq!([of(Gt, 0), of(Ge, 0)], [(1, i64::MAX), (0, i64::MAX)]);
+        assert_eq!([of(Lt, 0), of(Le, 0)], [(i64::MIN, -1), (i64::MIN, 0)]);
+        assert_eq!([of(Gt, i64::MAX), of(Lt, i64::MIN)], [(i64::MAX, i64::MAX), (i64::MIN, i64::MIN)]);
     }
 }
