@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+pub(crate) use self::crew::TASKS_A_NODE;
 pub use self::crew::{Crew, Errand, OUTSIDE_TASKS_A_NODE, Task, persist};
 pub use self::culprit::RowNumber;
 pub use self::files::{Layers, Unflushed};
@@ -60,11 +61,11 @@ pub(crate) struct Loads {
 }
 
 impl Loads {
-    pub fn new(net: Net) -> Loads {
+    pub fn new(net: Net, tasks: usize) -> Loads {
         Loads {
             net,
             outside_turns: Mutex::default(),
-            turns: Arc::new(Semaphore::new(crew::TASKS_A_NODE)),
+            turns: Arc::new(Semaphore::new(tasks)),
             running: Mutex::default(),
         }
     }

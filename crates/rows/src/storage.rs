@@ -30,6 +30,8 @@ pub struct Config {
     pub memtable_bytes: u64,
     /// The values in a full segment, before encoding. A scan works on a quarter of one at a time.
     pub segment_bytes: usize,
+    /// How many tasks of loads run at once. Each writes one segment at a time, and waits for its six stores.
+    pub load_tasks: usize,
     /// After this long without a write, a tablet compacts even for a small gain.
     pub tidy_after: Duration,
     /// How long a store may be down before its shards are rebuilt elsewhere.
@@ -53,6 +55,7 @@ impl Default for Config {
             filter_cache_bytes: 256 << 20,
             memtable_bytes: 1 << 30,
             segment_bytes: 32 << 20,
+            load_tasks: crate::load::TASKS_A_NODE,
             tidy_after: Duration::from_secs(10),
             rebuild_after: Duration::from_secs(20),
             rebuild_zone_after: Duration::from_secs(1800),
@@ -123,7 +126,7 @@ impl Storage {
         control: Arc<dyn Control>,
         config: Config,
     ) -> Result<Arc<Storage>> {
-        let loads = Loads::new(net.clone());
+        let loads = Loads::new(net.clone(), config.load_tasks);
         let memtables = Memtables::serve(host.clone(), &net);
         let (absences, scales) = (Arc::new(Absences::new(&config)), Scales::new(control.clone(), &config));
         let tracking = absences.clone().track(host.clone(), net.clone(), control.watch());

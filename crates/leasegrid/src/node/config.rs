@@ -83,6 +83,9 @@ pub struct NodeArgs {
     /// The values in a full segment, before they are encoded, in KiB [default: 32768]
     #[arg(long, env = "LEASEGRID_SEGMENT_KIB", value_name = "KIB")]
     segment_kib: Option<usize>,
+    /// How many segments of loads it writes at once. Raise it along with a small --segment-kib [default: 3]
+    #[arg(long, env = "LEASEGRID_LOAD_TASKS", value_name = "COUNT")]
+    load_tasks: Option<usize>,
     /// Remove a node that has been down for this long, if eight others are up, few are down and no data depends on it [default: 3600]
     #[arg(long, env = "LEASEGRID_REMOVE_AFTER_SECS", value_name = "SECONDS")]
     remove_after_secs: Option<u64>,
@@ -189,6 +192,8 @@ impl NodeArgs {
             ensure!((1..=1 << 18).contains(&kib), "--segment-kib must be from 1 to 262144");
             rows.segment_bytes = kib << 10;
         }
+        rows.load_tasks = self.load_tasks.or(file.load_tasks).unwrap_or(rows.load_tasks);
+        ensure!((3..=256).contains(&rows.load_tasks), "--load-tasks must be from 3 to 256");
         if let Some(seconds) = self.scrub_period_secs.or(file.scrub_period_secs) {
             ensure!(seconds >= 10, "--scrub-period-secs must be 10 or more");
             rows.segments.scrub_period = Duration::from_secs(seconds.into());

@@ -117,7 +117,7 @@ pub struct Crew {
 
 impl Crew {
     pub fn new(storage: Arc<Storage>) -> Crew {
-        let size = TASKS_A_NODE * storage.control.map().nodes.len().max(1);
+        let size = storage.config.load_tasks * storage.control.map().nodes.len().max(1);
         Crew { storage, size, places: Semaphore::new(size), burdens: Mutex::default() }
     }
 
