@@ -69,7 +69,9 @@ pub fn roster(
                 .filter(|node| !avoided.contains(node)),
         );
         // Starting after the gateway spreads different gateways' queries over the nodes that hold nothing.
-        nodes.sort_by_key(|&node| (std::cmp::Reverse(held.get(&node).copied()), node < own));
+        // A session that asks for one worker keeps it at home, or all that read the same rows would share one node.
+        let is_home = |node| setting == Some(1) && node == own;
+        nodes.sort_by_key(|&node| (std::cmp::Reverse((is_home(node), held.get(&node).copied())), node < own));
         let holds_much = |node: &&NodeId| is_everywhere || held.get(node) >= Some(&shrunk(SCANNER_BYTES, 0));
         // A query whose rows leave as it runs cannot start again, so it relies on no more nodes than it was asked to.
         let may_scan =

@@ -9,13 +9,12 @@ use indicatif::ProgressBar;
 use lg_client::{Client, Url};
 use tokio::time::{Instant, sleep};
 
-use super::data::{HUBS, PRESENT, SCHEMA, TABLES, Tidewater};
+use super::data::{HUBS, SCHEMA, TABLES, Tidewater};
 use super::orders::saved_nothing;
-use super::progress_bar;
+use super::{history, progress_bar};
 
 const LOADERS: u64 = 16;
 const BATCH: u64 = 5_000;
-const HISTORY_BATCH: u64 = 1_000_000;
 /// How long one batch is tried again while a slow disk pushes back.
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -44,42 +43,26 @@ pub async fn load(urls: &[Url], data: Tidewater) -> Result<()> {
     });
     try_join_all(loaders).await?;
     progress.finish_and_clear();
-    add_history(urls, data).await.context("loading the history")?;
+    finish(urls, &mut client, data).await
+}
+
+/// Puts a history under the tables of an earlier run that had none.
+pub async fn add_history(urls: &[Url], data: Tidewater) -> Result<()> {
+    let mut client = Client::connect(&urls[0]).await?;
+    // Tables with half a history must not be reused.
+    client.run("DELETE FROM bench_setup").await?;
+    finish(urls, &mut client, data).await
+}
+
+async fn finish(urls: &[Url], client: &mut Client, data: Tidewater) -> Result<()> {
+    history::load(urls, client, data).await.context("loading the history")?;
     client.run("VACUUM ANALYZE").await?;
     client.run(&format!("INSERT INTO bench_setup VALUES ({}, {})", data.seed as i64, data.shipments)).await?;
     Ok(())
 }
 
-/// Copies the shipments under earlier ids, a millisecond apart. The nodes do that themselves, since terabytes would
-/// take a client days to make.
-async fn add_history(urls: &[Url], data: Tidewater) -> Result<()> {
-    let (progress, batch) =
-        (progress_bar("loading the history", data.history), data.shipments.min(HISTORY_BATCH));
-    let loaders = urls.iter().zip(0..data.history.div_ceil(batch)).map(async |(url, nth)| {
-        let mut client = Client::connect(url).await?;
-        for before in (nth * batch..data.history).step_by(urls.len() * batch as usize) {
-            let count = batch.min(data.history - before);
-            let insert = format!(
-                "INSERT INTO bench_shipments SELECT id - {shift}, customer_id, hub_id, weight_grams, origin, destination,
-                    manifest, 'delivered', 0, 0, 0, {PRESENT} + (id - {shift}) * interval '1 ms'
-                FROM bench_shipments WHERE id BETWEEN 1 AND {count}",
-                shift = before + count + 1
-            );
-            let started = Instant::now();
-            while let Err(error) = client.run(&insert).await {
-                pause_or_fail(error, started).await?;
-            }
-            progress.inc(count);
-        }
-        anyhow::Ok(())
-    });
-    try_join_all(loaders).await?;
-    progress.finish_and_clear();
-    Ok(())
-}
-
 /// Between two tries of a batch that was first sent at `started`.
-async fn pause_or_fail(error: lg_types::Error, started: Instant) -> Result<()> {
+pub async fn pause_or_fail(error: lg_types::Error, started: Instant) -> Result<()> {
     if !saved_nothing(&error) || started.elapsed() > PATIENCE {
         return Err(error.into());
     }

@@ -7,6 +7,7 @@ mod analyst;
 mod assistants;
 mod data;
 mod driver;
+mod history;
 mod holders;
 mod ledger;
 mod load;
@@ -61,6 +62,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(10_000..=1 << 32))]
     pub shipments: u64,
     /// Put this many shipments of earlier years under those. Joins then pick the present ones by `updated_at`.
+    /// With `--reuse`, they are added to tables that have none.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1 << 40))]
     pub history: u64,
     /// Decides the data and the traffic. Random by default.
@@ -81,6 +83,9 @@ pub struct Options {
     /// Analysts who each run joins back to back.
     #[arg(long, default_value_t = 1)]
     pub analysts: u32,
+    /// Do not time the joins alone, before and after. That takes a dozen joins of each analyst.
+    #[arg(long)]
+    pub skip_joins_alone: bool,
     /// Workers of each join.
     #[arg(long, default_value_t = 64)]
     pub workers: u32,
@@ -96,7 +101,7 @@ pub struct Options {
     /// Offer a share of the orders of the generator that listens there, which sets the job and reports on it.
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = [
         "rate", "saturate", "seconds", "warmup", "shipments", "history", "seed", "reuse", "connections", "analysts",
-        "workers", "long_leases", "assistants", "json",
+        "skip_joins_alone", "workers", "long_leases", "assistants", "json",
     ])]
     pub assist: Option<String>,
     /// Print the report as JSON.
@@ -150,7 +155,13 @@ impl MainJob {
         };
         let started = Instant::now();
         let data = if options.reuse {
-            load::describe(&mut client).await?
+            let mut data = load::describe(&mut client).await?;
+            if ![0, data.history].contains(&options.history) {
+                ensure!(data.history == 0, "these tables already have a history of {}", data.history);
+                data.history = options.history;
+                load::add_history(&options.url, data).await?;
+            }
+            data
         } else {
             let data = Tidewater {
                 seed: options.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)),
@@ -181,10 +192,8 @@ impl MainJob {
 
     /// The joins' speed with nothing else running.
     pub async fn joins_alone(&self) -> Result<Option<JoinsAlone>> {
-        match self.0.options.analysts {
-            0 => Ok(None),
-            _ => analyst::alone(&self.0).await.map(Some),
-        }
+        let is_wanted = self.0.options.analysts > 0 && !self.0.options.skip_joins_alone;
+        OptionFuture::from(is_wanted.then(|| analyst::alone(&self.0))).await.transpose()
     }
 
     /// Improves on [`MainJob::joins_alone`] once the trials are over, and the cluster can settle.
