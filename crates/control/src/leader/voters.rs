@@ -82,7 +82,9 @@ fn choose(
     let kept = complete([leader].into_iter().chain(keep).collect());
     let fresh = complete(vec![leader]);
     let crowding = |voters| (ring.zone_crowding(voters) > VOTERS / 2, ring.crowding(voters));
-    let better = if fresh.len() == VOTERS && crowding(&fresh) < crowding(&kept) { fresh } else { kept };
+    // Founders that are still to join have no machine yet, and would seem to share one.
+    let can_compare = fresh.len() == VOTERS && kept.iter().all(|node| map.nodes.contains_key(node));
+    let better = if can_compare && crowding(&fresh) < crowding(&kept) { fresh } else { kept };
     (better.len() == VOTERS).then(|| better.into_iter().collect())
 }
 
@@ -243,6 +245,16 @@ mod tests {
 
     use super::*;
     use crate::LocalCluster;
+
+    #[tokio::test(start_paused = true)]
+    async fn founders_that_join_last_stay_voters() {
+        let (cluster, founders) = (LocalCluster::default(), [1, 2, 3, 4, 5].map(NodeId));
+        for node in [1, 2, 6, 7, 8] {
+            cluster.join(&Host::simulated(NodeId(node), Duration::ZERO, 1));
+        }
+        let chosen = choose(&cluster.map(), founders[0], founders.into_iter(), &BTreeSet::new(), false);
+        assert_eq!(chosen, Some(founders.into()));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_former_voter_is_shunned_only_if_it_was_stuck() {

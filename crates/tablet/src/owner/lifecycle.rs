@@ -9,7 +9,7 @@ use std::time::Duration;
 use lg_log::{Delay, Health};
 use lg_rows::Rows;
 use lg_shard::coding::SHARDS;
-use lg_types::cluster::{Command, Heir, Loss, TabletInfo};
+use lg_types::cluster::{Command, Heir, LogRef, Loss, TabletInfo};
 use lg_types::{NodeId, Timestamp};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -110,13 +110,17 @@ pub async fn unless_over<T>(node: &Node, slot: &Arc<Slot>, work: impl Future<Out
     None
 }
 
-/// Control offers a better group, but the last entry that a planned move needs cannot be saved.
-fn is_stranded(node: &Node, slot: &Slot) -> bool {
-    let Some(info) = node.current(&slot.info).filter(|info| info.is_open() && info.move_to.is_some()) else {
-        return false;
-    };
-    let (map, members) = (node.control.map(), info.log.iter().flat_map(|log| &log.members));
-    members.filter(|member| map.is_live(**member)).count() < SHARDS
+/// Its log can save nothing, not even the last entry that a planned move needs, and a new epoch's could.
+fn is_stranded(node: &Node, slot: &Arc<Slot>) -> bool {
+    let Some(info) = node.current(&slot.info) else { return false };
+    let map = node.control.map();
+    let is_short = |log: &LogRef| log.members.iter().filter(|member| map.is_live(**member)).count() < SHARDS;
+    if info.is_open() {
+        return info.move_to.is_some() && info.log.as_ref().is_none_or(is_short);
+    }
+    // Control offers no better group to a tablet that is opening, but the same one will do if stores have restarted.
+    info.group.iter().filter(|store| map.state(**store).is_live()).count() >= SHARDS
+        && slot.with(|tablet| is_short(tablet.saving.log().reference())) == Some(true)
 }
 
 /// Keeps the tablet's time until then.
