@@ -251,11 +251,12 @@ impl Link {
             return;
         }
         state.closing = Closing::No;
-        if self.outbox.queued_bytes() > 0 {
+        if self.outbox.backlog() != [0; 2] {
             state.pacing.probe(now);
         }
         if self.outbox.has_unpaced() {
             state.pacing.stamp_this_write();
+            state.pacing.stamp_if_due(now);
         }
         let report = state.pacing.report(self.outbox.backlog(), now).map(Header::Report);
         for header in report.into_iter().chain(self.credits_due.drain(..)) {
